@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 type dueKey struct{}
@@ -70,7 +72,7 @@ type link struct {
 func (l *link) enter(due time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for until := time.Now().Add(longest); l.ahead(due) >= filling && time.Now().Before(until); {
+	for until := monotonic.Now().Add(longest); l.ahead(due) >= filling && monotonic.Now().Before(until); {
 		if l.ended == nil {
 			l.ended = make(chan struct{})
 		}

@@ -9,6 +9,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -44,8 +46,8 @@ func machineOf(ctx context.Context) *machine {
 // Begin marks a request that a user is waiting for, until end is called.
 func Begin(ctx context.Context) (end func()) {
 	m := machineOf(ctx)
-	m.begin(time.Now())
-	return func() { m.end(time.Now()) }
+	m.begin(monotonic.Now())
+	return func() { m.end(monotonic.Now()) }
 }
 
 // Yield waits while such requests are in hand, for 30 ms at most.
@@ -53,7 +55,7 @@ func Begin(ctx context.Context) (end func()) {
 func Yield(ctx context.Context) { machineOf(ctx).yield() }
 
 func (h *hold) yield() {
-	if wait, idle := h.left(time.Now()); wait > 0 {
+	if wait, idle := h.left(monotonic.Now()); wait > 0 {
 		select {
 		case <-idle:
 		case <-time.After(wait):

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -251,7 +252,7 @@ func (t *transfer) readBack(data []byte, at int64) error {
 	}
 	if err != nil {
 		slog.Warn("a disk has spoiled a slow transfer, which must be repeated", "directory", t.dir, "error", err)
-		t.budget.spoiled.Store(t.dir, time.Now())
+		t.budget.spoiled.Store(t.dir, monotonic.Now())
 	}
 	return fileFailed(err)
 }

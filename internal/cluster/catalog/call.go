@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // retryAfter is the pause once every member has refused.
@@ -134,7 +135,7 @@ func (r *routes) moveLocked(first int) {
 	if r.moved != nil {
 		r.moved()
 	}
-	r.first, r.proven = first, time.Now()
+	r.first, r.proven = first, monotonic.Now()
 	r.current, r.moved = context.WithCancel(context.Background())
 }
 
@@ -160,7 +161,7 @@ func (r *routes) prefer(to route) {
 func (r *routes) answered(by route, began time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.heard = time.Now()
+	r.heard = monotonic.Now()
 	if i := slices.Index(r.all, by); i == r.first {
 		r.proven = r.heard
 	} else if i >= 0 && !r.proven.After(began) {
@@ -179,7 +180,7 @@ func (r *routes) answering(to route, within time.Duration) bool {
 func (r *routes) hear() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.heard = time.Now()
+	r.heard = monotonic.Now()
 }
 
 // Heard returns when a member last answered. A node that has joined hears from one at each renewal of its claims.
@@ -235,7 +236,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 
-	next, began, failed := 0, time.Now(), false
+	next, began, failed := 0, monotonic.Now(), false
 	launch := func() {
 		for 0 < next && next < len(order) && order[next].conn.GetState() == connectivity.Idle && !c.dials.Load().Allow() {
 			next++

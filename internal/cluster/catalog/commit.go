@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // Limits on one commit.
@@ -206,7 +207,7 @@ func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (recei
 	t, usual := c.Timeouts(), time.Duration(c.commitTime.Load())
 	hedge := min(max(t.Hedge, 3*usual), t.Call/4) + t.Call/2*time.Duration(len(inner.Success))/MaxOps
 	return callHedged(ctx, c, hedge, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
-		began := time.Now()
+		began := monotonic.Now()
 		resp, err := pb.NewKVClient(conn).Txn(ctx, txn)
 		if err != nil {
 			return receipt{}, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -25,10 +26,10 @@ func (c *Catalog) seekLeader() {
 	for spread := time.Second; sleep.For(c.life, time.Second/2+rand.N(spread)); spread = time.Duration(c.Timeouts().Slack) * 2 * c.Timeouts().Election {
 		order, _ := c.routes.order()
 		now := choice{order[0], c.term.Load()}
-		if len(order) == 1 || now == tried && (again.IsZero() || time.Now().Before(again)) {
+		if len(order) == 1 || now == tried && (again.IsZero() || monotonic.Now().Before(again)) {
 			continue
 		}
-		tried, again = now, time.Now().Add(seekEvery/2+rand.N(seekEvery))
+		tried, again = now, monotonic.Now().Add(seekEvery/2+rand.N(seekEvery))
 		leader, err := c.leader(order[0])
 		switch i := slices.IndexFunc(order, func(to route) bool { return to.Node == leader }); {
 		case err != nil || i < 0:

@@ -1,11 +1,10 @@
 // Package clock gives a node the cluster's time of day, which no one wrong clock can move.
 //
 // That time is the median of three clocks: this node's and two others'. Use it for every time that
-// is stored or sent to another node. Use package time only to measure intervals within one process.
+// is stored or sent to another node. Use package monotonic only to measure intervals within one process.
 package clock
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -90,21 +90,25 @@ func (c *Clock) Now() time.Time {
 func (c *Clock) Since(t time.Time) time.Duration { return c.Now().Sub(t) }
 
 // Local turns a cluster's time into one for time.Since, time.Until and timers in this process.
-func (c *Clock) Local(t time.Time) time.Time { return time.Now().Add(-c.Since(t)) }
+func (c *Clock) Local(t time.Time) time.Time { return monotonic.Now().Add(-c.Since(t)) }
 
 // Bounds compares clocks afresh, for decisions that delete something. If at most one clock is wrong, a right
 // one has reached earliest, and a right one has not passed latest. So a lifetime runs from latest, and is over
 // when earliest is past its end. The two differ only if just one other node answers. If none does, the error is errs.Unavailable.
 func (c *Clock) Bounds(ctx context.Context) (earliest, latest time.Time, err error) {
-	offsets := c.offsets(ctx)
-	if len(offsets) < 2 {
+	answers := c.askOthers(ctx)
+	if len(answers) == 0 {
 		return earliest, latest, errs.Unavailable.Errorf("this node can reach no other to check its clock: start or reconnect them")
 	}
-	slices.Sort(offsets)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	own, at := c.wall().UTC(), time.Now()
-	earliest, latest = own.Add(offsets[len(offsets)-2]), own.Add(offsets[1])
+	own, at := c.wall().UTC(), monotonic.Now()
+	clocks := []time.Time{own}
+	for _, a := range answers {
+		clocks = append(clocks, a.nearest(own, at))
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	earliest, latest = clocks[len(clocks)-2], clocks[1]
 
 	// Between two clocks, the last agreement decides. Without one, the later is safer: what it stamps is kept longer.
 	agreed := latest
@@ -119,37 +123,47 @@ func (c *Clock) Bounds(ctx context.Context) (earliest, latest time.Time, err err
 	return earliest, latest, nil
 }
 
-// offsets returns how far up to three clocks are ahead of this machine's, which is the first.
-func (c *Clock) offsets(ctx context.Context) []time.Duration {
+// answer is another node's clock, which it read at some point between two monotonic times.
+type answer struct{ read, began, ended time.Time }
+
+// nearest returns what that clock may show at a later monotonic time. Of the times that the
+// call allows it takes the nearest to own, so that clocks which agree give exactly own.
+// It takes no difference of two clocks, which a Duration may be too small for.
+func (a answer) nearest(own, at time.Time) time.Time {
+	if least := a.read.Add(at.Sub(a.ended)); own.Before(least) {
+		return least
+	} else if most := a.read.Add(at.Sub(a.began)); own.After(most) {
+		return most
+	}
+	return own
+}
+
+// askOthers returns up to two other nodes' clocks.
+func (c *Clock) askOthers(ctx context.Context) (answers []answer) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	nodes := c.others()
 	nodes = nodes[:min(len(nodes), asked)]
-	answers := make(chan *time.Duration, len(nodes)) // nil for a failure
+	replies := make(chan *answer, len(nodes)) // nil for a failure
 	for _, node := range nodes {
 		go func() {
-			began := time.Now()
-			theirs, err := c.ask(ctx, node)
-			if err != nil {
-				answers <- nil
-				return
+			began := monotonic.Now()
+			if theirs, err := c.ask(ctx, node); err != nil {
+				replies <- nil
+			} else {
+				replies <- &answer{theirs.UTC(), began, monotonic.Now()}
 			}
-			// They read their clock at some point in the call. Of the offsets that
-			// allows, the smallest is taken, so that clocks which agree give exactly 0.
-			least := theirs.Sub(c.wall().UTC())
-			answers <- new(cmp.Or(max(least, 0), min(least+time.Since(began), 0)))
 		}()
 	}
-	offsets := []time.Duration{0}
 	for range nodes {
-		if offset := <-answers; offset != nil {
-			if offsets = append(offsets, *offset); len(offsets) == 3 {
+		if a := <-replies; a != nil {
+			if answers = append(answers, *a); len(answers) == 2 {
 				break
 			}
 			defer time.AfterFunc(secondLimit, cancel).Stop()
 		}
 	}
-	return offsets
+	return answers
 }
 
 // Run keeps Now in step with the other nodes until ctx ends.

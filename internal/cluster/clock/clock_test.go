@@ -84,3 +84,15 @@ func TestAnAgreementOutlastsASetClockAndLostNeighbours(t *testing.T) {
 		})
 	}
 }
+
+func TestAClockThatIsCenturiesOutIsOutvoted(t *testing.T) {
+	for _, years := range []int{-400, 138, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			c := new(machines).clock()
+			c.wall = func() time.Time { return time.Now().AddDate(years, 0, 0) }
+			if earliest, latest, err := c.Bounds(t.Context()); err != nil || !earliest.Equal(time.Now()) || !latest.Equal(earliest) || !c.Now().Equal(latest) {
+				t.Errorf("%d years out: the bounds are %v and %v, and Now is %v: %v", years, earliest, latest, c.Now(), err)
+			}
+		})
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -203,7 +204,7 @@ func (c *Cluster) Stop(ctx context.Context, nodes ...Node) error {
 		return err
 	}
 	signals := []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT} // a paused node must wake to stop
-	for began := time.Now(); ; signals = nil {
+	for began := monotonic.Now(); ; signals = nil {
 		if time.Since(began) > stopLimit {
 			signals = []syscall.Signal{syscall.SIGKILL}
 		}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -156,7 +157,7 @@ func (c *child) obey(stdin *json.Decoder) {
 // keepReporting tells the node how the member stands, and so that it lives. It never waits for the disk.
 func (c *child) keepReporting() {
 	var last report
-	for said := time.Now(); ; {
+	for said := monotonic.Now(); ; {
 		now, wait := report{HasLog: c.hasLog.Load(), Copying: c.copying.within(recovery.Timing(c.Timeouts.Election).Hung())}, tick
 		var changed <-chan struct{}
 		if s := c.server.Load(); s != nil {
@@ -166,7 +167,7 @@ func (c *child) keepReporting() {
 			now.HasLeader, now.Learner = s.Leader() != 0 && s.Term() > 1, self == nil || self.IsLearner
 		}
 		if now != last || time.Since(said) > c.Timeouts.Election/2 {
-			last, said = now, time.Now()
+			last, said = now, monotonic.Now()
 			say(now)
 		}
 		if !now.HasLog {

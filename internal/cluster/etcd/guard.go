@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -129,7 +130,7 @@ func (g *guard) keepScrubbing() {
 		case <-due:
 		case <-g.doubts:
 		}
-		began := time.Now()
+		began := monotonic.Now()
 		g.mustVerify()
 		time.Sleep(3 * time.Since(began)) // doubts that never end must not take a whole core
 	}

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // peerHandler serves Raft's calls. etcd answers 403 to a message for another id, at which the sender stops as if it had
@@ -49,7 +51,7 @@ type timedBody struct {
 }
 
 func (b timedBody) Read(p []byte) (int, error) {
-	b.transfers.lastRead.Store(new(time.Now()))
+	b.transfers.lastRead.Store(new(monotonic.Now()))
 	return b.ReadCloser.Read(p)
 }
 
@@ -75,7 +77,7 @@ func skipBacklogs(s *etcdserver.EtcdServer) {
 			do(m.ID)
 		}
 	}
-	for inTouch := time.Now(); ; {
+	for inTouch := monotonic.Now(); ; {
 		select {
 		case <-time.After(tick):
 		case <-s.LeaderChanged():
@@ -88,6 +90,6 @@ func skipBacklogs(s *etcdserver.EtcdServer) {
 			time.Sleep(election / 2)
 			eachPeer(s.MendPeer)
 		}
-		inTouch = time.Now()
+		inTouch = monotonic.Now()
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -104,7 +105,7 @@ func (b branch) Accept() (net.Conn, error) { return <-b.conns, nil }
 type deadlineConn struct{ net.Conn }
 
 func (c deadlineConn) Write(p []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
+	if err := c.SetWriteDeadline(monotonic.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(p)

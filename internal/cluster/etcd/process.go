@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
@@ -110,7 +111,7 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 		return nil, err
 	}
 	p := &Process{cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1)}
-	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), time.Now()
+	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), monotonic.Now()
 	p.send(spec)
 	go p.awaitSilence(spec.Timeouts.Election, changed)
 	go func() {
@@ -165,14 +166,14 @@ func (p *Process) note(r report) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r.Copying {
-		p.mu.state.Copied = time.Now()
+		p.mu.state.Copied = monotonic.Now()
 	}
 	was := p.mu.state
 	p.mu.state.Learner, p.mu.state.HasLog = r.Learner, r.HasLog
 	if r.HasLeader {
 		p.mu.state.Leaderless = time.Time{}
 	} else if p.mu.state.Leaderless.IsZero() {
-		p.mu.state.Leaderless = time.Now()
+		p.mu.state.Leaderless = monotonic.Now()
 	}
 	return p.mu.state != was
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -59,14 +60,14 @@ func newDisks(h *Host) (*disks, error) {
 
 // awaitLock returns true once no member of an earlier process of this node can be running.
 func (d *disks) awaitLock(ctx context.Context) bool {
-	for warn := time.Now().Add(time.Second); ; {
+	for warn := monotonic.Now().Add(time.Second); ; {
 		err := unix.Flock(int(d.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if err == nil {
 			return true
 		}
-		if time.Now().After(warn) {
+		if monotonic.Now().After(warn) {
 			slog.Warn("waiting for this node's last catalog member to end", "lock", d.lock.Name(), "error", err)
-			warn = time.Now().Add(time.Minute)
+			warn = monotonic.Now().Add(time.Minute)
 		}
 		if !sleep.For(ctx, retryAfter/5) {
 			return false

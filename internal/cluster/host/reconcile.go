@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -128,7 +129,7 @@ func (h *Host) standings(records []member.Node, r recovery.Roster, c recovery.Cl
 		if !r.Holds(n.ID) && time.Since(joining[n.ID]) > 2*lostAfter || c.Votes(n.ID) {
 			delete(joining, n.ID)
 		} else if r.Holds(n.ID) && joining[n.ID].IsZero() {
-			joining[n.ID] = time.Now()
+			joining[n.ID] = monotonic.Now()
 		}
 		// A node can be up and its member never get going, as with a full disk.
 		lost := overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -62,7 +63,7 @@ func (h *Host) awaitTurn(ctx context.Context) {
 		return
 	}
 	t := h.catalog.Timeouts()
-	for began := time.Now(); h.askRelay(ctx, turnPath, h.cfg.Node, nil) != nil && sleep.For(ctx, t.Hedge); {
+	for began := monotonic.Now(); h.askRelay(ctx, turnPath, h.cfg.Node, nil) != nil && sleep.For(ctx, t.Hedge); {
 		if time.Since(began) > t.Call { // the relays may be gone for good
 			sleep.For(ctx, time.Duration(h.cfg.Node-firstRelay-relays)*t.Join)
 			return

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // diskTimeout is how long a report waits for a disk before it uses the last reading.
@@ -60,7 +61,7 @@ func (d *disks) refresh(timeout time.Duration) {
 		if _, busy := d.asked[dir]; busy {
 			continue
 		}
-		d.asked[dir] = time.Now()
+		d.asked[dir] = monotonic.Now()
 		begun++
 		go func(last space) {
 			now := d.read(dir, last)

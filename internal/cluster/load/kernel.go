@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // kernel is the Machine that the process runs on.
@@ -34,7 +36,7 @@ type counters struct {
 
 // readCounters returns what it could read, with an error for the rest.
 func (k kernel) readCounters(devices map[uint64]bool) (counters, error) {
-	c := counters{at: time.Now(), busy: map[int64]float64{}}
+	c := counters{at: monotonic.Now(), busy: map[int64]float64{}}
 	fs, errFS := procfs.NewDefaultFS()
 	block, errBlock := blockdevice.NewDefaultFS()
 	self, errSelf := procfs.Self()

@@ -1,6 +1,8 @@
 package load
 
-import "time"
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+)
 
 // Machine is the source of a Monitor's readings: the kernel, or an Idle one.
 type Machine interface {
@@ -21,7 +23,7 @@ type Idle struct {
 func (m Idle) id() uint64 { return m.ID }
 
 func (m Idle) readCounters(map[uint64]bool) (counters, error) {
-	return counters{at: time.Now(), allowed: make([]uint64, m.Cores)}, nil
+	return counters{at: monotonic.Now(), allowed: make([]uint64, m.Cores)}, nil
 }
 
 func (Idle) readLink(*counters) error { return nil }

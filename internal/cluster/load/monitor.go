@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -132,10 +134,10 @@ func (m *Monitor) confirm() {
 	if m.Report().Network > 0.9 {
 		return
 	}
-	from := counters{at: time.Now()}
+	from := counters{at: monotonic.Now()}
 	err := m.config.Machine.readLink(&from)
 	time.Sleep(glance)
-	if to := (counters{at: time.Now()}); err == nil && m.config.Machine.readLink(&to) == nil {
+	if to := (counters{at: monotonic.Now()}); err == nil && m.config.Machine.readLink(&to) == nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.report.Network = m.network.share(to.at, m.linkShare(linkRate(&from, &to)), false)
@@ -160,7 +162,7 @@ func (m *Monitor) Observe(stage string, model float64, took time.Duration) {
 func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	began := time.Now()
+	began := monotonic.Now()
 	m.meters[t].begin(began)
 	return func(bytes int64) {
 		m.mu.Lock()
@@ -169,7 +171,7 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 		if t == Read || t == Store || t == Write {
 			share = m.report.Disk
 		}
-		m.meters[t].end(began, time.Now(), bytes, share)
+		m.meters[t].end(began, monotonic.Now(), bytes, share)
 		m.speeds.transfer(t, float64(bytes))
 	}
 }

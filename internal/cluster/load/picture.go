@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -67,7 +68,7 @@ func (p *Picture) put(reports ...Report) {
 	defer p.mu.Unlock()
 	for _, r := range reports {
 		e := p.entry(r.Node)
-		e.report, e.at = r, time.Now()
+		e.report, e.at = r, monotonic.Now()
 	}
 }
 
@@ -101,7 +102,7 @@ func (p *Picture) pick(nodes []int) []int {
 	slices.SortStableFunc(nodes, func(a, b int) int { return p.entry(a).asked.Compare(p.entry(b).asked) })
 	nodes = nodes[:min(len(nodes), mostAsked)]
 	for _, node := range nodes {
-		p.entry(node).asked = time.Now()
+		p.entry(node).asked = monotonic.Now()
 	}
 	return nodes
 }
@@ -126,7 +127,7 @@ func (p *Picture) encode() []byte {
 	}
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(reports) // plain numbers, into memory
-	p.encoded, p.encodedAt = encoded.Bytes(), time.Now()
+	p.encoded, p.encodedAt = encoded.Bytes(), monotonic.Now()
 	return p.encoded
 }
 
@@ -157,7 +158,7 @@ func (p *Picture) Copy(ctx context.Context, from int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ctx.Err() == nil { // a caller that has left must not keep the picture from the next
-		p.copied = time.Now()
+		p.copied = monotonic.Now()
 	}
 }
 

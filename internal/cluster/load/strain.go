@@ -3,6 +3,8 @@ package load
 import (
 	"slices"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // keptTotals is how many ticks back a Strain can reach.
@@ -43,7 +45,7 @@ func (m *Monitor) readTotals() totals {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := m.totals
-	now.at = time.Now()
+	now.at = monotonic.Now()
 	m.meters[Fetch].advance(now.at)
 	now.network, now.disks = m.meters[Fetch].total, disks
 	return now

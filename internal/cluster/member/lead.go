@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -64,7 +65,7 @@ func (v *View) compete(ctx context.Context, name string, home func() int, work f
 		if held := v.follower.Get(key); v.mayTake(held, home) {
 			if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil && v.serve(ctx, claim, work) {
 				slog.Warn("this node reaches few of the others, and has given up a duty", "duty", name)
-				gaveWay = time.Now()
+				gaveWay = monotonic.Now()
 			}
 			sleep.For(ctx, retryAfter)
 		}
@@ -115,9 +116,9 @@ func (v *View) cutOff() bool {
 
 // awaitCutOff reports whether this node has been cut off for cutOffLimit before ctx ends.
 func (v *View) awaitCutOff(ctx context.Context) bool {
-	for reached := time.Now(); sleep.For(ctx, cutOffLimit/6); {
+	for reached := monotonic.Now(); sleep.For(ctx, cutOffLimit/6); {
 		if !v.cutOff() {
-			reached = time.Now()
+			reached = monotonic.Now()
 		} else if time.Since(reached) >= cutOffLimit {
 			return true
 		}

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // Config is what a Node works with.
@@ -241,7 +242,7 @@ func (n *Node) member() (m *running) {
 // load reads the disk, during a turn. A promise outlives the failure of the disk that it was on.
 func (n *Node) load() {
 	stored := n.cfg.Disk.Load()
-	n.loaded = time.Now()
+	n.loaded = monotonic.Now()
 	n.locked(func() {
 		stored.Promise = max(stored.Promise, n.mu.stored.Promise, n.mu.roster.Restored)
 		n.mu.stored = stored
@@ -286,7 +287,7 @@ func (n *Node) start(c Cluster, launch func(id uint64) (Member, error)) (*runnin
 	if err != nil {
 		return nil, err
 	}
-	m := &running{Member: member, id: self.ID, incarnation: c.Incarnation, started: time.Now(), votes: !self.Learner}
+	m := &running{Member: member, id: self.ID, incarnation: c.Incarnation, started: monotonic.Now(), votes: !self.Learner}
 	n.locked(func() { n.mu.member = m })
 	n.Wake()
 	return m, nil
@@ -300,7 +301,7 @@ func (n *Node) stop() {
 		n.locked(func() {
 			// If nobody could copy its log, that is still the latest, and would found the next incarnation too.
 			if n.mu.member = nil; m.founded && !m.settled {
-				n.mu.failedAt = time.Now()
+				n.mu.failedAt = monotonic.Now()
 			}
 		})
 	}

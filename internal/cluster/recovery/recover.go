@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -29,12 +30,12 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 		return errors.Join(err, l.inTurn(ctx, func() error { l.reload(); return nil }))
 	}
 	if l.due.IsZero() {
-		l.due = time.Now()
+		l.due = monotonic.Now()
 	}
 	// The lowest node goes first. It waits one turn for any that are missing, since a rejoin would cost them more.
 	lower, _ := got.split(r.All(), func(s Status) bool { return s.From.Node < self })
 	_, missing := got.split(r.All(), anyStatus)
-	if time.Since(l.due) < time.Duration(len(lower)+min(len(missing), 1))*t.stagger() || time.Now().Before(l.resume) {
+	if time.Since(l.due) < time.Duration(len(lower)+min(len(missing), 1))*t.stagger() || monotonic.Now().Before(l.resume) {
 		return l.Trouble()
 	}
 	if len(missing) > 0 && l.overtaken(ctx, got, time.Duration(len(lower))*t.stagger()+rand.N(t.stagger()/2)) {
@@ -159,7 +160,7 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 		return fmt.Errorf("node %d could not found the catalog: %w", founder, err)
 	}
 	if !result.sameQuorums(f.Roster) {
-		l.locked(func() { l.mu.found, l.mu.foundAt = result, time.Now() })
+		l.locked(func() { l.mu.found, l.mu.foundAt = result, monotonic.Now() })
 		return errs.Unavailable.Errorf("the latest log has another roster, of nodes %v", result.Nodes())
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())

@@ -3,6 +3,8 @@ package recovery
 import (
 	"context"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // rejoin takes the node one step nearer to having exactly one replica, a running voter, or none if it is off the roster.
@@ -60,7 +62,7 @@ func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
 		l.locked(func() { m.settled, l.mu.damagedAt, l.mu.foundAt = true, time.Time{}, time.Time{} })
 		l.cfg.Log.Info("the catalog member on this node votes", "incarnation", m.incarnation)
 	}
-	l.checked, l.version, l.rest = time.Now(), r.Version, 0
+	l.checked, l.version, l.rest = monotonic.Now(), r.Version, 0
 	return false, nil
 }
 
@@ -78,7 +80,7 @@ func (l *loop) enter(ctx, call context.Context, c Cluster) error {
 	var id, promise uint64
 	var started bool
 	l.locked(func() { id, promise, started = l.mu.unused, l.mu.stored.Promise, l.mu.member != nil })
-	if started || c.Incarnation < promise || time.Now().Before(l.resume) {
+	if started || c.Incarnation < promise || monotonic.Now().Before(l.resume) {
 		return l.Trouble()
 	}
 	if _, listed := c.find(id); listed {

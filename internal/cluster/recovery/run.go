@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // loop is the state that only Run uses.
@@ -66,9 +68,9 @@ func (l *loop) report(ctx context.Context, err error) {
 	case err == nil || ctx.Err() != nil:
 		l.troubled = time.Time{}
 	case l.troubled.IsZero():
-		l.troubled = time.Now()
+		l.troubled = monotonic.Now()
 	case time.Since(l.troubled) > t.call() && time.Since(l.warned) > t.leaderless():
-		l.warned = time.Now()
+		l.warned = monotonic.Now()
 		l.cfg.Log.Warn("the catalog member on this node is waiting", "for", err)
 	}
 }
@@ -77,7 +79,7 @@ func (l *loop) report(ctx context.Context, err error) {
 func (l *loop) backOff() {
 	t := l.cfg.Timing()
 	l.rest = min(max(t.tick(), 2*l.rest), t.longestRest())
-	l.resume = time.Now().Add(l.rest)
+	l.resume = monotonic.Now().Add(l.rest)
 }
 
 // step does the next thing needed, and reports whether more may follow soon.

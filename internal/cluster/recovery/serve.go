@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // Greeting is what two nodes tell each other, so that both end with the newer roster and each other's address.
@@ -47,7 +48,7 @@ func (n *Node) status() (Status, error) {
 	if !n.mu.ready {
 		return Status{}, n.notReady()
 	}
-	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster, n.mu.backups[n.cfg.Self.Node]}, Stored: n.mu.stored, Coordinating: n.mu.coordinating, Clock: time.Now()}
+	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster, n.mu.backups[n.cfg.Self.Node]}, Stored: n.mu.stored, Coordinating: n.mu.coordinating, Clock: monotonic.Now()}
 	s.Reached = slices.Max(slices.Collect(maps.Values(n.mu.backups)))
 	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
@@ -149,10 +150,10 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 	damaged := m.State().Damaged && !f.FromBackup
 	n.locked(func() {
 		if damaged {
-			n.mu.damagedAt = time.Now()
+			n.mu.damagedAt = monotonic.Now()
 		}
 		if err != nil && !errors.Is(err, errs.NotFound) && n.mu.member == m {
-			n.mu.failedAt = time.Now()
+			n.mu.failedAt = monotonic.Now()
 		}
 	})
 	return result, errors.Join(err, n.stopIfRunning(context.WithoutCancel(ctx), m))

@@ -22,6 +22,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -170,7 +171,7 @@ func (p *Peers) Send(ctx context.Context, node int, method, path string, body Bo
 
 func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method, path string, body Body) (*Reply, error) {
 	to := p.peer(node)
-	whole, began := ctx, time.Now()
+	whole, began := ctx, monotonic.Now()
 	ctx, c, done := to.watched(whole)
 	response, err := to.send(ctx, via, c.id, method, path, body)
 	if c.settled.Swap(true) { // it was found to be astray

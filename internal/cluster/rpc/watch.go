@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
@@ -60,14 +61,14 @@ type lateness struct {
 
 func (l *lateness) note(silent int, tick time.Duration) {
 	// A much longer one was an outage, which says nothing of the next.
-	if now := time.Now(); silent <= lateFactor*silentTicks && (silent >= l.ticks || now.After(l.until)) {
+	if now := monotonic.Now(); silent <= lateFactor*silentTicks && (silent >= l.ticks || now.After(l.until)) {
 		*l = lateness{silent, now.Add(lateTicks * tick)}
 	}
 }
 
 // limit returns the ticks of silence that put the peer out of reach.
 func (l *lateness) limit() int {
-	if time.Now().After(l.until) {
+	if monotonic.Now().After(l.until) {
 		return silentTicks
 	}
 	return max(silentTicks, lateFactor*min(l.ticks, silentTicks))

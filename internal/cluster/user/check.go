@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -28,7 +29,7 @@ type sighting struct {
 // Await returns who holds a credential, or errs.Denied if it has been withdrawn. Like any call to
 // the catalog it outlasts elections, so it suits work that has begun, or cannot move to another node.
 func (r *Registry) Await(ctx context.Context, name, serial string) (api.Caller, error) {
-	arrived := time.Now()
+	arrived := monotonic.Now()
 	seen, ok := r.lastSeen(name, serial)
 	for !ok || arrived.Sub(seen.asked) >= trustFor {
 		// One lookup serves all the requests that come with a credential meanwhile.
@@ -64,7 +65,7 @@ func (r *Registry) Check(ctx context.Context, name, serial string) (api.Caller, 
 }
 
 func (r *Registry) lookUp(ctx context.Context, name, serial string) (seen sighting, err error) {
-	seen.asked = time.Now()
+	seen.asked = monotonic.Now()
 	seen.account, err = r.Account(ctx, name)
 	if err != nil && !errors.Is(err, errs.NotFound) {
 		outage := errs.Unavailable.Errorf("cannot check credentials: %w", err)

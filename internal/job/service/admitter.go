@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -76,7 +77,7 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 func (a *admitter) follow(ctx context.Context, supervise func(record)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	read := time.Now()
+	read := monotonic.Now()
 	queue, err := a.Catalog.FollowLarge(ctx, activePrefix)
 	if err != nil {
 		return err
@@ -177,7 +178,7 @@ func (a *admitter) enter(stored catalog.Entry) {
 		if e != nil {
 			e.wake()
 		}
-		e = &entry{Job: r.demand(), heard: time.Now()}
+		e = &entry{Job: r.demand(), heard: monotonic.Now()}
 		a.mu.jobs[r.ID] = e
 	}
 	e.stored, e.bulk = stored, bulk(r.Job)
@@ -216,7 +217,7 @@ func (a *admitter) queuedBulk() queuedBulk {
 func (a *admitter) start(c admit.Cluster) {
 	for _, job := range admit.Start(a.jobs(), c) {
 		e := a.mu.jobs[job.ID]
-		if e.heard = time.Now(); e.record != nil {
+		if e.heard = monotonic.Now(); e.record != nil {
 			a.nudge()
 		}
 	}

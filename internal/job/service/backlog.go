@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -42,11 +43,11 @@ func (s *Service) serveReport(_ context.Context, left workLeft) (slowDisks []int
 	defer a.mu.Unlock()
 	if e := a.mu.jobs[left.ID]; e != nil && e.Grant != nil {
 		e.Report(left.Work)
-		e.heard = time.Now()
+		e.heard = monotonic.Now()
 		a.nudge()
 	}
 	if time.Since(a.mu.surveyed) > time.Second {
-		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.Spared()), time.Now()
+		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.Spared()), monotonic.Now()
 	}
 	return a.mu.slowDisks, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -16,7 +17,7 @@ import (
 // commit checks the job's proofs, then publishes its results and ends it in one
 // transaction.
 func (d *driver) commit(ctx context.Context, gather gatherer) error {
-	began, r := time.Now(), d.record
+	began, r := monotonic.Now(), d.record
 	results := r.results(d.problem)
 	if err := gather(results); err != nil {
 		return err

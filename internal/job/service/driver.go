@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -212,7 +213,7 @@ func (d *driver) finish(ctx context.Context) {
 		if errors.Is(err, errs.Overloaded) {
 			d.Store.Files.EmptyCaches(ctx)
 		}
-		asked := time.Now()
+		asked := monotonic.Now()
 		r, ok := d.reread(ctx)
 		if !ok {
 			d.checkCommit(ctx)

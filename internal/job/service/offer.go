@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
@@ -105,7 +106,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	defer a.mu.Unlock()
 	e, known := a.mu.jobs[o.ID] // as it is if the offer came twice
 	if !known {
-		e = &entry{Job: o.demand(a.jobs(), a.lag()), offered: time.Now(), bulk: o.Bulk}
+		e = &entry{Job: o.demand(a.jobs(), a.lag()), offered: monotonic.Now(), bulk: o.Bulk}
 	}
 	if o.Purpose == toReplan {
 		e.Alternatives = o.Alternatives
@@ -116,7 +117,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	case o.Purpose == toReplan:
 		e.Take(v.Grant)
 		c.Caches.Note(e.Job)
-		a.mu.jobs[o.ID], e.heard = e, time.Now()
+		a.mu.jobs[o.ID], e.heard = e, monotonic.Now()
 	case o.Purpose == toQueue && (known || v.Full == nil):
 		a.mu.jobs[o.ID], v.Full = e, nil
 		if a.start(c); e.Grant != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
@@ -92,7 +93,7 @@ type stall struct {
 
 func (s *stall) note(tasksDone int) {
 	if tasksDone > s.tasksDone || s.since.IsZero() {
-		*s = stall{tasksDone: tasksDone, since: time.Now()}
+		*s = stall{tasksDone: tasksDone, since: monotonic.Now()}
 	}
 }
 
@@ -103,7 +104,7 @@ func (d *driver) mayWait(s *stall) bool {
 		limit = savedStallLimit
 	}
 	if d.someNodeIsLate() {
-		s.excused = time.Now()
+		s.excused = monotonic.Now()
 	}
 	return time.Since(s.since) < limit || time.Since(s.excused) < stallLimit
 }

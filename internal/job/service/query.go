@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -36,7 +37,7 @@ func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
 
 // Wait returns a job when it ends, or with its progress after maxWait.
 func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (api.Job, error) {
-	deadline := time.Now().Add(maxWait)
+	deadline := monotonic.Now().Add(maxWait)
 	for {
 		// Most clients wait at their job's driver, which knows if it has ended the job. Only the catalog knows that nobody else has.
 		if live, err := s.progress(ctx, inquiry{ID: id, Wait: time.Until(deadline)}); err == nil && maxWait > 0 && live.Job.State.Ended() {
@@ -59,7 +60,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 		if job.State == api.Queued && maxWait > 0 && s.askAdmitter(ctx, startPath, inquiry{ID: id, Wait: time.Until(deadline)}, &started) == nil && started {
 			pause = 0
 		}
-		if !time.Now().Before(deadline) || !sleep.For(ctx, pause) {
+		if !monotonic.Now().Before(deadline) || !sleep.For(ctx, pause) {
 			job.Seconds = s.Clock.Since(job.Submitted).Seconds()
 			return job, ctx.Err()
 		}

@@ -28,6 +28,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
@@ -96,7 +97,7 @@ type Service struct {
 
 // New returns a service, which should then be given Routes and be Run. The store must not be running yet.
 func New(c Config) *Service {
-	s := &Service{Config: c, started: time.Now(), largeListing: make(chan struct{}, 1), planning: semaphore.NewWeighted(planningTurns)}
+	s := &Service{Config: c, started: monotonic.Now(), largeListing: make(chan struct{}, 1), planning: semaphore.NewWeighted(planningTurns)}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.mu.drivers = map[string]*driver{}
 	s.worker = worker.New(worker.Config{

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -16,7 +17,7 @@ import (
 // only leaves the rest more to do.
 func (r *run) tend() {
 	if time.Since(r.reported) >= reportEvery {
-		r.reported = time.Now()
+		r.reported = monotonic.Now()
 		r.report(r.work.withLater(r.schedule.Left()))
 	}
 	if slow := r.slowDisks.Swap(nil); slow != nil {

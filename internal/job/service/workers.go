@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
@@ -45,7 +46,7 @@ func (r *run) gatherWorkers() error {
 	resumed := r.in(running)
 	r.enter(running)
 	r.workers = workers{
-		choice: r.work.plan, reported: time.Now(),
+		choice: r.work.plan, reported: monotonic.Now(),
 		joining: map[int]bool{}, joined: map[int]time.Duration{}, slots: map[int]int{}, dropped: map[int]bool{}, shunned: map[int]bool{},
 	}
 	needed := r.choice.Nodes
@@ -61,8 +62,8 @@ func (r *run) gatherWorkers() error {
 			r.join(node, !need, held)
 		}
 	}
-	grace := time.Now().Add(joinGrace)
-	for len(r.joining) > 0 && (resumed || time.Now().Before(grace)) {
+	grace := monotonic.Now().Add(joinGrace)
+	for len(r.joining) > 0 && (resumed || monotonic.Now().Before(grace)) {
 		if err := r.await(time.After(max(lookEvery, time.Until(grace)))); err != nil {
 			return err
 		}

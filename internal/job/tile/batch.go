@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -94,7 +95,7 @@ func (f *Fetcher) dispatch() {
 			continue
 		}
 		ctx, cancel := context.WithCancel(priority.WithDue(context.Background(), b.due))
-		b.began, b.cancel = time.Now(), cancel
+		b.began, b.cancel = monotonic.Now(), cancel
 		f.mu.open++
 		go f.send(ctx, b)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
@@ -213,7 +214,7 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 		spilled, written = spilled+int64(len(data)), append(written, set)
 	}
 	held := func(set *Set) bool { return set.readers > 0 }
-	for began := time.Now(); slices.ContainsFunc(written, held) && time.Since(began) < sendGrace; {
+	for began := monotonic.Now(); slices.ContainsFunc(written, held) && time.Since(began) < sendGrace; {
 		s.mu.Unlock()
 		time.Sleep(time.Millisecond)
 		s.mu.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 )
 
@@ -28,7 +29,7 @@ func (t *task) takeCore(ctx context.Context) error {
 func (t *task) resume(offCore func()) {
 	runtime.LockOSThread()
 	t.offCore, t.raise = offCore, priority.Compute(t.order.Due)
-	t.tookCore, t.tookCoreAt = time.Now(), threadTime()
+	t.tookCore, t.tookCoreAt = monotonic.Now(), threadTime()
 }
 
 // pause stops computing, and returns the function that gives up the core.
@@ -69,7 +70,7 @@ func (t *task) transfer(ctx context.Context, move func() error) error {
 func (t *task) readLocally(ctx context.Context, bytes int, read func() error) error {
 	quick := quickRead(bytes)
 	timed := func() error {
-		defer func(began time.Time) { t.slowRead = time.Since(began) > quick }(time.Now())
+		defer func(began time.Time) { t.slowRead = time.Since(began) > quick }(monotonic.Now())
 		return read()
 	}
 	if t.slowRead || t.offCore == nil || t.worker.cores.waitsBefore(t.order.Due) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -181,7 +182,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		saved = newSavedFiles(w.Store.Files, j.Saved)
 		work.Section.Read = saved.reader()
 	}
-	r := &run{Run: j.Run, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: time.Now(), done: map[flow.Task]Report{}}
+	r := &run{Run: j.Run, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -203,7 +204,7 @@ func (w *Worker) find(id Run, epoch int) (*run, error) {
 	if epoch < r.epoch {
 		return nil, errs.Conflict.Errorf("job %s has a new driver", id.Job)
 	}
-	r.heard = time.Now()
+	r.heard = monotonic.Now()
 	return r, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -42,7 +43,7 @@ func (s *services) Maintain(ctx context.Context, id int, m api.Maintenance) erro
 	if err != nil {
 		return err
 	}
-	for began := time.Now(); ; {
+	for began := monotonic.Now(); ; {
 		missed := s.missed()
 		err := s.store.BeginMaintenance(ctx, id, s.clock.Now().Add(length), func(others []int) error { return s.catalogCanSpare(ctx, id, others) })
 		if err == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/job/service"
@@ -75,7 +76,7 @@ type surveyor struct {
 // latest begins a survey if one is due, and waits a while for it. Failing that, it gives the one before.
 func (v *surveyor) latest(ctx context.Context, wait time.Duration) (survey, error) {
 	v.mu.Lock()
-	if v.running == nil && time.Now().After(v.next) {
+	if v.running == nil && monotonic.Now().After(v.next) {
 		v.running = make(chan struct{})
 		go v.run(context.WithoutCancel(ctx))
 	}
@@ -100,7 +101,7 @@ func (v *surveyor) latest(ctx context.Context, wait time.Duration) (survey, erro
 func (v *surveyor) run(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, longestSurvey)
 	defer cancel()
-	began := time.Now()
+	began := monotonic.Now()
 	taken, err := v.take(ctx)
 	rest := min(max(leastRest, restRatio*time.Since(began)), longestRest)
 	if err != nil {
@@ -109,7 +110,7 @@ func (v *surveyor) run(ctx context.Context) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	close(v.running)
-	v.running, v.next, v.began, v.last, v.failure = nil, time.Now().Add(rest), began, taken, err
+	v.running, v.next, v.began, v.last, v.failure = nil, monotonic.Now().Add(rest), began, taken, err
 }
 
 // askSurvey gets the janitor's latest survey, within a time.

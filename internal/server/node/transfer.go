@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // stallLimit is how long a client may send or take nothing, in the middle of a request or of its reply.
@@ -27,7 +28,7 @@ func (r *patientReader) Read(p []byte) (n int, _ error) {
 		return 0, r.ended
 	}
 	control := http.NewResponseController(r.w)
-	_ = control.SetReadDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
+	_ = control.SetReadDeadline(monotonic.Now().Add(stallLimit)) // fails only on a closed connection
 	n, r.ended = r.r.Body.Read(p)
 	if r.ended == io.EOF { //nolint:errorlint // io.Reader returns it bare
 		_ = control.SetReadDeadline(time.Time{})
@@ -47,10 +48,10 @@ func (w patientWriter) Write(p []byte) (int, error) {
 		return 0, context.Cause(w.ctx)
 	}
 	control, cut := http.NewResponseController(w.w), make(chan struct{})
-	_ = control.SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
+	_ = control.SetWriteDeadline(monotonic.Now().Add(stallLimit)) // fails only on a closed connection
 	stop := context.AfterFunc(w.ctx, func() {
 		defer close(cut)
-		_ = control.SetWriteDeadline(time.Now())
+		_ = control.SetWriteDeadline(monotonic.Now())
 	})
 	n, err := w.w.Write(p)
 	if !stop() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
@@ -70,7 +71,7 @@ func (c *conn) CloseIdle() {
 func (c *conn) start(ctx context.Context, p *portal) *execution {
 	ctx, unguard := c.server.Users.Guard(ctx, c.account.Name, c.account.Serial)
 	ctx, unlimit := c.session.Limit(ctx, p.statement)
-	e := &execution{began: time.Now()}
+	e := &execution{began: monotonic.Now()}
 	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	var stop func()
 	e.next, stop = iter.Pull2(c.session.Run(e.ctx, p.statement, p.params))

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
@@ -101,7 +102,7 @@ func (s *Scanner) run(ctx context.Context, snap *read.Snapshot, tasks []task, co
 	d := newDispatch(tasks, func(node int) bool { return s.live(node) && !s.peers.Suspect(node) })
 	ended := make(chan attempt)
 	start := func(i, node int) {
-		a, p := attempt{task: i, node: node, began: time.Now()}, &d.states[i]
+		a, p := attempt{task: i, node: node, began: monotonic.Now()}, &d.states[i]
 		p.tried, p.running, p.began = append(p.tried, node), p.running+1, a.began
 		d.flying[i], d.busy[node] = true, d.busy[node]+1
 		if node == lastResort {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -62,14 +63,14 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
 			if k.restore(ctx, c, p.Size, groups.Locate(p).Copies) != nil {
-				k.hopeless.Add(c.File, time.Now())
+				k.hopeless.Add(c.File, monotonic.Now())
 				hurt = append(hurt, o.Holdings[id])
 			}
 		}
 	})
 	if unread != nil {
 		for name := range names {
-			k.hopeless.Add(name, time.Now())
+			k.hopeless.Add(name, monotonic.Now())
 		}
 		hurt = slices.Collect(maps.Values(o.Holdings))
 	}

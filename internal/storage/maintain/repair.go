@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -157,7 +158,7 @@ func (r *repairer) startDue(ctx context.Context) {
 	roster := r.files.Roster()
 	var due []share
 	for sh, state := range r.states {
-		if !state.busy && time.Now().After(state.due) && r.needsWork(roster, sh, state) {
+		if !state.busy && monotonic.Now().After(state.due) && r.needsWork(roster, sh, state) {
 			due = append(due, sh)
 		}
 	}
@@ -207,7 +208,7 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
 	if state.waiting { // the home that finishes last commits, so this is only for one that never does
 		state.patience = min(state.patience+1, retryPaces)
-		state.failures, state.due = 0, time.Now().Add(time.Duration(state.patience)*r.versions.Pace)
+		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(state.patience)*r.versions.Pace)
 		return
 	}
 	if err == nil {
@@ -217,7 +218,7 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	if state.failures++; state.failures == 3 && ctx.Err() == nil { // the first are often a node that is stopping
 		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", err)
 	}
-	state.due = time.Now().Add(time.Duration(min(state.failures, retryPaces)) * r.versions.Pace)
+	state.due = monotonic.Now().Add(time.Duration(min(state.failures, retryPaces)) * r.versions.Pace)
 }
 
 // repair takes a share's next step. It returns ErrRaced when it has changed the group's place, as another step follows.

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -89,7 +90,7 @@ func (c *cache) read(ctx context.Context, p *Piece, spans []segment.Span, w io.W
 			close(e.filled)
 		}()
 	}
-	e.read = time.Now()
+	e.read = monotonic.Now()
 	e.expiry.Reset(CacheLasts)
 	c.mu.Unlock()
 	select {
@@ -157,7 +158,7 @@ func (c *cache) makeRoom(added *cached, free int64) bool {
 func (c *cache) empty() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shut = time.Now()
+	c.shut = monotonic.Now()
 	for key, e := range c.pieces {
 		c.remove(key, e)
 		c.emptied = c.shut

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // feed is the bytes of a piece, which may still be being made, from start to end.
@@ -81,7 +83,7 @@ func (c *cursor) Lend(n int) ([]byte, error) {
 	end := min(c.at+n, len(c.data))
 	if made := c.wanting(end); made != nil {
 		c.meter.pause()
-		began := time.Now()
+		began := monotonic.Now()
 		select {
 		case <-made:
 		case <-c.ctx.Done():

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -37,7 +38,7 @@ var ErrEveryCopyBad = fmt.Errorf("%w", ErrNoCopy)
 func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte) error {
 	turns := s.byPromise(ctx, held)
 	timeout := s.reads.timeout(totalLen(parts), leastReadTimeout)
-	deadline := time.Now().Add(timeout + hung)
+	deadline := monotonic.Now().Add(timeout + hung)
 	var failures []string
 	verdict := ErrEveryCopyBad
 	var stuck []Copy // those that failed at the present byte
@@ -63,7 +64,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case slow && time.Now().Before(deadline):
+		case slow && monotonic.Now().Before(deadline):
 			s.reads.shun(from.Segment)
 			turns, timeout = append(turns, from), 2*timeout
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
@@ -66,7 +67,7 @@ func (s *Store) Roster() *Roster {
 			}
 			if number, ok := strings.CutPrefix(e.Key, cutOffPrefix); ok {
 				node, _ := strconv.Atoi(number) // CutOffKey wrote it
-				if since, _ := s.cutOffSeen.LoadOrStore(e.Same(), time.Now()); s.members.Boot(node) == string(e.Value) {
+				if since, _ := s.cutOffSeen.LoadOrStore(e.Same(), monotonic.Now()); s.members.Boot(node) == string(e.Value) {
 					r.cutOff[node] = since.(time.Time)
 				}
 				continue

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -35,7 +36,7 @@ func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed func(owner uint64)) {
 	owners := seg.Owners()
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	share, due := min(scrubPaces*s.pace/time.Duration(1+seg.Status().Files), s.pace), time.Now()
+	share, due := min(scrubPaces*s.pace/time.Duration(1+seg.Status().Files), s.pace), monotonic.Now()
 	for _, owner := range owners {
 		for name, size := range seg.Files(owner) {
 			if due = due.Add(share); !sleep.For(ctx, time.Until(due)) {

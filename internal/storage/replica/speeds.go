@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -55,7 +57,7 @@ func (s *speeds) begin(site Site, bytes int64) (end func(ok bool, idle time.Dura
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.of(site.Segment).busy++
-	start := time.Now()
+	start := monotonic.Now()
 	return func(ok bool, idle time.Duration) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -72,7 +74,7 @@ func (s *speeds) begin(site Site, bytes int64) (end func(ok bool, idle time.Dura
 		}
 		seg.cost = (seg.cost + cost) / 2
 		if took > noticeable && min(cost, seg.cost) > s.typical+math.Log(slowFactor) {
-			seg.slowUntil = time.Now().Add(slowFor)
+			seg.slowUntil = monotonic.Now().Add(slowFor)
 		}
 	}
 }
@@ -82,14 +84,14 @@ func (s *speeds) shun(segment int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg := s.of(segment)
-	seg.shunnedUntil = time.Now().Add(slowFor)
+	seg.shunnedUntil = monotonic.Now().Add(slowFor)
 	seg.slowUntil = seg.shunnedUntil
 }
 
 func (s *speeds) shunned(segment int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Now().Before(s.of(segment).shunnedUntil)
+	return monotonic.Now().Before(s.of(segment).shunnedUntil)
 }
 
 // state tells whether a segment is slow, and how many transfers it has in hand.
@@ -97,7 +99,7 @@ func (s *speeds) state(segment int) (slow bool, busy int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if seg := s.segments[segment]; seg != nil {
-		return time.Now().Before(seg.slowUntil), seg.busy
+		return monotonic.Now().Before(seg.slowUntil), seg.busy
 	}
 	return false, 0
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -150,13 +151,13 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		if p.Copies = finished(attempts); len(p.Copies) >= wanted && complete == nil {
 			return p, nil
 		}
-		if len(p.Copies) < wanted && (complete == nil && time.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
+		if len(p.Copies) < wanted && (complete == nil && monotonic.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
 			return Piece{}, s.cannotWrite(attempts)
 		}
 		select {
 		case <-complete:
 			p.Sum, complete = sum(), nil
-			stall, deadline = time.After(timeout), time.Now().Add(2*timeout+hung)
+			stall, deadline = time.After(timeout), monotonic.Now().Add(2*timeout+hung)
 		case o := <-outcomes:
 			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
 				s.writes.shun(o.Segment)

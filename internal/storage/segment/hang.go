@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -32,7 +33,7 @@ func (s *Segment) Probe() (returned bool) {
 	}
 	if s.probing == nil {
 		done := make(chan bool, 1)
-		s.probing, s.probeDue = done, time.Now().Add(disk.HangLimit)
+		s.probing, s.probeDue = done, monotonic.Now().Add(disk.HangLimit)
 		go func() { done <- s.examine() }()
 	}
 	select {
@@ -56,14 +57,14 @@ func (s *Segment) writesHang() bool {
 	}
 	switch {
 	case t.ended == nil && time.Since(t.looked) > trialGap:
-		*t = trial{ended: make(chan struct{}), looked: time.Now(), syncs: syncs}
+		*t = trial{ended: make(chan struct{}), looked: monotonic.Now(), syncs: syncs}
 		go s.tryWrite(t.ended)
 	case t.ended != nil && t.waited <= writeHangLimit:
 		t.waited += min(time.Since(t.looked), disk.HangLimit) // a longer step is a pause of this process
 		if syncs != t.syncs {
 			t.waited = 0
 		}
-		t.looked, t.syncs = time.Now(), syncs
+		t.looked, t.syncs = monotonic.Now(), syncs
 	}
 	return t.ended != nil && t.waited > writeHangLimit
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 )
 
@@ -101,7 +102,7 @@ func (q *queue) admit() {
 }
 
 func (q *queue) addRunning(n int) {
-	now := time.Now()
+	now := monotonic.Now()
 	if q.running > 0 {
 		q.busy += now.Sub(q.changed)
 	}

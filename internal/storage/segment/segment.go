@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -97,7 +98,7 @@ func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}}
 	s.names.ioLock, s.indexing.ioLock, s.renaming = make(ioLock, 1), make(ioLock, 1), make(ioLock, 1)
 	s.awake, s.hang = context.WithCancelCause(context.Background())
-	s.failure, s.trial.looked = errors.New("it is not mounted"), time.Now()
+	s.failure, s.trial.looked = errors.New("it is not mounted"), monotonic.Now()
 	s.Probe()
 	return s
 }

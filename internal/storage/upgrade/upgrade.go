@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -44,7 +45,7 @@ func New(versions *version.Store) *Upgrader {
 func (u *Upgrader) Step(ctx context.Context) error {
 	const retryPaces = 15
 	s := u.versions
-	if u.done || time.Now().Before(u.due) {
+	if u.done || monotonic.Now().Before(u.due) {
 		return nil
 	}
 	completed, err := s.Catalog.Get(ctx, completedKey)
@@ -53,7 +54,7 @@ func (u *Upgrader) Step(ctx context.Context) error {
 	}
 	// A version that can't be converted yet must not hold up the others.
 	if err := errors.Join(u.convertAll(ctx), u.completeAll(ctx)); err != nil {
-		u.due = time.Now().Add(retryPaces * s.Pace)
+		u.due = monotonic.Now().Add(retryPaces * s.Pace)
 		return err
 	}
 	if err := s.DeleteStrayTails(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -65,7 +66,7 @@ func (s *Store) UntilCommitted(ctx context.Context, try func() error) error {
 // Nothing's safety depends on it.
 func (s *Store) giveWay(ctx context.Context) error {
 	const longest, poll = 30 * time.Second, 50 * time.Millisecond
-	for start := time.Now(); time.Since(start) < longest; sleep.For(ctx, poll) {
+	for start := monotonic.Now(); time.Since(start) < longest; sleep.For(ctx, poll) {
 		waiting, _, err := s.Catalog.List(ctx, waitingPrefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
 		if err != nil || len(waiting) == 0 {
 			return err

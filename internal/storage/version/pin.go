@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -41,7 +42,7 @@ func (s *Store) Pin(ctx context.Context, ref signal.Ref) (unpin func(), err erro
 	unpin = func() {
 		s.pins.mu.Lock()
 		defer s.pins.mu.Unlock()
-		p.readers, p.lastUsed = p.readers-1, time.Now()
+		p.readers, p.lastUsed = p.readers-1, monotonic.Now()
 	}
 	// Even a shared key is looked up: it goes if the node loses its session.
 	e, err := s.Catalog.Get(ctx, pinsOf(ref)+p.holder)

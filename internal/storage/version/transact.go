@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -35,7 +36,7 @@ func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog
 // UntilSettled repeats try while it loses races.
 func UntilSettled(ctx context.Context, try func() error) error {
 	const leastTries = 100 // and for at least a minute, since somebody is winning each race
-	for i, start := 0, time.Now(); ; i++ {
+	for i, start := 0, monotonic.Now(); ; i++ {
 		if err := try(); !errors.Is(err, ErrRaced) || i >= leastTries && time.Since(start) > time.Minute {
 			return err
 		}

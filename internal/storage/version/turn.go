@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -39,8 +40,8 @@ func (t *turn) await(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	for before, moved := 0, time.Now(); ; {
-		asked := time.Now()
+	for before, moved := 0, monotonic.Now(); ; {
+		asked := monotonic.Now()
 		line, _, err := t.store.Catalog.List(ctx, t.line, catalog.ListOptions{KeysOnly: true})
 		if err != nil {
 			return err
@@ -54,7 +55,7 @@ func (t *turn) await(ctx context.Context) (err error) {
 			return nil
 		}
 		if len(ahead) != before {
-			before, moved = len(ahead), time.Now()
+			before, moved = len(ahead), monotonic.Now()
 		} else if time.Since(moved) > turnLasts*time.Duration(len(ahead)) {
 			var passed []catalog.Op
 			for _, e := range ahead[:min(len(ahead), catalog.MaxOps/2)] {
