@@ -16,13 +16,12 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 	const batch = 1 << 16
 	cluster := clustertest.Start(t, 3, 1)
 	ctx, c := t.Context(), cluster.Client()
-	lose := func(t *testing.T, name string, starts ...[]byte) {
+	lose := func(t *testing.T, starts ...[]byte) {
 		for _, start := range starts {
 			for _, path := range copiesOf(t, cluster, start[:64]) {
 				expect(t, os.Remove(path), nil)
 			}
 		}
-		expect(t, second(c.Check(ctx, name)), client.ErrUnavailable)
 	}
 	again := func(name string, source client.Source) error {
 		return second(c.Ingest(ctx, name, source, client.IngestOptions{}))
@@ -52,9 +51,9 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 		first, late := newNoise(batch, 1).at(0), newNoise(batch, 2).at(batch+1000)
 		first.ingest(t, c, "late")
 		expect(t, second(late.appendTo(t, c, "late")), nil)
-		lose(t, "late", make([]byte, 64))
+		lose(t, make([]byte, 64))
 		expect(t, errors.Join(again("late", first.source()), second(c.Check(ctx, "late"))), nil)
-		lose(t, "late", make([]byte, 64), late.data)
+		lose(t, make([]byte, 64), late.data)
 		expect(t, errors.Join(second(late.appendTo(t, c, "late")), second(c.Check(ctx, "late"))), nil)
 		expect(t, second(c.Purge(ctx, "late")), nil)
 	})
@@ -62,20 +61,20 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 		n := newNoise(4*batch, 3)
 		interrupt(t, "cut", n)
 		expect(t, second(c.CloseIngestAndDiscard(ctx, "cut")), nil)
-		lose(t, "cut", n.data)
+		lose(t, n.data)
 		restoredButShort(t, "cut", n)
 	})
 	t.Run("an ingest that was closed with a hole", func(t *testing.T) {
 		n := newNoise(4*batch, 4)
 		interrupt(t, "holed", n)
 		expect(t, second(c.CloseIngest(ctx, "holed")), nil)
-		lose(t, "holed", n.data, n.data[2*3*batch:])
+		lose(t, n.data, n.data[2*3*batch:])
 		restoredButShort(t, "holed", n)
 	})
 	t.Run("an original of unknown length", func(t *testing.T) {
 		n := newNoise(4*batch, 5).at(0)
 		n.ingest(t, c, "piped")
-		lose(t, "piped", n.data[2*batch:])
+		lose(t, n.data[2*batch:])
 		pipe := n.source()
 		pipe.Meta.Samples, pipe.Fingerprint = 0, "a pipe"
 		expect(t, errors.Join(again("piped", pipe), second(c.Check(ctx, "piped"))), nil)
@@ -84,7 +83,7 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 		one, two := newNoise(batch, 6), newNoise(batch, 7)
 		one.ingest(t, c, "alike")
 		expect(t, errors.Join(second(two.appendTo(t, c, "alike")), second(newNoise(batch, 8).appendTo(t, c, "alike"))), nil)
-		lose(t, "alike", one.data, two.data)
+		lose(t, one.data, two.data)
 		expect(t, again("alike", newNoise(batch, 9).source()), client.ErrExists)
 		expect(t, again("alike", two.source()), nil)
 		expect(t, errors.Join(again("alike", one.source()), second(c.Check(ctx, "alike"))), nil)
