@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -46,6 +47,12 @@ func newDraft(dir, database string) (*draft, error) {
 	if err := disk.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
 		return nil, err
 	}
+	free, _, err := disk.Space(dir)
+	if err != nil {
+		return nil, err
+	}
+	// On a disk that is nearly full, the database needs the room that the log would set aside.
+	wal.SegmentSizeBytes = min(wal.SegmentSizeBytes, max(free/32, 64<<10))
 	path := datadir.ToBackendFileName(dir)
 	if database != "" {
 		if err := copyDatabase(database, path); err != nil {
@@ -87,6 +94,16 @@ func checkTree(tx *bbolt.Tx) error {
 	})
 }
 
+// trim cuts off the 16 MiB hole at the end of a closed database. On some file systems etcd would fill it, by mapping it.
+func trim(path string) error {
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error { return os.Truncate(path, tx.Size()) })
+}
+
 // finish writes the membership and the log. The incarnation is Raft's cluster id, so incarnations never mix.
 //
 // A founder's log begins with a snapshot, so that each other member gets all of it or nothing. last is where it ends.
@@ -116,7 +133,7 @@ func (d *draft) finish(c recovery.Cluster, self uint64, founder bool) (last uint
 		schema.MustUnsafeSaveConfStateToBackend(serverLog(), tx, conf)
 	}
 	tx.Unlock()
-	if err := errors.Join(d.db.Close(), disk.SyncDir(datadir.ToSnapDir(d.dir))); err != nil {
+	if err := errors.Join(d.db.Close(), trim(datadir.ToBackendFileName(d.dir)), disk.SyncDir(datadir.ToSnapDir(d.dir))); err != nil {
 		return 0, err
 	}
 

@@ -225,3 +225,19 @@ func TestAFullDiskIsNotTakenForRot(t *testing.T) {
 		t.Errorf("it ended as %+v, with error %v", state, err)
 	}
 }
+
+func TestASmallCatalogIsFoundedOnADiskWithLittleRoom(t *testing.T) {
+	onSmallDisk := func(dir string, command ...string) *exec.Cmd {
+		const script = `mkdir "$0" && mount -t tmpfs -o size=2m tmpfs "$0" && exec "$@"`
+		return exec.Command("unshare", slices.Concat([]string{"--map-root-user", "--mount", "sh", "-c", script, dir}, command)...)
+	}
+	if err := onSmallDisk(filepath.Join(t.TempDir(), "probe"), "true").Run(); err != nil {
+		t.Skip("a disk can't be mounted in a namespace: ", err)
+	}
+	source, want := cutLog(t)
+	founder := onSmallDisk(source+"-founded", must(os.Executable()))
+	founder.Env = append(os.Environ(), sourceEnv+"="+source)
+	if got, err := founder.CombinedOutput(); string(got) != want {
+		t.Errorf("it ended with %v: %.500s", err, got)
+	}
+}
