@@ -104,7 +104,6 @@ func New(c Config) *Service {
 		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Scratch: c.Scratch, Current: s.current,
 	})
 	c.Store.CountUnfinished(s.savedWork)
-	c.Members.GiveWayWhenCutOff(c.Peers.Suspect)
 	return s
 }
 

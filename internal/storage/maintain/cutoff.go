@@ -34,6 +34,11 @@ func (k *Keeper) reach(ctx context.Context, node int) (bool, error) {
 	return !errors.Is(k.peers.Call(call, node, rollCallPath, struct{}{}, nil), rpc.ErrUnreachable), ctx.Err()
 }
 
+// cutOffFrom reports whether calls between this node and another fail, in either direction.
+func (k *Keeper) cutOffFrom(node int) bool {
+	return k.peers.Suspect(node) || k.files.Roster().CutOff(k.versions.Node)
+}
+
 // findCutOff marks the nodes with a lease that can't be reached, and unmarks those that can again.
 func (j *janitor) findCutOff(ctx context.Context) error {
 	s, roster := j.versions, j.files.Roster()

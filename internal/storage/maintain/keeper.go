@@ -89,6 +89,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
 	k.repairer.Keeper, k.lost.Keeper = k, k
 	k.CountUnfinished(k.loads)
+	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	return k

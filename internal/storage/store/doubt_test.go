@@ -325,3 +325,19 @@ func TestANodeThatIsDownIsNotSparedBesideAnEmptyOne(t *testing.T) {
 	c.run(0, 2, 3).awaitAudits()
 	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, nil))
 }
+
+func TestAJanitorThatCannotBeCalledGivesWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	var first int
+	c.eventually(func() error {
+		var ok bool
+		first, ok = c.stores[0].Janitor()
+		return errIf(!ok)
+	})
+	c.routes[first].Store(nil)
+	c.eventually(func() error {
+		now, ok := c.stores[0].Janitor()
+		return errIf(!ok || now == first)
+	})
+}
