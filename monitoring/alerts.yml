@@ -11,12 +11,13 @@ groups:
           description: "`chirpdb cluster status` names the versions and nodes. Bring those back, or else ingest the original again."
 
       - alert: ChirpDBCatalogDown
-        expr: max by (job) (chirpdb_catalog_up) == 0
+        # A node gives no metrics until it has reached the catalog once, since that has the users.
+        expr: max by (job) (chirpdb_catalog_up or up{job="chirpdb"} * 0) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No node can reach the catalog, so nothing can be read or written."
-          description: "Start a majority of its members."
+          summary: "No node reports that it can reach the catalog, without which nothing can be read or written."
+          description: "Start a majority of its members. `chirpdb list` says what it waits for."
 
       - alert: ChirpDBRowsAtRisk
         expr: |

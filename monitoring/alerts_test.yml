@@ -6,6 +6,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="chirpdb",instance="b"}', values: '0x40 1x10'}
+      - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1x60'}
+      - {series: 'chirpdb_survey_age_seconds{job="chirpdb",instance="a"}', values: '1x60'}
       - {series: 'chirpdb_nodes{job="chirpdb",instance="a",state="down"}', values: '1x40 0x10'}
       - {series: 'chirpdb_nodes{job="chirpdb",instance="a",state="maintenance"}', values: '0x50'}
       - {series: 'chirpdb_rows_at_risk{job="chirpdb",instance="a"}', values: '9x35 0x15'}
@@ -19,6 +21,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="chirpdb",instance="b"}', values: '0x60'}
+      - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1x60'}
+      - {series: 'chirpdb_survey_age_seconds{job="chirpdb",instance="a"}', values: '1x60'}
       - {series: 'chirpdb_nodes{job="chirpdb",instance="a",state="down"}', values: '0x40 1x20'}
       - {series: 'chirpdb_nodes{job="chirpdb",instance="a",state="maintenance"}', values: '1x40 0x20'}
       - {series: 'chirpdb_rows_at_risk{job="chirpdb",instance="a"}', values: '9x60'}
@@ -49,6 +53,16 @@ tests:
       - {expr: *firing, eval_time: 3m, exp_samples: [{labels: '{alertname="ChirpDBCatalogDown"}', value: 1}]}
       - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="ChirpDBCatalogDown"}', value: 1}, {labels: '{alertname="ChirpDBSurveyMissing"}', value: 1}]}
       - {expr: *firing, eval_time: 18m, exp_samples: []}
+
+  - name: too few nodes return after a power cut
+    interval: 1m
+    input_series:
+      - {series: 'up{job="chirpdb",instance="a"}', values: '1 0x3 1x3'}
+      - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1 stale _x3 1x3'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - {expr: *firing, eval_time: 3m, exp_samples: [{labels: '{alertname="ChirpDBCatalogDown"}', value: 1}]}
+      - {expr: *firing, eval_time: 6m, exp_samples: []}
 
   - name: a disk fills, fails and is replaced
     interval: 1m

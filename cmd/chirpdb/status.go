@@ -90,7 +90,13 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 		return s, nil
 	}
 	if dir.Adopt(health.Nodes) {
-		return statusOf(ctx, dir)
+		if statuses, err = dir.Status(ctx); err != nil {
+			return s, err
+		}
+		s.Nodes = nil
+		for _, n := range statuses {
+			s.Nodes = append(s.Nodes, nodeStatus{Status: n})
+		}
 	}
 	s.Storage = &health.StorageHealth
 	for i, n := range s.Nodes {

@@ -8,4 +8,6 @@
 
 **Cost.** A few keys in the catalog. A node that really is gone may need `cluster remove` again.
 
-**Tests.** `TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce`, `TestASecondRestoreKeepsANodeThatTheFirstPutBack`.
+**Tests.** `TestAddingANodeRetiresNoneThatARestorePutBack`, `TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce`, `TestASecondRestoreKeepsANodeThatTheFirstPutBack`.
+
+**On the way.** `cluster status` then failed on such a node, since it asked through one that its credential did not list.

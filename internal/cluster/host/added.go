@@ -25,6 +25,15 @@ type added struct {
 	Nodes  []member.Node `json:"nodes"`
 }
 
+// addedPaths returns where the list is kept. One copy is beside the catalog's directory, since it matters most when that is lost.
+func (c Config) addedPaths() []string {
+	paths := []string{filepath.Join(c.Dir, addedFile)}
+	if c.Fixed != "" {
+		paths = append(paths, filepath.Join(filepath.Dir(c.Fixed), addedFile))
+	}
+	return paths
+}
+
 // noteAdded keeps addedFile up to date.
 func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 	same := func(a, b member.Node) bool {
@@ -37,7 +46,9 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 		}
 		text, err := checkedJSON(added{addedFormat, nodes})
 		if err == nil {
-			err = disk.WriteFile(filepath.Join(h.cfg.Dir, addedFile), text)
+			for _, path := range h.cfg.addedPaths() {
+				err = errors.Join(err, disk.WriteFile(path, text))
+			}
 		}
 		if err != nil {
 			slog.Warn("noting the nodes that have been added", "error", err)
@@ -50,15 +61,17 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 
 // known returns every node that this one has heard of.
 func (c Config) known() []member.Node {
-	var a added
-	if err := readChecked(filepath.Join(c.Dir, addedFile), &a); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("ignoring an unreadable list of added nodes", "error", err)
-		a = added{}
-	}
 	nodes := slices.Clone(c.Nodes)
-	for _, n := range a.Nodes {
-		if n.ID == len(nodes) {
-			nodes = append(nodes, n)
+	for _, path := range c.addedPaths() {
+		var a added
+		if err := readChecked(path, &a); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("ignoring an unreadable list of added nodes", "error", err)
+			continue
+		}
+		for _, n := range a.Nodes {
+			if n.ID == len(nodes) {
+				nodes = append(nodes, n)
+			}
 		}
 	}
 	return nodes

@@ -89,9 +89,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer lock.Close()
-	toSelf := rpc.NewPeers(c.ID, c.Identity, func(int) string { return string(c.Self().Address) }).Over(c.Env.Dial)
-	defer toSelf.Close()
-	if err := c.refuseClone(ctx, toSelf); err != nil {
+	bySettings := rpc.NewPeers(c.ID, c.Identity, func(node int) string { return string(c.Nodes[node].Address) }).Over(c.Env.Dial)
+	defer bySettings.Close()
+	if err := c.refuseClone(ctx, bySettings, firstWitnesses); err != nil {
 		return err
 	}
 	if c.disks, err = c.findDisks(); err != nil {
@@ -132,7 +132,7 @@ func Run(ctx context.Context, c Config) error {
 		return n.work(working)
 	})
 	group.Go(func() error { return n.host.AwaitRefusal(working) })
-	group.Go(func() error { return c.leaveIfClone(working, toSelf) })
+	group.Go(func() error { return c.leaveIfClone(working, bySettings) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -178,6 +178,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	n.host.Advise(s.peers)
 	defer s.peers.Close()
 	s.clock = clock.New(time.Now, s.peers, s.members)
+	n.host.UseClock(s.clock.Now)
 	_, _, _ = s.clock.Bounds(ctx) // sets the clock before it stamps anything; if no node answers, Run tries again
 	err = member.Persist(ctx, "reading the users", func() (err error) {
 		s.users, err = user.New(ctx, cat, n.FirstUser)
@@ -210,6 +211,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	picture.Routes(s.routes)
 	s.jobs.Routes(s.routes)
 	s.routes.Handle("POST "+config.RenewPath, rpc.JSON(s.renewUser))
+	s.routes.Handle("POST "+witnessPath, rpc.JSON(s.witness))
 	s.routes.Handle("POST "+surveyPath, rpc.JSON((&surveyor{take: s.takeSurvey}).latest))
 	s.publicRoutes()
 
