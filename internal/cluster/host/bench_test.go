@@ -225,7 +225,7 @@ func (c *cluster) crowd(ctx context.Context, nodes int) time.Duration {
 	return timed(func() {
 		for node := len(c.nodes); node < nodes; node++ {
 			client := c.client(node)
-			joins.Go(func() { must(member.Join(ctx, client, node)) })
+			joins.Go(func() { must(member.Join(ctx, client, node, 0)) })
 		}
 		joins.Wait()
 	})

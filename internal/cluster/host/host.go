@@ -202,7 +202,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		return nil, err
 	}
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
-	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
+	view, err := member.Join(ctx, h.catalog, h.cfg.Node, h.cfg.Identity.Self().Generation())
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func TestOnlyANodeThatRefusesConnectionsIsEvictedAndOnlyOnce(t *testing.T) {
 	want(t, member.Seed(ctx, c, member.Layout([]member.Addrs{{}, {Addr: port.Addr().String()}, {}}, 1)), nil)
 	var views [3]*member.View
 	for _, id := range []int{1, 0, 2} {
-		views[id], err = member.Join(ctx, catalogtest.Client(t, id, server), id)
+		views[id], err = member.Join(ctx, catalogtest.Client(t, id, server), id, 0)
 		want(t, err, nil)
 	}
 	claimed := func() int64 {

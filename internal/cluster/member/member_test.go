@@ -69,7 +69,7 @@ func TestRegistry(t *testing.T) {
 	want(t, v.Drain(ctx, 1), nil)
 	want(t, v.Remove(ctx, 1), nil)
 	want(t, v.Activate(ctx, 1), errs.Conflict)
-	_, err = member.Join(ctx, c.Catalogs[0], 1)
+	_, err = member.Join(ctx, c.Catalogs[0], 1, 0)
 	want(t, err, errs.Conflict)
 
 	want(t, v.SetFailed(ctx, 1, true), nil)
@@ -108,7 +108,7 @@ func TestARunningNodeIsNotReplacedOnTheWordOfAStaleView(t *testing.T) {
 	c := membertest.New(t, 3, 1)
 	c.Stop(2)
 	following, freeze := context.WithCancel(t.Context())
-	stale, err := member.Join(following, c.Catalogs[0], 0)
+	stale, err := member.Join(following, c.Catalogs[0], 0, 0)
 	freeze()
 	want(t, err, nil)
 	c.Start(2)

@@ -20,7 +20,7 @@ func TestARunningNodeTakesTheTimeoutsOfAClusterThatHasGrown(t *testing.T) {
 	ctx, server := t.Context(), catalogtest.Start(t)
 	c, nodes := catalogtest.Client(t, 0, server), member.Layout(make([]member.Addrs, 1000), 1)
 	want(t, member.Seed(ctx, c, nodes[:3]), nil)
-	view, err := member.Join(ctx, c, 0)
+	view, err := member.Join(ctx, c, 0, 0)
 	want(t, err, nil)
 	var added []catalog.Op
 	for _, n := range nodes[3:] {

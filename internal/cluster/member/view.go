@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,9 +44,10 @@ type state struct {
 
 // Join announces that node self is alive, and keeps doing so until ctx ends or the
 // catalog is closed. It waits for the catalog, and fails for a node that was removed.
-// It keeps the catalog told of the cluster's size.
-func Join(ctx context.Context, c *catalog.Catalog, self int) (*View, error) {
-	v := &View{catalog: c, self: self, boot: rand.Text()}
+// It keeps the catalog told of the cluster's size. generation is that of the node's certificate:
+// once the node has been replaced, this process counts as down, whatever it claims.
+func Join(ctx context.Context, c *catalog.Catalog, self, generation int) (*View, error) {
+	v := &View{catalog: c, self: self, boot: rand.Text() + "." + strconv.Itoa(generation)}
 	v.state.Store(&state{changed: make(chan struct{})})
 	var own catalog.Entry
 	err := Persist(ctx, "waiting for the catalog", func() (err error) {
@@ -164,7 +166,7 @@ func (v *View) refresh() {
 			slog.Error("ignoring a node's record", "error", err)
 		}
 		boot, since := live[number], time.Time{} // live keys sort before node keys
-		if n.State == Removed {
+		if n.State == Removed || superseded(boot, n) {
 			boot = ""
 		}
 		if boot == "" {
@@ -181,6 +183,13 @@ func (v *View) refresh() {
 	v.catalog.Resize(Size(s.nodes))
 	v.state.Store(s)
 	close(old.changed)
+}
+
+// superseded reports whether a boot is of a machine that has been replaced as node n.
+func superseded(boot string, n Node) bool {
+	_, text, _ := strings.Cut(boot, ".")
+	generation, err := strconv.Atoi(text)
+	return err == nil && generation < n.Generation
 }
 
 // reach waits until the view shows a revision at which a member key was written.

@@ -72,6 +72,9 @@ type Peer struct {
 	node, generation int
 }
 
+// Generation returns how often a node had been replaced when its certificate was made.
+func (p Peer) Generation() int { return p.generation }
+
 // PeerOf returns who is on a connection accepted with the Server settings.
 func PeerOf(state *tls.ConnectionState) Peer { return peerOf(state.VerifiedChains[0][0]) }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Cluster holds each node's own client and view. Its calls return once every running node's view agrees.
@@ -53,7 +54,7 @@ func (c *Cluster) Start(id int) {
 		cancel()
 		client.Close()
 	}
-	view, err := member.Join(ctx, client, id)
+	view, err := member.Join(ctx, client, id, trust.Forever) // which no replacement supersedes
 	if err != nil {
 		c.t.Fatal(err)
 	}
