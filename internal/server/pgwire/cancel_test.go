@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -34,10 +35,27 @@ func TestAStatementThatWaitsForTheCatalogCanBeStopped(t *testing.T) {
 	expect(t, limited, "57014", "SELECT 1")
 	send(t, cancelled.Frontend(), &pgproto3.Query{String: "SELECT 1"})
 	p.await(t, 1, 2)
-	p.servers[0].cancelHere(cancellation{cancelled.PID(), cancelled.SecretKey()})
+	socket := p.secure(t, 0)
+	send(t, pgproto3.NewFrontend(socket, socket), &pgproto3.CancelRequest{ProcessID: cancelled.PID(), SecretKey: cancelled.SecretKey()})
+	_, _ = io.Copy(io.Discard, socket) // the server hangs up once it has acted
 	mend()
 	if got := answer(t, cancelled.Frontend()); got != "57014" {
 		t.Errorf("a statement that was cancelled while it waited gave %q", got)
+	}
+}
+
+func TestANodeWithoutTheCatalogTurnsClientsAwayBeforeTLS(t *testing.T) {
+	t.Parallel()
+	p := start(t)
+	p.cutOff(t)
+	socket, err := net.Dial("tcp", p.addrs[0])
+	must(t, err)
+	defer socket.Close()
+	front := pgproto3.NewFrontend(socket, socket)
+	send(t, front, &pgproto3.SSLRequest{})
+	reply, err := front.Receive()
+	if e, ok := reply.(*pgproto3.ErrorResponse); !ok || e.Code != "58000" {
+		t.Errorf("got %v, %v", reply, err)
 	}
 }
 

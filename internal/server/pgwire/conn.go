@@ -32,9 +32,10 @@ const (
 
 var errGone = errs.Unavailable.Errorf("the client has gone")
 
-// conn is one client's connection. Only work is used by other goroutines.
+// conn is one client's connection. Other goroutines use only host, key and work.
 type conn struct {
 	server  *Server
+	host    string // the client's
 	socket  net.Conn
 	backend *pgproto3.Backend
 	unsent  int
@@ -44,6 +45,8 @@ type conn struct {
 	key     []byte
 	session *sql.Session
 	codec   pg.Codec
+	// needsTypes is set for a client that can send a parameter only if it is told its type.
+	needsTypes bool
 	// end ends the session, with the cause that the client is told.
 	end context.CancelCauseFunc
 
@@ -68,6 +71,7 @@ func (s *Server) serve(node context.Context, socket net.Conn) {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(farewellLimit, func() { _ = socket.Close() }) })()
 
 	c := &conn{server: s, end: end, statements: map[string]*prepared{}, portals: map[string]*portal{}}
+	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // it has both
 	c.attach(socket, socket, maxLoginMessage)
 	err := c.converse(ctx)
 	if ctx.Err() != nil {

@@ -15,12 +15,16 @@ import (
 	"github.com/xdg-go/scram"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
 // maxLoginMessage bounds what is read from someone who is not yet known.
 const maxLoginMessage = 10_000
+
+// asyncpgEncoding is how asyncpg, and no other driver, spells its encoding.
+const asyncpgEncoding = "'utf-8'"
 
 // greet starts TLS, and returns the startup message. A cancel request may come
 // in clear text, as older clients send it, and ends the connection with io.EOF.
@@ -44,6 +48,9 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 			if secure {
 				return nil, pg.ProtocolViolation.Errorf("TLS has been started already")
 			}
+			if err := c.server.checkServing(ctx, c.host); err != nil {
+				return nil, err
+			}
 			if _, err = c.socket.Write([]byte{'S'}); err == nil {
 				socket := tls.Server(c.socket, c.server.tls)
 				c.attach(socket, socket, maxLoginMessage) // drops whatever was sent ahead in clear text
@@ -56,6 +63,29 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 			return nil, err
 		}
 	}
+}
+
+// checkServing fails if this node can't reach the catalog, and so could let nobody in. asyncpg tries its next node only if it is turned
+// away before TLS has begun. A host with a statement under way here is never turned away, since it may have come to cancel that.
+func (s *Server) checkServing(ctx context.Context, host string) error {
+	if s.isBusyFor(host) {
+		return nil
+	}
+	if _, err := s.Users.Account(ctx, config.Admin); !errors.Is(err, errs.NotFound) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) isBusyFor(host string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.sessions {
+		if c.host == host && c.work.Load() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // login authenticates the client, and opens its session.
@@ -86,6 +116,7 @@ func (c *conn) login(ctx context.Context) error {
 	if database := startup.Parameters["database"]; database != "" && database != name && database != sql.Database {
 		return pg.NoDatabase.Errorf("database %.40q does not exist: the only one is %s", database, sql.Database)
 	}
+	c.needsTypes = startup.Parameters["client_encoding"] == asyncpgEncoding
 	c.session = c.server.Service.Open(c.account.Caller, c)
 	if err := c.configure(startup.Parameters); err != nil {
 		return err

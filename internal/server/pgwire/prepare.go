@@ -153,7 +153,11 @@ func (c *conn) bind(m *pgproto3.Bind) error {
 	in := formats(m.ParameterFormatCodes)
 	in.check(len(p.oids))
 	for i, raw := range m.Parameters {
-		bound.params = append(bound.params, c.codec.Decode(p.oids[i], raw, in.of(i)))
+		oid := p.oids[i]
+		if in.of(i) == pgproto3.TextFormat && slices.Contains(p.Loose, i) {
+			oid = uint32(pg.Text)
+		}
+		bound.params = append(bound.params, c.codec.Decode(oid, raw, in.of(i)))
 	}
 	bound.size = p.size + int64(len(m.DestinationPortal)) + query.SizeOf(bound.params)
 	c.portals[m.DestinationPortal] = bound
@@ -172,7 +176,15 @@ func (c *conn) describe(m *pgproto3.Describe) {
 		return
 	}
 	p := c.statement(m.Name)
-	c.send(&pgproto3.ParameterDescription{ParameterOIDs: p.oids}, 4*len(p.oids))
+	oids := slices.Clone(p.oids)
+	if p.Statement != nil && !c.needsTypes {
+		// pgx converts a value to the type that it is told: a time.Duration would be so many nanoseconds, and
+		// a list an error. Told none, it sends the text of the value's own type.
+		for _, i := range p.Loose {
+			oids[i] = uint32(pg.Unknown)
+		}
+	}
+	c.send(&pgproto3.ParameterDescription{ParameterOIDs: oids}, 4*len(oids))
 	c.describeRows(p.Statement, nil)
 }
 

@@ -15,7 +15,7 @@ import (
 func (p *parser) alterUser() *Statement {
 	name := p.term(pg.Text)
 	p.Expect("set", "quota")
-	size := p.term(pg.Text)
+	size := p.looseTerm(pg.Text)
 	return p.administer("ALTER USER", "quotas", func(ctx context.Context, params []any) error {
 		quota := api.Quota{Name: name(params)}
 		if text := size(params); !strings.EqualFold(text, "none") {

@@ -34,14 +34,20 @@ type submission struct {
 func (s *submission) options() options {
 	all := options{"detach": &s.detach}
 	for _, o := range s.Options() {
-		if all[o.Name] = o.Field; o.As == api.AsDuration {
+		switch all[o.Name] = o.Field; {
+		case o.As == api.AsDuration:
 			all[o.Name] = (*lifetime)(o.Field.(*float64))
-		} else if o.As == api.AsPositive {
+		case o.As == api.AsPositive:
 			all[o.Name] = (*positive)(o.Field.(*float64))
-		} else if o.Range != nil {
+		case o.As == api.AsList:
+			all[o.Name] = (*textList)(o.Field.(*string))
+		case o.Range != nil:
 			all[o.Name] = listOrRange{o.Field.(*[]float64), o.Range}
+		case strings.Contains(o.Help, "[seconds]"):
+			all[o.Name] = (*seconds)(o.Field.(*float64))
 		}
 	}
+	all["from"], all["reference"] = (*instant)(&s.From), (*numberOrWord)(&s.Reference)
 	delete(all, "into") // which is a clause of its own
 	return all
 }

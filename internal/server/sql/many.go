@@ -83,7 +83,7 @@ func (s *Session) rowsOf(ctx context.Context, of subject, params []any) (all []n
 			case c.Name == "version":
 				item.name += "@" + c.Type.Format(value)
 			case value != nil:
-				item.others[c.Name] = c.Type.Format(value)
+				item.others[c.Name] = textOf(c.Type, value)
 			}
 		}
 		all = append(all, item)

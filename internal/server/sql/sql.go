@@ -62,7 +62,10 @@ func New(c Config) *Service {
 
 // Statement is a parsed statement of one session.
 type Statement struct {
-	Params  []pg.Type
+	Params []pg.Type
+	// Loose lists the parameters of no declared type that may have values of several. Run takes
+	// these as a string, if the client sends text. Params has the usual type, for one that must be told.
+	Loose   []int
 	Columns []pg.Column // nil if it returns no rows
 	// Tag names the command to the client, once it has run.
 	Tag string
@@ -113,6 +116,7 @@ func (s *Session) prepare(ctx context.Context, tokens *pg.Tokens, params []pg.Ty
 	p := &parser{Tokens: tokens, Session: s, parsing: ctx, params: params}
 	statement := p.statement()
 	p.ExpectEnd()
+	statement.Loose = p.loose
 	statement.Size = 3*tokens.Size() + p.querySize + 8*int64(len(p.params)) // a token may become a term
 	for _, typ := range p.params {
 		if typ == pg.Unknown {

@@ -36,10 +36,12 @@ func TestSQL(t *testing.T) {
 		run  func(*testing.T)
 	}{
 		{"jobs", s.jobs}, {"views", s.views}, {"errors", s.errors}, {"names", s.names}, {"transactions", s.transactions},
-		{"values", s.values}, {"portals", s.portals}, {"cancel", s.cancel}, {"startup", s.startup}, {"logins", s.logins}, {"owners", s.owners},
+		{"values", s.values}, {"options", s.options}, {"asyncpg", s.asyncpg}, {"column order", s.columnOrder},
+		{"portals", s.portals}, {"cancel", s.cancel}, {"startup", s.startup}, {"logins", s.logins}, {"owners", s.owners},
 		{"scans", s.scans}, {"gaps", s.gaps}, {"one version", s.oneVersion}, {"psql", s.psql}, {"psycopg", s.psycopg}, {"command", s.command},
 		{"observations", s.observations}, {"night", s.night}, {"one revision", s.oneRevision}, {"outer joins", s.outerJoins},
-		{"many conditions", s.manyConditions}, {"drops what it saw", s.dropsWhatItSaw}, {"cancelled script", s.cancelledScript},
+		{"many conditions", s.manyConditions}, {"postgres", s.postgres},
+		{"drops what it saw", s.dropsWhatItSaw}, {"cancelled script", s.cancelledScript},
 		{"limits", s.limits}, {"mirrors", s.mirrors},
 	} {
 		t.Run(part.name, part.run)

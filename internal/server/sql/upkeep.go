@@ -12,7 +12,7 @@ import (
 )
 
 func (p *parser) alterNode() *Statement {
-	number, length := p.term(pg.Text), term(nil)
+	number, length := p.looseTerm(pg.Text), term(nil)
 	cancel := p.Accept("cancel", "maintenance")
 	if !cancel {
 		if p.Expect("maintain"); p.Accept("for") {

@@ -328,22 +328,25 @@ func (t *translator) seesUnit() bool {
 	return slices.ContainsFunc([]string{"year", "month", "day", "hour", "minute", "second"}, t.Peek(0).Is)
 }
 
+// TypeName takes the name of a type.
+func TypeName(t *pg.Tokens) pg.Type {
+	switch {
+	case t.Accept("double", "precision"):
+		return pg.Float8
+	case t.Accept("timestamp", "with", "time", "zone"):
+		return pg.Timestamp
+	case typeNames[t.Peek(0).Text] == pg.Unknown:
+		t.Fail(pg.Unsupported, "the types are boolean, smallint, integer, bigint, numeric, double precision, text, timestamptz and interval")
+	}
+	return typeNames[t.Name()]
+}
+
 // castTo takes the name of a type, and converts a value to it.
 func (t *translator) castTo(v value) value {
-	var to pg.Type
-	switch t.Accept("pg_catalog", "."); {
-	case t.Accept("regtype"):
+	if t.Accept("pg_catalog", "."); t.Accept("regtype") {
 		return t.scalar("regtype", []value{v})
-	case t.Accept("double", "precision"):
-		to = pg.Float8
-	case t.Accept("timestamp", "with", "time", "zone"):
-		to = pg.Timestamp
-	default:
-		if to = typeNames[t.Peek(0).Text]; to == pg.Unknown {
-			t.Fail(pg.Unsupported, "the types are boolean, smallint, integer, bigint, numeric, double precision, text, timestamptz and interval")
-		}
-		t.Name()
 	}
+	to := TypeName(t.Tokens)
 	if to == pg.Interval && t.seesUnit() {
 		t.Fail(pg.Unsupported, "a cast to interval takes no unit: put it inside the quotes, or AS before a name")
 	}

@@ -1,0 +1,171 @@
+package sql
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+)
+
+// options maps the names of a WITH clause to the fields that they set.
+type options map[string]any
+
+// with takes an optional WITH (name = value, ...), and returns the function that
+// sets the fields of a request's options. model shows which there are.
+func (p *parser) with(model options) func(params []any, fields options) {
+	if !p.Accept("with") {
+		return func([]any, options) {}
+	}
+	return p.optionList(model)
+}
+
+// optionList is with for a list that has no WITH before it, and can't be left out.
+func (p *parser) optionList(model options) func(params []any, fields options) {
+	given := map[string][]term{}
+	p.Expect("(")
+	p.List(func() {
+		name := p.Peek(0).Text
+		if model[name] == nil || given[name] != nil {
+			p.Fail(pg.Syntax, "expected one of these options, each at most once: %s", strings.Join(slices.Sorted(maps.Keys(model)), ", "))
+		}
+		p.Name()
+		given[name] = p.optionValues(model[name])
+	})
+	p.Expect(")")
+	return func(params []any, fields options) {
+		for name, terms := range given {
+			for _, value := range terms {
+				assign(fields[name], value(params))
+			}
+		}
+	}
+}
+
+func (p *parser) optionValues(field any) (terms []term) {
+	natural, many, take := pg.Text, false, p.looseTerm
+	switch field.(type) {
+	case *string, **string:
+		take = p.term
+	case *bool:
+		if natural = pg.Bool; !p.Sees("=") {
+			return []term{func([]any) string { return "true" }}
+		}
+	case *int, *int64:
+		natural = pg.Int8
+	case *float64, *seconds, *positive:
+		natural = pg.Float8
+	case *[]string:
+		many = true
+	case *[]int:
+		natural, many = pg.Int8, true
+	case *[]float64, listOrRange:
+		natural, many = pg.Float8, true
+	}
+	if p.Expect("="); !many || !p.Accept("(") {
+		return []term{take(natural)}
+	}
+	p.List(func() { terms = append(terms, take(natural)) })
+	p.Expect(")")
+	return terms
+}
+
+// These are fields that can be written in other ways than their types can.
+type (
+	// lifetime is a number of seconds that is written as an interval.
+	lifetime float64
+	// seconds is written as a number or as an interval.
+	seconds float64
+	// positive is seconds, of which 0 would be taken for the default.
+	positive float64
+	// instant is a time, or the seconds since a signal's start.
+	instant string
+	// numberOrWord is text that a driver may be given as a number.
+	numberOrWord string
+	// textList has commas between its items.
+	textList string
+)
+
+// unbraced takes apart the text of an array, as drivers send a list, if its items need no quotes or spaces.
+var unbraced = strings.NewReplacer("{", "", "}", "", `"`, "", " ", "")
+
+// listOrRange is a list of numbers that may be written as LO:HI:STEP.
+type listOrRange struct {
+	list *[]float64
+	span *string
+}
+
+// assign sets a field from text. The text of a list may have commas.
+func assign(field any, text string) {
+	switch field := field.(type) {
+	case *string:
+		*field = text
+	case **string:
+		*field = &text
+	case **api.Date:
+		*field = new(api.Date)
+		if err := (*field).Set(text); err != nil {
+			pg.BadParameter.Raise("%s", err)
+		}
+	case *numberOrWord:
+		*field = numberOrWord(text)
+	case *textList:
+		if *field = textList(text); strings.HasPrefix(text, "{") {
+			*field = textList(unbraced.Replace(text))
+		}
+	case *instant: // SQL writes a space before the time of day
+		*field = instant(strings.Replace(strings.TrimSuffix(text, secondsUnit), " ", "T", 1))
+	case *[]string: // of users' names
+		if *field = append([]string{}, *field...); unbraced.Replace(text) != "" {
+			assignEach(field, unbraced.Replace(text))
+		}
+	case *bool:
+		*field = pg.Bool.Parse(text).(bool)
+	case *int:
+		*field = int(pg.Int4.Parse(text).(int64))
+	case *int64:
+		*field = pg.Int8.Parse(text).(int64)
+	case *float64: // by way of numeric, which is finite
+		*field = pg.Numeric.Cast(pg.Numeric.Parse(text), pg.Float8).(float64)
+	case *positive:
+		if assign((*seconds)(field), text); *field <= 0 {
+			pg.BadParameter.Raise("%.40s is not positive: give a number above 0, or leave the option out", text)
+		}
+	case *seconds:
+		if _, err := strconv.ParseFloat(strings.TrimSpace(text), 64); errors.Is(err, strconv.ErrSyntax) {
+			*field = seconds(pg.Interval.Parse(text).(int64)) / pg.Second
+		} else {
+			assign((*float64)(field), text)
+		}
+	case *lifetime:
+		if *field = lifetime(pg.Interval.Parse(text).(int64)) / pg.Second; *field <= 0 {
+			pg.BadParameter.Raise("keep must be positive, such as '12h' or '7d'")
+		}
+	case *[]int:
+		assignEach(field, text)
+	case *[]float64:
+		assignEach(field, text)
+	case listOrRange:
+		if !strings.Contains(text, ":") {
+			assignEach(field.list, text)
+		} else if *field.span == "" {
+			*field.span = text
+		} else {
+			pg.BadParameter.Raise("a job takes one range")
+		}
+	}
+}
+
+func assignEach[T any](list *[]T, text string) {
+	if strings.HasPrefix(text, "{") {
+		text = unbraced.Replace(text)
+	}
+	for item := range strings.SplitSeq(text, ",") {
+		var value T
+		assign(&value, item)
+		*list = append(*list, value)
+	}
+}

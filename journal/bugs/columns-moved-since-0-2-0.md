@@ -1,0 +1,8 @@
+# Columns of SQL's views moved after 0.2.0
+
+- **Found by.** A model tester that had written none of the code.
+- **How it showed.** 13 columns of `versions`, `jobs`, `queue` and `nodes` are at other places than in 0.2.0, though the changelog said that new ones were at the ends.
+- **Cause.** Views share lists of columns, and new ones were added to lists that others follow.
+- **Decision.** 0.3.0 is released with the present order. Moving the columns back would give its programs the same wrong answers, so the order stays, and the upgrade step names the columns. The tester's script therefore still fails.
+- **Fix.** A test holds every view and function to 0.3.0's order. It at once found that `maker` had moved the last column of `near`; that has been mended.
+- **Test.** `TestSQL/column_order`.
