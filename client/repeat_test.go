@@ -32,7 +32,12 @@ func losingADelete(t *testing.T, c *clustertest.Cluster, lost func(deliver func(
 
 // losing is losingADelete for any method. The request may be delivered at any later time.
 func losing(t *testing.T, c *clustertest.Cluster, method string, lost func(deliver func())) *client.Client {
-	credential, err := config.OpenCredential(c.Dir)
+	return losingAs(t, c, c.Dir, method, lost)
+}
+
+// losingAs is losing for the user whose credential is in a directory.
+func losingAs(t *testing.T, c *clustertest.Cluster, userDir, method string, lost func(deliver func())) *client.Client {
+	credential, err := config.OpenCredential(userDir)
 	expect(t, err, nil)
 	node, err := config.OpenNode(c.NodeDir(0))
 	expect(t, err, nil)
@@ -190,6 +195,11 @@ func aRepeatHasTheFirstOutcome(t *testing.T, cluster *clustertest.Cluster) {
 	if info, err := admin.Info(ctx, "twice.copy"); err != nil || terms.Owner != "heir" || info.Owner != "admin" {
 		t.Errorf("it was given to %s, and belongs to %s: %v", terms.Owner, info.Owner, err)
 	}
+
+	// Nor is it denied to a user whose signal it no longer is.
+	newNoise(100, 21).ingest(t, cluster.User("giver"), "gift")
+	giving = losingAs(t, cluster, cluster.UserDir("giver"), http.MethodPost, func(deliver func()) { deliver() })
+	expect(t, second(giving.Set(ctx, client.SetRequest{Signal: "gift", Owner: "heir"})), nil)
 
 	expect(t, second(admin.AddProject(ctx, "twice")), nil)
 	expect(t, unheard(http.MethodDelete).RemoveProject(ctx, "twice"), nil)

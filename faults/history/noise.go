@@ -16,6 +16,9 @@ type Noise struct {
 	NPol  int    `json:"npol"`
 	// GapEvery is how many samples apart the gaps in its first stream start, or 0 if it has none.
 	GapEvery int64 `json:"gap_every,omitempty"`
+	// Samples [HoleFrom, HoleTo) are never sent, so closing the ingest must make them a gap in every stream. It then has no others.
+	HoleFrom int64 `json:"hole_from,omitempty"`
+	HoleTo   int64 `json:"hole_to,omitempty"`
 }
 
 // gapLength is how many samples each gap has.
@@ -23,10 +26,13 @@ const gapLength = 777
 
 // Gaps returns the gaps that its first so many samples have within a box, which may reach far past their ends.
 func (n Noise) Gaps(samples int64, box client.Box) (gaps []client.Gap) {
+	box.From, box.To = max(box.From, 0), min(box.To, samples)
+	if from, to := max(box.From, n.HoleFrom), min(box.To, n.HoleTo); from < to {
+		return []client.Gap{{Stream: box.Stream, Streams: box.Streams, From: from, To: to}}
+	}
 	if n.GapEvery == 0 || box.Stream > 0 {
 		return nil
 	}
-	box.From, box.To = max(box.From, 0), min(box.To, samples)
 	for end := (box.From/n.GapEvery + 1) * n.GapEvery; max(end-gapLength, box.From) < box.To; end += n.GapEvery {
 		gaps = append(gaps, client.Gap{Streams: 1, From: max(end-gapLength, box.From), To: min(end, box.To)})
 	}
@@ -49,7 +55,7 @@ func (n Noise) Read(_ context.Context, box client.Box, dst []byte) error {
 		for from, to := range box.Runs() {
 			for i := from; i < to; i++ {
 				bits := mix(origin + uint64(i))
-				if n.GapEvery > 0 && box.Stream+stream == 0 && i%n.GapEvery >= n.GapEvery-gapLength {
+				if n.HoleFrom <= i && i < n.HoleTo || n.GapEvery > 0 && box.Stream+stream == 0 && i%n.GapEvery >= n.GapEvery-gapLength {
 					bits = 0
 				}
 				dst[0], dst[1], dst = byte(bits), byte(bits>>8), dst[2:]

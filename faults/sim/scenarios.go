@@ -42,6 +42,11 @@ var scenarios = map[string]func(*stage){
 		s.Rest()
 		s.CutShort("a")
 	},
+	"close-with-hole": func(s *stage) {
+		s.begin()
+		s.Job(s.CloseWithHole("a"), dedisperse("subbands", "spread", "", 1))
+		s.Ingest("a")
+	},
 	"drop": func(s *stage) {
 		a, b := s.Ingest("a"), s.Ingest("b")
 		s.begin()

@@ -111,13 +111,12 @@ func TestOneCase(t *testing.T) {
 	t.Logf("%d faults were done, in %v. The steps were %v\n%s", o.Struck, o.Ops[len(o.Ops)-1].Return, o.Steps, history.Summary(o.Ops))
 }
 
-// TestScenarios
-// sample runs a scenario with drawn faults, and returns for some scenarios one case of their enumeration.
+// sample runs a scenario with drawn faults, and returns one case of their enumeration.
 func sample(t *testing.T, quiet Case) []Case {
 	first := quiet
-	first.Drawn = 2
+	first.Drawn = 3
 	cases := Enumerate(quiet, run(t, first).Steps, 1)
-	if len(cases) == 0 || quiet.hash()%4 != 0 {
+	if len(cases) == 0 {
 		return nil
 	}
 	return []Case{cases[quiet.hash()>>8%uint64(len(cases))]}
@@ -205,8 +204,9 @@ func TestNodesThatStartTogetherRecoverWithoutASilentOne(t *testing.T) {
 
 func TestDefectsAreCaught(t *testing.T) {
 	for what, c := range map[string]Case{
-		"a result that was not synced": {Scenario: "transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
-		"a copy that was not stored":   {Scenario: "swap-disk", Defect: defect.OneCopy},
+		"a recording that was not synced": {Scenario: "ingest", Defect: defect.NoSync, Fault: Blackout, Step: "post:ingest.close", Nth: 1},
+		"a result that was not synced":    {Scenario: "transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
+		"a copy that was not stored":      {Scenario: "swap-disk", Defect: defect.OneCopy},
 	} {
 		t.Run(what, func(t *testing.T) {
 			for c.Seed = 1; c.Seed <= 8; c.Seed++ { // a check that comes first mends the loss

@@ -150,18 +150,19 @@ type scan struct {
 	mu     sync.Mutex
 	ref    client.Ref // has no number until a reply gives one
 	closed bool
+	acked  int64 // samples, in the latest attempt
 }
 
 var errBrokenOff = errs.Unavailable.Errorf("the recorder broke off on purpose")
 
-// source breaks off at the first batch past limit. Batches are held back for up to delay, so that they arrive out of order.
+// source breaks off at the first batch past limit, or in the hole. Batches are held back for up to delay, so that they arrive out of order.
 func (s *scan) source(a *actor, limit int64, delay time.Duration) client.Source {
 	source := client.Source{Meta: s.noise.Meta(s.to - s.from), Fingerprint: s.fingerprint}
 	if s.pipe {
 		source.Meta.Samples = 0
 	}
 	source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
-		if to = max(from, min(to, s.to-s.from)); to > limit {
+		if to = max(from, min(to, s.to-s.from)); to > limit || s.from+from < s.noise.HoleTo && s.from+to > s.noise.HoleFrom {
 			sleep.For(a.life, 2*delay)
 			return 0, nil, errBrokenOff
 		}
@@ -180,10 +181,14 @@ func (s *scan) source(a *actor, limit int64, delay time.Duration) client.Source 
 func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
 	s.mu.Lock()
 	call, name := a.log.Now(), s.ref.Name
+	s.acked = 0
 	s.mu.Unlock()
 	options := s.options
 	options.Saved = func(b client.Batch) {
 		s.learn(a, b.Ref)
+		s.mu.Lock()
+		s.acked += b.To - b.From
+		s.mu.Unlock()
 		// A pipe has no way to skip what was saved, so it says nothing by resending.
 		a.log.Add(history.Op{Kind: history.Batch, Client: a.name, Call: call, Ref: b.Ref, From: s.from + b.From, To: s.from + b.To, Earlier: b.Earlier || s.pipe, Again: b.Again}, nil)
 	}

@@ -144,7 +144,7 @@ func (w *Workload) compare(s client.Signal, data []byte, digest uint64) (*client
 	if err != nil {
 		return nil, err
 	}
-	if o.input.noise.GapEvery > 0 {
+	if o.input.noise.GapEvery > 0 || o.input.noise.HoleTo > 0 {
 		gaps := func(_ context.Context, box client.Box) ([]client.Gap, error) {
 			return o.input.noise.Gaps(o.input.samples, box), nil
 		}

@@ -83,6 +83,13 @@ func (s *Script) CutShort(name string) {
 	}
 }
 
+// CloseWithHole makes a new recording by closing an ingest that lacks some batches in its middle.
+func (s *Script) CloseWithHole(name string) client.Ref {
+	it := &recording{}
+	s.recordings[name] = it
+	return it.closeWithHole(s.a, s.user+"."+name+"+raw")
+}
+
 // Job runs a job on a recording, and returns its results, having read them.
 func (s *Script) Job(input client.Ref, r client.JobRequest) []client.Ref {
 	return s.run(input, r, false)

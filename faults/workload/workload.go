@@ -28,7 +28,7 @@ type Config struct {
 	// Dial connects to the nodes. Nil means TCP.
 	Dial rpc.Dial
 	Seed uint64
-	// Users each have a recorder, two submitters of jobs and a reader.
+	// Users each have a recorder, two submitters of jobs and a reader. The first also closes ingests that lack batches.
 	Users int
 	// Rebalancer adds an administrator, who forces a rebalance of anyone's recording in every job.
 	Rebalancer bool
@@ -105,17 +105,22 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 	if err := w.UseNodes(staying); err != nil {
 		return nil, err
 	}
-	if !w.Rebalancer {
-		return w, nil
+	// These are hired last, since a client's draws depend on its place in the order.
+	if w.Rebalancer {
+		user := w.prefix + history.AdminSuffix
+		dir, results, err := w.addUser(api.Caller{Name: user, Admin: true})
+		if err != nil {
+			return nil, err
+		}
+		if err := w.hire(dir, user+" rebalancer", (&submitter{family: results, rebalances: true}).step); err != nil {
+			return nil, err
+		}
 	}
-	// Hired last, since a client's draws depend on its place in the order.
-	user := w.prefix + history.AdminSuffix
-	dir, results, err := w.addUser(api.Caller{Name: user, Admin: true})
-	if err != nil {
-		return nil, err
-	}
-	if err := w.hire(dir, user+" rebalancer", (&submitter{family: results, rebalances: true}).step); err != nil {
-		return nil, err
+	if w.Users > 0 {
+		user := w.prefix + "-0"
+		if err := w.hire(w.cluster.UserDir(user), user+" closer", (&closer{name: user + ".holed+raw"}).step); err != nil {
+			return nil, err
+		}
 	}
 	return w, nil
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
@@ -38,7 +39,7 @@ func StartSmall(t testing.TB, quota int64) catalog.Member {
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := etcd.Clients(server, quota)
+	clients := etcd.Clients(server, quota, grpc.WaitForHandlers(true)) // a call that outlives the database panics
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()
