@@ -36,7 +36,7 @@ func TestTheQuickStartEndsInAProfile(t *testing.T) {
 	}
 	// Still dispersed, the pulse would fill a tenth of a turn.
 	snr, _ := strconv.ParseFloat(string(caption[1]), 64)
-	if width, _ := strconv.ParseFloat(string(caption[2]), 64); snr < 20 || width > 0.04 {
+	if width, _ := strconv.ParseFloat(string(caption[2]), 64); snr < 20 || width > 0.02 {
 		t.Errorf("want a bright and sharp pulse: %s", caption[0])
 	}
 }

@@ -6,4 +6,4 @@
 - **Fix.** Reads, dumps and backups go through one writer, which fails as soon as the request's context ends. What the kernel has already
   taken still arrives.
 - **Cost.** Two small calls for each 256 KiB.
-- **Test.** `TestAReplyEndsWithItsCredential` in `internal/server/node`.
+- **Test.** `TestAReplyEndsWithItsCredential` and `TestAReadUnderWayEndsWhenItsUserIsRemoved` in `internal/server/node`.

@@ -17,7 +17,8 @@ func TestAReadUnderWayEndsWhenItsUserIsRemoved(t *testing.T) {
 	c, ctx := clustertest.Start(t, 3, 1), t.Context()
 	admin, monitor := c.Client(), newCaller(t, tlsOf(c.Dir), c.Nodes[0])
 	sent := func() string {
-		reply := must(monitor.Get("https://" + string(monitor.address) + "/metrics"))
+		reply, err := monitor.Get("https://" + string(monitor.address) + "/metrics")
+		must(0, err)
 		defer reply.Body.Close()
 		return string(regexp.MustCompile(`\nchirpdb_read_bytes_total.*`).Find(must(io.ReadAll(reply.Body))))
 	}
@@ -25,7 +26,8 @@ func TestAReadUnderWayEndsWhenItsUserIsRemoved(t *testing.T) {
 	must(c.User("ann", 0).Ingest(ctx, "long", client.FromBytes(meta, make([]byte, api.PartBytes)), client.IngestOptions{}))
 
 	before, ann := sent(), newCaller(t, tlsOf(c.UserDir("ann")), c.Nodes[0])
-	reply := must(ann.Get("https://" + string(ann.address) + "/v1/samples?name=long"))
+	reply, err := ann.Get("https://" + string(ann.address) + "/v1/samples?name=long")
+	must(0, err)
 	defer reply.Body.Close()
 	must(0, admin.RemoveUser(ctx, "ann"))
 	for deadline := time.Now().Add(time.Minute); sent() == before && time.Now().Before(deadline); {

@@ -76,6 +76,7 @@ func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
 	c.paired("x", src)
 	c.drain(1)
 	c.repairAt(1, 3)
+	c.must(c.stores[1].Collect(c.ctx))
 	home := c.pieces("x")[0].Copies[0]
 	c.wipe(3)
 	c.wipe(home.Node)

@@ -39,7 +39,8 @@ func StartSmall(t testing.TB, quota int64) catalog.Member {
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := etcd.Clients(server, quota, grpc.WaitForHandlers(true)) // a call that outlives the database panics
+	// A call that outlived the database would panic.
+	clients := etcd.Clients(server, quota, grpc.WaitForHandlers(true))
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

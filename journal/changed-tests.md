@@ -1,0 +1,64 @@
+# Checking the tests that were changed
+
+A test may be replaced only if it was itself wrong, and only by one as strict. A model that had written none of the changes read every
+change to a test, checker or harness that 73ec1df had. These are its verdicts. They come from reading, unless a run is named.
+
+## Changes since 73ec1df
+
+No fault test's limit, timing or seed was changed. Most changes add cases or follow a new signature. The rest:
+
+| Tests | Verdict |
+|---|---|
+| Closing an ingest, in `client`, `store`, Python and the workload | Sound. They asserted that the default discards batches. The same checks are made of `--discard`, and new ones of the default. |
+| Two of the trash on full disks | Sound. They asserted the eviction, and require the trash to be whole and the ingest refused. |
+| `TestEmbargoesOutliveNamesAndVersions` | Sound. It asserted that a copy's owner controls the original. |
+| Python's equal appends | Sound. An error replaces a warning, and the samples and version are still checked. |
+| `test_a_late_request_does_not_undo_a_later_one` | Sound. An unknown request is still refused, and a known one must change nothing. |
+| `test_the_kernel_watches_every_connection` | Sound. It asserted the socket option that was the bug. A real connection's packets are dropped instead. |
+| `aDumpComesBack`, `TestStoredClusters`, the count of a segment's markers | Sound. They allow for new fields and files, and compare exactly. |
+| Pulsars' names and sites | Stricter: an exemption for neighbours has gone. |
+| Formats | Sound. They asserted guesses, and check the same samples once the option is given. The inputs that were guessed at have tests of their refusal. The start of `sample_vlbi.vdif` is given, so only `sample.vdif` checks that it is read. |
+| `TestAMoveByAHomeThatLacksFilesLosesNone` | Sound. It required the early end of a move. `TestAMoveWaitsForTheFilesOfBothHomes` keeps its other checks. Two tests that reached a half-moved group by the bug make one directly. |
+| `TestOldCopiesStayUntilBothHomesHaveThem` | **Weaker**: the leaving node no longer collected after the move. That is put back, and passes. |
+| `TestNothingIsRebuiltUntilMaintenanceEnds`; three that drain before they remove | Sound. Only their preparation changed. |
+| The models of Raft, `AwaitRepair`, `healthy` | Stricter. A learner keeps a lost leader, as in etcd, and any doubt in the status counts. |
+
+The tester's script for [bug 1](bugs/001-move-ended-early.md) gives up if every piece has arrived when the status is first clean, which the fix ensures. With those two lines
+taken out it went on to wipe the second node, and every row was read.
+
+## Tests that had not been seen to fail
+
+Each fix was taken out of a copy by a small edit.
+
+| Bug | Without the fix |
+|---|---|
+| 82, 83, 85, 86, 101, 103, 106 | Each test failed, for the bug's reason. |
+| 99 | The test failed, but covered only the writer, and not that reads use it. `TestAReadUnderWayEndsWhenItsUserIsRemoved` is new, and gets all 16 MiB without that. No test shows that dumps and backups use it. |
+| 102 | The test failed for another reason, since its giver was an administrator, who is never denied. It also has a plain user, who is denied without the fix. |
+| 105 | **`TestOnlySilenceEndsATransfer` passed**: its connection forgot its deadline between calls. On a `net.Pipe` it fails with one deadline for a whole body, or for a whole reply. The window's test failed as it should; none shows that an ingest uses the window. |
+
+## Tests that were eased before 73ec1df
+
+| Commit | Verdict |
+|---|---|
+| d4a5c7c shrank the simulation's sample | **Put back**: three drawn faults and one enumerated case in every scenario, and the recording that was not synced. |
+| 1d0e98c doubled a pulse's width | **Put back** to 0.02 of a turn. The width is 0.012. |
+| aaafb7e runs 8 tests at a time under the race detector | Kept. With 32, on 20 cores under a load of about 100, nine packages passed with no race. In `store`, tests lost their catalog, and two failed that count on a stopped node not yet being lost. That proves little, and it was not tried on an idle machine. Starvation is still little tested, and `node`, `sql` and `client` are not raced. |
+| 61fa79c simulates a busy member's clock | Sound. A member that the machine stalls is rightly left, and the checks are the same. |
+| b82f62e tries up to 16 jobs of twins | Sound. Stealing is allowed, every job is checked, and one must keep a bound 16 times tighter than the first. |
+| 8312af4 tries 8 times to meet a fault | Sound. Every try is checked, and a broken promise ends the tries. |
+| 2782d5d fakes idle machines | Sound. Calls are shared only on such machines, and the bounds are the same. |
+| bb17f70 relaxes the even spread | Sound. Short signals lie on fewer nodes by design, and the test bounds how few. |
+| 4bb7088 excuses a batch that is sent again | Its narrowing is sound: two nodes must have been out during the attempt, or within 10 s before. They need not be the batch's holders, which is wider than the promise. |
+| c320250 shortens a closed ingest | Sound for `--discard`, which alone uses it. The default close is held to the whole length (below). |
+| b38c74c forgets calls that a restore gave up | Sound. The promise excepts them, and the scenario must find those versions whole in lost+found. |
+| `check.py` | Kept. An error has `saw` only if it is `NotFound` or `Denied`, which are judged as answers, except a probe's `NotFound`. It excuses a whole name where one version has moved since a backup, and allows 120 s without success. Neither was narrowed. |
+
+`run` still keeps the catalog's unsynced writes, and the simulation has no etcd and no pauses.
+
+The run with 32 tests at a time also ended in a panic: the tests' own etcd closed its database under a call. It waits for its calls. That was seen once, and has no test.
+
+## Closing with batches missing
+
+The harness never did this, which is the default. A further client, and the scenario `close-with-hole`, withhold batches in the middle of an ingest and close it.
+The version must have its whole length, with zeros and gaps in just the hole, and jobs on it must match the reference. With a close that discards, the scenario fails.
