@@ -43,7 +43,7 @@ Each fix was taken out of a copy by a small edit.
 |---|---|
 | d4a5c7c shrank the simulation's sample | **Put back**: three drawn faults and one enumerated case in every scenario, and the recording that was not synced. |
 | 1d0e98c doubled a pulse's width | **Put back** to 0.02 of a turn. The width is 0.012. |
-| aaafb7e runs 8 tests at a time under the race detector | Kept. With 32, on 20 cores under a load of about 100, nine packages passed with no race. In `store`, tests lost their catalog, and two failed that count on a stopped node not yet being lost. That proves little, and it was not tried on an idle machine. Starvation is still little tested, and `node`, `sql` and `client` are not raced. |
+| aaafb7e runs 8 tests at a time under the race detector | Kept. With 32, on 20 cores under a load of about 100, nine packages passed with no race. In `store`, tests lost their catalog, and two others failed, probably since a stopped node was given up before they looked. That proves little, and it was not tried on an idle machine. Starvation is still little tested, and `node`, `sql` and `client` are not raced. |
 | 61fa79c simulates a busy member's clock | Sound. A member that the machine stalls is rightly left, and the checks are the same. |
 | b82f62e tries up to 16 jobs of twins | Sound. Stealing is allowed, every job is checked, and one must keep a bound 16 times tighter than the first. |
 | 8312af4 tries 8 times to meet a fault | Sound. Every try is checked, and a broken promise ends the tries. |
@@ -62,3 +62,4 @@ The run with 32 tests at a time also ended in a panic: the tests' own etcd close
 
 The harness never did this, which is the default. A further client, and the scenario `close-with-hole`, withhold batches in the middle of an ingest and close it.
 The version must have its whole length, with zeros and gaps in just the hole, and jobs on it must match the reference. With a close that discards, the scenario fails.
+All 544 cases of its enumeration passed, and so did the harness on real nodes.
