@@ -7,6 +7,7 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,15 +75,17 @@ func (j *janitor) endAudits(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		done := true
+		done, deferred := true, out
 		for _, b := range backlogs {
 			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, node)
+			deferred = deferred || slices.Contains(b.Deferred, node) // that node's news of who is out may differ
 		}
-		if !done {
+		audit := strings.HasPrefix(e.Key, version.AuditPrefix)
+		if !done || deferred && !audit {
 			continue
 		}
 		ops := []catalog.Op{catalog.Delete(e.Key)}
-		if out {
+		if deferred {
 			ops = append(ops, j.stamp(uncomparedPrefix, node))
 		}
 		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {

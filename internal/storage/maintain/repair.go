@@ -321,6 +321,8 @@ type backlog struct {
 	// Seen is the revision up to which it has taken up starts.
 	Seen  int64 `json:"seen"`
 	Nodes []int `json:"nodes"`
+	// Deferred is the nodes of the shares that are in doubt too, but must wait for a node or a disk.
+	Deferred []int `json:"deferred,omitempty"`
 }
 
 // pending returns the nodes of the shares that are in doubt and could be compared now.
@@ -328,18 +330,23 @@ type backlog struct {
 func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	roster, nodes := r.files.Roster(), map[int]bool{}
+	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
 	for sh, state := range r.states {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
 		live := roster.IsLive(state.place.Homes[0].Node) && roster.IsLive(state.place.Homes[1].Node) && !roster.Failed[sh.segment]
 		shown := state.failures >= 3 && state.marked || (state.failures >= 3 || state.waiting) && !live
-		if state.compared != state.doubts && !shown && (live || r.needsWork(roster, sh, state)) {
-			for _, node := range r.nodesOf(state.place) {
+		if state.compared == state.doubts {
+			continue
+		}
+		for _, node := range r.nodesOf(state.place) {
+			if !shown && (live || r.needsWork(roster, sh, state)) {
 				nodes[node] = true
+			} else if !live {
+				deferred[node] = true
 			}
 		}
 	}
-	return backlog{r.seen, slices.Collect(maps.Keys(nodes))}, nil
+	return backlog{r.seen, slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
 }
 
 // Repair takes every share on this node through its steps now, as the background work does when they are due.
