@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
@@ -99,7 +100,7 @@ func administering(run administration) func(*cobra.Command, []string) error {
 	})
 }
 
-// exclusively holds a cluster's directory, brings it up to date from the catalog, and calls change.
+// exclusively holds a cluster's directory, brings it and the catalog up to date with each other, and calls change.
 func exclusively(ctx context.Context, dir *config.Cluster, c *client.Client, change func() error) error {
 	unlock, err := dir.Lock(ctx)
 	if err != nil {
@@ -112,6 +113,12 @@ func exclusively(ctx context.Context, dir *config.Cluster, c *client.Client, cha
 	}
 	if err != nil {
 		return err
+	}
+	for _, n := range dir.Nodes[len(nodes):] { // a restored catalog lacks these
+		known := client.PlaceNode{Address: string(n.Address), Generation: n.Generation, Recalled: &api.RecalledNode{Segments: n.Segments, Removed: n.Removed}}
+		if _, err := c.PlaceNode(ctx, n.ID, known); err != nil {
+			return err
+		}
 	}
 	return change()
 }

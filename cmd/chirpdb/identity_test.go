@@ -2,14 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
@@ -87,5 +90,93 @@ func TestAddingANodeRetiresNoneThatARestorePutBack(t *testing.T) {
 	s.run(true, "cluster", "add")
 	if nodes, err := s.admin.Nodes(t.Context()); err != nil || nodes[3].State != "active" {
 		t.Errorf("the nodes are %+v: %v", nodes, err)
+	}
+}
+
+// forgetAddedNodes is the loss of every system disk, after which the nodes have only their first settings.
+func (s *site) forgetAddedNodes(nodes int) {
+	for node := range nodes {
+		s.Kill(node)
+		for _, name := range []string{"catalog", "added.json"} {
+			succeed(s.t, os.RemoveAll(filepath.Join(s.NodeDir(node), name)))
+		}
+	}
+}
+
+func TestANodeCanBeAddedAfterOneThatOnlyTheDirectoryKnows(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.run(true, "cluster", "add")
+	s.run(true, "cluster", "remove", "3")
+	s.forgetAddedNodes(3)
+	s.acceptLoss("backup.gz")
+	s.run(true, "cluster", "add")
+	nodes, err := s.Client(4).Nodes(t.Context())
+	if err != nil || nodes[3].State != "removed" || !nodes[4].Up {
+		t.Fatalf("the nodes are %+v: %v", nodes, err)
+	}
+	s.admin = s.Client()
+	s.ingest("x", 1, client.IngestOptions{Distribution: client.Distribution{OnSegments: nodes[4].Segments}})
+	s.run(true, "check", "x")
+}
+
+func TestAMachineThatARestoreNeverHeardOfComesBackAsANewNode(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.run(true, "catalog", "backup", "backup.gz")
+	kept, err := os.ReadFile(filepath.Join(s.Dir, "cluster.json"))
+	succeed(t, err)
+	s.run(true, "cluster", "add")
+	s.reopen()
+	s.ingest("x", 1, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{3}}})
+	s.forgetAddedNodes(4)
+	old := filepath.Join(t.TempDir(), "old")
+	succeed(t, errors.Join(os.Rename(s.NodeDir(3), old), os.WriteFile(filepath.Join(s.Dir, "cluster.json"), kept, 0o600)))
+	s.reopen()
+	s.acceptLoss("backup.gz")
+	s.run(true, "cluster", "add")
+	if log := refusedNode(t, old); !strings.Contains(log, "node 3 is another") {
+		t.Fatal(log)
+	}
+
+	s.run(true, "cluster", "add")
+	s.reopen()
+	s.Kill(4)
+	succeed(t, os.Rename(filepath.Join(old, "segment-3"), filepath.Join(s.NodeDir(4), "segment-3")))
+	s.Restart()
+	if nodes, err := s.Client(4).Nodes(t.Context()); err != nil || !slices.Contains(nodes[4].Segments, 3) {
+		t.Errorf("the nodes are %+v: %v", nodes, err)
+	}
+	if found := s.found().Versions; len(found) != 1 || found[0].MissingRows > 0 {
+		t.Errorf("lost+found has %+v", found)
+	}
+}
+
+func TestALostMachineIsReplacedWhileTheCatalogWaitsForIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.ingest("x", 1, client.IngestOptions{})
+	s.awaitMembers(3)
+	stolen := s.copySettings(2)
+	for node := range 3 {
+		s.Kill(node)
+	}
+	succeed(t, os.RemoveAll(s.NodeDir(2)))
+	restarted := make(chan error)
+	go func() { restarted <- s.Start(t.Context(), clustertest.Binary(t), s.Nodes[:2]...) }()
+	s.run(true, "cluster", "replace", "2")
+	succeed(t, <-restarted)
+	s.read("x")
+	s.eventually(func() error {
+		if nodes, err := s.admin.Nodes(t.Context()); err != nil || nodes[2].Generation != 1 {
+			return fmt.Errorf("the nodes are %+v: %w", nodes, err)
+		}
+		return nil
+	})
+	s.awaitMembers(3)
+	s.Kill(2)
+	if log := refusedNode(t, stolen); !strings.Contains(log, "has been replaced") {
+		t.Error(log)
 	}
 }

@@ -42,12 +42,12 @@ func nodeArg(dir *config.Cluster, text string) (config.Node, error) {
 	return *n, nil
 }
 
-// placer enters a node's address in the catalog.
-func placer(ctx context.Context, c *client.Client) func(config.Node) error {
+// placer enters a node's address in the catalog, and takes from it the numbers of the node's segments.
+func placer(ctx context.Context, dir *config.Cluster, c *client.Client) func(config.Node) error {
 	return func(n config.Node) error {
 		placed, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
-		if err == nil && !slices.Equal(placed.Segments, n.Segments) {
-			return errs.Conflict.Errorf("the cluster's segments changed meanwhile: run the command again")
+		if err == nil {
+			dir.Nodes[n.ID].Segments = placed.Segments
 		}
 		return err
 	}
@@ -71,7 +71,7 @@ func addCommand() *cobra.Command {
 		if !cmd.Flags().Changed("segments") {
 			*segments = len(dir.Nodes[len(dir.Nodes)-1].Segments)
 		}
-		added, err := dir.AddNode(*host, *segments, placer(ctx, c))
+		added, err := dir.AddNode(*host, *segments, placer(ctx, dir, c))
 		if err != nil {
 			return err
 		}
@@ -90,17 +90,43 @@ func replaceCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	host := cmd.Flags().String("host", "", "where the new machine is reached (default: where the old one was)")
-	cmd.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
-		n, err := nodeArg(dir, args[0])
-		if err != nil {
+	cmd.RunE = withCluster(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
+		reached := false
+		err := exclusively(ctx, dir, c, func() error {
+			reached = true
+			n, err := nodeArg(dir, args[0])
+			if err != nil {
+				return err
+			}
+			if err := dir.ReplaceNode(n.ID, *host, placer(ctx, dir, c)); err != nil {
+				return err
+			}
+			return launch(ctx, dir, n.ID)
+		})
+		if reached || !errors.Is(err, errs.Unavailable) {
 			return err
 		}
-		if err := dir.ReplaceNode(n.ID, *host, placer(ctx, c)); err != nil {
-			return err
-		}
-		return launch(ctx, dir, n.ID)
+		return replaceWithoutCatalog(ctx, dir, args[0], *host, err)
 	})
 	return cmd
+}
+
+// replaceWithoutCatalog makes a node's directory while the catalog is down, since that may be waiting for this very node.
+func replaceWithoutCatalog(ctx context.Context, dir *config.Cluster, node, host string, cause error) error {
+	unlock, err := dir.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock.Close()
+	n, err := nodeArg(dir, node)
+	if err != nil {
+		return err
+	}
+	if err := dir.RemakeNode(ctx, n.ID, host); err != nil {
+		return fmt.Errorf("%w (%v)", err, cause) //nolint:errorlint // its kind is not this error's
+	}
+	fmt.Fprintf(os.Stderr, "The catalog is out of reach, so node %d's old credential is withdrawn only once the new machine has joined.\n", n.ID)
+	return launch(ctx, dir, n.ID)
 }
 
 func drainCommand() *cobra.Command {

@@ -21,6 +21,8 @@ type Node struct {
 	Generation int `json:"generation,omitempty"`
 	// MaintainedUntil is set while it is under maintenance.
 	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
+	// Restarted says that it is under maintenance, and has been started again since it was last found safe to stop.
+	Restarted bool `json:"restarted,omitempty"`
 }
 
 // Maintenance asks that nothing be rebuilt while a node is away.
@@ -120,6 +122,14 @@ type PlaceNode struct {
 	Segments int    `json:"segments"` // of a new node
 	// Generation is that of the node's new certificate. Earlier ones are withdrawn.
 	Generation int `json:"generation"`
+	// Recalled, in place of Segments, tells a restored catalog of a node that was added in the history that it has lost.
+	Recalled *RecalledNode `json:"recalled,omitempty"`
+}
+
+// RecalledNode is what the cluster's directory knows of a node.
+type RecalledNode struct {
+	Segments []int `json:"segments"`
+	Removed  bool  `json:"removed,omitempty"`
 }
 
 // Health is the state of a whole cluster.

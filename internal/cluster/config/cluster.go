@@ -1,6 +1,7 @@
 package config
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"net"
@@ -236,6 +237,29 @@ func (c *Cluster) ReplaceNode(node int, host string, register func(Node) error) 
 	}
 	n.Generation++
 	return c.settle(*n, register)
+}
+
+// RemakeNode is ReplaceNode for a node that is down while the catalog is too. The node registers itself as it joins,
+// and until then the others can find it only at its old address.
+func (c *Cluster) RemakeNode(ctx context.Context, node int, host string) error {
+	n, err := c.Member(node)
+	if err != nil {
+		return err
+	}
+	if address, _ := c.place(node, host); host != "" && address != n.Address { // a bad host matches nothing
+		return errs.Unavailable.Errorf("while the catalog is down, node %d can be replaced only at %s: give the new machine that address, and leave out --host", node, n.Address)
+	}
+	probe, err := c.newProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.Close()
+	if probe.Call(ctx, node, StatusPath, struct{}{}, nil) == nil {
+		return errs.Conflict.Errorf("node %d is running: stop it before replacing it", node)
+	}
+	n.Generation++
+	defer func() { n.Generation-- }() // it may never be started
+	return c.writeNode(node, false)
 }
 
 func (c *Cluster) settle(n Node, register func(Node) error) error {

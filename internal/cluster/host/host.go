@@ -116,7 +116,9 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
 	h.UseClock(time.Now)
 	r, id := cfg.readRoster(), cfg.Identity
-	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
+	// Only the roster speaks of removals: a restore may have undone those in the settings.
+	kept := slices.DeleteFunc(slices.Clone(cfg.Nodes), func(n member.Node) bool { return n.State == member.Removed })
+	id.Withdraw(r.Withdrawn.With(withdrawn(kept)))
 	if h.disks, err = newDisks(h); err != nil {
 		return nil, err
 	}
@@ -195,6 +197,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 			return err
 		}
 		h.joined = confirmed.Restored
+		if err := member.Introduce(ctx, h.catalog, h.cfg.Nodes[h.cfg.Node]); err != nil {
+			return err
+		}
 		roster, err = h.catalog.Follow(ctx, catalog.RosterKey)
 		return err
 	})

@@ -67,13 +67,19 @@ func NodeIn(e catalog.Entry) (n Node, ok bool) {
 	return n, ok
 }
 
+// sameNode reports whether two records with one number are of one node. A restored catalog gives the number again if no
+// one has told it of the first, but never the segments.
+func sameNode(a, b Node) bool {
+	return slices.ContainsFunc(a.Segments, func(id int) bool { return slices.Contains(b.Segments, id) })
+}
+
 // merge returns the nodes with those that known has added or replaced since.
 func merge(nodes, known []Node) []Node {
 	nodes = slices.Clone(nodes)
 	for _, n := range known {
 		if n.ID == len(nodes) {
 			nodes = append(nodes, n)
-		} else if n.ID < len(nodes) && n.Generation > nodes[n.ID].Generation {
+		} else if sameNode(n, at(nodes, n.ID)) && n.Generation > nodes[n.ID].Generation {
 			nodes[n.ID].Generation, nodes[n.ID].Addrs = n.Generation, n.Addrs
 		}
 	}
@@ -83,7 +89,7 @@ func merge(nodes, known []Node) []Node {
 // removedSince returns those of some merged nodes that only known has as removed.
 func removedSince(nodes, known []Node) (ids []int) {
 	for _, n := range known {
-		if now := at(nodes, n.ID); n.State == Removed && now.State != Removed && now.Addr == n.Addr {
+		if now := at(nodes, n.ID); n.State == Removed && now.State != Removed && sameNode(n, now) {
 			ids = append(ids, n.ID)
 		}
 	}

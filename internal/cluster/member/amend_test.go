@@ -1,9 +1,12 @@
 package member_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
@@ -57,4 +60,29 @@ func TestASecondRestoreKeepsANodeThatTheFirstPutBack(t *testing.T) {
 	if first, second := stateAfter(backup), stateAfter(member.Amend(backup, nodes, 1)); first != member.Removed || second != member.Active {
 		t.Errorf("the node is %s after a first restore, and %s after a second", first, second)
 	}
+}
+
+func TestARestoredCatalogGivesNoSegmentTwice(t *testing.T) {
+	t.Parallel()
+	c, ctx := restored(t, 3, fmt.Sprint(time.Date(2026, time.June, 1, 0, 0, 0, 0, time.UTC).UnixMicro())), t.Context()
+	_, err := c.Views[0].Add(ctx, member.Addrs{Addr: "new.invalid:1"}, 2)
+	want(t, err, nil)
+	_, err = c.Views[1].Grow(ctx, []int{1}, 1)
+	want(t, err, nil)
+	if _, err = c.Views[2].Grow(ctx, []int{2, 3, 4, 5}, 0); err != nil {
+		t.Errorf("a node that got disks after the backup: %v", err)
+	}
+}
+
+func TestAMachineWhoseNumberWasGivenAgainIsRefused(t *testing.T) {
+	t.Parallel()
+	c, ctx := restored(t, 3, fmt.Sprint(time.Date(2026, time.June, 1, 0, 0, 0, 0, time.UTC).UnixMicro())), t.Context()
+	added, err := c.Views[0].Add(ctx, member.Addrs{Addr: "new.invalid:1"}, 1)
+	want(t, err, nil)
+	for generation := range 2 {
+		old := member.Node{ID: 3, Addrs: member.Addrs{Addr: "old.invalid:1"}, Segments: []int{3}, State: member.Active, Generation: generation}
+		want(t, member.Recall(ctx, c.Catalogs[0], []member.Node{old}), nil)
+		want(t, member.Introduce(ctx, c.Catalogs[0], old), errs.Conflict)
+	}
+	want(t, member.Introduce(ctx, c.Catalogs[0], added), nil)
 }

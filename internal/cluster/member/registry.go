@@ -60,6 +60,8 @@ type Node struct {
 	Failed []int `json:"failed,omitempty"`
 	// MaintainedUntil is when its maintenance ends, or ended.
 	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
+	// MaintainedBoot is its process when it was last found safe to stop.
+	MaintainedBoot string `json:"maintained_boot,omitempty"`
 }
 
 // Maintained reports whether the node is under maintenance.
@@ -123,12 +125,24 @@ func (v *View) AddAs(ctx context.Context, id int, addrs Addrs, segments int) (No
 	if segments < 1 {
 		return Node{}, errs.Invalid.Errorf("a node needs at least one segment")
 	}
+	least, err := v.leastSegment(ctx)
+	if err != nil {
+		return Node{}, err
+	}
 	return v.edit(ctx, func(nodes []Node) (Node, error) {
 		if id != len(nodes) {
 			return Node{}, errs.Conflict.Errorf("another node %d has been added meanwhile: run the command again", id)
 		}
-		return newNode(id, addrs, nextSegment(nodes), segments), nil
+		return newNode(id, addrs, max(least, nextSegment(nodes)), segments), nil
 	})
+}
+
+// leastSegment returns the lowest number for a new segment. After a restore with loss that is the seconds from 2026 to the
+// restore, since a node that has yet to return may have been given any of the next few.
+func (v *View) leastSegment(ctx context.Context) (int, error) {
+	restored, err := v.catalog.Get(ctx, catalog.RestoredKey)
+	since := time.UnixMicro(catalog.LastRestore(restored)).Sub(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
+	return max(0, int(since.Seconds())), err
 }
 
 func nextSegment(nodes []Node) (next int) {
@@ -144,6 +158,10 @@ func (v *View) Grow(ctx context.Context, held []int, spare int) ([]int, error) {
 	if own := v.Node(v.self).Segments; spare == 0 && slices.Equal(own, held) {
 		return own, nil
 	}
+	least, err := v.leastSegment(ctx)
+	if err != nil {
+		return nil, err
+	}
 	n, err := v.edit(ctx, func(nodes []Node) (Node, error) {
 		for _, other := range nodes {
 			if i := slices.IndexFunc(held, func(s int) bool { return slices.Contains(other.Segments, s) }); i >= 0 && other.ID != v.self {
@@ -153,7 +171,7 @@ func (v *View) Grow(ctx context.Context, held []int, spare int) ([]int, error) {
 		n := &nodes[v.self]
 		n.Segments = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Segments, held))))
 		for len(n.Segments) < len(held)+spare {
-			n.Segments = append(n.Segments, nextSegment(nodes))
+			n.Segments = append(n.Segments, max(least, nextSegment(nodes)))
 		}
 		return *n, nil
 	})
@@ -191,13 +209,7 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 		if err != nil {
 			return n, err
 		}
-		others := 0
-		for _, other := range nodes {
-			if other.ID != id && other.State == Active {
-				others++
-			}
-		}
-		if state != Active && others < api.MinNodes {
+		if state != Active && activeBesides(nodes, id) < api.MinNodes {
 			return n, errs.Invalid.Errorf("without node %d there would be fewer than %d nodes, which the catalog needs to outlive any one: add a node first", id, api.MinNodes)
 		}
 		if state == Removed && n.State == Active { // as when a new machine has taken its place since the caller looked
@@ -217,7 +229,11 @@ func (v *View) Maintain(ctx context.Context, id int, check func([]Node) (until t
 		if err != nil {
 			return n, err
 		}
-		n.MaintainedUntil, err = check(nodes)
+		if n.MaintainedUntil, err = check(nodes); n.MaintainedUntil.IsZero() {
+			n.MaintainedBoot = ""
+		} else if v.Live(id) {
+			n.MaintainedBoot = v.Boot(id)
+		}
 		return n, err
 	})
 	return err

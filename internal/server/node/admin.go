@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"time"
 
@@ -84,7 +85,7 @@ func (s *services) clusterHealth(c *call) (any, error) {
 func (s *services) describe(n member.Node) api.Node {
 	described := api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID) && !s.store.Files.Roster().CutOff(n.ID), Generation: n.Generation}
 	if n.Maintained(s.clock.Now) {
-		described.MaintainedUntil = n.MaintainedUntil
+		described.MaintainedUntil, described.Restarted = n.MaintainedUntil, described.Up && s.members.Boot(n.ID) != n.MaintainedBoot
 	}
 	return described
 }
@@ -134,9 +135,15 @@ func (s *services) placeNode(c *call, id int) error {
 	if err != nil {
 		return err
 	}
+	next, err := s.members.Count(c.ctx)
+	if err != nil {
+		return err
+	}
 	switch nodes := s.members.Nodes(); {
-	case id > len(nodes):
-		return errs.Invalid.Errorf("the next node is number %d, not %d: use the cluster's own directory", len(nodes), id)
+	case id > next:
+		return errs.Invalid.Errorf("the next node is number %d, not %d: use the cluster's own directory", next, id)
+	case place.Recalled != nil:
+		return s.recallNode(c.ctx, member.Node{ID: id, Addrs: addrsOf(address), State: member.Active, Generation: place.Generation}, *place.Recalled)
 	case id < len(nodes) && place.Generation == nodes[id].Generation:
 		// Only a repeat is let through. Otherwise two machines would have one node's certificate.
 		if nodes[id].Addr != string(address) || nodes[id].State == member.Removed {
@@ -159,6 +166,16 @@ func (s *services) placeNode(c *call, id int) error {
 		_, err = s.members.AddAs(c.ctx, id, addrsOf(address), place.Segments)
 	}
 	return err
+}
+
+func (s *services) recallNode(ctx context.Context, n member.Node, known api.RecalledNode) error {
+	if len(known.Segments) == 0 || len(known.Segments) > config.MaxSegmentsPerNode || slices.Min(known.Segments) < 0 {
+		return errs.Invalid.Errorf("a node has 1 to %d segments, numbered from 0", config.MaxSegmentsPerNode)
+	}
+	if n.Segments = known.Segments; known.Removed {
+		n.State = member.Removed
+	}
+	return member.Recall(ctx, s.store.Catalog, []member.Node{n})
 }
 
 // removeNode drains a node, and retires it if nothing needs it any more.
