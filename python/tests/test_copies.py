@@ -4,6 +4,8 @@ import io
 import pickle
 import re
 
+import astropy.units as u
+import dask.array
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
@@ -80,6 +82,11 @@ COPIES = {
     "computed": lambda s: s.to_dask(16).compute(),
     "xarray": lambda s: s.to_xarray()[:8],
     "loaded": lambda s: s.to_xarray().load(),
+    "ufunc": np.abs,
+    "persisted": lambda s: s.to_xarray().persist(),
+    "chunked": lambda s: dask.array.from_array(s[...], 16) + 1,
+    "written_out": lambda s: np.concatenate([s[:8], s[:8]], out=np.empty((16, 1, 1), s.dtype)),
+    "copied_to": lambda s: (np.copyto(plain := np.empty(s.shape, s.dtype), s[...]), plain)[1],
 }
 
 
@@ -88,6 +95,26 @@ def test_what_is_made_of_private_samples_is_private(db, name, noise, project, wa
     signal = db.ingest(name, noise(64), project=project, public_from="2999-01-01")
     copy = db.ingest(f"{name}.copy", COPIES[way](signal))
     assert (copy.project, copy.public_from) == (project, signal.public_from)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues: an untraced copy is public")
+@pytest.mark.parametrize("copy", [lambda s: np.array(s[...]), lambda s: np.fft.fft(s, axis=0)], ids=["array", "signal"])
+def test_a_copy_that_numpy_makes_as_a_plain_array_is_private(db, name, noise, project, copy):
+    signal = db.ingest(name, noise(64), project=project)
+    assert db.ingest(f"{name}.copy", copy(signal)).project == project
+
+
+def test_private_samples_leave_quantities_their_units(db, name, project):
+    fetched = db.ingest(name, [1, -1], project=project)[:, 0, 0]
+    assert_allclose(np.where(fetched > 0, 1 * u.V, 500 * u.mV).to_value(u.V), [1, 0.5])
+
+
+def test_an_equal_append_is_refused_though_its_model_has_no_start(db, name, noise):
+    block = db.ingest(f"{name}.block", noise(64))
+    db.ingest(name, noise(64, seed=2))
+    db.ingest(name, block, append=True)
+    with pytest.raises(chirpdb.Exists, match="already ends"):
+        db.ingest(name, block, append=True)
 
 
 def test_private_samples_compute_as_any_array_does(db, name, noise, project):

@@ -237,3 +237,20 @@ func TestHeavyLossOnAPipeIsNotTakenForALostThread(t *testing.T) {
 		t.Errorf("%d channels with %d samples in gaps, want %d", got.NChan, gapSamples(got), lost)
 	}
 }
+
+func TestLosingHalfOfASecondDoesNotTurnPolarisationsIntoChannels(t *testing.T) {
+	const length, perSecond, threads = 32, 6, 4
+	c := randomCodes(1, 8*length, 1, threads, 2, 8)
+	for _, lose := range losses {
+		frames := c.vdifFrames(length, 0, 1, 2, 3)
+		for i, frame := range frames {
+			step := i / threads
+			binary.LittleEndian.PutUint32(frame, uint32(100+step/perSecond))
+			if frame[4] = byte(step % perSecond); perSecond/2 <= step && step < perSecond {
+				frames[i] = lose(frame)
+			}
+		}
+		twoChannels := Overrides{FreqMHz: 600, BWMHz: 2 * perSecond * length / 1e6}
+		wantRefusal(t, save(t, joined(frames)), twoChannels, "--npol")
+	}
+}

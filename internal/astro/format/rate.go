@@ -159,11 +159,12 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 }
 
 // unrounded returns the rate of the better of two readings. That too may be rounded: with ten digits
-// it surely is, if a clock's rate fits them, and with six it probably is.
+// it surely is, if a clock's rate fits them, and with six it probably is. So is a shorter one, if the clock fits the other too.
 func (f *fields) unrounded(better, other reading) float64 {
 	hz := clockRate(better, other)
 	switch {
-	case hz == 0 || better.digits < 6 || math.Abs(hz/better.hz-1) <= 1e-15:
+	case hz == 0 || math.Abs(hz/better.hz-1) <= 1e-15:
+	case better.digits < 6 && (better.key == other.key || better.key == "--bw"):
 	case better.digits >= 10:
 		return hz
 	case better.key != "--bw" || other.key != "--bw":

@@ -92,18 +92,30 @@ type histogram []float64
 
 // codes returns the histogram of the values, or of their top bytes.
 func (s *codeSurvey) codes(counts *byteCounts) histogram {
+	h := make(histogram, 1<<min(s.bits, 8))
 	switch {
 	case s.bits > 8 && !s.bigEndian:
-		return counts[s.bits/8-1][:]
+		copy(h, counts[s.bits/8-1][:])
 	case s.bits >= 8:
-		return counts[0][:]
-	}
-	h := make(histogram, 1<<s.bits)
-	for b, n := range counts[0] {
-		for shift := 0; shift < 8; shift += s.bits {
-			h[b>>shift%len(h)] += n
+		copy(h, counts[0][:])
+	default:
+		for b, n := range counts[0] {
+			for shift := 0; shift < 8; shift += s.bits {
+				h[b>>shift%len(h)] += n
+			}
 		}
 	}
+	if s.bits <= 2 {
+		return h
+	}
+	return h.withoutFill()
+}
+
+// withoutFill counts code 0 for no more than its neighbours bear out. A dead stream is often
+// filled with zeros, which would pass for two's complement.
+func (h histogram) withoutFill() histogram {
+	h = slices.Clone(h)
+	h[0] = min(h[0], 2*max(h[1], h[len(h)-1]))
 	return h
 }
 
@@ -150,11 +162,13 @@ func (s *codeSurvey) topByteFirst(counts *byteCounts) bool {
 		moderate := func(h histogram) float64 { return (h.count(0x30, 0x50) + h.count(0xb0, 0xd0)) / all } // by their exponents
 		return moderate(first) > 0.75 && moderate(last) < 0.5
 	}
+	first, last = first.withoutFill(), last.withoutFill()
+	all = first.count(0, 256)
 	spread := func(h histogram, zero int) (sum float64) {
 		for code, n := range h {
 			sum += n * math.Abs(float64(int8(code-zero))+0.5)
 		}
-		return sum
+		return sum / h.count(0, 256)
 	}
 	return slices.ContainsFunc([]int{0, 128}, func(zero int) bool {
 		bothSigns := min(first.count(zero-64, zero), first.count(zero, zero+64)) > all/10

@@ -51,6 +51,20 @@ func TestOffsetBinaryIsRefusedAtAnyLevelAndAnywhere(t *testing.T) {
 	}
 }
 
+func TestADeadPolarisationDoesNotHideTheCoding(t *testing.T) {
+	const samples = 1 << 15
+	for bits, deviation := range map[int]float64{4: 2, 8: 15, 16: 3000} {
+		twos := noiseCodesOf(samples, bits, deviation)
+		offset := twos.inOffsetBinary()
+		for i := 2; i < len(twos.values); i += 4 {
+			clear(twos.values[i : i+2])
+			clear(offset.values[i : i+2])
+		}
+		wantStreams(t, readAll(t, save(t, dadaBytes(twos.dadaKeys(), pack(twos.values, bits, false))), Overrides{}, samples), twos.streams(twos.faceValue))
+		wantRefusal(t, save(t, dadaBytes(offset.dadaKeys(), pack(offset.values, bits, false))), Overrides{}, "ENCODING=OFFSETBINARY")
+	}
+}
+
 func TestTwosComplementWithBurstsOrAStrongToneIsRead(t *testing.T) {
 	for _, bits := range []int{4, 8} {
 		top := 1 << (bits - 1)

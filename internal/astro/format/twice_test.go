@@ -44,7 +44,7 @@ func TestRoundingNeverGivesAWrongRate(t *testing.T) {
 	for _, clock := range []float64{100, 160, 200, 400, 544, 800, 856, 875, 1500, 3000} {
 		for divisor := 1.0; divisor <= 4096; divisor *= 2 {
 			mhz := clock / divisor
-			for _, formats := range [][2]string{{"%f", "%v"}, {"%v", "%f"}, {"%f", "%f"}, {"%.6g", "%.6g"}, {"%.4f", "%.15g"}, {"%.10g", "%.8f"}} {
+			for _, formats := range [][2]string{{"%f", "%v"}, {"%v", "%f"}, {"%f", "%f"}, {"%.6g", "%.6g"}, {"%.4f", "%.15g"}, {"%.10g", "%.8f"}, {"%.4f", "%.4f"}, {"%.5g", "%.5g"}} {
 				k := keys{"BW": fmt.Sprintf(formats[0], mhz), "TSAMP": fmt.Sprintf(formats[1], 1/mhz)}
 				got, err := read(save(t, dadaBytes(c.dadaKeys().with(k), make([]byte, 16))), Overrides{}, 8)
 				if oneIsExact := formats[0] == "%v" || formats[1] == "%v"; err == nil && math.Abs(got.Rate/mhz/1e6-1) > 1e-15 || err != nil && oneIsExact {

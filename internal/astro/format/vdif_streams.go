@@ -153,6 +153,8 @@ func (v *vdifReader) chooseArrangement(threads []int, rates []float64) (arrangem
 	a, shown := v.fitBand(sets, pols, rates)
 	room := v.channelsAt(rates[0])
 	switch {
+	case shown && a.pols == 1 && len(pols) > 1 && int64(v.channelsOf(a))%2 == 0 && v.rateMayBeHalved():
+		return a, in.errorf("too few whole seconds show the rate, so --bw does not show whether there are two polarisations; give --npol 1 or 2, or --sample-rate HZ")
 	case shown && (a.pols == 1 || len(pols) == 1 || len(a.threads) == 2 || v.channelsOf(a) == 1):
 		return a, nil
 	case shown:
@@ -167,6 +169,19 @@ func (v *vdifReader) chooseArrangement(threads []int, rates []float64) (arrangem
 		return a, in.errorf("VDIF does not say what its %d threads of %d channels are; give --npol 1 if all are adjoining sub-bands, or --npol 2 if neighbours are two polarisations", len(threads), v.model.channels())
 	}
 	return arrangement{threads, pols[0], rates[0]}, nil
+}
+
+// rateMayBeHalved reports whether the rate rests on frames' numbers alone, and the last half of each second may have been lost.
+func (v *vdifReader) rateMayBeHalved() bool {
+	if v.overrides.Rate != 0 || v.headerRate() != 0 {
+		return false
+	}
+	for second, invalid := range v.tally.invalidTimes {
+		if v.origin.second() <= second && second <= v.last.second() && invalid.last.number() == 2*v.tally.topNumber+1 {
+			return true
+		}
+	}
+	return v.last.second() == v.origin.second()+1
 }
 
 // wholeThreads reports whether some number of threads could hold so many channels, in one polarisation or two.

@@ -8,13 +8,16 @@ import (
 )
 
 // Planning is outside the budget for tasks, and that of many DMs or channels takes seconds and up to a few hundred MiB.
-// So a node has planningTurns for such requests, and the largest take them all. Other requests never wait.
+// So a node has planningTurns for such requests, and the largest take them all. Small searches
+// are planned in milliseconds, and have as many turns of their own. Other requests never wait.
 const (
 	planningTurns = 4
 	// A request needs a turn if it has more than either of these.
 	fewDMs, fewChirps = 16, 1 << 16
 	// It needs another for so many channels, or so many channels times DMs.
 	channelsPerTurn, chirpsPerTurn = 1 << 17, 1 << 20
+	// A search is small with fewChirps, and up to so many samples times DMs.
+	smallSearch = 1 << 36
 )
 
 func turnsToPlan(args recipe.Args, input signal.Meta) int64 {
@@ -32,5 +35,9 @@ func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input sig
 	if turns == 0 {
 		return func() {}, nil
 	}
-	return func() { s.planning.Release(turns) }, s.planning.Acquire(ctx, turns)
+	line, chirps := s.planning, int64(len(args.Canonical().DMs)*input.NChan)
+	if 0 < chirps && chirps <= fewChirps && input.Samples <= smallSearch/chirps {
+		line = s.planningSmall
+	}
+	return func() { line.Release(turns) }, line.Acquire(ctx, turns)
 }

@@ -80,10 +80,10 @@ type Service struct {
 	life context.Context
 	end  context.CancelFunc
 	// admitter is set while this node has that role.
-	admitter atomic.Pointer[admitter]
-	failed   atomic.Int64        // see Failures
-	planning *semaphore.Weighted // see planningTurns
-	started  time.Time
+	admitter                atomic.Pointer[admitter]
+	failed                  atomic.Int64        // see Failures
+	planning, planningSmall *semaphore.Weighted // see planningTurns
+	started                 time.Time
 	// largeListing is full while a listing has that turn.
 	largeListing chan struct{}
 	// usesPruned is the key after which pruneUses goes on.
@@ -98,6 +98,7 @@ type Service struct {
 // New returns a service, which should then be given Routes and be Run. The store must not be running yet.
 func New(c Config) *Service {
 	s := &Service{Config: c, started: monotonic.Now(), largeListing: make(chan struct{}, 1), planning: semaphore.NewWeighted(planningTurns)}
+	s.planningSmall = semaphore.NewWeighted(planningTurns)
 	s.life, s.end = context.WithCancel(context.Background())
 	s.mu.drivers = map[string]*driver{}
 	s.worker = worker.New(worker.Config{

@@ -21,7 +21,7 @@ from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import IngestOptions, Source, access_of_copy, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
-from .lazy import unwrapped
+from .lazy import sources, unwrapped
 from .many import Jobs, submit_all
 from .private import origins_of
 from .progress import Progress, reporter
@@ -324,7 +324,7 @@ class Client:
             options.pop("project", None)
             known = [signal for signal in (fetched_from, model) if signal is not None]
             parts = data if isinstance(data, list | tuple) and np.ndim(data[:1]) > 1 else [unwrapped(data)]
-            options = access_of_copy([*known, *signals_behind(data), *origins_of(parts)]) | options
+            options = access_of_copy([*known, *signals_behind(data), *origins_of([parts, sources(data)])]) | options
         source = Source(data)
         if model is None and whole:
             model = fetched_from

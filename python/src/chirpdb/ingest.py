@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import date, datetime
 from typing import Any, Literal, TypedDict
@@ -185,7 +186,9 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
         begun = cluster.call("POST", "/v1/ingest", request | {"last": begun.get("last", 0)})
     if begun["closed"]:
         restored = any(stretch.get("resend") for stretch in begun.get("stored", ()))
-        if request["append"] and "start" not in request["meta"] and not restored:
+        # A signal with no start reports the epoch, which a copy of its description takes along.
+        started = not re.fullmatch(r"|1970-01-01T00:00:00(\.0*)?Z", request["meta"].get("start", ""))
+        if request["append"] and not started and not restored:
             raise errors.Exists(
                 f"{name} already ends with these very samples, so nothing is added: "
                 f"if they are new ones and no repeat, give start={begun['end']!r}"

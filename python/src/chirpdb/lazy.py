@@ -53,9 +53,10 @@ def unwrapped(data: Any) -> Any:
 
 
 def sources(data: Any) -> list[Any]:
-    """Return the objects from which a dask array or a DataArray reads."""
+    """Return what the graph of a dask array or a DataArray holds, with the signals and arrays that it reads."""
     layers = getattr(getattr(unwrapped(data), "dask", None), "layers", {})
-    return [layer[name] for name, layer in layers.items() if name.startswith("original-")]
+    held = (node for layer in layers.values() if layer.is_materialized() for node in layer.values())
+    return [node if isinstance(node, np.ndarray) else getattr(node, "value", node) for node in held]
 
 
 def is_all_of(array: Any, signal: "Signal") -> bool:

@@ -60,8 +60,15 @@ class PrivateArray(np.ndarray[Any, Any]):
         return given[0] if len(given) == 1 else private(result, origins)
 
     def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
-        result = super().__array_function__(function, types, args, options)
-        return result if result is options.get("out") else private(result, origins_of([args, list(options.values())]))
+        origins = origins_of([args, list(options.values())])
+        if all(kind in (np.ndarray, PrivateArray) for kind in types):
+            result = super().__array_function__(function, types, args, options)
+        else:  # given plain arrays, numpy leaves the call to the other type, such as astropy's Quantity
+            result = function(*_plain(args), **{key: _plain(value) for key, value in options.items()})
+        out = args[0] if function in (np.copyto, np.put, np.place, np.putmask) and args else options.get("out")
+        if isinstance(out, np.ndarray):
+            _mark(out, origins)
+        return out if out is not None and result is not None else private(result, origins)
 
     def __setitem__(self, key: Any, value: Any) -> None:
         super().__setitem__(key, value)
@@ -73,18 +80,18 @@ class PrivateArray(np.ndarray[Any, Any]):
 
 
 def private(value: Any, origins: frozenset[Origin]) -> Any:
-    """Mark an array, or those in a list or a tuple. Other types stay as they are."""
+    """Mark an array, or those in a list or a tuple. Another subclass keeps its type, and so passes no mark on."""
     if type(value) in (list, tuple):
         return type(value)(private(item, origins) for item in value)
-    if type(value) in (np.ndarray, PrivateArray) and origins:
-        _mark(value, origins)
-        return value.view(PrivateArray)
-    return value
+    if not isinstance(value, np.ndarray) or not origins:
+        return value
+    _mark(value, origins)
+    return value.view(PrivateArray) if type(value) is np.ndarray else value
 
 
 def _plain(value: Any) -> Any:
-    if isinstance(value, tuple):
-        return tuple(map(_plain, value))
+    if type(value) in (list, tuple):
+        return type(value)(map(_plain, value))
     return np.asarray(value) if isinstance(value, PrivateArray) else value
 
 

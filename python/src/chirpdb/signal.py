@@ -143,6 +143,14 @@ class Signal:
             return np.asarray(samples)
         return np.asarray(self._remember(samples.astype(dtype, subok=False)))
 
+    def __array_wrap__(self, result: NDArray[Any], context: object = None, return_scalar: bool = False) -> Any:
+        """Keep private what a ufunc makes of the samples."""
+        return result[()] if result.ndim == 0 else self._guarded(result)
+
+    def _guarded(self, samples: Any) -> Any:
+        is_private = self._access_when_read and self._path == "/v1/samples"
+        return private(samples, frozenset([self])) if is_private else samples
+
     def _remember(self, samples: NDArray[Any]) -> NDArray[Any]:
         """Note that a new array, and so any view of it, is from this signal."""
         if self._path == "/v1/samples":
@@ -161,10 +169,7 @@ class Signal:
             read = Read(self._cluster, self.info, streams, times, self._path)
             rows = read.run().reshape(shape)
             self._access_when_read = read.access or self._access_when_read
-        samples = self._remember(rows.transpose(2, 0, 1))[rest]
-        return (
-            private(samples, frozenset([self])) if self._access_when_read and self._path == "/v1/samples" else samples
-        )
+        return self._guarded(self._remember(rows.transpose(2, 0, 1))[rest])
 
 
 def origin(data: object) -> tuple[Signal | None, bool]:
