@@ -90,7 +90,6 @@ By reasoning.
 - Usage counts rows, not files: branches whose common version has been purged are stored apart once one of them moves, and their common rows still count once.
 - Only an ingest, or the load of a recording, empties the caches. A job's result can be refused for room that they hold.
 - A rebalance's `moved_bytes` leaves out groups whose moves end while it is held up.
-- A move that loses its commit copies its version's share again. Under the race detector, on a machine with four times as much work as cores, rebalances copied up to 3.7 times the least and outlasted their tests' minute. The cause was not traced.
 - The fault harness closes ingests only at their prefix.
 
 ## Not read

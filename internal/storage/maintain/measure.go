@@ -130,7 +130,11 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 
 // even reports whether the disks are so nearly even that no move is worth its cost.
 func (w measurement) even() bool {
-	const nodesWithin, disksWithin = 0.04, 0.1
-	nodes, disks := w.Spread()
-	return nodes <= nodesWithin && disks <= disksWithin
+	_, disks := w.Spread()
+	return w.nodesEven() && disks <= 0.1
+}
+
+func (w measurement) nodesEven() bool {
+	nodes, _ := w.Spread()
+	return nodes <= 0.04
 }

@@ -133,28 +133,35 @@ func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Di
 // replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
 func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base *version.Record) error {
 	return m.rewriting(ctx, old, func(w *version.Mover) error {
-		w.Patient = m.patient
-		var from int64
-		if base != nil {
-			if err := w.Extend(ctx, base.Holding); err != nil {
-				return err
-			}
-			from = base.Samples
+		if m.heldUp != nil {
+			return m.persist(ctx, w, old, next, base)
 		}
-		if err := m.move(ctx, w, old, from); err != nil {
-			return err
-		}
-		held, err := m.versions.Holding(ctx, old.Holding)
-		if err != nil {
-			return err
-		}
-		if m.keepsOldNames {
-			w.OldNames, held.OldNames = held.OldNames, ""
-		}
-		detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
-		next.OnlyMoved()
-		return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
+		return m.try(ctx, w, old, next, base)
 	})
+}
+
+// try is one attempt at replace.
+func (m *rowMover) try(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
+	var from int64
+	if base != nil {
+		if err := w.Extend(ctx, base.Holding); err != nil {
+			return err
+		}
+		from = base.Samples
+	}
+	if err := m.move(ctx, w, old, from); err != nil {
+		return err
+	}
+	held, err := m.versions.Holding(ctx, old.Holding)
+	if err != nil {
+		return err
+	}
+	if m.keepsOldNames {
+		w.OldNames, held.OldNames = held.OldNames, ""
+	}
+	detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
+	next.OnlyMoved()
+	return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
@@ -225,11 +232,14 @@ type rowMover struct {
 	class       segment.Class
 	place       layout
 	moved       *atomic.Int64 // bytes copied
-	patient     bool          // see version.Mover
 	sameMirrors bool
 	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
 	keepsOldNames bool
 	ordinal       int // of the next piece
+	// heldUp, if set, makes the move patient. It is told why a try has failed, and says whether another is worth waiting for.
+	heldUp func(cause error) bool
+	// made has the pieces that a patient move's earlier tries made of the present version, by ordinal.
+	made map[int]replica.Piece
 }
 
 // move has w adopt a version's pieces from some sample on. It must have been given those before.
@@ -244,20 +254,20 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 			return err
 		}
 		var orders []replica.Recopy
-		roster := m.files.Roster()
+		first, roster := m.ordinal, m.files.Roster()
 		for i, p := range chunk.pieces {
 			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
 					keep(roster, &part.Target, p.Copies, chunk.found[i], m.sameMirrors)
 				}
-				part.Exact = m.patient && replica.AllSound(chunk.found[i])
+				part.Exact = w.Patient && replica.AllSound(chunk.found[i])
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}
 			m.ordinal++
 		}
 		before := w.Copied
 		defer func() { m.moved.Add(w.Copied - before) }()
-		return m.adopt(ctx, w, orders)
+		return m.adopt(ctx, w, orders, first)
 	})
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
 		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
@@ -266,10 +276,17 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 }
 
 // adopt carries out orders, and adds their pieces. A patient mover repeats those that fail, so that the rest are not wasted.
-func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica.Recopy) error {
-	made, left := make([]replica.Piece, len(orders)), make([]int, len(orders))
-	for i := range left {
-		left[i] = i
+// It has one order for each piece, of which the first is the ordinal-th.
+func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica.Recopy, ordinal int) error {
+	made := make([]replica.Piece, len(orders))
+	left, err := m.reuse(ctx, w, made, ordinal)
+	if err != nil {
+		return err
+	}
+	all := orders
+	orders = nil
+	for _, i := range left {
+		orders = append(orders, all[i])
 	}
 	for tries := 0; ; tries++ {
 		pieces, failures := w.Adopt(ctx, orders)
@@ -278,6 +295,8 @@ func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica
 		for i, err := range failures {
 			if made[left[i]] = pieces[i]; err != nil {
 				again, places = append(again, orders[i]), append(places, left[i])
+			} else if w.Patient {
+				m.made[ordinal+left[i]] = pieces[i]
 			}
 		}
 		if orders, left = again, places; len(orders) == 0 {

@@ -86,7 +86,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 	for {
 		select {
 		case <-time.After(j.versions.Pace):
-			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = "" }); errors.Is(err, errs.Cancelled) {
+			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = r.waiting() }); errors.Is(err, errs.Cancelled) {
 				stop()
 				<-ended //nolint:errcheck // it was cancelled
 				return nil
@@ -109,6 +109,21 @@ type rebalancer struct {
 	*Keeper
 	moved, total atomic.Int64 // bytes
 	spread       float64      // at the end
+	delay        atomic.Pointer[delay]
+}
+
+// delay is why the move of a version was last held up, and how many bytes had moved by then.
+type delay struct {
+	cause string
+	moved int64
+}
+
+// waiting says what holds up the move of a version, if nothing has moved since.
+func (r *rebalancer) waiting() string {
+	if d := r.delay.Load(); d != nil && d.moved == r.moved.Load() {
+		return d.cause
+	}
+	return ""
 }
 
 // record saves the progress, and what edit adds. It returns errs.Cancelled if this rebalance is no longer wanted.
@@ -275,16 +290,16 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 		return err
 	}
 	var passing error
-	for _, aim := range []placement.Aim{placement.NoOvershoot, placement.EvenDisks} {
+	for _, pass := range []shedding{{aim: placement.NoOvershoot}, {aim: placement.EvenDisks}, {placement.EvenDisks, true}} {
 		for _, v := range largest {
-			if w.even() || !w.Uneven(float64(v.Root.Bytes)/float64(v.Root.Pieces), aim) {
+			if pass.splits && (v.Key == api.ByBlock || passing != nil || w.nodesEven()) || w.even() || !w.Uneven(float64(v.Root.Bytes)/float64(v.Root.Pieces), pass.aim) {
 				continue
 			}
 			if err := r.steady(r.files.Roster()); err != nil {
 				return err
 			}
 			before := w.Clone()
-			switch err := r.shed(ctx, w, v.Ref(), aim); {
+			switch err := r.shed(ctx, w, v.Ref(), pass); {
 			case ctx.Err() != nil:
 				return ctx.Err()
 			case err == nil:
@@ -292,7 +307,7 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 			case errors.Is(err, errLost), errors.Is(err, errs.Corrupt), errors.Is(err, errs.NotFound):
 				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
 			default:
-				passing = fmt.Errorf("%s can't be moved yet: %w", v.Ref(), err)
+				passing = cantMove(v.Ref(), err)
 			}
 			w.Usage = before
 		}
@@ -303,7 +318,18 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 	return passing
 }
 
-func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, aim placement.Aim) error {
+func cantMove(ref signal.Ref, cause error) error {
+	return fmt.Errorf("%s can't be moved yet: %w", ref, cause)
+}
+
+// shedding is one pass over the versions.
+type shedding struct {
+	aim placement.Aim
+	// splits lets the first copies of a scan or a stream leave their one segment. It is the last resort.
+	splits bool
+}
+
+func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, pass shedding) error {
 	old, err := r.versions.Load(ctx, ref)
 	if err != nil {
 		return err
@@ -316,14 +342,25 @@ func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, ai
 	if err != nil {
 		return err
 	}
-	roles := []int{0, 1}
-	if len(old.OnSegments) > 0 || old.Key != api.ByBlock {
-		roles = []int{1}
+	var moves int
+	switch firstStay := len(old.OnSegments) > 0 || old.Key != api.ByBlock && !pass.splits; {
+	case old.Mirrors != api.Paired && firstStay:
+		moves = w.Shed(r.files.Roster(), pairs, sizes, pass.aim, 1)
+	case old.Mirrors != api.Paired:
+		moves = w.Shed(r.files.Roster(), pairs, sizes, pass.aim, 0, 1)
+	case !firstStay && pass.aim == placement.EvenDisks: // two copies move for each that has to, so other versions go first
+		moves = w.ShedPaired(r.files.Roster(), pairs, sizes)
 	}
-	if w.Shed(r.files.Roster(), pairs, sizes, aim, roles...) == 0 {
+	if moves == 0 {
 		return nil
 	}
-	rows := rowMover{Keeper: r.Keeper, class: segment.Background, place: toPairs(pairs, old.OnSegments), moved: &r.moved, patient: true}
+	defer r.delay.Store(nil)
+	troubles := fmt.Sprint(r.troubled())
+	heldUp := func(cause error) bool {
+		r.delay.Store(&delay{cantMove(ref, cause).Error(), r.moved.Load()})
+		return fmt.Sprint(r.troubled()) == troubles // or else the plan is out of date
+	}
+	rows := rowMover{Keeper: r.Keeper, class: segment.Background, place: toPairs(pairs, old.OnSegments), moved: &r.moved, heldUp: heldUp}
 	return rows.rewrite(ctx, old, old.Distribution)
 }
 
@@ -337,7 +374,7 @@ func (k *Keeper) largestVersions(ctx context.Context) (largest []*version.Record
 		if err != nil {
 			return nil, err
 		}
-		if v.Root.Pieces > 0 && !v.Open && (!v.Dropped || v.InTrash) && v.Mirrors != api.Paired {
+		if v.Root.Pieces > 0 && !v.Open && (!v.Dropped || v.InTrash) {
 			if largest = append(largest, v); len(largest) == 2*mostSplit {
 				trim()
 			}

@@ -17,8 +17,11 @@ const scrubPaces = 6 * 24 * 60 * 60 / 2
 // restPaces is the pause before each round.
 const restPaces = 30
 
+// restsPerRead is how many times as long as a read took the scrubber then rests, if it has time in hand.
+const restsPerRead = 20
+
 // Scrub reads every file again and again until ctx ends, so that rot is found while it can be mended.
-// Each segment reads a file a tick, or faster to go round in a week. After an owner's
+// Each segment reads a file a tick, or fewer on a busy machine, but always enough to go round in a week. After an owner's
 // files on a segment it calls passed, perhaps from several goroutines at once.
 func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 	var segments sync.WaitGroup
@@ -36,13 +39,15 @@ func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed func(owner uint64)) {
 	owners := seg.Owners()
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	share, due := min(scrubPaces*s.pace/time.Duration(1+seg.Status().Files), s.pace), monotonic.Now()
+	share, due, rest := scrubPaces*s.pace/time.Duration(1+seg.Status().Files), monotonic.Now(), s.pace
 	for _, owner := range owners {
 		for name, size := range seg.Files(owner) {
-			if due = due.Add(share); !sleep.For(ctx, time.Until(due)) {
+			if due = due.Add(share); !sleep.For(ctx, min(rest, time.Until(due))) {
 				return
 			}
+			began := monotonic.Now()
 			_ = seg.Scrub(ctx, name, size) // the segment reports damage
+			rest = max(s.pace, restsPerRead*time.Since(began))
 		}
 		passed(owner)
 	}

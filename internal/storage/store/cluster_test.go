@@ -54,8 +54,6 @@ func TestMain(m *testing.M) {
 type cluster struct {
 	skew    map[int]time.Duration // of each node's clock
 	leaf    int                   // pieces in a leaf
-	pace    time.Duration         // the tick of background work
-	shrink  int64                 // divides smallBatch
 	t       testing.TB
 	ctx     context.Context
 	members *membertest.Cluster
@@ -73,7 +71,7 @@ type cluster struct {
 // newCluster returns nodes that do no background work until run is called.
 func newCluster(t testing.TB, nodes int) *cluster {
 	c := &cluster{
-		leaf: 4, shrink: 1, pace: testPace, t: t, ctx: t.Context(), members: membertest.New(t, nodes, perNode), nets: rpctest.New(t, nodes),
+		leaf: 4, t: t, ctx: t.Context(), members: membertest.New(t, nodes, perNode), nets: rpctest.New(t, nodes),
 		stores: make([]*Store, nodes), routes: make([]atomic.Pointer[http.ServeMux], nodes), halts: make([]func(), nodes),
 	}
 	c.open = func(id int) segment.Disk { return c.disks[id] }
@@ -107,7 +105,7 @@ func (c *cluster) boot(node int) {
 	wall := func() time.Time { return time.Now().Add(c.skew[node]) }
 	s := New(Config{Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]), Leaf: c.leaf, Config: replica.Config{
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
-		Pace: c.pace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
+		Pace: testPace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
 	}})
 	mux := http.NewServeMux()
 	s.Routes(mux)

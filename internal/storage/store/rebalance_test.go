@@ -45,25 +45,9 @@ func growing(t *testing.T, first, nodes int) (c *cluster, grow func()) {
 
 // ingestSmall stores so many small batches.
 func (c *cluster) ingestSmall(name string, batches int64, d api.Distribution) *source {
-	src := newSource(uint64(len(name))+uint64(batches)<<8, signal.Int8, 1, batches*smallBatch/c.shrink)
-	c.sendShrunk(src, src.request(name, d))
+	src := newSource(uint64(len(name))+uint64(batches)<<8, signal.Int8, 1, batches*smallBatch)
+	c.ingest(name, src, d)
 	return src
-}
-
-// sendShrunk cuts a source into the batches that one c.shrink times as long would have.
-func (c *cluster) sendShrunk(src *source, r api.IngestRequest) {
-	c.t.Helper()
-	if c.shrink > 1 {
-		long := r
-		long.Meta.Samples *= c.shrink
-		in, err := c.stores[0].BeginIngest(c.ctx, ann, long)
-		c.must(err)
-		v, err := c.stores[0].Load(c.ctx, in.Ref)
-		c.must(err)
-		v.Ingest.Total, v.Ingest.BatchSamples = r.Meta.Samples, in.BatchSamples/c.shrink
-		c.commit(v.Put())
-	}
-	c.send(src, r)
 }
 
 // stored returns the bytes of samples on each node, and where each copy is, by the name that it was written under.
@@ -71,7 +55,7 @@ func (c *cluster) stored() (bytes []int64, copies map[replica.Copy]int64) {
 	bytes, copies = make([]int64, len(c.stores)), map[replica.Copy]int64{}
 	for file := range c.onDisk() {
 		size, _ := c.disks[file.Segment].Size(file.File.String())
-		if file.File = file.File.First(); copies[file] == 0 && size > smallBatch/4/c.shrink {
+		if file.File = file.File.First(); copies[file] == 0 && size > smallBatch/8 {
 			size = 1 << (bits.Len64(uint64(size)) - 1) // a batch is a power of two, and the rest is parity
 			copies[file], bytes[file.Node] = size, bytes[file.Node]+size
 		}
@@ -100,8 +84,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, grow := growing(t, 8, 10)
-			c.pace, c.shrink = 5*testPace, 4 // the scrubbers read a file a tick
-			c.useLeaf(c.leaf)                // which boots the nodes at that pace
+			c.useLeaf(4)
 			sources := map[string]*source{}
 			for i, batches := range lengths {
 				sources[fmt.Sprint("s", i)] = c.ingestSmall(fmt.Sprint("s", i), batches, api.Distribution{})
@@ -142,7 +125,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 				c.must(c.reads(name, src))
 			}
 			c.eventually(c.settled)
-			if again := c.rebalance(); again.MovedBytes >= smallBatch/c.shrink {
+			if again := c.rebalance(); again.MovedBytes >= smallBatch {
 				t.Errorf("a second rebalance moved %d bytes", again.MovedBytes)
 			}
 		})
@@ -152,10 +135,10 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 // appendTo appends so many batches to a signal, and again for each further number, and returns the whole.
 func (c *cluster) appendTo(name string, whole *source, lengths ...int64) *source {
 	for i, batches := range lengths {
-		more := newSource(uint64(100+i), signal.Int8, 1, batches*smallBatch/c.shrink)
+		more := newSource(uint64(100+i), signal.Int8, 1, batches*smallBatch)
 		r := more.request(name, api.Distribution{})
 		r.Append = true
-		c.sendShrunk(more, r)
+		c.send(more, r)
 		whole = &source{meta: whole.meta, raw: slices.Concat(whole.raw, more.raw)}
 		whole.meta.Samples += more.meta.Samples
 	}
@@ -247,6 +230,29 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 			c.refuse(0, "/node/replica/link", func() bool { begin(); return false })
 			c.refuse(0, "/node/replica/inspect", func() bool { return copied.Load() && unanswered() })
 		},
+		"for long after some pieces are copied": func(c *cluster) {
+			var calls atomic.Int64
+			c.refuse(3, "/node/replica/recopy", func() bool { n := calls.Add(1); return n > 2 && n < 200 })
+		},
+		"for long at the commit": func(c *cluster) {
+			var copied atomic.Bool
+			var calls atomic.Int64
+			begin := sync.OnceFunc(func() { copied.Store(second(c.stores[0].Catalog.Commit(c.ctx, nil, version.NewEpoch())) == nil) })
+			c.refuse(0, "/node/replica/link", func() bool { begin(); return false })
+			c.refuse(0, "/node/replica/inspect", func() bool { return copied.Load() && calls.Add(1) < 40 })
+		},
+		"while the version changes": func(c *cluster) {
+			change := sync.OnceFunc(func() {
+				v, err := c.stores[0].Resolve(c.ctx, "x")
+				if err == nil {
+					_, err = c.stores[0].Catalog.Commit(c.ctx, nil, v.Put())
+				}
+				if err != nil {
+					c.t.Error(err)
+				}
+			})
+			c.refuse(0, "/node/replica/link", func() bool { change(); return false })
+		},
 		"to write": func(c *cluster) {
 			wake := sync.OnceFunc(func() { time.Sleep(5 * time.Second) }) // a placed write stalls after 3 s
 			for _, disk := range c.disks[3*perNode:] {
@@ -262,13 +268,12 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, grow := growing(t, 3, 4)
-			c.shrink = 4
 			src := c.ingestSmall("x", 12, api.Distribution{})
 			c.eventually(func() error { c.chores(); return c.settled() })
 			grow()
 			slow(c)
-			least := 6 * smallBatch / c.shrink
-			if state := c.run().rebalance(); state.MovedBytes > least+least/12 || state.Spread > 0.04 {
+			const least = 6 * smallBatch
+			if state := c.run().rebalance(); state.MovedBytes > least+smallBatch/2 || state.Spread > 0.04 {
 				t.Errorf("%d bytes would do, and it has ended at %+v", least, state)
 			}
 			c.must(c.reads("x", src))
@@ -280,7 +285,6 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)
-	c.shrink = 4
 	src := c.ingestSmall("x", 12, api.Distribution{})
 	grow()
 	var refusing atomic.Bool

@@ -53,6 +53,20 @@ func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error
 	return work(w)
 }
 
+// Restart empties the mover's list, so that it can try again with the files that it has. It returns ErrRaced if it is no longer live.
+func (w *Mover) Restart(ctx context.Context) error {
+	live, err := w.store.Catalog.Get(ctx, LiveKey(w.Owner))
+	if err != nil || live.Rev != w.registered {
+		return cmp.Or(err, ErrRaced)
+	}
+	groups, err := w.store.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	w.Groups, w.Builder, w.base = groups, w.store.NewBuilder(ctx, w.Owner, groups), nil
+	return nil
+}
+
 // Extend begins the mover's list with all the pieces of a closed version, whose files it then shares as an append does.
 func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	if w.base, err = w.store.Holding(ctx, base); err != nil {
@@ -181,13 +195,18 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			return err
 		}
 		for i, p := range pieces {
-			stopping := w.store.Files.BothMaintained(w.store.Files.Roster(), p.Copies[0].Node, p.Copies[1].Node)
-			if !replica.AllSound(found[i]) || stopping || groups.Of(placement.GroupOf(p)).Rev != 0 {
+			if !w.Fit(p, found[i]) || groups.Of(placement.GroupOf(p)).Rev != 0 {
 				return ErrRaced
 			}
 		}
 	}
 	return nil
+}
+
+// Fit reports whether a piece of the mover's may be committed, given the condition of its copies.
+func (w *Mover) Fit(p replica.Piece, found []replica.Condition) bool {
+	files := w.store.Files
+	return replica.AllSound(found) && !files.BothMaintained(files.Roster(), p.Copies[0].Node, p.Copies[1].Node)
 }
 
 // Publish commits v as a closed version of the pieces that have been added, and ends the mover.

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
+	t.Parallel()
+	for _, d := range []api.Distribution{{Key: api.ByScan, Mirrors: api.Paired}, {Key: api.ByScan}, {Key: api.ByStream}, {Mirrors: api.Paired}} {
+		t.Run(fmt.Sprint(d.Key, "-", d.Mirrors), func(t *testing.T) {
+			t.Parallel()
+			c, grow := growing(t, 3, 4)
+			src := c.ingestSmall("x", 8, d)
+			grow()
+			state := c.run().rebalance()
+			held, mirrors := make([]int, len(c.stores)), map[replica.Site]replica.Site{}
+			for _, p := range c.pieces("x") {
+				held[p.Copies[0].Node]++
+				held[p.Copies[1].Node]++
+				if mirror, ok := mirrors[p.Copies[0].Site]; ok && d.Mirrors == api.Paired && mirror != p.Copies[1].Site {
+					t.Errorf("%v has two mirrors, %v and %v", p.Copies[0].Site, mirror, p.Copies[1].Site)
+				}
+				mirrors[p.Copies[0].Site] = p.Copies[1].Site
+			}
+			if slices.Max(held)-slices.Min(held) > 1 {
+				t.Errorf("the nodes hold %v pieces, after %+v", held, state)
+			}
+			c.eventually(func() error { return errors.Join(c.reads("x", src), c.settled()) })
+		})
+	}
+}
+
+func TestARebalanceKeepsAScanTogetherWhileOtherRowsCanMove(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	c.ingestSmall("scan", 2, api.Distribution{Key: api.ByScan})
+	c.ingestSmall("x", 16, api.Distribution{})
+	grow()
+	c.run().rebalance()
+	if info, err := c.stores[0].Info(c.ctx, "scan"); err != nil || len(info.Segments) != 1 {
+		t.Errorf("the scan is on %+v, %v", info.Segments, err)
+	}
+}
