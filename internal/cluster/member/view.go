@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -171,7 +172,7 @@ func (v *View) refresh() {
 		}
 		if boot == "" {
 			if since = at(old.downSince, id); since.IsZero() {
-				since = time.Now()
+				since = monotonic.Now()
 			}
 		}
 		s.nodes, s.revs = append(s.nodes, n), append(s.revs, e.Rev)

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -132,7 +133,7 @@ func (s *services) forUsers(pattern string, h handler) {
 // forMonitors adds a route for every credential, even one that is only for monitoring.
 func (s *services) forMonitors(pattern string, h handler) {
 	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		began, peer := time.Now(), trust.PeerOf(r.TLS)
+		began, peer := monotonic.Now(), trust.PeerOf(r.TLS)
 		err := s.answer(w, r, peer, h)
 		outcome, level := "ok", slog.LevelDebug
 		var failure []any

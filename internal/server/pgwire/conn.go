@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
@@ -91,7 +92,7 @@ func (c *conn) converse(ctx context.Context) (err error) {
 			err = pg.Internal.Errorf("internal error: %v", raised)
 		}
 	}()
-	_ = c.socket.SetDeadline(time.Now().Add(loginLimit)) // fails only on a closed connection
+	_ = c.socket.SetDeadline(monotonic.Now().Add(loginLimit)) // fails only on a closed connection
 	if err := c.login(ctx); err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func (c *conn) converse(ctx context.Context) (err error) {
 		if _, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
 			c.sendError("FATAL", pg.LimitExceeded.Errorf("a statement or its parameters may have at most %d bytes", maxMessage))
 			c.flush()
-			_ = c.socket.SetReadDeadline(time.Now().Add(loginLimit))
+			_ = c.socket.SetReadDeadline(monotonic.Now().Add(loginLimit))
 			_, _ = io.Copy(io.Discard, in) // a client reads nothing until it has sent it all
 			return nil
 		} else if err != nil {
@@ -209,7 +210,7 @@ func (c *conn) send(message pgproto3.BackendMessage, size int) {
 }
 
 func (c *conn) flush() {
-	_ = c.socket.SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
+	_ = c.socket.SetWriteDeadline(monotonic.Now().Add(stallLimit)) // fails only on a closed connection
 	if c.unsent = 0; c.backend.Flush() != nil {
 		c.end(errGone)
 	}

@@ -78,7 +78,7 @@ func expiryKey(v *Record) string { return RefKey(timeKey(expiryPrefix, v.Expires
 func trashKey(v *Record) string { return RefKey(timeKey(trashPrefix, v.Expires), v.Ref()) }
 
 // SweepNotice has every node look again at its files of some owners.
-func SweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, time.Now(), owners) }
+func SweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, time.Now().UTC(), owners) }
 
 func notice(prefix string, at time.Time, owners []uint64) catalog.Op {
 	return catalog.PutJSON(timeKey(prefix, at)+strconv.FormatUint(rand.Uint64(), 16), owners)

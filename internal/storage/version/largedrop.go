@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -84,7 +85,7 @@ func (s *Store) finishLargeDrop(ctx context.Context) error {
 // ReadingNow returns a context whose reads all see the catalog as it is now, with no drop half made.
 func (s *Store) ReadingNow(ctx context.Context) (context.Context, error) {
 	ctx = catalog.ReadingAt(ctx, 0)
-	for began := time.Now(); ; {
+	for began := monotonic.Now(); ; {
 		pending, rev, err := s.Catalog.List(ctx, largeDropKey, catalog.ListOptions{KeysOnly: true})
 		switch {
 		case err != nil || len(pending) == 0:
