@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
@@ -216,7 +217,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.reconcileMembers) })
 	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.
-	for began := time.Now(); !h.node.Settled() && time.Since(began) < h.timing().Rejoin(); {
+	for began := monotonic.Now(); !h.node.Settled() && time.Since(began) < h.timing().Rejoin(); {
 		if !sleep.For(ctx, retryAfter/10) {
 			return nil, ctx.Err()
 		}
