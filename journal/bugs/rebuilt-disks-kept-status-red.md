@@ -11,3 +11,6 @@
 **Cost.** One census for each rebuild.
 
 **Tests.** `TestDisksThatHaveBeenRebuiltAreNoDoubt`.
+
+**What went wrong on the way.** At first each node believed the record only if it had itself seen the lost node down since the census. So one that had just been
+rebooted raised the alarm again. The janitor now takes a node that returns out of the record.

@@ -256,7 +256,11 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 		}
 		parent.Refs, parent.Appended = parent.Refs+1, true
 		v.Held.Parent, v.Held.Tree = parent.ID, parent.Tree
-		conds, ops = append(conds, base.Same, parent.Same), append(ops, parent.Put())
+		marked, marks, err := s.PassOnHurt(ctx, base.Ref(), func() ([]signal.Ref, error) { return []signal.Ref{v.Ref()}, nil })
+		if err != nil {
+			return err
+		}
+		conds, ops = append(conds, base.Same, parent.Same, marked), append(append(ops, parent.Put()), marks...)
 	}
 	writtenBy := func(owner uint64) []catalog.Op {
 		v.Ingest.Writer, v.Holding.Owner, v.Held.ID.Owner = owner, owner, owner

@@ -52,9 +52,17 @@ func (j *janitor) census(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for node, l := range d.census.Rebuilt {
+		if l.Lost && d.roster.IsLive(node) { // it may be given files again
+			delete(d.census.Rebuilt, node)
+			return s.Commit(ctx, nil, catalog.PutJSON(censusKey, d.census))
+		}
+	}
 	losses, bereft := map[int]loss{}, map[int]string{}
 	for _, node := range d.out() {
-		if l := (loss{j.files.Lost(d.roster, node), d.roster.Nodes[node].Failed, d.starts[node]}); l.Lost || len(l.Failed) > 0 {
+		// A janitor that has just started takes no node for lost.
+		lost := j.files.Lost(d.roster, node) || d.census.Rebuilt[node].Lost && d.isRebuilt(node)
+		if l := (loss{lost, d.roster.Nodes[node].Failed, d.starts[node]}); l.Lost || len(l.Failed) > 0 {
 			if losses[node] = l; !d.isRebuilt(node) {
 				bereft[node] = fmt.Sprint(l.Failed, j.files.DownSince(d.roster, node))
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -29,9 +28,8 @@ type doubts struct {
 	auditing []int
 	// empty and uncompared are the stamps under emptyPrefix and uncomparedPrefix.
 	empty, uncompared []catalog.Entry
-	// census is the last, and downThroughout the nodes that have been down since before it began.
-	census         censusRecord
-	downThroughout []int
+	// census is the last.
+	census censusRecord
 	// starts has the revision of each node's last start, or return of a disk.
 	starts map[int]int64
 	// maintained is the nodes under maintenance, no two of which share a file.
@@ -99,11 +97,6 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 	for _, e := range lists[4] {
 		d.census = censusIn(e)
 	}
-	for _, node := range d.down {
-		if since := k.files.DownSince(roster, node); !since.IsZero() && time.Since(since) >= k.versions.Clock.Now().Sub(d.census.Began) {
-			d.downThroughout = append(d.downThroughout, node)
-		}
-	}
 	d.starts = map[int]int64{}
 	for _, e := range lists[5] {
 		d.starts[version.NumberIn(e.Key)] = e.Rev
@@ -146,7 +139,7 @@ func (d *doubts) isRebuilt(node int) bool {
 		return false
 	}
 	if was.Lost {
-		return slices.Contains(d.downThroughout, node)
+		return !d.roster.IsLive(node) // the janitor forgets one that returns
 	}
 	working := without(d.roster.Nodes[node].Segments, was.Failed...)
 	return !slices.Contains(d.down, node) && len(without(working, d.failed...)) == len(working)

@@ -154,7 +154,7 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	return cmp.Or(err, short)
 }
 
-// rescue gives new homes to a group whose homes are both unfit, if a failed disk can still be read. It then returns ErrRaced.
+// rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk can still be read. It then returns ErrRaced.
 func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition) error {
 	roster, groups, g := k.files.Roster(), v.Groups, placement.GroupOf(p)
 	homes := groups.Of(g).Homes
@@ -162,7 +162,10 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 		return nil
 	}
 	p = groups.Locate(p)
-	p.Copies = slices.DeleteFunc(slices.Clone(p.Copies), func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
+	for _, c := range p.Copies { // a disk that missed an upgrade has only the first name
+		p.Copies = append(slices.Clip(p.Copies), replica.Copy{Site: c.Site, File: c.File.First()})
+	}
+	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
 	if readable := k.files.FetchSpan(ctx, segment.Background, p, segment.Span{To: 1}, make([]byte, 1)) == nil; !readable {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -51,35 +50,54 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 	if spared, err := k.lostSpares(ctx, d, node); !spared {
 		return false, err
 	}
-	if !slices.Contains(d.out(), node) {
-		return true, nil // it has said itself that it has nothing
-	}
-	// The others can't report the files that they lack. Those versions are marked as hurt, unless the loss is too recent for that.
-	prefix := version.HurtPrefix
-	if d.blind() {
-		prefix = version.RecordPrefix
+	// No node can report the files that it lacks, or has in no group. Those versions are marked as hurt, unless the loss is too recent for that.
+	prefix, needs := version.HurtPrefix, k.holdsMissing
+	if slices.Contains(d.out(), node) {
+		if needs = k.uses; d.blind() {
+			prefix = version.RecordPrefix
+		}
 	}
 	for e, err := range k.versions.Walk(ctx, prefix, maxAssessed, maxAssessed) {
 		if err != nil {
 			return false, err
 		}
-		if uses, err := k.uses(ctx, version.RefIn(e.Key), node); uses || err != nil {
+		v, err := k.versions.Load(ctx, version.RefIn(e.Key))
+		if errors.Is(err, errs.NotFound) {
+			continue
+		} else if err != nil {
 			return false, err
+		}
+		if needs(ctx, v, node) {
+			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// uses reports whether a version may need a copy on a node: as a home, or as an earlier one that has what the homes lack.
-func (k *Keeper) uses(ctx context.Context, ref signal.Ref, node int) (bool, error) {
-	v, err := k.versions.Load(ctx, ref)
-	if errors.Is(err, errs.NotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
+// holdsMissing reports whether a node that answers has, under any name, a file that one of its homes lacks, or might have.
+func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int) bool {
 	roster := k.files.Roster()
-	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+	return k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
+		var missing []replica.Piece
+		for i, p := range chunk.listed {
+			if replica.ReadableCopies(chunk.found[i]) < replica.Copies {
+				p = v.Groups.Everywhere(roster, p)
+				p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
+				missing = append(missing, p)
+			}
+		}
+		found, err := k.files.Survey(ctx, missing, replica.ByName, replica.EveryNode)
+		if slices.ContainsFunc(found, func(copies []replica.Condition) bool { return !replica.LostForGood(copies) }) {
+			return errEnough
+		}
+		return err
+	}) != nil
+}
+
+// uses reports whether a version may need a copy on a node that can't say: as a home, or as an earlier one that has what the homes lack.
+func (k *Keeper) uses(ctx context.Context, v *version.Version, node int) bool {
+	roster := k.files.Roster()
+	err := k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.listed {
 			place, found := v.Groups.Of(placement.GroupOf(p)), chunk.found[i]
 			home := place.Homes.HasNode(node) || place.Goal().HasNode(node)
@@ -91,5 +109,5 @@ func (k *Keeper) uses(ctx context.Context, ref signal.Ref, node int) (bool, erro
 		}
 		return nil
 	})
-	return err != nil, nil // a page that can't be read may list anything
+	return err != nil // a page that can't be read may list anything
 }

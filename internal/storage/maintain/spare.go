@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -135,15 +136,7 @@ func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(r
 	if err != nil {
 		return err
 	}
-	open := k.versions.Opener(ctx, segment.Background, v.Groups)
-	openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
-		page, err := open(file)
-		if errors.Is(err, replica.ErrNoCopy) { // the rows under it are out of reach already
-			return &manifest.Page{}, nil
-		}
-		return page, err
-	}
-	for files, err := range manifest.Chunks(v.All().Files(openOrSkip, func(*manifest.Child) bool { return true }), version.Chunk) {
+	for files, err := range manifest.Chunks(k.filesInReach(ctx, v), version.Chunk) {
 		if err != nil {
 			return err
 		}
@@ -161,4 +154,17 @@ func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(r
 		}
 	}
 	return nil
+}
+
+// filesInReach is filesOf, but passes over whatever is under a page that can't be read.
+func (k *Keeper) filesInReach(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
+	open := k.versions.Opener(ctx, segment.Background, v.Groups)
+	openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
+		page, err := open(file)
+		if errors.Is(err, replica.ErrNoCopy) {
+			return &manifest.Page{}, nil
+		}
+		return page, err
+	}
+	return v.All().Files(openOrSkip, func(*manifest.Child) bool { return true })
 }

@@ -131,21 +131,26 @@ func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
 	return p
 }
 
-// Everywhere is Anywhere for a search that must miss nothing. A place keeps only one earlier pair, so a group that has moved may have left files on any segment.
+// Everywhere is Anywhere for a search that must miss nothing. A disk from before a link was made has the file under its
+// first name. And a place keeps only one earlier pair, so a group that has moved may have left files on any segment.
 func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
 	all := gs.Anywhere(p)
-	if gs.Of(GroupOf(p)).Former == nil {
-		return all
-	}
-	known := len(all.Copies)
-	for node, n := range r.Nodes {
-		for _, segment := range n.Segments {
-			site := replica.Site{Segment: segment, Node: node}
-			for _, c := range slices.Compact(Pair{site, site}.copies(p)) {
-				if !slices.Contains(all.Copies[:known], c) {
-					all.Copies = append(all.Copies, c)
+	known := all.Copies
+	if gs.Of(GroupOf(p)).Former != nil {
+		for node, n := range r.Nodes {
+			for _, segment := range n.Segments {
+				site := replica.Site{Segment: segment, Node: node}
+				for _, c := range slices.Compact(Pair{site, site}.copies(p)) {
+					if !slices.Contains(known, c) {
+						all.Copies = append(all.Copies, c)
+					}
 				}
 			}
+		}
+	}
+	for _, c := range all.Copies {
+		if first := c.File.First(); first != c.File {
+			all.Copies = append(all.Copies, replica.Copy{Site: c.Site, File: first})
 		}
 	}
 	return all

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -260,6 +261,20 @@ func TestDisksThatHaveBeenRebuiltAreNoDoubt(t *testing.T) {
 	c.stop(3)
 	c.awaitLost(3)
 	c.eventually(c.healthy)
+
+	c.eventually(func() error { // both losses are on record
+		e, err := c.stores[0].Catalog.Get(c.ctx, "table/census")
+		return errors.Join(err, errIf(!strings.Contains(string(e.Value), `"lost"`) || !strings.Contains(string(e.Value), `"failed"`)))
+	})
+	for node := range c.stores {
+		c.halt(node) // so that no census follows
+	}
+	c.maintain(0, time.Hour)
+	c.stop(0)
+	c.start(0) // so it does not know for how long the lost node has been down
+	if health, err := c.stores[0].Health(c.ctx); err != nil || health.MayBeUnavailable {
+		t.Errorf("during a rolling reboot, rows may be unavailable, or %v", err)
+	}
 }
 
 func TestARestoreBringsOnACensus(t *testing.T) {
@@ -340,4 +355,27 @@ func TestAJanitorThatCannotBeCalledGivesWay(t *testing.T) {
 		now, ok := c.stores[0].Janitor()
 		return errIf(!ok || now == first)
 	})
+}
+
+func TestAnAppendKeepsTheMarkOfTheVersionThatItContinues(t *testing.T) {
+	t.Parallel()
+	for _, markedFirst := range []bool{true, false} { // or else by one who had listed the versions before the append
+		c, whole := newCluster(t, 2), newSource(1, signal.Int8, 1, 2000)
+		first := c.ingest("x", whole.part(0, 1000), api.Distribution{})
+		c.remove(c.pieces("x")[0].Copies...)
+		if markedFirst {
+			c.commit(version.MarkHurt(first.Ref()))
+		}
+		r := whole.part(1000, 2000).request("x", api.Distribution{})
+		r.Append = true
+		c.send(whole.part(1000, 2000), r)
+		c.commit(version.MarkHurt(first.Ref()))
+		c.must(second(c.stores[0].Purge(c.ctx, ann, "x@1", 0)))
+		if !markedFirst {
+			c.must(c.stores[0].Tidy(c.ctx))
+		}
+		if risk := c.riskOf("x"); risk.Version != 2 || risk.UnavailableRows != 1 {
+			t.Errorf("marked first is %t, and the risk is %+v", markedFirst, risk)
+		}
+	}
 }

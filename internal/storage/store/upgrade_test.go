@@ -138,6 +138,7 @@ func TestOldVersionsInTroubleAreConvertedOrDropped(t *testing.T) {
 		c.must(c.disks[file.Segment].Remove(file.File.String()))
 	}
 	away := pieces[0].Copies[1].Node
+	c.maintain(away, time.Hour) // or it would soon be lost, and no longer waited for
 	c.stop(away)
 	c.refused(errs.Unavailable, second(s.Peek(c.ctx, "hurt")))
 	if list, err := s.List(c.ctx, api.ListRequest{}); err != nil || list.Signals[0].Rows != 3 {

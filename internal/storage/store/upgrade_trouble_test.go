@@ -159,3 +159,28 @@ func TestAConvertedProfileGetsTheStartOfItsOwnInputOnly(t *testing.T) {
 		t.Errorf("the loaded profile has %+v", made)
 	}
 }
+
+func TestANodeThatMissedTheUpgradeHandsOverItsRowsBeforeItIsRemoved(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), newSource(1, signal.Int8, 1, 1000)
+	old := c.oldWriter(src)
+	old.on = [2]int{3, 4}
+	pieces := []replica.Piece{old.piece(0)}
+	old.on = [2]int{1, 2}
+	c.commit(old.version("x", 1, 0, pieces, false)...)
+	c.stop(3)
+	c.stop(4)
+	c.eventually(func() error { return second(c.stores[0].Peek(c.ctx, "x")) })
+	c.commit(catalog.Put(version.UpgradedKey, nil))
+	c.start(4)
+	c.drain(4)
+	if drained, err := c.stores[0].Drained(c.ctx, 4); drained || err != nil {
+		t.Errorf("with the last copy on node 4, drained is %v, %v", drained, err)
+	}
+	c.run(0, 1, 2, 4).eventually(func() error {
+		drained, err := c.stores[0].Drained(c.ctx, 4)
+		return errors.Join(err, errIf(!drained))
+	})
+	c.retire(4)
+	c.must(errors.Join(c.reads("x", src), second(c.safe())))
+}

@@ -84,7 +84,7 @@ func (s *Store) forgetOldNames(ctx context.Context, key string) error {
 
 // expireOldNames spares a version that lacks copies. A disk that missed the conversion may have the last ones, under their old names alone.
 func (s *Store) expireOldNames(ctx context.Context, e catalog.Entry) error {
-	if hurt, err := s.Catalog.Get(ctx, RefKey(HurtPrefix, RefIn(e.Key))); err != nil || hurt.Rev != 0 {
+	if hurt, err := s.anyHurt(ctx, RefIn(e.Key).Name); err != nil || hurt {
 		return err
 	}
 	return s.deleteOldNames(ctx, e)

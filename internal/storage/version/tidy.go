@@ -3,9 +3,11 @@ package version
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -62,7 +64,11 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	if err != nil {
 		return err
 	}
-	return s.Commit(ctx, append(conds, held.Same), append(ops, held.Release()...)...)
+	marked, marks, err := s.PassOnHurt(ctx, ref, func() ([]signal.Ref, error) { return s.Users(ctx, held, catalog.MaxOps/2) })
+	if err != nil {
+		return err
+	}
+	return s.Commit(ctx, append(conds, held.Same, marked), slices.Concat(ops, marks, held.Release())...)
 }
 
 // noticeOwners is about the most owners in one notice.
