@@ -174,6 +174,8 @@ func TestANodeThatMissedTheUpgradeHandsOverItsRowsBeforeItIsRemoved(t *testing.T
 	c.commit(catalog.Put(version.UpgradedKey, nil))
 	c.start(4)
 	c.drain(4)
+	c.must(c.stores[4].Collect(c.ctx))
+	c.eventually(func() error { return errIf(!c.stores[0].Files.Reachable(c.stores[0].Files.Roster(), 4)) })
 	if drained, err := c.stores[0].Drained(c.ctx, 4); drained || err != nil {
 		t.Errorf("with the last copy on node 4, drained is %v, %v", drained, err)
 	}
