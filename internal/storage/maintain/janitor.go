@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -113,7 +114,7 @@ func (j *janitor) eachMarked(ctx context.Context, prefix, warning string, work f
 			return nil
 		}
 		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); err != nil {
-			if j.tried.Store(e.Key, time.Now()); !failedBefore && !errors.Is(err, errOpen) {
+			if j.tried.Store(e.Key, monotonic.Now()); !failedBefore && !errors.Is(err, errOpen) {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil
