@@ -63,6 +63,8 @@ func listFound(ctx context.Context, c *client.Client) error {
 			}
 			if v.MissingRows > 0 {
 				state = fmt.Sprintf("lacks %d of %d rows", v.MissingRows, v.Signal.Rows)
+			} else if v.Signal.Open {
+				state = "never closed"
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", v.ID, v.Signal.Ref(), v.Signal.Owner, timeText(v.Signal.Created), job, sizeText(v.Signal.Bytes), state)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // site is a cluster as its administrator sees it.
@@ -82,10 +83,11 @@ func (s *site) read(name string) []byte {
 	return values(s.t, s.admin, info.Signal)
 }
 
-// files returns the names of the stored files that are, or are not, in lost+found.
+// files returns the names of the stored files that are, or are not, in lost+found. It leaves out notes, which linger for a tick after their ingests.
 func (s *site) files(lost bool) (names []string) {
 	_ = filepath.WalkDir(s.Dir, func(path string, e fs.DirEntry, err error) error { // files go as it walks
-		if err == nil && new(segment.Name).UnmarshalText([]byte(e.Name())) == nil && strings.Contains(path, "lost+found") == lost {
+		var name segment.Name
+		if err == nil && name.UnmarshalText([]byte(e.Name())) == nil && !version.IsNote(name) && strings.Contains(path, "lost+found") == lost {
 			names = append(names, strings.Replace(path, "lost+found/", "", 1))
 		}
 		return nil

@@ -136,6 +136,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	}
 	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
+		if err := in.versions.NoteOpening(ctx, v); err != nil {
+			return api.Ingest{}, in.versions.MakeRoom(ctx, err)
+		}
 		look = replica.ByName // a resumed one is in a hurry
 		for index := range v.Held.Folded {
 			reply.Saved = append(reply.Saved, index)
@@ -165,7 +168,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	v := &version.Version{Record: version.Record{Format: version.Format}, Groups: &placement.Groups{}}
 	v.Meta, v.Distribution = r.Meta, r.Distribution
 	v.Samples = 0
-	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta)}
+	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Noted: true}
 	var base *version.Version
 	if h.Latest != 0 {
 		base, err = s.Load(ctx, signal.Ref{Name: r.Name, Version: h.Latest})

@@ -90,6 +90,9 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 		return err
 	}
 	v.Groups.Enter(b.pieces)
+	if err := s.NoteBatch(ctx, &v.Record, b.pieces); err != nil {
+		return err
+	}
 	key := version.BatchKey(v.Ingest.Writer, b.Index)
 	err = s.Commit(ctx, append(writing(v), catalog.Cond{Key: key}), catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))
 	if every := max(1, s.Leaf/2/len(b.pieces)); err == nil && (b.Index+1)%int64(every) == 0 {
@@ -137,7 +140,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 	if gaps > maxSplitGaps {
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
-	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)
+	b.pieces, err = in.writeNamed(ctx, segment.Interactive, v.BatchName, parts, b.rows)
 	return err
 }
 
@@ -164,11 +167,15 @@ func (in *Ingester) writeParts(ctx context.Context, owner uint64, parts []placem
 }
 
 func (in *Ingester) writePartsAs(ctx context.Context, class segment.Class, owner uint64, parts []placement.Placed, rows func(replica.Piece) []byte) ([]replica.Piece, error) {
+	return in.writeNamed(ctx, class, func(replica.Piece) segment.Name { return replica.NewName(owner) }, parts, rows)
+}
+
+func (in *Ingester) writeNamed(ctx context.Context, class segment.Class, name func(replica.Piece) segment.Name, parts []placement.Placed, rows func(replica.Piece) []byte) ([]replica.Piece, error) {
 	pieces := make([]replica.Piece, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {
 		group.Go(func() (err error) {
-			pieces[i], err = in.versions.Files.Write(ctx, class, replica.NewName(owner), part.Piece, rows(part.Piece), part.Target)
+			pieces[i], err = in.versions.Files.Write(ctx, class, name(part.Piece), part.Piece, rows(part.Piece), part.Target)
 			return err
 		})
 	}

@@ -146,7 +146,10 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 		var group errgroup.Group
 		group.SetLimit(8)
 		for _, o := range states {
-			if o.Live && (!open || !o.Open()) {
+			if o.Open() {
+				files[o.ID] = slices.DeleteFunc(files[o.ID], func(f held) bool { return version.IsNote(f.Name) })
+			}
+			if o.Live && (!open || !o.Open()) || len(files[o.ID]) == 0 {
 				continue
 			}
 			group.Go(func() error {
@@ -161,10 +164,10 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 	return failed, failure
 }
 
-// isOrphan reports whether a file was committed, and the catalog lacks its holding.
+// isOrphan reports whether a file shows that there has been a holding which the catalog lacks.
 func isOrphan(f held, o *version.Owner) bool {
 	l, labelled := parseLabel(f.Label)
-	return labelled && o.Holdings[l.holding()] == nil
+	return labelled && o.Holdings[l.holding()] == nil || version.IsNote(f.Name) && len(o.Holdings) == 0
 }
 
 // orphaning returns the owners that have an orphan among some files.
@@ -230,7 +233,7 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	for seg, labels := range changes {
 		seg.SetLabels(labels)
 	}
-	if forgotten {
+	if forgotten && len(garbage) > 0 {
 		return errors.Join(unread, setAside(garbage, o))
 	}
 	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))

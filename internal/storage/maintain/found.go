@@ -28,13 +28,19 @@ type lostManifests struct {
 	Partial bool `json:"partial"`
 }
 
-func (k *Keeper) lostHere(_ context.Context, restore int64) (lost lostManifests, _ error) {
+// lostQuery asks for the top pages and notes in lost+found, or for all of one owner's files there.
+type lostQuery struct {
+	Restore int64   `json:"restore"`
+	Owner   *uint64 `json:"owner,omitempty"`
+}
+
+func (k *Keeper) lostHere(_ context.Context, q lostQuery) (lost lostManifests, _ error) {
 	for id, seg := range k.files.Local() {
-		sorted := seg.Sorted(restore)
+		sorted := seg.Sorted(q.Restore)
 		files, err := seg.Lost()
-		lost.Partial = lost.Partial || !sorted && (restore != 0 || len(files) > 0) || err != nil
+		lost.Partial = lost.Partial || !sorted && (q.Restore != 0 || len(files) > 0) || err != nil
 		for name, size := range files {
-			if name.Serial&version.TopBit != 0 {
+			if q.Owner == nil && name.Serial&version.TopBit != 0 || q.Owner != nil && name.Owner == *q.Owner {
 				file := replica.Blob(size)
 				file.Copies = []replica.Copy{{Site: k.site(id), File: name}}
 				lost.Files = append(lost.Files, file)
@@ -44,9 +50,9 @@ func (k *Keeper) lostHere(_ context.Context, restore int64) (lost lostManifests,
 	return lost, nil
 }
 
-// lostEverywhere returns the top pages in every node's lost+found, with their copies
+// lostEverywhere puts a lostQuery to every node. It returns the files, with their copies
 // paired, and the nodes that may have more.
-func (k *Keeper) lostEverywhere(ctx context.Context) (files map[segment.Name]replica.Piece, partial []int, err error) {
+func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
 	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
 	if err != nil {
 		return nil, nil, err
@@ -58,7 +64,7 @@ func (k *Keeper) lostEverywhere(ctx context.Context) (files map[segment.Name]rep
 			continue
 		}
 		var lost lostManifests
-		if !k.files.Reachable(roster, node) || k.peers.Call(ctx, node, lostPath, catalog.LastRestore(restored), &lost) != nil || lost.Partial {
+		if !k.files.Reachable(roster, node) || k.peers.Call(ctx, node, lostPath, lostQuery{catalog.LastRestore(restored), owner}, &lost) != nil || lost.Partial {
 			partial = append(partial, node)
 		}
 		for _, file := range lost.Files {
@@ -74,22 +80,21 @@ func (k *Keeper) lostEverywhere(ctx context.Context) (files map[segment.Name]rep
 	return files, partial, ctx.Err()
 }
 
-// examine reads a top page in lost+found, and counts the rows that can't be had.
-func (k *Keeper) examine(ctx context.Context, file replica.Piece) (api.FoundVersion, *source, error) {
+// readFound reads a top page in lost+found, or the note that has an open ingest's record.
+func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, error) {
 	data, err := k.readWhole(ctx, file)
 	if err != nil {
-		return api.FoundVersion{}, nil, err
+		return nil, err
 	}
 	record, top, err := k.decodeTop(data)
 	if err != nil {
-		return api.FoundVersion{}, nil, err
+		return nil, err
+	}
+	if record.Open && !version.IsNote(file.Copies[0].File) {
+		return nil, errs.NotFound.Errorf("it lists only a part of an earlier release's ingest")
 	}
 	groups, err := k.versions.Groups(ctx)
-	if err != nil {
-		return api.FoundVersion{}, nil, err
-	}
-	src := &source{*record, top, groups}
-	return api.FoundVersion{ID: file.Copies[0].File.String(), Signal: record.Signal, MissingRows: k.missingRows(ctx, src)}, src, ctx.Err()
+	return &source{*record, top, groups}, err
 }
 
 func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error) {
@@ -99,6 +104,8 @@ func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error)
 	top, err := manifest.Decode(data)
 	if err != nil {
 		return nil, nil, err
+	} else if len(top.Note) == 0 {
+		return nil, nil, errs.NotFound.Errorf("it describes no version")
 	}
 	record, err := version.RecordIn(top)
 	return record, top, err
@@ -120,36 +127,58 @@ func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
 // Found lists the versions in lost+found. Files can't show whether a version was ever
 // committed, or was dropped later, so several may have the same name and number.
 func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
-	files, partial, err := k.lostEverywhere(ctx)
+	files, partial, err := k.lostEverywhere(ctx, nil)
 	if err != nil {
 		return api.Found{}, err
 	}
-	// A version has had a top page for each placement of its rows. The fullest stands for all.
 	type identity struct {
 		signal.Ref
 		created time.Time
 	}
 	best := map[identity]api.FoundVersion{}
-	for _, file := range files {
-		v, m, err := k.examine(ctx, file)
-		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
-			return api.Found{}, cmp.Or(ctx.Err(), err)
-		} else if err != nil || m.Open {
-			continue // a crash tore it, or its ingest had not ended
+	// A version has had a top page for each placement of its rows. The fullest stands for all.
+	offer := func(name segment.Name, src *source) {
+		if k.hasWhole(ctx, src.Signal) {
+			return // this is a spare copy of its manifest, or one from before a repair
 		}
-		if k.hasWhole(ctx, v.Signal) {
-			continue // this is a spare copy of its manifest, or one from before a repair
-		}
-		id := identity{v.Signal.Ref(), v.Signal.Created}
+		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
 		if other, ok := best[id]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
 			best[id] = v
+		}
+	}
+	openings := map[identity]segment.Name{}
+	for name, file := range files {
+		src, err := k.readFound(ctx, file)
+		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
+			return api.Found{}, cmp.Or(ctx.Err(), err)
+		} else if err != nil {
+			continue // a crash tore it, or it is a batch's note
+		}
+		if id := (identity{src.Ref(), src.Created}); !src.Open {
+			offer(name, src)
+		} else if name.Serial > openings[id].Serial {
+			openings[id] = name
+		}
+	}
+	for id, name := range openings {
+		if closed, ok := best[id]; ok && closed.MissingRows == 0 {
+			continue
+		}
+		src, err := k.readFound(ctx, files[name])
+		if err == nil {
+			src, err = k.gatherBatches(ctx, src, false)
+		}
+		if err == nil {
+			offer(name, src)
+		} else if !errors.Is(err, errs.NotFound) {
+			return api.Found{}, err
 		}
 	}
 	versions := slices.AppendSeq([]api.FoundVersion{}, maps.Values(best))
 	slices.SortFunc(versions, func(a, b api.FoundVersion) int {
 		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created))
 	})
-	return api.Found{Versions: versions, Unsearched: partial}, nil
+	return api.Found{Versions: versions, Unsearched: partial}, ctx.Err()
 }
 
 // BringBack copies a version in lost+found to a name that is free, for its former owner.
@@ -158,7 +187,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if err := signal.CheckName(r.Into); err != nil {
 		return api.Signal{}, err
 	}
-	files, _, err := k.lostEverywhere(ctx)
+	files, unsearched, err := k.lostEverywhere(ctx, nil)
 	if err != nil {
 		return api.Signal{}, err
 	}
@@ -166,12 +195,20 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if name.UnmarshalText([]byte(r.ID)) != nil || files[name].Size == 0 {
 		return api.Signal{}, errs.NotFound.Errorf("lost+found has no %.60q: `chirpdb catalog found` lists what it has", r.ID)
 	}
-	found, m, err := k.examine(ctx, files[name])
+	m, err := k.readFound(ctx, files[name])
 	if err != nil {
 		return api.Signal{}, err
 	}
-	if found.MissingRows > 0 || m.Open {
-		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, found.MissingRows, found.Signal.Rows)
+	if m.Open {
+		if len(unsearched) > 0 {
+			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
+		}
+		if m, err = k.gatherBatches(ctx, m, true); err != nil {
+			return api.Signal{}, err
+		}
+	}
+	if missing := k.missingRows(ctx, m); missing > 0 {
+		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, missing, m.Rows)
 	}
 	if err := k.versions.Withhold(ctx, &m.Record); err != nil {
 		return api.Signal{}, err
@@ -179,10 +216,13 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	return k.copyAs(ctx, m, r.Into, "lost+found")
 }
 
-// hasWhole reports whether the catalog lists this very version, and all its rows are within reach.
+// hasWhole reports whether the catalog lists this very version, or as much of this open ingest, and all its rows are within reach.
 func (k *Keeper) hasWhole(ctx context.Context, sig api.Signal) bool {
 	v, err := k.versions.Load(ctx, sig.Ref())
-	if err != nil || v.Dropped || v.Open || !v.Created.Equal(sig.Created) || v.Checksum != sig.Checksum {
+	if err != nil || v.Dropped || !v.Created.Equal(sig.Created) {
+		return false
+	}
+	if sig.Open && v.All().Totals().Rows < sig.Rows || !sig.Open && (v.Open || v.Checksum != sig.Checksum) {
 		return false
 	}
 	for pieces, err := range manifest.Chunks(v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups)), version.Chunk) {

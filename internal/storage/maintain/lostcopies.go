@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -24,21 +27,23 @@ const (
 )
 
 // lostKeeper keeps each file of this node's lost+found in that of two active nodes. Those files are in no group, so no repair does.
-// It looks only while a node is in trouble, since at other times a missing copy is one that an operator has deleted.
+// It looks when a node starts or is in trouble, and when files arrive. A copy that goes at another time is one that an operator has deleted.
 type lostKeeper struct {
 	*Keeper
 	secured atomic.Pointer[lostPass] // the last pass that succeeded
+	patient atomic.Bool              // the next pass waits for a node that is away
 }
 
 // lostPass is what a pass over lost+found has allowed for.
 type lostPass struct {
 	troubled []int
 	roster   string // the state and failed segments of each of those
+	starts   int64  // the revision up to which starts have been taken up
 	losses   int64  // the sum of the segments' Losses
 }
 
 func (l *lostKeeper) due() (pass lostPass, due bool) {
-	pass.troubled = l.troubled()
+	pass.troubled, pass.starts = l.troubled(), l.repairer.lastStart()
 	for _, node := range pass.troubled {
 		n := l.versions.Members.Node(node)
 		pass.roster += fmt.Sprint(node, n.State, n.Failed, ";")
@@ -47,7 +52,22 @@ func (l *lostKeeper) due() (pass lostPass, due bool) {
 		pass.losses += seg.Losses()
 	}
 	last := l.secured.Load()
-	return pass, last == nil || last.roster != pass.roster || last.losses != pass.losses
+	return pass, last == nil || last.roster != pass.roster || last.starts != pass.starts || last.losses != pass.losses
+}
+
+func (l *lostKeeper) hasAny() (some bool) {
+	for _, seg := range l.files.Local() {
+		some = some || seg.Status().Failure == nil && seg.AnyLost()
+	}
+	return some
+}
+
+// comparedTo returns the revision after which a start must keep its audit open for the sake of lost+found.
+func (l *lostKeeper) comparedTo() int64 {
+	if l.patient.Load() || !l.hasAny() {
+		return math.MaxInt64
+	}
+	return cmp.Or(l.secured.Load(), &lostPass{}).starts
 }
 
 func (l *lostKeeper) step(ctx context.Context) error {
@@ -55,13 +75,19 @@ func (l *lostKeeper) step(ctx context.Context) error {
 	if !due {
 		return nil
 	}
-	l.secured.Store(nil)
-	for id, seg := range l.files.Local() {
-		if len(pass.troubled) == 0 || seg.Status().Failure != nil {
-			continue
-		}
-		if err := l.secure(ctx, id, seg); err != nil {
+	if l.hasAny() {
+		// A copy that is only away, or has yet to be sorted, would be made again for nothing.
+		states, silent, err := l.lostStates(ctx, l.versions.Node)
+		patient := len(pass.troubled) == 0 && len(silent) > 0
+		if l.patient.Store(patient); err != nil || patient || slices.ContainsFunc(states, func(s lostState) bool { return s.Unsorted }) {
 			return err
+		}
+		for id, seg := range l.files.Local() {
+			if seg.Status().Failure == nil {
+				if err := l.secure(ctx, id, seg); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	l.secured.Store(&pass)
@@ -170,37 +196,42 @@ type leaver struct {
 }
 
 type lostState struct {
-	Any bool `json:"any,omitempty"`
-	// Waiting says that files have yet to be sorted or copied.
-	Waiting bool `json:"waiting,omitempty"`
+	Any      bool `json:"any,omitempty"`
+	Unsorted bool `json:"unsorted,omitempty"`
+	// Uncopied says that some files may still need the node.
+	Uncopied bool `json:"uncopied,omitempty"`
 }
 
-func (l *lostKeeper) sparesHere(_ context.Context, q leaver) (state lostState, _ error) {
+func (l *lostKeeper) sparesHere(_ context.Context, q leaver) (lostState, error) {
+	state := lostState{Any: l.hasAny()}
 	for _, seg := range l.files.Local() {
-		if seg.Status().Failure == nil {
-			state.Waiting = state.Waiting || q.Restore != 0 && !seg.Sorted(q.Restore)
-			state.Any = state.Any || seg.AnyLost()
-		}
+		state.Unsorted = state.Unsorted || q.Restore != 0 && seg.Status().Failure == nil && !seg.Sorted(q.Restore)
 	}
-	if pass, due := l.due(); state.Any && (due || !slices.Contains(pass.troubled, q.Node)) {
-		state.Waiting = true
-	}
+	pass, due := l.due()
+	state.Uncopied = state.Any && (due || !slices.Contains(pass.troubled, q.Node))
 	return state, nil
+}
+
+// lostStates asks every node about its lost+found, and also returns those that don't answer.
+func (k *Keeper) lostStates(ctx context.Context, node int) (states []lostState, silent []int, _ error) {
+	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	replies, silent := askAll[lostState](ctx, k, lostSparesPath, leaver{node, catalog.LastRestore(restored)})
+	return slices.Collect(maps.Values(replies)), silent, nil
 }
 
 // lostSpares reports whether every file in lost+found has two copies without a node that is draining.
 func (k *Keeper) lostSpares(ctx context.Context, d *doubts, node int) (bool, error) {
-	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
-	if err != nil {
+	states, silent, err := k.lostStates(ctx, node)
+	if d.down = union(d.down, silent); err != nil || slices.ContainsFunc(states, func(s lostState) bool { return s.Unsorted || s.Uncopied }) {
 		return false, err
 	}
-	replies, silent := askAll[lostState](ctx, k, lostSparesPath, leaver{node, catalog.LastRestore(restored)})
-	d.down = union(d.down, silent)
-	unseen := slices.Contains(d.out(), node) && len(d.out()) >= replica.Copies // it may share files only with another that is out
-	for _, state := range replies {
-		if state.Waiting || state.Any && unseen {
-			return false, nil
-		}
+	if out := d.out(); !slices.Contains(out, node) || len(out) < replica.Copies || !slices.ContainsFunc(states, func(s lostState) bool { return s.Any }) {
+		return true, nil
 	}
-	return true, nil
+	// It may share files only with another that is out.
+	found, err := k.Found(ctx)
+	return err == nil && !d.blind() && !slices.ContainsFunc(found.Versions, func(v api.FoundVersion) bool { return v.MissingRows > 0 }), err
 }

@@ -121,6 +121,13 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	return err
 }
 
+// lastStart returns the revision up to which starts have been taken up.
+func (r *repairer) lastStart() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.seen
+}
+
 // nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
 func (k *Keeper) nodesOf(place placement.Place) []int {
 	goal := place.Goal()
@@ -328,6 +335,7 @@ type backlog struct {
 // pending returns the nodes of the shares that are in doubt and could be compared now.
 // One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
 func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
+	lost := r.lost.comparedTo()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
@@ -346,7 +354,7 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 			}
 		}
 	}
-	return backlog{r.seen, slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
+	return backlog{min(r.seen, lost), slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
 }
 
 // Repair takes every share on this node through its steps now, as the background work does when they are due.

@@ -73,7 +73,7 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 	}
 	return seg.Sort(o.ID, func(name segment.Name) bool {
 		_, wasHere := files[name]
-		return listed[name] || unread != nil || o.Live || o.Old || !wasHere && !seg.IsLost(name)
+		return listed[name] || unread != nil || o.Live || o.Old || o.Open() && version.IsNote(name) || !wasHere && !seg.IsLost(name)
 	})
 }
 

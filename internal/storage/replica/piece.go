@@ -108,9 +108,9 @@ func (p Piece) SumOf(data []byte) uint64 {
 	return r.sum
 }
 
-// NewName returns an unused name. The top bit of its serial number is clear, for the caller to mark files with.
+// NewName returns an unused name. The top two bits of its serial number are clear, for the caller to mark files with.
 func NewName(owner uint64) segment.Name {
-	return segment.Name{Owner: owner, Serial: rand.Uint64() >> 1}
+	return segment.Name{Owner: owner, Serial: rand.Uint64() >> 2}
 }
 
 // OwnerID returns the owner in the names of a job's files.

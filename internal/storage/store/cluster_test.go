@@ -424,12 +424,13 @@ func (c *cluster) safe(without ...int) (map[replica.Copy]bool, error) {
 	return files, nil
 }
 
+// onDisk returns the stored files, but for open ingests' notes, which no holding lists.
 func (c *cluster) onDisk() map[replica.Copy]bool {
 	files := map[replica.Copy]bool{}
 	for id, disk := range c.disks {
 		names, _ := disk.List()
 		for _, text := range names {
-			if file := (replica.Copy{Site: replica.Site{Segment: id, Node: id / perNode}}); file.File.UnmarshalText([]byte(text)) == nil {
+			if file := (replica.Copy{Site: replica.Site{Segment: id, Node: id / perNode}}); file.File.UnmarshalText([]byte(text)) == nil && !version.IsNote(file.File) {
 				files[file] = true
 			}
 		}

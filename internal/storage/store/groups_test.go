@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -74,6 +75,7 @@ func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 4), small(1)
 	c.paired("x", src)
+	group, _ := c.place()
 	c.drain(1)
 	c.repairAt(1, 3)
 	c.must(c.stores[1].Collect(c.ctx))
@@ -81,7 +83,7 @@ func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
 	c.wipe(3)
 	c.wipe(home.Node)
 	c.disks[6].Intercept(failing(syscall.ENOSPC, "write"))
-	if err := c.stores[1].Repair(c.ctx); err == nil || c.stores[1].Files.Local()[2].Status().Files != 4 {
+	if err := c.stores[1].Repair(c.ctx); err == nil || len(c.stores[1].Files.Local()[2].InGroup(group.String(), segment.Name{}, 5)) != 4 {
 		t.Fatalf("with one home full, the hand-over gave %v and left %+v", err, c.stores[1].Files.Segments())
 	}
 	c.disks[6].Intercept(nil)

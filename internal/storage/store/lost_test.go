@@ -6,12 +6,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -72,6 +74,20 @@ func (c *cluster) deleteLost() (files int) {
 		}
 	}
 	return files
+}
+
+// lostTwice returns an error unless every file in lost+found is in that of two nodes.
+func (c *cluster) lostTwice() (err error) {
+	nodes := map[string][]int{}
+	for id, disk := range c.disks {
+		c.must(disk.Walk("lost+found/", func(name string) { nodes[name] = append(nodes[name], id/perNode) }))
+	}
+	for name, holders := range nodes {
+		if len(slices.Compact(holders)) < replica.Copies {
+			err = fmt.Errorf("%s is only on nodes %v", name, holders)
+		}
+	}
+	return err
 }
 
 // drainAndRemove removes a node as `cluster remove` does, and deletes its directories.
@@ -142,17 +158,36 @@ func TestRemovedNodesLeaveLostAndFoundWhole(t *testing.T) {
 	c.acceptLoss(backup)
 	c.drainAndRemove(3)
 	c.drainAndRemove(4)
-	nodes := map[string][]int{}
-	for id, disk := range c.disks {
-		c.must(disk.Walk("lost+found/", func(name string) { nodes[name] = append(nodes[name], id/perNode) }))
-	}
-	for name, holders := range nodes {
-		if len(slices.Compact(holders)) < replica.Copies {
-			t.Errorf("%s is only on nodes %v", name, holders)
-		}
-	}
+	c.must(c.lostTwice())
 	c.comesBack("x", small(1))
 	c.comesBack("y", newSource(2, signal.ComplexInt8, 2, 1<<19))
+}
+
+func TestLostAndFoundIsRebuiltAfterAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	c.acceptLoss(backup)
+	for _, node := range []int{1, 3} {
+		c.halt(node)
+		c.wipe(node)
+		c.run(node).eventually(c.lostTwice)
+	}
+	c.comesBack("x", small(1))
+}
+
+func TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	c.acceptLoss(backup)
+	c.disks[2].Intercept(func(string) error { return syscall.EIO })
+	c.disks[2] = segmenttest.NewDisk() // so that lostTwice does not count the failed one
+	c.eventually(c.lostTwice)
+	c.stop(4)
+	c.drainAndRemove(4)
 }
 
 func TestAnAppendThatMovedInTheLostHistoryComesBack(t *testing.T) {
@@ -208,4 +243,75 @@ func TestAnIngestThatEndedInTheLostHistoryOutlastsItsListedPart(t *testing.T) {
 	c.purge("x")
 	c.eventually(c.emptied)
 	c.comesBack("x", src)
+}
+
+func TestTheBatchesOfAnIngestThatNeverClosedComeBack(t *testing.T) {
+	t.Parallel()
+	for name, d := range map[string]api.Distribution{"by block": {}, "by stream": {Key: api.ByStream}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 3), small(1)
+			src.gaps = []signal.Gap{{Stream: 1, Streams: 1, From: 100, To: 200}}
+			backup := c.backup()
+			in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", d))
+			c.must(err)
+			for _, index := range []int64{0, 2, 3, 2} {
+				c.must(src.put(c.ctx, c.stores[0], in, index))
+			}
+			c.commit(catalog.DeletePrefix("table/live/")) // as when it has been idle for long
+			c.chores()
+			c.acceptLoss(backup)
+			src.gaps = append(src.gaps, signal.Gap{Streams: 2, From: in.BatchSamples, To: 2 * in.BatchSamples})
+			c.comesBack("x", src)
+			var missing int64
+			for _, p := range c.pieces("x.back") {
+				for _, g := range p.Gaps {
+					missing += int64(g.Streams) * (g.To - g.From)
+				}
+			}
+			if want := 100 + 2*in.BatchSamples; missing != want {
+				t.Errorf("the gaps have %d samples, not %d", missing, want)
+			}
+			c.must(second(c.safe()))
+		})
+	}
+}
+
+func TestAnIngestsNotesGoWhenItCloses(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	notes := func() (count int) {
+		c.chores()
+		for _, disk := range c.disks {
+			c.must(disk.Walk("", func(text string) {
+				if name := new(segment.Name); name.UnmarshalText([]byte(text)) == nil && version.IsNote(*name) {
+					count++
+				}
+			}))
+		}
+		return count
+	}
+	c.paired("x", src)
+	if count := notes(); count != replica.Copies {
+		t.Errorf("four plain batches have %d files of notes", count)
+	}
+	c.send(src, src.request("x", api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired}))
+	if count := notes(); count > 0 {
+		t.Errorf("%d files of notes are left", count)
+	}
+}
+
+func TestAnAppendThatNeverClosedComesBackWithItsBase(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 3), newSource(1, signal.Int8, 1, 3000)
+	c.ingest("x", whole.part(0, 1000), api.Distribution{})
+	backup, more := c.backup(), whole.part(2000, 3000)
+	request := more.request("x", api.Distribution{})
+	request.Append = true
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+	c.must(err)
+	c.must(more.put(c.ctx, c.stores[0], in, 0))
+	c.acceptLoss(backup)
+	whole.gaps = []signal.Gap{{Streams: 1, From: 1000, To: 2000}}
+	c.comesBack("x", whole)
 }

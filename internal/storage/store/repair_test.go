@@ -131,12 +131,13 @@ func TestFailedAndFullDisksAreSteppedAround(t *testing.T) {
 	c.run().eventually(func() error { return errors.Join(second(c.safe()), c.healthy()) })
 	c.must(intact())
 
-	for _, disk := range c.disks[2:] {
-		disk.Intercept(failing(syscall.ENOSPC, "write"))
-	}
 	src := small(5)
 	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("last", api.Distribution{}))
 	c.must(err)
+	for _, disk := range c.disks[2:] {
+		disk.Intercept(failing(syscall.ENOSPC, "write"))
+	}
+	c.refused(errs.Overloaded, second(c.stores[0].BeginIngest(c.ctx, ann, src.request("later", api.Distribution{}))))
 	c.refused(errs.Overloaded, src.put(c.ctx, c.stores[0], in, 0))
 	for _, disk := range c.disks {
 		disk.Intercept(nil)

@@ -77,6 +77,8 @@ type Ingest struct {
 	Checksum string `json:"checksum,omitempty"`
 	// Writer owns the files of the batches.
 	Writer uint64 `json:"writer,omitempty"`
+	// Noted says that those files describe the ingest while it is open (notes.go). An earlier release's don't.
+	Noted bool `json:"noted,omitempty"`
 }
 
 // Batches returns how many batches were promised.

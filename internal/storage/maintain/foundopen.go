@@ -1,0 +1,121 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// gatherBatches returns the source that is an ingest which never closed, given the note that has its record.
+// It has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing.
+func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool) (*source, error) {
+	in := opening.Ingest
+	files, _, err := k.lostEverywhere(ctx, &in.Writer)
+	if err != nil {
+		return nil, err
+	}
+	tries := map[int64][][]replica.Piece{} // by index; a batch that was sent again may have been written again
+	for name, file := range files {
+		pieces, err := k.batchIn(ctx, &opening.Record, name, file)
+		if err != nil {
+			return nil, err
+		} else if len(pieces) > 0 {
+			index := (pieces[0].Box.From - in.Base) / in.BatchSamples
+			tries[index] = append(tries[index], pieces)
+		}
+	}
+	v := &version.Version{Record: opening.Record, Groups: opening.groups, Held: &version.Holding{Tree: opening.page.Children}}
+	for _, index := range slices.Sorted(maps.Keys(tries)) {
+		if index-int64(len(v.Tail)) > int64(version.MostHoles(len(v.Tail))) {
+			break
+		}
+		pieces, err := k.agreedBatch(ctx, opening, tries[index], summed)
+		if err != nil {
+			return nil, err
+		} else if pieces != nil {
+			v.Tail = append(v.Tail, version.Batch{Index: index, Pieces: pieces})
+		}
+	}
+	if len(v.Tail) == 0 {
+		return nil, errs.NotFound.Errorf("lost+found has no batch of %s", v.Ref())
+	}
+	src, err := unfinished(v)
+	if err == nil {
+		version.Count(&src.Signal, src.page.Totals())
+		src.Checksum = "" // it has none until it is closed
+	}
+	return src, err
+}
+
+// batchIn returns the pieces of the batch that a file is or describes, if any.
+func (k *Keeper) batchIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
+	if p, ok := r.PlainBatch(name, file.Size); ok {
+		p.Copies = []replica.Copy{file.Copies[0], file.Copies[len(file.Copies)-1]}
+		return []replica.Piece{p}, nil
+	}
+	if !version.IsNote(name) || file.Size == 0 {
+		return nil, nil
+	}
+	data, err := k.readWhole(ctx, file)
+	if errors.Is(err, replica.ErrEveryCopyBad) { // a crash tore it, before its batch was acknowledged
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	note, err := manifest.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	return note.Pieces, nil
+}
+
+// agreedBatch picks one of the tries at a batch. If they differ, nothing shows which was acknowledged, and it returns nil.
+func (k *Keeper) agreedBatch(ctx context.Context, src *source, tries [][]replica.Piece, summed bool) (agreed []replica.Piece, _ error) {
+	if len(tries) == 1 && !summed {
+		return tries[0], nil
+	}
+	var agreedSum uint64
+	for _, pieces := range tries {
+		sum, err := k.sumUp(ctx, src, pieces)
+		switch {
+		case errors.Is(err, replica.ErrEveryCopyBad):
+		case err != nil:
+			return nil, err
+		case agreed != nil && sum != agreedSum:
+			return nil, nil
+		default:
+			agreed, agreedSum = pieces, sum
+		}
+	}
+	return agreed, nil
+}
+
+// sumUp gives a batch's pieces any sums that they lack, and returns the total. The error is replica.ErrEveryCopyBad if one is gone.
+func (k *Keeper) sumUp(ctx context.Context, src *source, pieces []replica.Piece) (total uint64, _ error) {
+	located := slices.Clone(pieces)
+	if err := k.locate(ctx, src.groups, located); err != nil {
+		return 0, err
+	}
+	for i, p := range located {
+		if p.Sum == 0 || len(p.Copies) == 0 {
+			err := k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
+				err := k.files.FetchRows(ctx, segment.Job, p, p, data)
+				pieces[i].Sum = cmp.Or(p.Sum, p.SumOf(data))
+				return err
+			})
+			if err != nil {
+				return 0, err
+			}
+		}
+		total += pieces[i].Sum
+	}
+	return total, nil
+}
