@@ -180,3 +180,19 @@ func TestALostMachineIsReplacedWhileTheCatalogWaitsForIt(t *testing.T) {
 		t.Error(log)
 	}
 }
+
+func TestANodeThatWasRemovedSinceTheBackupIsNotWaitedForAndCanBeRemovedAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.ingest("x", 1, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{3}}})
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.run(true, "cluster", "remove", "3")
+	s.reopen()
+	s.forgetAddedNodes(3)
+	s.acceptLoss("backup.gz")
+	if nodes, err := s.admin.Nodes(t.Context()); err != nil || nodes[3].State == "removed" {
+		t.Fatalf("the nodes are %+v: %v", nodes, err)
+	}
+	s.run(true, "cluster", "remove", "3")
+	s.run(true, "check", "x")
+}

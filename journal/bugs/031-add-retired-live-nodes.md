@@ -4,10 +4,12 @@
 
 **Cause.** The cluster's directory kept its removals over the catalog's word, and gave them to the new node. At every start after a restore, a node wrote the removals in its settings into the catalog.
 
-**Fix.** The directory takes the catalog's word on removals. A node that still remembers one only drains that node, once for each restore, so the drain can be called off. The restore itself still retires such a node, since nothing runs yet, unless the backup shows an earlier restore.
+**Fix.** The directory takes the catalog's word on removals. A node that still remembers one only drains that node, once for each restore, so the drain can be called off. The restore itself does not wait for such a node, and withdraws its certificate, but only drains it too. No node refuses a removed one's certificate on its settings alone.
 
-**Cost.** A few keys in the catalog. A node that really is gone may need `cluster remove` again.
+**A wrong guess.** The restore at first still retired it unless the backup showed an earlier restore, since nothing runs yet. A model tester pointed out that one backup can be restored twice.
 
-**Tests.** `TestAddingANodeRetiresNoneThatARestorePutBack`, `TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce`, `TestASecondRestoreKeepsANodeThatTheFirstPutBack`.
+**Cost.** A few keys in the catalog. A node that really is gone needs `cluster remove` again.
+
+**Tests.** `TestAddingANodeRetiresNoneThatARestorePutBack`, `TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce`, `TestARestoreRetiresNoNodeThatItsBackupLists`.
 
 **On the way.** `cluster status` then failed on such a node, since it asked through one that its credential did not list.

@@ -114,11 +114,15 @@ func keepBackup(cfg Config, cluster string, req RestoreRequest, order *recovery.
 	}
 	var nodes []member.Node
 	order.Admins = map[string][]byte{}
-	for e, err := range member.Amend(user.Sift(entries, req.Users, false), cfg.known(), cfg.Node) {
+	known := cfg.known()
+	for e, err := range member.Amend(user.Sift(entries, req.Users, false), known, cfg.Node) {
 		if err != nil {
 			return info, err
 		}
 		if n, ok := member.NodeIn(e); ok {
+			if n.ID < len(known) && known[n.ID].State == member.Removed {
+				n.State = member.Removed // the catalog only drains it, but it is not waited for
+			}
 			if nodes = append(nodes, n); n.State == member.Removed { // an old roster may still list it
 				order.Without[n.ID] = n.Generation + 1
 			}

@@ -16,18 +16,15 @@ import (
 )
 
 // recalledPrefix and a node's number hold the restore after which the node was drained because another remembered its removal.
-// The prefix alone is a key of every catalog that has been restored, and so of its backups.
 const recalledPrefix = "recalled/"
 
 // Amend brings the registry in a backup up to date from node self's settings, which may
-// be older or newer than it. What can only be newer is taken: nodes added, replaced or removed since,
-// and the address of self. An earlier restore may have put a removed node back in use, so after one no removal can only be newer.
+// be older or newer than it. What can only be newer is taken: nodes added or replaced since,
+// and the address of self. A node that only the settings have as removed is drained, since an earlier restore may have put it back in use.
 func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		var nodes []Node
-		restoredBefore := false
 		for e, err := range backup {
-			restoredBefore = restoredBefore || e.Key == recalledPrefix
 			if err == nil && strings.HasPrefix(e.Key, nodePrefix) {
 				nodes = append(nodes, Node{})
 				if err = json.Unmarshal(e.Value, &nodes[len(nodes)-1]); err == nil {
@@ -39,13 +36,8 @@ func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) it
 			}
 		}
 		nodes = merge(nodes, settings)
-		if !restoredBefore {
-			for _, id := range removedSince(nodes, settings) {
-				nodes[id].State = Removed
-			}
-			if !yield(catalog.Entry{Key: recalledPrefix}, nil) {
-				return
-			}
+		for _, id := range removedSince(nodes, settings) {
+			drainIfSpare(nodes, id)
 		}
 		if nodes[self].State == Removed {
 			yield(catalog.Entry{}, errs.Invalid.Errorf("node %d had been removed when the backup was taken: restore on another node", self))
@@ -118,9 +110,8 @@ func Recall(ctx context.Context, c *catalog.Catalog, known []Node) error {
 				return err
 			}
 			if !bytes.Equal(recalled.Value, restored.Value) {
-				if ops = append(ops, catalog.Put(recalled.Key, restored.Value)); activeBesides(merged, id) >= api.MinNodes {
-					merged[id].State = Draining
-				}
+				ops = append(ops, catalog.Put(recalled.Key, restored.Value))
+				drainIfSpare(merged, id)
 			}
 		}
 		for id, n := range merged {
@@ -134,6 +125,12 @@ func Recall(ctx context.Context, c *catalog.Catalog, known []Node) error {
 		if _, err = c.Commit(ctx, []catalog.Cond{restored.Same(), catalog.Unchanged(nodePrefix, rev)}, ops...); !errors.Is(err, errs.Conflict) {
 			return err
 		}
+	}
+}
+
+func drainIfSpare(nodes []Node, id int) {
+	if activeBesides(nodes, id) >= api.MinNodes {
+		nodes[id].State = Draining
 	}
 }
 

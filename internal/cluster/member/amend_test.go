@@ -41,24 +41,20 @@ func TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestASecondRestoreKeepsANodeThatTheFirstPutBack(t *testing.T) {
+// An earlier restore of the same backup may have put it back in use.
+func TestARestoreRetiresNoNodeThatItsBackupLists(t *testing.T) {
 	t.Parallel()
 	c := membertest.New(t, 4, 1)
-	nodes := c.Views[0].Nodes()
-	settings := slices.Clone(nodes)
+	settings := slices.Clone(c.Views[0].Nodes())
 	settings[3].State = member.Removed
-	stateAfter := func(entries func(func(catalog.Entry, error) bool)) (state member.State) {
-		for e, err := range member.Amend(entries, settings, 0) {
-			want(t, err, nil)
-			if n, ok := member.NodeIn(e); ok && n.ID == 3 {
-				state = n.State
-			}
-		}
-		return state
+	var states []member.State
+	for e, err := range member.Amend(c.Catalogs[0].All(t.Context(), "member/node/", catalog.ListOptions{}), settings, 0) {
+		want(t, err, nil)
+		n, _ := member.NodeIn(e)
+		states = append(states, n.State)
 	}
-	backup := c.Catalogs[0].All(t.Context(), "member/node/", catalog.ListOptions{})
-	if first, second := stateAfter(backup), stateAfter(member.Amend(backup, nodes, 1)); first != member.Removed || second != member.Active {
-		t.Errorf("the node is %s after a first restore, and %s after a second", first, second)
+	if len(states) != 4 || states[3] != member.Draining {
+		t.Errorf("the nodes are %v", states)
 	}
 }
 
