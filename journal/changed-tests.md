@@ -1,7 +1,7 @@
 # Checking the tests that were changed
 
 A test may be replaced only if it was itself wrong, and only by one as strict. A model that had written none of the changes read every
-change to a test, checker or harness that 73ec1df had. These are its verdicts. They come from reading, unless a run is named.
+change to a test, checker or harness that 73ec1df had, as far as the commit "Bring back an ingest that never closed". These are its verdicts. They come from reading, unless a run is named.
 
 ## Changes since 73ec1df
 
@@ -21,10 +21,19 @@ No fault test's limit, timing or seed was changed. Most changes add cases or fol
 | `TestAMoveByAHomeThatLacksFilesLosesNone` | Sound. It required the early end of a move. `TestAMoveWaitsForTheFilesOfBothHomes` keeps its other checks. Two tests that reached a half-moved group by the bug make one directly. |
 | `TestOldCopiesStayUntilBothHomesHaveThem` | **Weaker**: the leaving node no longer collected after the move. That is put back, and passes. |
 | `TestNothingIsRebuiltUntilMaintenanceEnds`; three that drain before they remove | Sound. Only their preparation changed. |
+| `settled` in `store`, and the files of a restored cluster in `cmd/chirpdb` | **Weaker**: both passed over the new notes of ingests. `settled` requires again that none is left, except in one test that never collects. The second is kept, since notes linger for a tick. |
+| `TestOldVersionsInTroubleAreConvertedOrDropped`, `TestFailedAndFullDisksAreSteppedAround`, pgwire's `await` | Sound. Only their preparation or their waiting changed. |
+| The rebalance's tests | Stricter: their data and pace are as they were before they were shrunk. |
 | The models of Raft, `AwaitRepair`, `healthy` | Stricter. A learner keeps a lost leader, as in etcd, and any doubt in the status counts. |
 
-The tester's script for [bug 1](bugs/001-move-ended-early.md) gives up if every piece has arrived when the status is first clean, which the fix ensures. With those two lines
-taken out it went on to wipe the second node, and every row was read.
+### Testers' scripts that can't pass as they are
+
+| Script of | Verdict |
+|---|---|
+| [Bug 1](bugs/001-move-ended-early.md) | Sound. It gives up if every piece has arrived when the status is first clean, which the fix ensures. Without that it went on to wipe the second node, and every row was read. |
+| [Bug 97](bugs/097-replaced-member-keeps-catalog.md) | Sound. Without its wait for the old machine to count as up, it passes, and still fails on 73ec1df. |
+| [Two machines as one node](bugs/two-machines-were-one-node.md) | Sound. With the nodes' lists deleted too, the old machine does not serve, and acknowledges nothing. |
+| [Bug 115](bugs/115-time-parameter-refused.md), [a paused first node](bugs/asyncpg-stuck-on-first-node.md), [the columns of 0.2.0](bugs/columns-moved-since-0-2-0.md) | Not run. These scripts are not wrong: what they still show is not fixed. The first is a clear refusal with a way round, the second a hang, and the third a choice between two releases. |
 
 ## Tests that had not been seen to fail
 

@@ -336,11 +336,30 @@ func (c *cluster) reads(ref string, src *source) error {
 
 // settled returns an error unless all is safe and the disks hold nothing else.
 func (c *cluster) settled() error {
+	return errors.Join(c.settledButForNotes(), c.noNoteOutlivesItsIngest())
+}
+
+// settledButForNotes holds as soon as an ingest has closed, while its notes wait to be collected.
+func (c *cluster) settledButForNotes() error {
 	needed, err := c.safe()
 	if held := c.onDisk(); err == nil && !maps.Equal(needed, held) {
 		err = fmt.Errorf("the disks hold %d files, and %d are needed", len(held), len(needed))
 	}
 	return err
+}
+
+func (c *cluster) noNoteOutlivesItsIngest() error {
+	for _, disk := range c.disks {
+		names, _ := disk.List()
+		for _, text := range names {
+			if name := new(segment.Name); name.UnmarshalText([]byte(text)) == nil && version.IsNote(*name) {
+				if owners, err := c.stores[0].Owners(c.ctx, []uint64{name.Owner}, true); err != nil || !owners[0].Open() {
+					return errors.Join(err, fmt.Errorf("the note %s is left", text))
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (c *cluster) rot(file replica.Copy, at int) {

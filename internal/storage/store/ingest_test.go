@@ -49,7 +49,7 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 		}
 		c.refused(errs.Invalid, snap.Read(c.ctx, snap.Range(0, snap.Samples+1), nil))
 	}
-	c.must(c.settled())
+	c.must(c.settledButForNotes())
 }
 
 func TestOpenIngestShowsItsPrefixAndResumes(t *testing.T) {
