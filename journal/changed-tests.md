@@ -33,7 +33,8 @@ No fault test's limit, timing or seed was changed. Most changes add cases or fol
 | [Bug 1](bugs/001-move-ended-early.md) | Sound. It gives up if every piece has arrived when the status is first clean, which the fix ensures. Without that it went on to wipe the second node, and every row was read. |
 | [Bug 97](bugs/097-replaced-member-keeps-catalog.md) | Sound. Without its wait for the old machine to count as up, it passes, and still fails on 73ec1df. |
 | [Two machines as one node](bugs/two-machines-were-one-node.md) | Sound. With the nodes' lists deleted too, the old machine does not serve, and acknowledges nothing. |
-| [Bug 115](bugs/115-time-parameter-refused.md), [a paused first node](bugs/asyncpg-stuck-on-first-node.md), [the columns of 0.2.0](bugs/columns-moved-since-0-2-0.md) | Not run. These scripts are not wrong: what they still show is not fixed. The first is a clear refusal with a way round, the second a hang, and the third a choice between two releases. |
+| [Bug 115](bugs/115-time-parameter-refused.md) | The script is right. It passes with the cast that the manual gives; without it, asyncpg's range is still refused, with a clear error. |
+| [A paused first node](bugs/asyncpg-stuck-on-first-node.md), [the columns of 0.2.0](bugs/columns-moved-since-0-2-0.md) | Not run. Both are right, and what they show is not fixed: a hang that no node can prevent, and an order of columns that can suit only one release. |
 
 ## Tests that had not been seen to fail
 

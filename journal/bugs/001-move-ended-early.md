@@ -17,7 +17,7 @@ Groups that were left half moved need no migration: an audit lasts until a node 
 
 **Tests.** `store/rehouse_test.go`, and the simulator's `two-losses`, `retire-stopped` and `maintain-in-rebuild`.
 
-Two things need an independent check. `TestAMoveByAHomeThatLacksFilesLosesNone` asserted the early commit, and is replaced by `TestAMoveWaitsForTheFilesOfBothHomes`;
+Two things have had [an independent check](../changed-tests.md), which put back a step of one test, and found that the script passes if it goes on. `TestAMoveByAHomeThatLacksFilesLosesNone` asserted the early commit, and is replaced by `TestAMoveWaitsForTheFilesOfBothHomes`;
 three other tests that reached a half-moved group through the bug now make one directly or finish the move. And the tester's script can no longer say "kept": it gives up
 if every piece has arrived when status is first clean. `TestARebuildIsShownUntilItsLastFileHasArrived` shows the promise.
 

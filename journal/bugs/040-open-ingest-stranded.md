@@ -14,4 +14,4 @@
 
 **Tests.** `TestTheBatchesOfAnIngestThatNeverClosedComeBack`, `TestAnAppendThatNeverClosedComesBackWithItsBase`, `TestAnIngestsNotesGoWhenItCloses`.
 
-**Tests that changed, and need an independent check.** The store's tests and those of restores leave notes out when they count files. `TestFailedAndFullDisksAreSteppedAround` begins its ingest before it fills the disks, and expects a later beginning to be refused. `TestOldCopiesStayUntilBothHomesHaveThem` counts the group's files and not the segment's.
+**Tests that changed**, and have had [an independent check](../changed-tests.md), after which the store's tests look for notes that are left. The store's tests and those of restores leave notes out when they count files. `TestFailedAndFullDisksAreSteppedAround` begins its ingest before it fills the disks, and expects a later beginning to be refused. `TestOldCopiesStayUntilBothHomesHaveThem` counts the group's files and not the segment's.

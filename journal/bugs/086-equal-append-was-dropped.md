@@ -7,4 +7,4 @@
   change, so the command needs no such refusal.
 - **Cost.** A repeat of an append that had succeeded, with no start, is an error.
 - **Test.** `test_an_append_of_equal_samples_says_how_to_store_them`, and `equal_samples_need_a_start` in `client`. Two tests that expected
-  the warning expect the error, which needs an independent check.
+  the warning expect the error, which has passed [an independent check](../changed-tests.md).

@@ -10,6 +10,6 @@
   wrong owner until its owner runs `set`.
 - **Test.** `TestACopyThatIsGivenAwayPartsFromItsOriginal` and the test after it in `internal/storage/store`.
   `TestEmbargoesOutliveNamesAndVersions` expected the original's owner to be denied; it now shows the denial from the copy's side, which
-  needs an independent check.
+  has passed [an independent check](../changed-tests.md).
 - **What else was tried.** Giving every copy its own lineage at birth is simpler, but `set` on a copy would then no longer reach the
   original's results, as the manual says it does.

@@ -6,4 +6,4 @@
 - **Fix.** A claim carries the generation of the node's certificate, and every view ignores one from before the node's replacement.
 - **Cost.** A node's boot ends in its generation. One without it counts as current.
 - **Test.** `TestAReplacedMachineThatWakesCountsAsDown`. The tester's script waits for the old machine to count as up, which it never does, and so can't tell.
-  Without that one check it finds that no later commit reaches the old machine. That needs an independent check.
+  Without that one check it finds that no later commit reaches the old machine. That has passed [an independent check](../changed-tests.md).

@@ -7,4 +7,4 @@
   clients' guesses have gone. An undrop takes all its versions in one transaction where they fit.
 - **Cost.** A parameter, two small keys for an hour, and a read before each such request.
 - **Test.** `TestOnOneCluster/a_repeat_has_the_first_outcome` in `client`. `test_a_late_request_does_not_undo_a_later_one` expected a late
-  copy to be refused. It now checks that under another ID, and that a known repeat changes nothing, which needs an independent check.
+  copy to be refused. It now checks that under another ID, and that a known repeat changes nothing, which has passed [an independent check](../changed-tests.md).

@@ -7,4 +7,4 @@
   unacknowledged for 20 s.
 - **Cost.** None.
 - **Test.** `test_a_node_that_is_too_busy_to_read_is_waited_for`. A test that asserted the option is replaced by one that drops a
-  connection's packets, which needs an independent check.
+  connection's packets, which has passed [an independent check](../changed-tests.md).

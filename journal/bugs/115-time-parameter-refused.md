@@ -6,6 +6,6 @@
 - **Cause.** Each option had one type. A parameter was parsed as that, and pgx converts a value to the type that it is told before it sends it. Times were passed on in a form that `from` does not read.
 - **Fix.** Such a parameter is described with no type, so pgx sends the text of its own, and the option reads that text. Options in seconds take intervals.
   asyncpg can send nothing without a type, so it is told the usual one, and a cast (`$1::text`) asks for another. It is known by how it spells its encoding; if that changes, its errors will be explicit.
-- **What remains.** None of asyncpg's types takes both a float and a string, so its range needs the cast. The tester's script has none, and still fails for that one of its four statements. That needs an independent check.
+- **What remains.** None of asyncpg's types takes both a float and a string, so its range needs the cast. The tester's script has none, and still fails for that one of its four statements. In [an independent check](../changed-tests.md) it passed with the cast.
 - **Cost.** None.
 - **Test.** `TestSQL/options`, `TestSQL/asyncpg`.

@@ -6,3 +6,4 @@
 - **Decision.** 0.3.0 is released with the present order. Moving the columns back would give its programs the same wrong answers, so the order stays, and the upgrade step names the columns. The tester's script therefore still fails.
 - **Fix.** A test holds every view and function to 0.3.0's order. It at once found that `maker` had moved the last column of `near`; that has been mended.
 - **Test.** `TestSQL/column_order`.
+- **Checked.** By [an independent check](../changed-tests.md), the script is right, and this stays broken for programs of 0.2.0 that take columns by position.

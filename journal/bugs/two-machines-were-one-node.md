@@ -10,4 +10,4 @@
 
 **Cost.** One more read at each start.
 
-**Tests.** `TestAMachineWhoseNumberWasGivenAgainIsRefused`, `TestAMachineThatARestoreNeverHeardOfComesBackAsANewNode`. The tester's script can't pass as it is, since the restore now waits for the node that it leaves down. It passes if it also deletes the nodes' lists.
+**Tests.** `TestAMachineWhoseNumberWasGivenAgainIsRefused`, `TestAMachineThatARestoreNeverHeardOfComesBackAsANewNode`. The tester's script can't pass as it is, since the restore now waits for the node that it leaves down. It passes if it also deletes the nodes' lists, as [an independent check](../changed-tests.md) confirmed.
