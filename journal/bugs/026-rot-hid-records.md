@@ -17,7 +17,7 @@ Wrapping etcd's backend would checksum each change exactly, but etcd replaces th
 **What went wrong.** etcd's read buffer may repeat what is already in the file, and the first `verify` condemned every database for it. bbolt's own check of a file takes minutes and gigabytes
 for a high bit in a page's overflow count, and a cursor loops for ever in a rotten inline bucket; `checkTree` avoids both.
 
-**Cost.** A founder reads its records twice and rewrites them, where it copied a file and read once. One new key among etcd's settings, which earlier releases ignore.
+**Cost.** A founder reads its records twice and rewrites them, where it copied a file and read once. With a million records a recovery took 29 s against 17, and a rejoin 7.4 s against 4.9 (`BenchmarkMillionKeys`, one run each, on a busy machine). One new key among etcd's settings, which earlier releases ignore.
 
 **Limits.** A database that no member of this release has run on has no tally, so records already hidden at the upgrade are not missed. The changes of the last 50 ms before a cut are
 checked only for gaps and against the log. A running leader does not notice rot in a page's overflow count, and members that copy its file may fail, until another leads.

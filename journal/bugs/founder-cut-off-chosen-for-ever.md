@@ -11,4 +11,4 @@ is elected and commits nothing, so a leader is believed only once its incarnatio
 
 **Limit.** Three nodes need all three to recover, so a firewall round one member still stops them.
 
-**Test.** `TestAFounderThatNobodyCanReachIsPassedOver`. Only the tester's script cuts one direction.
+**Test.** `TestAFounderThatNobodyCanReachIsPassedOver`. No project test cuts one direction; the tester's script, changed to do so, passes.

@@ -48,7 +48,7 @@ func init() {
 	// The node decides when to stop, so that it can say goodbye first.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
-	status, err := serve(json.NewDecoder(os.Stdin))
+	status, err := serve(json.NewDecoder(PolledStdin()))
 	slog.Error("the catalog member stopped", "error", err)
 	os.Exit(status)
 }

@@ -204,7 +204,7 @@ func (p *Process) Applied(ctx context.Context) (recovery.Roster, error) {
 		return recovery.Roster{}, errs.NotFound.Errorf("%w", errOlder)
 	}
 	if p.State().Full {
-		return recovery.Roster{}, errs.Unavailable.Errorf("its disk has no room for a copy of the catalog: free some, or start it with --data-dir on another disk")
+		return recovery.Roster{}, recovery.ErrFull
 	}
 	return recovery.Roster{}, errs.Unavailable.Errorf("its member ended with %s: see the node's log", p.cmd.ProcessState)
 }

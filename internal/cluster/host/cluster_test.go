@@ -49,7 +49,7 @@ func TestMain(m *testing.M) {
 				log.Print(err)
 			}
 		}()
-		_, _ = io.Copy(io.Discard, os.Stdin) // until the test has gone
+		_, _ = io.Copy(io.Discard, etcd.PolledStdin()) // until the test has gone
 		return
 	}
 	m.Run()

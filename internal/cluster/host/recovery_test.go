@@ -250,5 +250,6 @@ func TestLogsOfFailedMembersDoNotPileUp(t *testing.T) {
 	}
 	c.start(0)
 	want := []string{first, filepath.Join(filepath.Dir(first), "log-13-1"), filepath.Join(filepath.Dir(first), "log-15-1")}
+	slices.Sort(want) // as logs gives them, whichever incarnation was the first to run
 	c.await("only the oldest log and the latest two", func() bool { return slices.Equal(c.logs(0), want) })
 }

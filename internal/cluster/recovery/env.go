@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // Disk is a node's files, and the members that it runs on them. It gets one call at a time.
@@ -15,7 +17,7 @@ type Disk interface {
 	SavePromise(incarnation uint64) error
 	// Found starts a member on a copy of the latest log, or of the backup. Its port is shut and its files do not count until Open.
 	Found(Founding) (Member, error)
-	// Join starts an empty member. Its files count once they hold a snapshot.
+	// Join starts an empty member. Its files count once they hold a snapshot, and a learner's once that has been verified.
 	Join(Cluster, uint64) (Member, error)
 	// Prune clears away every log but that of the running member, if there is one.
 	// Those of incarnations before restored may hold lost commits, and are set aside instead.
@@ -49,6 +51,9 @@ type MemberState struct {
 	// Damaged is set if it ended in a way that puts its files in doubt, and Full if it ended for lack of room.
 	Damaged, Full bool
 }
+
+// ErrFull says why a member that is Full has ended.
+var ErrFull = errs.Unavailable.Errorf("its disk has no room for a copy of the catalog: free some, or start it with --data-dir on another disk")
 
 // Network calls the methods of the same names on any node, this one included.
 type Network interface {

@@ -4,7 +4,7 @@
 // Raft is safe only if voters never forget, and a disk that was emptied or put back from a copy breaks that. So:
 //
 //  1. A member's id lasts for one process. A node that restarts joins under a new one (rejoin.go).
-//  2. Old files are kept until the new ones hold a snapshot.
+//  2. Old files are kept until the new ones hold a snapshot that has been verified.
 //  3. If too few members are left to admit the others, a read quorum of nodes promise a new incarnation, stop
 //     their members and say where their logs end. A node never joins an incarnation before its promise.
 //  4. The latest log founds the new incarnation, with all its entries committed (recover.go).

@@ -87,7 +87,11 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 	m, r := l.member(), l.Roster()
 	if m != nil && m.State().Ended {
 		l.backOff()
-		return true, errors.Join(errors.New("its process ended"), l.stopIfRunning(ctx, m))
+		why := errors.New("its process ended")
+		if m.State().Full {
+			why = ErrFull
+		}
+		return true, errors.Join(why, l.stopIfRunning(ctx, m))
 	}
 	own, err := l.status()
 	if err != nil {
