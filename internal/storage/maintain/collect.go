@@ -146,14 +146,15 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 		var group errgroup.Group
 		group.SetLimit(8)
 		for _, o := range states {
+			own := files[o.ID]
 			if o.Open() {
-				files[o.ID] = slices.DeleteFunc(files[o.ID], func(f held) bool { return version.IsNote(f.Name) })
+				own = slices.DeleteFunc(own, func(f held) bool { return version.IsNote(f.Name) })
 			}
-			if o.Live && (!open || !o.Open()) || len(files[o.ID]) == 0 {
+			if o.Live && (!open || !o.Open()) || len(own) == 0 {
 				continue
 			}
 			group.Go(func() error {
-				if err := k.settleOwner(ctx, o, files[o.ID], freed[o.ID]); err != nil {
+				if err := k.settleOwner(ctx, o, own, freed[o.ID]); err != nil {
 					fail(err, o.ID)
 				}
 				return nil
