@@ -37,7 +37,7 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"field": field, "keep": keep, "eventually": eventually, "crash": crash, "ports": ports,
+			"field": field, "keep": keep, "eventually": eventually, "crash": crash, "ports": ports(t),
 		},
 	})
 }
@@ -107,11 +107,14 @@ func crash(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
-// ports VARIABLE... sets each variable to a free address for a node.
-func ports(ts *testscript.TestScript, _ bool, args []string) {
-	spare, err := config.InitLocal(ts.MkAbs("ports"), len(args), 1, 0, config.Local{})
-	ts.Check(err)
-	for i, variable := range args {
-		ts.Setenv(variable, string(spare.Nodes[i].Address))
+// ports VARIABLE... sets each variable to an address for a node, and $PORT to the first of their ports. No other test takes them,
+// even while the node is stopped. That can't be said of those that `cluster start` chooses, so only one script lets it.
+func ports(t *testing.T) func(*testscript.TestScript, bool, []string) {
+	return func(ts *testscript.TestScript, _ bool, args []string) {
+		first := clustertest.ReservePorts(t, len(args)*config.PortsPerNode)
+		ts.Setenv("PORT", strconv.Itoa(first))
+		for i, variable := range args {
+			ts.Setenv(variable, fmt.Sprint("127.0.0.1:", first+i*config.PortsPerNode))
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -41,6 +42,8 @@ type Cluster struct {
 	Dir string `json:"-"`
 	// Dial connects to the nodes. Nil means TCP.
 	Dial rpc.Dial `json:"-"`
+
+	claims []io.Closer // of the ports that it has chosen; the garbage collector closes them
 }
 
 // Open reads a cluster's directory. If there is none, the error is errs.NotFound.

@@ -51,26 +51,31 @@ func InitLocal(dir string, nodes, segmentsPerNode, firstPort int, local Local) (
 		return nil, errs.Invalid.Errorf("a cluster has %d to %d nodes, so that its catalog outlives any one; not %d", MinNodes, MaxNodes, nodes)
 	}
 	var hosts []string
+	var chooser Cluster
 	if firstPort == 0 {
 		var err error
-		if hosts, err = new(Cluster).freeLoopback(nodes); err != nil {
+		if hosts, err = chooser.freeLoopback(nodes); err != nil {
 			return nil, err
 		}
 	}
 	for i := len(hosts); i < nodes; i++ {
 		hosts = append(hosts, string(join(loopback, firstPort+i*PortsPerNode)))
 	}
-	return Init(dir, hosts, segmentsPerNode, &local)
+	c, err := Init(dir, hosts, segmentsPerNode, &local)
+	if err == nil {
+		c.claims = chooser.claims
+	}
+	return c, err
 }
 
-// freeLoopback finds addresses for n more nodes. It starts at random so that
-// clusters made at the same moment keep apart.
+// freeLoopback finds addresses for n more nodes, and claims them for as long as c is in use.
+// It starts at random, so that it seldom takes the ports of a cluster that is stopped.
 func (c *Cluster) freeLoopback(n int) ([]string, error) {
 	const slots = (lastFreePort - firstFreePort) / PortsPerNode
 	var found []string
 	for i, start := 0, rand.IntN(slots); i < slots && len(found) < n; i++ {
 		address := join(loopback, firstFreePort+(start+i)%slots*PortsPerNode)
-		if c.clash(-1, address) == nil && free(string(address)) && free(address.Catalog()) && free(address.SQL()) {
+		if c.clash(-1, address) == nil && c.claim(address) {
 			found = append(found, string(address))
 		}
 	}
@@ -78,6 +83,21 @@ func (c *Cluster) freeLoopback(n int) ([]string, error) {
 		return nil, errs.Overloaded.Errorf("there are free ports for only %d of %d nodes: choose others with --port", len(found), n)
 	}
 	return found, nil
+}
+
+// claim reports whether a node's ports are free, and keeps other clusters from choosing them before the node listens.
+// The lock is the UDP port of the same number, which is not in the node's way, and goes with its process.
+func (c *Cluster) claim(address Address) bool {
+	lock, err := net.ListenPacket("udp", string(address))
+	if err != nil {
+		return false
+	}
+	if !free(string(address)) || !free(address.Catalog()) || !free(address.SQL()) {
+		_ = lock.Close()
+		return false
+	}
+	c.claims = append(c.claims, lock)
+	return true
 }
 
 func free(address string) bool {
