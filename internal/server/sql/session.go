@@ -180,8 +180,9 @@ func (p *parser) begin() *Statement {
 	}
 	return command("BEGIN", func(context.Context) error {
 		if p.block.state == idle {
-			p.block.state, p.block.readOnly = inBlock, readOnly
+			p.block.state = inBlock
 		}
+		p.block.readOnly = p.block.readOnly || readOnly // also within a block
 		return nil
 	})
 }

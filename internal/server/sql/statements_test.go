@@ -111,6 +111,7 @@ func (s site) transactions(t *testing.T) {
 	const exists = `SELECT count(*) FROM signals WHERE name = 'doomed'`
 	for _, step := range [][2]string{
 		{"BEGIN READ ONLY", ""}, {"FFT x INTO doomed", "25006"}, {exists, "25P02"}, {"COMMIT", ""}, {exists, "0"},
+		{"BEGIN", ""}, {"BEGIN READ ONLY", ""}, {"BEGIN", ""}, {"FFT x INTO doomed", "25006"}, {"ROLLBACK", ""},
 		{"BEGIN", ""}, {"EXPLAIN ANALYZE FFT nothing", "42704"}, {"ROLLBACK", ""},
 	} {
 		db.expect(step[1], step[0])
