@@ -7,4 +7,4 @@
   suggested, is no error of the socket to asyncpg. The node waits out the catalog's limit first, since libpq moves on at its own timeout.
 - **What remains.** A paused node can't answer at all, so the script's second half still fails. The manual says what to do.
 - **Cost.** One more read of the catalog for each connection. Most drivers do not show the text of an error that comes before TLS.
-- **Test.** `TestANodeWithoutTheCatalogTurnsClientsAwayBeforeTLS`.
+- **Tests.** `TestANodeWithoutTheCatalogTurnsClientsAwayBeforeTLS`. `TestAsyncpgPassesOverAPausedNode` is expected to fail.

@@ -1,0 +1,150 @@
+package sql_test
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/server/pgwire"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
+)
+
+// These tests are of which nodes the drivers pass over, and which they believe.
+
+// connectByAsyncpg returns "connected", or the name of the exception.
+func connectByAsyncpg(t *testing.T, url string, seconds int) string {
+	python := cmp.Or(os.Getenv("CHIRPDB_PYTHON"), "python3")
+	need(t, python, "-c", "import asyncpg")
+	return strings.TrimSpace(output(t, "", python, "testdata/connect.py", url, fmt.Sprint(seconds)))
+}
+
+// listenAsNode returns a SQL port, and the address of the node that would have it.
+func listenAsNode(t *testing.T) (net.Listener, config.Address) {
+	address := config.Address(fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, config.PortsPerNode)))
+	port, err := net.Listen("tcp", address.SQL())
+	must(t, err)
+	t.Cleanup(func() { _ = port.Close() })
+	return port, address
+}
+
+func TestAsyncpgPassesOverAPausedNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3, 1)
+	admin, err := config.OpenCredential(c.UserDir(config.Admin))
+	must(t, err)
+	_, paused := listenAsNode(t) // the kernel takes its connections, and nothing answers
+	if got := connectByAsyncpg(t, admin.URL(c.Nodes[0].Address, paused), 60); got != "connected" {
+		t.Fatalf("with the paused node last, asyncpg gives %s", got)
+	}
+	var broken error
+	switch got := connectByAsyncpg(t, admin.URL(paused, c.Nodes[0].Address), 8); got { // the string allows each node 5 s
+	case "TimeoutError":
+		broken = errors.New("it was still waiting for the first node after 8 s")
+	case "connected":
+	default:
+		t.Fatal(got)
+	}
+	knownbug.Expect(t, "asyncpg waits for a paused first node", broken)
+}
+
+// replaced is a machine that has been replaced, but still has its node's address.
+type replaced struct {
+	*config.NodeDir
+	port net.Listener
+	// before and after are connection strings with a user's ca.pem from those times.
+	before, after string
+}
+
+func newReplaced(t *testing.T) replaced {
+	port, address := listenAsNode(t)
+	c, err := config.InitLocal(t.TempDir(), 3, 1, address.Port(), config.Local{})
+	must(t, err)
+	old, err := config.OpenNode(c.NodeDir(0))
+	must(t, err)
+	handedOut := filepath.Join(t.TempDir(), "admin")
+	must(t, os.CopyFS(handedOut, os.DirFS(c.UserDir(config.Admin))))
+	must(t, c.ReplaceNode(0, "", func(config.Node) error { return nil }))
+	urlOf := func(dir string) string {
+		credential, err := config.OpenCredential(dir)
+		must(t, err)
+		return credential.URL(address)
+	}
+	return replaced{old, port, urlOf(handedOut), urlOf(c.UserDir(config.Admin))}
+}
+
+// askPassword asks the next client for its password in clear, and returns it, or "" if the client refuses.
+func (r replaced) askPassword() string {
+	socket, err := r.port.Accept()
+	if err != nil {
+		return ""
+	}
+	defer socket.Close()
+	_, _ = pgproto3.NewBackend(socket, socket).ReceiveStartupMessage() // which asks for TLS
+	_, _ = socket.Write([]byte("S"))
+	conn := tls.Server(socket, &tls.Config{Certificates: r.Identity.Server().Certificates})
+	client := pgproto3.NewBackend(conn, conn)
+	if _, err := client.ReceiveStartupMessage(); err != nil {
+		return ""
+	}
+	client.Send(&pgproto3.AuthenticationCleartextPassword{})
+	_ = client.Flush()
+	reply, _ := client.Receive()
+	if m, ok := reply.(*pgproto3.PasswordMessage); ok {
+		return m.Password
+	}
+	return ""
+}
+
+func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
+	r := newReplaced(t)
+	try := func(url string) (outcome, password string) {
+		heard := make(chan string, 1)
+		go func() { heard <- r.askPassword() }()
+		return connectByAsyncpg(t, url, 60), <-heard
+	}
+	if outcome, password := try(r.after); outcome != "SSLCertVerificationError" || password != "" {
+		t.Fatalf("with the new ca.pem, asyncpg gives %s, and the password %q", outcome, password)
+	}
+	var broken error
+	if _, password := try(r.before); password != "" {
+		broken = errors.New("with the old ca.pem, asyncpg gave its password")
+	}
+	knownbug.Expect(t, "SQL clients believe a withdrawn node", broken)
+}
+
+// Channel binding is no help, since the machine still has what it checked passwords with.
+func TestPgxRefusesAWithdrawnNode(t *testing.T) {
+	r, ctx := newReplaced(t), t.Context()
+	users, err := user.New(ctx, catalogtest.Client(t, 0, catalogtest.Start(t)), r.FirstUser)
+	must(t, err)
+	server := pgwire.New(pgwire.Config{Identity: r.Identity, Peers: rpctest.New(t, 1)[0].Peers, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(int64) {}})})
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(ctx, r.port) })
+	t.Cleanup(serving.Wait)
+
+	var broken error
+	conn, err := pgconn.Connect(ctx, r.after)
+	if _, refused := errors.AsType[*tls.CertificateVerificationError](err); !refused {
+		must(t, err)
+		must(t, conn.Close(ctx))
+		broken = errors.New("even with the new ca.pem, pgx logged in")
+	}
+	knownbug.Expect(t, "SQL clients believe a withdrawn node", broken)
+}
