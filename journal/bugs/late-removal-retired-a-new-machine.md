@@ -6,8 +6,8 @@
 
 **Cause.** `cluster replace` takes no turn, and any state could become removed.
 
-**Fix.** Only a draining node can. A removal that is only waiting also takes no turn, since each poll overtook `cluster maintain` of that node; that part has no test of its own.
+**Fix.** Only a draining node can. A removal that is only waiting also takes no turn, since each poll overtook `cluster maintain` of that node.
 
 **Cost.** None.
 
-**Tests.** `TestALateRemovalSparesTheMachineThatHasReplacedItsNode`. Three tests that removed an active node now drain it first.
+**Tests.** `TestALateRemovalSparesTheMachineThatHasReplacedItsNode`, `TestARemovalThatOnlyWaitsOvertakesNoOtherRequest`. Three tests that removed an active node now drain it first.
