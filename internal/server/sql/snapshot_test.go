@@ -135,4 +135,16 @@ func (s site) dropsWhatItSaw(t *testing.T) {
 	db.expect("22023", `DROP SIGNAL (SELECT name FROM trash WHERE name = 'precious') PURGE`)
 	db.expect("2", `SELECT version FROM versions WHERE name = 'precious'`)
 	db.rows(`DROP SIGNAL precious PURGE`)
+
+	// The trash lists a former owner's versions too.
+	former, present := s.User("former"), s.User("present")
+	ingest(t, former, "reused", shortScan, nil)
+	connect(t, former).rows(`DROP SIGNAL reused`)
+	ingest(t, present, "reused", shortScan, nil)
+	own := connect(t, present)
+	own.expect("22023", `DROP SIGNAL (SELECT name FROM trash WHERE name = 'reused') PURGE`)
+	own.expect("22023", `DROP SIGNAL (SELECT name FROM trash WHERE name = 'reused')`)
+	db.expect("22023", `DROP SIGNAL (SELECT name FROM trash WHERE name = 'reused')`)
+	db.expect("2", `SELECT version FROM versions WHERE name = 'reused'`)
+	db.rows(`DROP SIGNAL reused PURGE`)
 }

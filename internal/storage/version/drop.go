@@ -112,7 +112,7 @@ type dropping struct {
 	bounded  []Doomed       // the drops, each with a Through
 	open     []catalog.Cond // hold while those that are open ingests have not closed
 	live     bool           // some are not in the trash
-	trashed  bool           // some are
+	trashed  bool           // some that the drops name are, whether or not they are taken
 
 	conds []catalog.Cond
 	ops   []catalog.Op
@@ -150,6 +150,7 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 		}
 		covering := slices.DeleteFunc(slices.Concat(byNumber[0], byNumber[v.Version]), func(d Doomed) bool { return !d.covers(v.Version) })
 		purged := slices.ContainsFunc(covering, func(d Doomed) bool { return d.Purge })
+		t.trashed = t.trashed || v.InTrash && len(covering) > 0
 		switch {
 		case v.Dropped && (!v.InTrash || !purged):
 			continue
@@ -229,7 +230,7 @@ func (t *dropping) take(ctx context.Context, v *Record, e catalog.Entry, purged,
 		}
 		t.until = now.UTC().Add(trashTime)
 	}
-	t.versions, t.live, t.trashed = append(t.versions, v.Version), t.live || !v.InTrash, t.trashed || v.InTrash
+	t.versions, t.live = append(t.versions, v.Version), t.live || !v.InTrash
 	if v.Open {
 		t.open = append(t.open, e.Same())
 	}
@@ -270,7 +271,7 @@ func (v *Record) condemn() []catalog.Op {
 }
 
 // CanDrop returns what Drop or Purge would remove at the revision that ctx reads, or its error.
-// mixed says that some of it is in the trash, and some is not.
+// mixed says that some of it is outside the trash, while text also names something in the trash, whoever owns that.
 func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string, purge bool) (_ Doomed, mixed bool, _ error) {
 	ref, err := signal.ParseRef(text)
 	if err != nil {
