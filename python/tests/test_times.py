@@ -1,5 +1,7 @@
 """Times across the leap second that ended 2016, in Python and in SQL."""
 
+from datetime import timedelta
+
 import numpy as np
 import pytest
 
@@ -40,6 +42,12 @@ def test_a_timedelta64_has_its_own_unit(db, noise, name):
             db.dedisperse(name, 0, **options)
     with pytest.raises(chirpdb.Invalid, match="masked"):
         db.dedisperse(name, np.ma.array([1, 2], mask=[False, True]))
+
+
+def test_a_period_is_not_rounded_to_a_timedelta(db, noise, name):
+    db.ingest(name, noise(4000), **BAND)
+    with pytest.raises(chirpdb.Invalid, match="too coarse"):
+        db.dedisperse(name, 0, output="profile", bins=4, period=timedelta(milliseconds=33.3924123))
 
 
 def test_an_astropy_time_is_whole_however_it_prints(db, name):

@@ -48,6 +48,7 @@ func (s *submission) options() options {
 		}
 	}
 	all["from"], all["reference"] = (*instant)(&s.From), (*numberOrWord)(&s.Reference)
+	all["period"] = (*period)(&s.Period)
 	delete(all, "into") // which is a clause of its own
 	return all
 }

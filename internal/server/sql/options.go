@@ -56,7 +56,7 @@ func (p *parser) optionValues(field any) (terms []term) {
 		}
 	case *int, *int64:
 		natural = pg.Int8
-	case *float64, *seconds, *positive:
+	case *float64, *seconds, *positive, *period:
 		natural = pg.Float8
 	case *[]string:
 		many = true
@@ -81,6 +81,8 @@ type (
 	seconds float64
 	// positive is seconds, of which 0 would be taken for the default.
 	positive float64
+	// period is seconds, but never an interval, which a driver or a query may have rounded to microseconds.
+	period float64
 	// instant is a time, or the seconds since a signal's start.
 	instant string
 	// numberOrWord is text that a driver may be given as a number.
@@ -135,11 +137,16 @@ func assign(field any, text string) {
 			pg.BadParameter.Raise("%.40s is not positive: give a number above 0, or leave the option out", text)
 		}
 	case *seconds:
-		if _, err := strconv.ParseFloat(strings.TrimSpace(text), 64); errors.Is(err, strconv.ErrSyntax) {
-			*field = seconds(pg.Interval.Parse(text).(int64)) / pg.Second
-		} else {
+		if isNumber(text) {
 			assign((*float64)(field), text)
+		} else {
+			*field = seconds(pg.ParseSeconds(text))
 		}
+	case *period:
+		if !isNumber(text) {
+			pg.BadParameter.Raise("period is %.40q: give a number of seconds, such as 0.0015578064688, since an interval is too coarse to fold with", text)
+		}
+		assign((*float64)(field), text)
 	case *lifetime:
 		if *field = lifetime(pg.Interval.Parse(text).(int64)) / pg.Second; *field <= 0 {
 			pg.BadParameter.Raise("keep must be positive, such as '12h' or '7d'")
@@ -157,6 +164,11 @@ func assign(field any, text string) {
 			pg.BadParameter.Raise("a job takes one range")
 		}
 	}
+}
+
+func isNumber(text string) bool {
+	_, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	return !errors.Is(err, strconv.ErrSyntax)
 }
 
 func assignEach[T any](list *[]T, text string) {

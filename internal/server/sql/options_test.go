@@ -38,6 +38,7 @@ func (s site) options(t *testing.T) {
 	}{
 		{"duration", 20 * time.Millisecond, "0.02"},
 		{"duration", 0.02, "0.02"},
+		{"duration", "20.0646 ms", "0.0200646"},
 		{"from", at, `"2024-05-01T12:00:00.01Z"`},
 		{"from", 0.25, `"0.25"`},
 		{"reference", 1400, `"1400"`},
@@ -55,6 +56,14 @@ func (s site) options(t *testing.T) {
 	expect("from", `"2024-05-01T12:00:00.01Z"`, fromColumns)
 	expect("duration", "0.02", fromColumns)
 	db.expect("22023", "FFT timed WITH (from = '00:00:00')") // a time of day is not an offset
+
+	const fold = "DEDISPERSE timed WITH (dm = 1, output = profile, bins = 4, "
+	expect("subint", "0.0155780646", fold+"period = 0.01, subint = '15578.0646us')")
+	expect("period", "0.0015578064688", fold+"period = $1)", 0.0015578064688)
+	db.expect("22023", fold+"period = '1.5578064688 ms')")
+	db.expect("22023", fold+"period = $1)", 1557806*time.Nanosecond)
+	db.expect("22023", fold+"period = $1::interval)", "1.5578064688 ms")
+	db.expect("22023", "DEDISPERSE (SELECT 'timed', interval '1.5578064688 ms' AS period) WITH (dm = 1, output = profile, bins = 4)")
 
 	db.rows("CREATE PROJECT timers WITH (members = $1)", []string{"admin"})
 	db.rows("ALTER SIGNAL timed SET (project = timers, public_from = $1)", at)

@@ -67,6 +67,8 @@ def plain(option: str, value: Any) -> Any:
 def _seconds(option: str, span: Any) -> Any:
     if UNITS.get(option) != "s":
         raise errors.Invalid(f"{option} is {span}: give it in {UNITS.get(option, 'no unit')}")
+    if option == "period":
+        raise errors.Invalid(f"period is {span}, whose type is too coarse to fold with: give seconds, or a Quantity")
     if isinstance(span, timedelta):
         return span / timedelta(seconds=1)
     if np.datetime_data(span.dtype)[0] in ("Y", "M", "generic") or np.isnat(span).any():

@@ -49,8 +49,15 @@ var (
 	}
 )
 
-// parseInterval refuses months and years, which have no fixed length.
-func parseInterval(text string) int64 {
+func parseInterval(text string) int64 { return Numeric.Cast(exactMicros(text), Int8).(int64) }
+
+// ParseSeconds reads the text of an interval, without rounding it to microseconds as that type does.
+func ParseSeconds(text string) float64 {
+	return Numeric.Cast(exactMicros(strings.Trim(text, spaces)).Mul(ParseDecimal("1e-6")), Float8).(float64)
+}
+
+// exactMicros refuses months and years, which have no fixed length.
+func exactMicros(text string) Decimal {
 	total := DecimalOf(0)
 	for rest, first := foldASCII(text), true; first || rest != ""; first = false {
 		part := intervalPart.FindStringSubmatch(rest)
@@ -64,7 +71,7 @@ func parseInterval(text string) int64 {
 		}
 		rest = rest[len(part[0]):]
 	}
-	return Numeric.Cast(total, Int8).(int64)
+	return total
 }
 
 func unitOf(word string) int64 {
