@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
@@ -14,14 +15,18 @@ const (
 	leastKept   = 128 << 20
 )
 
+// idleAfter is how long a SELECT keeps the reserve while its client takes no row.
+const idleAfter = 5 * time.Second
+
 // room is the memory of a node's SELECTs, which they take as they grow. Most of it is shared. The rest is
 // a reserve for one at a time, in which any can finish: so those that wait never wait for each other.
+// One whose client is idle leaves the reserve, which is then smaller by what the shared part can't cover.
 type room struct {
 	setAside func(bytes int64)
 
 	mu struct {
 		sync.Mutex
-		shared   int64 // that is free
+		shared   int64 // that is free, or below 0 by what is owed to the reserve
 		reserved bool
 		freed    chan struct{}
 	}
@@ -38,15 +43,21 @@ type share struct {
 	*room
 	bytes     int64
 	inReserve bool
+	idle      *time.Timer // calls leaveReserve; nil until the share has been in it
 }
 
 var errNoRoom = pg.OutOfMemory.Errorf("other queries have this node's memory: finish or close this session's other results, and it will wait its turn")
 
+var errHeldOpen = pg.OutOfMemory.Errorf("results that clients have left open have the memory that this query needs on this node: " +
+	"narrow it, use another node, or try again when they are closed")
+
 // grow takes more, once there is some. A query must not wait if its session has another result open, which may be what has it.
 func (s *share) grow(ctx context.Context, bytes int64, mayWait bool) error {
 	for {
-		freed := s.take(bytes)
-		if freed == nil {
+		freed, err := s.take(bytes)
+		if err != nil {
+			return err
+		} else if freed == nil {
 			s.setAside(bytes)
 			return nil
 		} else if !mayWait {
@@ -61,7 +72,7 @@ func (s *share) grow(ctx context.Context, bytes int64, mayWait bool) error {
 }
 
 // take returns nil if it got the bytes, or else a channel that is closed when it is worth trying again.
-func (s *share) take(bytes int64) <-chan struct{} {
+func (s *share) take(bytes int64) (<-chan struct{}, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -69,24 +80,50 @@ func (s *share) take(bytes int64) <-chan struct{} {
 	case bytes <= s.mu.shared:
 		s.mu.shared -= bytes
 	case s.mu.reserved:
-		return s.mu.freed
+		return s.mu.freed, nil
 	default:
 		s.mu.reserved, s.inReserve = true, true
 		s.free(s.bytes)
+		if s.idle == nil {
+			s.idle = time.AfterFunc(idleAfter, s.leaveReserve)
+			s.idle.Stop()
+		}
+	}
+	if s.inReserve && s.mu.shared < 0 && s.bytes+bytes > query.MaxMemory+s.mu.shared {
+		return nil, errHeldOpen
 	}
 	s.bytes += bytes
-	return nil
+	return nil, nil
+}
+
+// emit passes on a row, which takes as long as the client likes.
+func (s *share) emit(to emitter, row []any) bool {
+	if s.idle != nil {
+		s.idle.Reset(idleAfter)
+		defer s.idle.Stop()
+	}
+	return to(row...)
+}
+
+// leaveReserve lets another query have the reserve, and counts what this one has as shared.
+func (s *share) leaveReserve() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.inReserve {
+		s.mu.reserved, s.inReserve = false, false
+		s.free(-s.bytes)
+	}
 }
 
 func (s *share) release() {
-	if s.bytes == 0 {
+	if s.bytes == 0 && s.idle == nil {
 		return
 	}
 	s.setAside(-s.bytes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.inReserve {
-		s.mu.reserved, s.bytes = false, 0
+		s.mu.reserved, s.inReserve, s.bytes = false, false, 0
 	}
 	s.free(s.bytes)
 }

@@ -158,7 +158,7 @@ func (s *Session) selectRows(ctx context.Context, q *query.Query, params []any) 
 		r := newReader(ctx, s)
 		defer r.close()
 		for row, err := range q.Run(ctx, params, r.rows, grow) {
-			if err != nil || !emit(row...) {
+			if err != nil || !memory.emit(emit, row) {
 				return err
 			}
 		}

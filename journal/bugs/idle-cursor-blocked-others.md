@@ -1,0 +1,11 @@
+# One idle cursor kept other users' SELECTs waiting
+
+- **Found by.** A model tester that had written none of the code. No release had it.
+- **How it showed.** On nodes of 1 GiB, a client fetched 10 rows of a large sort and then did nothing. Another user's sort got no answer, and kept the shared memory while it waited, so small sorts waited too.
+- **Cause.** The [reserve](115-time-parameter-refused.md) is for one query at a time, on the ground that it will finish. One that waits for its client may not, for 10 minutes.
+- **Fix.** A query whose client has taken no row for 5 s leaves the reserve, and what it has counts as shared. The next has the reserve, less what the shared part can't cover, so the node's total is unchanged.
+  If that is too little, it fails with `53200` and the cause. It does not wait, since the cursor may wake and need the reserve. The cursor itself goes on when it is asked.
+- **Rejected.** Ending the idle cursor would break a program that works between fetches.
+- **Cost.** A query that does not fit beside idle results is refused, where it might have waited and then succeeded.
+- **What remains.** An open result keeps its memory and its turn among the node's 8 SELECTs. One that is read steadily but slowly keeps the reserve.
+- **Test.** `TestAnIdleClientKeepsNobodyWaiting`. The tester's two sorts are answered in 7.6 s and 2.2 s.
