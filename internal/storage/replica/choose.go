@@ -24,7 +24,6 @@ const (
 	slow
 	misplaced // against the distribution
 	sameRack  // as another copy
-	stopping  // its node is under maintenance, and so is that of another copy
 	stalled   // its node has stalled on this very piece
 	unreachable
 	barred
@@ -86,8 +85,8 @@ func (c *choice) unfit(site Site) (d drawback) {
 	for _, a := range c.attempts {
 		switch {
 		case a.Node != site.Node:
-			if a.promising() && c.Maintained(c.roster, a.Node) && c.Maintained(c.roster, site.Node) {
-				d |= stopping
+			if a.promising() && c.BothMaintained(c.roster, a.Node, site.Node) {
+				return barred
 			}
 		case a.Segment == site.Segment || a.promising() || errors.Is(a.err, rpc.ErrUnreachable):
 			return barred

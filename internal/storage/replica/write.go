@@ -161,6 +161,8 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		case o := <-outcomes:
 			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
 				s.writes.shun(o.Segment)
+			} else if s.stopsWithAnother(o.attempt, attempts) {
+				o.done, o.err = false, errors.New("it is under maintenance, as is the node of the other copy")
 			}
 		case <-stall:
 			for _, a := range attempts {
@@ -193,6 +195,14 @@ func (s *Store) putTimed(ctx context.Context, class segment.Class, to Copy, from
 
 func (a *attempt) pending() bool   { return !a.done && a.err == nil }
 func (a *attempt) promising() bool { return a.err == nil && !a.stalled }
+
+// stopsWithAnother reports whether an attempt's node may be stopped along with another that has the piece.
+// No such site is chosen, but a copy that was given up on can still finish.
+func (s *Store) stopsWithAnother(late *attempt, attempts []*attempt) bool {
+	return slices.ContainsFunc(attempts, func(a *attempt) bool {
+		return a.done && a.Node != late.Node && s.BothMaintained(s.Roster(), a.Node, late.Node)
+	})
+}
 
 // reinstate settles attempts that finished after being given up on. They count
 // again, and whatever else was started on their node no longer does.

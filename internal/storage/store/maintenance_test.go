@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -207,4 +208,54 @@ func TestADiskThatReturnsAsksForItsAuditBeforeItIsShownAsSound(t *testing.T) {
 	}
 	c.commit(catalog.Delete("table/waiting/test"))
 	c.eventually(func() error { return errIf(s.Files.Roster().Failed[2] || started() == before) })
+}
+
+func TestAWriteThatStallsDoesNotTurnToASecondNodeUnderMaintenance(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(version.Register("job"))
+	c.maintain(1, time.Hour)
+	c.maintain(2, time.Hour)
+	var stalled atomic.Bool
+	for _, disk := range c.disks[:perNode] {
+		disk.Intercept(func(op string) error {
+			if op == "create" && !stalled.Swap(true) {
+				return c.stalling(op)(op)
+			}
+			return nil
+		})
+	}
+	if held := c.result("job", "x", src, 1).Pieces[0].Copies; !replica.OnNode(held, 0) {
+		t.Errorf("the piece is on %v", held)
+	}
+}
+
+func TestAWriteThatEndsLateIsNotPairedWithASecondNodeUnderMaintenance(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(version.Register("job"))
+	c.maintain(1, time.Hour)
+	c.maintain(2, time.Hour)
+	// Node 1 is slow until node 2 has been turned to, and node 0 until both have the piece.
+	turned := make(chan struct{})
+	turn := sync.OnceFunc(func() { close(turned) })
+	for id, disk := range c.disks {
+		disk.Intercept(func(op string) error {
+			switch node := id / perNode; {
+			case op != "create":
+			case node == 2:
+				turn()
+			case node == 1:
+				<-turned
+			default:
+				<-turned
+				c.eventually(func() error { return errIf(len(c.onDisk()) < replica.Copies) })
+				time.Sleep(10 * testPace) // for their replies, which no event shows
+			}
+			return nil
+		})
+	}
+	if held := c.result("job", "x", src, 1).Pieces[0].Copies; !replica.OnNode(held, 0) {
+		t.Errorf("the piece is on %v", held)
+	}
 }
