@@ -156,14 +156,19 @@ func (r *rebalancer) run(ctx context.Context) error {
 }
 
 // round first moves whole groups, which changes no version. Where they are too few or too large for that to be enough, single pieces follow.
+// The groups whose moves would split a scan or a stream come last.
 func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, err error) {
 	total, planned := r.moved.Load(), []placement.Move(nil)
 	for _, m := range w.moving {
 		total += m.Copied()
 	}
+	var anchored map[placement.Group]bool
 	if !w.even() {
+		if anchored, err = r.anchoredGroups(ctx); err != nil {
+			return w, err
+		}
 		total += int64(w.Excess())
-		planned = w.Regroup(r.files.Roster(), w.staying)
+		planned = w.Regroup(r.files.Roster(), w.staying, anchored)
 	}
 	r.total.Store(total)
 	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
@@ -173,6 +178,12 @@ func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, e
 		return w, err
 	}
 	if err := r.movePieces(ctx, w); err != nil {
+		return w, err
+	}
+	if w, err = r.measureAtRest(ctx); err != nil || w.nodesEven() || len(anchored) == 0 {
+		return w, err
+	}
+	if err := r.moveGroups(ctx, w.Regroup(r.files.Roster(), w.staying, nil), w.moving); err != nil {
 		return w, err
 	}
 	return r.measureAtRest(ctx)
@@ -304,7 +315,7 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 				return ctx.Err()
 			case err == nil:
 				continue
-			case errors.Is(err, errLost), errors.Is(err, errs.Corrupt), errors.Is(err, errs.NotFound):
+			case beyondMoving(err):
 				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
 			default:
 				passing = cantMove(v.Ref(), err)
@@ -316,6 +327,11 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 		return nil
 	}
 	return passing
+}
+
+// beyondMoving reports whether an error says that a version is gone or has lost rows, so that no wait will help.
+func beyondMoving(err error) bool {
+	return errors.Is(err, errLost) || errors.Is(err, errs.Corrupt) || errors.Is(err, errs.NotFound)
 }
 
 func cantMove(ref signal.Ref, cause error) error {

@@ -114,7 +114,7 @@ func regrouped(r *replica.Roster, first, racks, recordings int, capacity func(re
 		groups = append(groups, Move{Group{First: pair}, size, pair, pair})
 	}
 	least = s.Excess()
-	return s, s.Regroup(r, groups), least
+	return s, s.Regroup(r, groups, nil), least
 }
 
 func TestWholeGroupsEvenOutALargeClusterByCapacity(t *testing.T) {

@@ -30,8 +30,8 @@ func (m Move) Copied() (bytes int64) {
 // Regroup brings the disks nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
 //
 // No disk or node gives more than it has too much, or takes more than it lacks, so no byte moves needlessly. The groups that two nodes
-// share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined group stay.
-func (s *Usage) Regroup(r *replica.Roster, groups []Move) []Move {
+// share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined or anchored group stay.
+func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchored map[Group]bool) []Move {
 	type candidate struct {
 		Move
 		bundle uint64
@@ -56,7 +56,7 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move) []Move {
 			}
 			role, size := (g.bundle+pass)%replica.Copies, float64(g.Bytes)
 			from, node := s.disks[g.To[role]], s.byID[g.To[role].Node]
-			if from == nil || from.fill(-size) < level || role == 0 && !g.Group.ConfinedTo(nil) {
+			if from == nil || from.fill(-size) < level || role == 0 && (anchored[g.Group] || !g.Group.ConfinedTo(nil)) {
 				continue
 			}
 			fits := func(p *nodeUsage) bool {

@@ -47,3 +47,29 @@ func TestARebalanceKeepsAScanTogetherWhileOtherRowsCanMove(t *testing.T) {
 		t.Errorf("the scan is on %+v, %v", info.Segments, err)
 	}
 }
+
+func TestARebalanceMovesNoWholeGroupThatWouldSplitAScan(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	const scans = 6
+	for i := range scans {
+		c.ingestSmall(fmt.Sprint("scan", i), 2, api.Distribution{Key: api.ByScan})
+	}
+	c.ingestSmall("x", 32, api.Distribution{})
+	homes := func() (counts [scans]int) { // a write that stalls may have split one already
+		for i := range counts {
+			info, err := c.stores[0].Info(c.ctx, fmt.Sprint("scan", i))
+			c.must(err)
+			counts[i] = len(info.Segments)
+		}
+		return counts
+	}
+	before := homes()
+	grow()
+	c.run().rebalance()
+	for i, count := range homes() {
+		if count > before[i] {
+			t.Errorf("scan %d has gone from %d segments to %d", i, before[i], count)
+		}
+	}
+}
