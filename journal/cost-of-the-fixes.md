@@ -1,0 +1,33 @@
+# What the fixes after 73ec1df cost
+
+The bugs are in [bugs/](bugs), a file each, with its own cost. This is their sum on the main paths.
+
+## Speed
+
+73ec1df and the fixed code ran in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores. The cluster had four nodes, on tmpfs.
+Each cell is the median of the three runs' medians, with their range.
+
+| Work | 73ec1df | Fixed | At |
+|---|---|---|---|
+| `bench --log2 28`, to voltages | 0.81 s (0.72 to 0.84) | 0.68 s (0.65 to 0.80) | fe932db |
+| The same with `--npol 2 --output profile --channels 512 --products 4` | 0.468 s (0.466 to 0.468) | 0.481 s (0.480 to 0.484) | 5521894 |
+| `bench --log2 20 --dm 1` | 43 ms (39 to 47) | 44 ms (41 to 45) | fe932db |
+| `ingest` of 2 GB | 0.68 s (0.65 to 1.47) | 0.71 s (0.66 to 0.71) | 5521894 |
+| 100 ingests of 200 kB, in turn | 4.4 s (4.2 to 4.6) | 4.5 s (4.3 to 4.7) | 5521894 |
+
+The fold is 3% slower, in every pair. That was not traced to a fix. Nothing else differs by more than the noise: the host took processor time from the runs at fe932db, so the
+voltages' gain is not to be believed.
+
+`BenchmarkMillionKeys` ran once on each, on a busy machine. A recovery went from 17 to 29 s, a rejoin from 4.9 to 7.4 s, and a restore from 26 to 35 s.
+
+Not timed: separate machines, full load, ingests that are split by stream or have gaps, and starts at a year's size.
+
+## The testers' scripts
+
+At 817b6c1, 144 of the 146 scripts of the 134 numbered bugs said that the promise was kept. The two others, of bugs 1 and 97, wait for a state that was the bug, and so
+can't tell. [changed-tests.md](changed-tests.md) has the independent check of those.
+
+## What testing the fixes found
+
+Three model testers looked for new bugs in 73ec1df, and found 39, a few of them twice. Four more then read the fixes and tried to break them, and found 25. Eleven of those
+were caused by a fix, and three of the eleven lost data or gave a wrong answer. So the fixes of those finds need the same treatment, and most have not yet had it.
