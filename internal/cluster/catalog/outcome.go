@@ -11,7 +11,7 @@ import (
 // A client whose reply is lost sends its request again, and must be told what the first try did. So
 // the reply is committed with the change, and kept for longer than any client goes on trying.
 const (
-	outcomePrefix    = "outcome/of/"  // REQUEST: the reply
+	outcomePrefix    = "outcome/of/"  // REQUEST: the reply, packed
 	outcomeDuePrefix = "outcome/due/" // TIME/REQUEST: to be forgotten then
 	outcomeLife      = time.Hour
 )
@@ -36,7 +36,7 @@ func Outcome(ctx context.Context, reply any) []Op {
 	if !ok {
 		return nil
 	}
-	return []Op{PutJSON(outcomePrefix+r.id, reply), Put(dueAt(r.now().Add(outcomeLife))+r.id, nil)}
+	return []Op{PutPacked(outcomePrefix+r.id, reply), Put(dueAt(r.now().Add(outcomeLife))+r.id, nil)}
 }
 
 // KeptOutcome returns the reply that some try of ctx's request has committed, or nil.
@@ -46,10 +46,12 @@ func (c *Catalog) KeptOutcome(ctx context.Context) (json.RawMessage, error) {
 		return nil, nil
 	}
 	e, err := c.Get(ctx, outcomePrefix+r.id)
-	if e.Rev == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return e.Value, nil
+	var reply json.RawMessage
+	err = e.Unpack(&reply)
+	return reply, err
 }
 
 // ForgetOutcomes deletes some of the replies that have been kept long enough.

@@ -60,7 +60,7 @@ func (d *driver) conclude(job api.Job) {
 	slog.Info("job committed", "job", d.id, "user", d.record.User, "signal", job.Signal, "version", job.Version, "seconds", job.Seconds)
 
 	// The committed record's time lacks the transaction itself.
-	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job), putTimeline(d.id, d.tracker.timeline())); err != nil {
+	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job), catalog.PutPacked(timelinePrefix+d.id, d.tracker.timeline())); err != nil {
 		slog.Warn("a job's timeline was not kept", "job", d.id, "cause", err)
 	}
 }

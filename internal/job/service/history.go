@@ -1,10 +1,7 @@
 package service
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"time"
@@ -28,15 +25,6 @@ const (
 	pruneBatch    = 1000
 )
 
-func putTimeline(id string, spans []api.Span) catalog.Op {
-	// Nothing here can fail: the level is valid, and the writer is memory.
-	var packed bytes.Buffer
-	w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed)
-	_ = json.NewEncoder(w).Encode(spans)
-	_ = w.Close()
-	return catalog.Put(timelinePrefix+id, packed.Bytes())
-}
-
 func (s *Service) keptTimeline(ctx context.Context, id string) (spans []api.Span, err error) {
 	entry, err := s.Catalog.Get(ctx, timelinePrefix+id)
 	if err != nil {
@@ -45,11 +33,7 @@ func (s *Service) keptTimeline(ctx context.Context, id string) (spans []api.Span
 	if entry.Rev == 0 {
 		return nil, errs.NotFound.Errorf("job %s has no timeline: only running jobs and the last %d committed ones do", id, keptTimelines)
 	}
-	r, err := gzip.NewReader(bytes.NewReader(entry.Value))
-	if err != nil {
-		return nil, err
-	}
-	err = json.NewDecoder(r).Decode(&spans)
+	err = entry.Unpack(&spans)
 	return spans, err
 }
 

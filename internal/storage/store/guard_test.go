@@ -2,12 +2,16 @@ package store
 
 import (
 	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -112,6 +116,105 @@ func TestDropsTooLargeForOneTransactionAreAllOrNone(t *testing.T) {
 	if halfMade == 0 {
 		t.Error("the drop fitted in one transaction")
 	}
+}
+
+func TestALargeDropMindsOnlyGiftsOfItsOwnSignals(t *testing.T) {
+	t.Parallel()
+	const versions = 25
+	c := newCluster(t, 2).withProjects()
+	c.appendWordy("feed", versions)
+	c.ingest("other", tiny(1), api.Distribution{})
+	// The drop notes the time for each event as it plans. Each of the first few times, some signals change hands.
+	planned := 0
+	giving := func(names ...string) context.Context {
+		planned = 0
+		return event.By(c.ctx, event.Actor{Now: func() time.Time {
+			if planned++; planned <= 3 {
+				for _, name := range names {
+					c.must(c.set(root, api.SetRequest{Signal: name, Owner: []string{"ann", "bob"}[planned%2]}))
+				}
+			}
+			return time.Now()
+		}})
+	}
+	c.refused(errs.Denied, second(c.stores[1].Purge(giving("feed", "other"), ann, "feed", 0)))
+	if left := c.liveRecords(); left != versions+1 {
+		t.Fatalf("a refused drop left %d records", left)
+	}
+	c.must(second(c.stores[1].Purge(giving("other"), bob, "feed", 0)))
+	if left := c.liveRecords(); left != 1 || planned > versions {
+		t.Errorf("%d records are left, and %d drops were planned for %d versions", left, planned, versions)
+	}
+}
+
+// dropMany drops all 25 versions of a long name, and more that have gone, as one request whose reply lists them all.
+func (c *cluster) dropMany(gone []int64) error {
+	name := strings.Repeat("n", 190)
+	c.appendWordy(name, 25)
+	var all []version.Doomed
+	var reply api.DroppedResults
+	for _, v := range append(gone, 0) {
+		ref := signal.Ref{Name: name, Version: v}
+		all, reply.Dropped = append(all, version.Doomed{Ref: ref}), append(reply.Dropped, ref)
+	}
+	ctx := catalog.ForRequest(c.ctx, "many", time.Now)
+	if err := c.stores[0].DropTogether(ctx, ann, all, catalog.Outcome(ctx, reply)...); err != nil {
+		return err
+	}
+	kept, err := c.stores[1].Catalog.KeptOutcome(ctx)
+	c.must(err)
+	var again api.DroppedResults
+	if c.must(json.Unmarshal(kept, &again)); !slices.Equal(again.Dropped, reply.Dropped) || c.liveRecords() != 0 {
+		c.t.Errorf("the kept reply lists %d of %d, and %d records are left", len(again.Dropped), len(all), c.liveRecords())
+	}
+	return nil
+}
+
+func TestADropMayListMoreThanACommitHolds(t *testing.T) {
+	t.Parallel()
+	gone := make([]int64, 30_000)
+	for i := range gone {
+		gone[i] = int64(100 + i)
+	}
+	c := newCluster(t, 2)
+	c.must(c.dropMany(gone))
+}
+
+func TestADropMayListWhatDoesNotCompress(t *testing.T) {
+	t.Parallel()
+	gone, random := make([]int64, 220_000), rand.New(rand.NewPCG(1, 2))
+	for i := range gone {
+		gone[i] = random.Int64()
+	}
+	c := newCluster(t, 2)
+	err := c.dropMany(gone)
+	if err != nil {
+		c.refused(errs.Invalid, err)
+	}
+	knownbug.Expect(t, "One drop's list of names must compress to 4 MiB", err)
+}
+
+func TestALargeDropHoldsUpNoListingOfOtherSignals(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	s := c.stores[0]
+	c.appendWordy("feed", 25)
+	c.ingest("other", tiny(1), api.Distribution{})
+	c.must(second(s.Purge(c.ctx, ann, "feed", 0)))
+	// The catalog goes back to before the drop's last part, as if its node had failed then.
+	for rev := catalog.Seen(c.looked()); c.liveRecords() == 1; rev-- {
+		state, _, err := s.Catalog.List(c.ctx, "table/", catalog.ListOptions{Rev: rev})
+		c.must(err)
+		c.setCatalog(state)
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	time.AfterFunc(2*time.Second, cancel)
+	_, err := s.List(ctx, api.ListRequest{Prefix: "other"})
+	if ctx.Err() == nil {
+		c.must(err)
+	}
+	knownbug.Expect(t, "A large drop holds up everyone's listings", err)
 }
 
 func TestOldVersionsOfAGrowingRecordingCanBeDropped(t *testing.T) {

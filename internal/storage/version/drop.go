@@ -96,7 +96,7 @@ func (s *Store) dropAll(ctx context.Context, caller api.Caller, all []Doomed, pl
 		case err != nil || len(t.versions) == 0:
 			return err
 		case t.full:
-			return t.commitInParts(ctx, reprieve.Same(), with)
+			return t.commitInParts(ctx, reprieve, with)
 		}
 		return t.commit(ctx, nil, with)
 	})

@@ -28,7 +28,7 @@ const (
 	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
 	trashedPrefix  = "table/trashed/"     // REF: the same recordings, in order of name
 	largeDropKey   = "table/large-drop"   // drops that are committed, and are being made in parts
-	reprieveKey    = "table/reprieve"     // rewritten when any version is brought back or handed over
+	reprieveKey    = "table/reprieve"     // the last name to have a version brought back or handed over
 	livePrefix     = "table/live/"        // OWNER: a writer that may yet publish files
 	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows

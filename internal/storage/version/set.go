@@ -113,12 +113,12 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 		return terms, err
 	}
 	// An embargo covers later versions by itself, so appends hold up only a change to the records.
-	commit := t.Commit
-	if t.request.Owner != "" || len(t.parting) > 0 {
+	rewrites := t.request.Owner != "" || len(t.parting) > 0
+	if rewrites {
 		if err := t.changeRecords(ctx, owner); err != nil {
 			return terms, err
 		}
-		commit, t.conds = t.commitReprieve, append(t.conds, t.head.Same)
+		t.conds = append(t.conds, t.head.Same)
 	}
 	if own, ok := t.parting[t.subject.lineage()]; ok {
 		t.subject.Part(own)
@@ -133,7 +133,10 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.full {
 		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
 	}
-	return terms, commit(ctx, append(t.conds, t.end.Same()), t.ops...)
+	if t.conds = append(t.conds, t.end.Same()); rewrites {
+		return terms, t.commitReprieve(ctx, t.ref.Name, t.conds, t.ops...)
+	}
+	return terms, t.Commit(ctx, t.conds, t.ops...)
 }
 
 // choose finds the lineages that the request means, and checks that the caller may change them.

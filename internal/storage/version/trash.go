@@ -86,7 +86,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 	} else if !more {
 		ops = append(ops, catalog.Outcome(ctx, reply)...)
 	}
-	if err := s.commitReprieve(ctx, conds, append(ops, h.Put())...); err != nil {
+	if err := s.commitReprieve(ctx, ref.Name, conds, append(ops, h.Put())...); err != nil {
 		return false, err
 	}
 	*back = reply
