@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -144,6 +145,33 @@ func TestALargeDropMindsOnlyGiftsOfItsOwnSignals(t *testing.T) {
 	c.must(second(c.stores[1].Purge(giving("other"), bob, "feed", 0)))
 	if left := c.liveRecords(); left != 1 || planned > versions {
 		t.Errorf("%d records are left, and %d drops were planned for %d versions", left, planned, versions)
+	}
+}
+
+func TestManyNamesAreDroppedTogether(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	var all []version.Doomed
+	var want []signal.Ref
+	// The names have one version or two, and lose all, the first, or the second. They are more than are read at once.
+	for i := range 72 {
+		name, versions, doomed := fmt.Sprintf("n%02d", i), int64(1+i%2), int64(i%3)
+		c.appendWordy(name, int(versions))
+		all = append(all, version.Doomed{Ref: signal.Ref{Name: name, Version: doomed}})
+		for v := int64(1); v <= versions && doomed != 0; v++ {
+			if v != doomed {
+				want = append(want, signal.Ref{Name: name, Version: v})
+			}
+		}
+	}
+	c.must(c.stores[0].DropTogether(c.ctx, ann, all))
+	for _, ref := range want {
+		if got := c.peek(ref.Name).Ref(); got != ref {
+			t.Errorf("%s is left, not %s", got, ref)
+		}
+	}
+	if left := c.liveRecords(); left != len(want) {
+		t.Errorf("%d records are left, not %d", left, len(want))
 	}
 }
 

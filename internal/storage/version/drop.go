@@ -86,8 +86,8 @@ func (s *Store) dropAll(ctx context.Context, caller api.Caller, all []Doomed, pl
 			return err
 		}
 		t := &dropping{Store: s, caller: caller}
-		for _, doomed := range names {
-			if err := t.add(ctx, doomed); err != nil {
+		for i := range names {
+			if err := t.addFirst(ctx, names[i:]); err != nil {
 				return err
 			}
 		}
@@ -106,6 +106,7 @@ func (s *Store) dropAll(ctx context.Context, caller api.Caller, all []Doomed, pl
 type dropping struct {
 	*Store
 	caller api.Caller
+	ahead  map[string]glance // by name
 
 	versions []int64
 	until    time.Time      // when its recordings leave the trash; zero if it puts none there
@@ -124,7 +125,7 @@ type dropping struct {
 // add takes all the drops of one name. It goes oldest first, so that the name never falls back to an old version.
 func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 	name := doomed[0].Name
-	h, err := t.Head(ctx, name)
+	h, records, err := t.read(ctx, doomed)
 	if err != nil || h.Last == 0 {
 		return err
 	}
@@ -133,14 +134,10 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 		d.Through = min(cmp.Or(d.Through, h.Last), h.Last)
 		byNumber[d.Version], t.bounded = append(byNumber[d.Version], d), append(t.bounded, d)
 	}
-	prefix, lone := versionsOf(name), len(doomed) == 1 && doomed[0].Version != 0
-	if lone {
-		prefix = RefKey(RecordPrefix, doomed[0].Ref)
-	}
 	planned, written, latest := len(t.versions), len(t.ops), h.Latest
 	var denied error   // for a version in the trash, which may be a former owner's
 	var spared *Record // the newest so far
-	for e, err := range t.Catalog.All(ctx, prefix, catalog.ListOptions{}) {
+	for e, err := range records {
 		if err != nil {
 			return err
 		}
@@ -174,7 +171,7 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 		if t.full || v.Version != h.Latest {
 			continue
 		}
-		if lone {
+		if isLone(doomed) && v.Version > 1 {
 			if spared, err = t.previous(ctx, v.Ref()); err != nil {
 				return err
 			}

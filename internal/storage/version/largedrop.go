@@ -92,7 +92,7 @@ func (s *Store) finishLargeDrop(ctx context.Context) error {
 			part, rest := &dropping{Store: s, caller: d.Caller, until: d.Until}, names
 			for len(rest) > 0 && !part.full {
 				// Once a name's last part is made, the trash may hold only a former owner's versions.
-				if err := part.add(ctx, rest[0]); err != nil && !errors.Is(err, errs.Denied) {
+				if err := part.addFirst(ctx, rest); err != nil && !errors.Is(err, errs.Denied) {
 					return err
 				} else if !part.full {
 					rest = rest[1:]
