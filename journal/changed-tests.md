@@ -36,6 +36,17 @@ No fault test's limit, timing or seed was changed. Most changes add cases or fol
 | [Bug 115](bugs/115-time-parameter-refused.md) | The script is right. It passes with the cast that the manual gives; without it, asyncpg's range is still refused, with a clear error. |
 | [A paused first node](bugs/asyncpg-stuck-on-first-node.md), [the columns of 0.2.0](bugs/columns-moved-since-0-2-0.md) | Not run. Both are right, and what they show is not fixed: a hang that no node can prevent, and an order of columns that can suit only one release. |
 
+### The catalog's fixes
+
+Another model, which had written none of these fixes, checked them.
+
+| What | Verdict |
+|---|---|
+| The script of [bug 26](bugs/026-rot-hid-records.md), which reads a new line of the log | Sound. The line is written only for a node that was chosen to found, which is all that the script asks of it. Its verdict still comes from reading all 40 versions, and was `kept` in a run. |
+| Administrators who come back though the log shows them removed | **Unsafe**, and [fixed](bugs/restore-revived-a-withdrawn-credential.md). The tester's script uses the withdrawn credential, so it can't pass as it is. With `user renew admin` added it passed, and the old credential was refused until then. |
+| The script of a restore on full disks, which never reaches its restore | Sound, but narrower. `TestAFullDiskIsNotTakenForRot` fails if a full disk counts as damage. By reading, only damage hides a log from a restore. No test runs a whole restore on full disks. |
+| `TestLogsOfFailedMembersDoNotPileUp` sorts the names that it expects | Sound. The listing is sorted by name, and `log-2-` comes after `log-13-`. It requires exactly the same three logs. |
+
 ## Tests that had not been seen to fail
 
 Each fix was taken out of a copy by a small edit.

@@ -6,7 +6,7 @@ Found by a model tester that had written none of the code.
 
 **Cause.** The names were checked against the backup, and then had to include one of the log's administrators.
 
-**Fix.** If the log has none of the administrators named, they come back from the backup, as they would had no log survived. Keeping the log's own instead would have let in someone whom nobody had vouched for.
+**Fix.** If the log has none of the administrators named, they come back from the backup, [with no credential](restore-revived-a-withdrawn-credential.md). Keeping the log's own instead would have let in someone whom nobody had vouched for.
 
 **Cost.** `restore.json` holds those accounts until the catalog runs.
 

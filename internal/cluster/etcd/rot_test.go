@@ -18,6 +18,7 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -34,6 +35,10 @@ const sourceEnv = "CHIRPDB_TEST_SOURCE"
 func TestMain(m *testing.M) {
 	if source := os.Getenv(sourceEnv); source != "" {
 		fmt.Print(listing(foundAlone(source+"-founded", source)))
+		return
+	}
+	if path := os.Getenv(copyEnv); path != "" {
+		check(backend.NewDefaultBackend(serverLog(), path).Close())
 		return
 	}
 	m.Run()

@@ -160,7 +160,7 @@ func (c *cluster) log(node int) string {
 
 func (c *cluster) config(node int) host.Config {
 	cfg := host.Config{
-		Node: node, Dir: c.catalogDir(node), Listen: c.nodes[node].CatalogAddr, Nodes: c.nodes,
+		Node: node, Dir: c.catalogDir(node), Fixed: c.catalogDir(node), Listen: c.nodes[node].CatalogAddr, Nodes: c.nodes,
 		CertFile: c.path("cert", node), KeyFile: c.path("key", node), CAFile: c.path("ca", node),
 	}
 	for i := range 2 {

@@ -2,12 +2,15 @@ package host_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 )
@@ -102,4 +105,50 @@ func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) 
 	if got := must(c.Raft().Roster(ctx)).Withdrawn[3]; got != 3 {
 		t.Errorf("node 3's certificates are good from generation %d", got)
 	}
+}
+
+// restoreOutgrown grows a cluster from three nodes to six after its backup. The first three then lose some of their
+// disks, and are started alone with leave to lose commits. It fails if they do not wait for the logs of the others.
+func restoreOutgrown(t *testing.T, lost ...string) error {
+	c := newCluster(t, 3)
+	backup, first := c.backUp(), c.nodes
+	for node := 3; node < 6; node++ {
+		c.nodes = append(c.nodes, must(c.view.Add(t.Context(), freeAddrs(), 1)))
+		c.start(node)
+	}
+	c.awaitMembers(0, 1, 2, 3, 4, 5)
+	c.await("node 0 to note the last node", func() bool {
+		list, _ := os.ReadFile(filepath.Join(filepath.Dir(c.catalogDir(0)), "added.json"))
+		return strings.Contains(string(list), c.nodes[5].Addr)
+	})
+	c.write(5)
+	c.kill(3, 4, 5)
+	start := c.stopAll()
+	c.nodes = first
+	for node := range c.nodes {
+		for _, dir := range lost {
+			check(os.RemoveAll(filepath.Join(c.path("disks", node), dir)))
+		}
+	}
+	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true}))
+	start()
+	c.await("the restore to wait or to end", func() bool {
+		return c.Roster().Restored != 0 || strings.Contains(c.log(0), "the restore waits for nodes [3 4 5]")
+	})
+	if c.Roster().Restored != 0 {
+		return errors.New("the catalog was restored from the backup, though three of its six logs survive")
+	}
+	return nil
+}
+
+func TestARestoreWaitsForNodesThatWereAddedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	if err := restoreOutgrown(t, "system/catalog", "segment-0", "segment-1"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a restore does not wait for nodes that it has forgotten", restoreOutgrown(t, "."))
 }

@@ -53,7 +53,8 @@ func IsAdmin(e catalog.Entry) bool {
 }
 
 // WithAdmin adds some administrators' records from a backup to those of a later log, if that has none of them.
-// Only the backup's can be named to Sift, and somebody must be left to run the cluster.
+// Only the backup's can be named to Sift, and somebody must be left to run the cluster. The log shows that
+// their credentials have been withdrawn, so they have none until Renew.
 func WithAdmin(log iter.Seq2[catalog.Entry, error], admins map[string][]byte) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		found := false
@@ -63,11 +64,24 @@ func WithAdmin(log iter.Seq2[catalog.Entry, error], admins map[string][]byte) it
 			}
 		}
 		for _, key := range slices.Sorted(maps.Keys(admins)) {
-			if found || !yield(catalog.Entry{Key: key, Value: admins[key]}, nil) {
+			if found || !yield(withoutCredential(key, admins[key])) {
 				return
 			}
 		}
 	}
+}
+
+// withoutCredential returns an account that no certificate or password opens.
+func withoutCredential(key string, account []byte) (e catalog.Entry, err error) {
+	var a api.Account
+	if err := json.Unmarshal(account, &a); err != nil {
+		return e, err
+	}
+	a.Serial = ""
+	clear(a.Verifier.StoredKey) // it is a hash, and nothing hashes to zeros
+	e.Key = key
+	e.Value, err = json.Marshal(a)
+	return e, err
 }
 
 // siftMembers takes the others out of a project, so that whoever is later given one of their names is not a member.
