@@ -30,4 +30,4 @@ can't tell. [changed-tests.md](changed-tests.md) has the independent check of th
 ## What testing the fixes found
 
 Three model testers looked for new bugs in 73ec1df, and found 39, a few of them twice. Four more then read the fixes and tried to break them, and found 25. Eleven of those
-were caused by a fix, and three of the eleven lost data or gave a wrong answer. So the fixes of those finds need the same treatment, and most have not yet had it.
+were caused by a fix, and four of the eleven lost data or gave a wrong answer. So the fixes of those finds need the same treatment, and most have not yet had it.
