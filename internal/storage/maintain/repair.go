@@ -222,6 +222,9 @@ func (r *repairer) work(ctx context.Context, sh share) {
 		state.compared, state.failures = doubts, 0
 		return
 	}
+	if errors.Is(err, errHomesHaveAll) {
+		state.compared = doubts
+	}
 	if state.failures++; state.failures == 3 && ctx.Err() == nil { // the first are often a node that is stopping
 		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", err)
 	}
@@ -243,7 +246,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	goal, ok := s.Rehouse(place.Homes, place.Goal(), within)
 	switch {
 	case !ok:
-		return errs.Unavailable.Errorf("there is no node for another copy")
+		return k.stay(ctx, sh, place.Homes, digest)
 	case goal != place.Goal():
 		place.Next = &goal
 		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
@@ -253,6 +256,26 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return k.compare(ctx, sh, place.Homes, digest)
 	}
 	return k.handOver(ctx, sh)
+}
+
+// errHomesHaveAll is in the chain of the error of a share that can't move, but is not in doubt.
+var errHomesHaveAll = errors.New("both homes have the files")
+
+// stay is the step of a share that should move, but has nowhere to go. It always fails. That may last until disks are added,
+// which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
+func (k *Keeper) stay(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
+	const stuck = "there is no node for another copy"
+	roster := k.files.Roster()
+	out := func(site replica.Site) bool {
+		return roster.Failed[site.Segment] || !k.files.Reachable(roster, site.Node)
+	}
+	if slices.ContainsFunc(homes[:], out) {
+		return errs.Unavailable.Errorf(stuck)
+	}
+	if err := k.compare(ctx, sh, homes, digest); err != nil {
+		return fmt.Errorf("%s, and %w", stuck, err)
+	}
+	return errs.Unavailable.Errorf("%s, though %w", stuck, errHomesHaveAll)
 }
 
 // listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
@@ -278,9 +301,14 @@ func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 
 func ignore([]held) error { return nil }
 
-// compare gives the other home of a group whatever it lacks of this one's files.
+// compare gives a group's homes whatever they lack of a share's files.
 func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
-	other := 1 - slices.Index(homes[:], k.site(sh.segment))
+	role := slices.Index(homes[:], k.site(sh.segment))
+	if role < 0 {
+		result, err := k.spread(ctx, sh, homes, homes, []int{0, 1}, ignore)
+		return cmp.Or(err, result.err())
+	}
+	other := 1 - role
 	reply, err := k.send(ctx, offer{Group: sh.group, To: homes[other], Role: other, Digest: &digest})
 	if err != nil || reply.Same {
 		return err
