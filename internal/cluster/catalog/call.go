@@ -197,7 +197,10 @@ func (c *Catalog) inTouch() bool { return time.Since(c.Heard()) < c.Timeouts().C
 func (c *Catalog) Redial() {
 	all, _ := c.routes.order()
 	for _, to := range all {
-		to.conn.ResetConnectBackoff()
+		// Only these pause. gRPC's reset reads, without its lock, a map that a connection writes as it leaves the idle state.
+		if to.conn.GetState() == connectivity.TransientFailure {
+			to.conn.ResetConnectBackoff()
+		}
 	}
 }
 
