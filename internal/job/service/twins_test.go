@@ -14,14 +14,15 @@ import (
 )
 
 func TestTwinsCommitOnTwoNodes(t *testing.T) {
-	c := newCluster(t, 2, smallMemory)
-	request := c.request()
-	request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
 	// One node may rightly relieve the other, if that is slow for a while, but not in every job.
 	for jobs, stolen := 0, int64(1); stolen > 0; jobs++ {
 		if jobs == 16 {
 			t.Fatal("in every job, some twins shared a node")
 		}
+		// Each job has its own cluster, where it must make the only version.
+		c := newCluster(t, 2, smallMemory)
+		request := c.request()
+		request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
 		// A node whose own disk was slow for a moment would read the input from the other.
 		c.on("/replica/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
