@@ -39,18 +39,21 @@ const (
 
 // code makes the first parity page the sum of a stripe's pages in GF(256), and
 // the second their sum weighted by 1, 2, 3 and so on. The weights are part of the format.
-var code = sync.OnceValue(func() reedsolomon.Encoder {
-	weights := [][]byte{make([]byte, stripePages), make([]byte, stripePages)}
-	for i := range stripePages {
+var code = sync.OnceValue(func() reedsolomon.Encoder { return codeFor(stripePages) })
+
+// codeFor returns the code of a stripe of so many pages. It gives the same parity as code does with zeros for the rest.
+func codeFor(count int) reedsolomon.Encoder {
+	weights := [][]byte{make([]byte, count), make([]byte, count)}
+	for i := range count {
 		weights[0][i], weights[1][i] = 1, byte(i+1)
 	}
-	encoder, err := reedsolomon.New(stripePages, parityPages,
+	encoder, err := reedsolomon.New(count, parityPages,
 		reedsolomon.WithCustomMatrix(weights), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 	if err != nil {
-		panic(err) // its arguments are constants
+		panic(err) // it takes any count that a stripe can have
 	}
 	return encoder
-})
+}
 
 // layout is the length of a file's data, from which the places of its other parts follow.
 type layout int64

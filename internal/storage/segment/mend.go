@@ -46,15 +46,16 @@ func (r *reader) salvage(data []byte, at int64) (ok bool) {
 func (r *reader) restore(page []byte, at int64) (ok bool) {
 	stripe, index := at-at%stripeSize, int(at%stripeSize/PageSize)
 	parity, length := r.layout.parity(stripe)
-	buffer := memory.Get((stripePages + parityPages) * int(length))
+	count := int(min(stripePages, pages(int64(r.layout)-stripe)))
+	buffer := memory.Get((count + parityPages) * int(length))
 	defer buffer.Release()
-	clear(buffer.Bytes) // a short stripe is padded with zeros
+	clear(buffer.Bytes) // a short page is padded with zeros
 	shards, missing := slices.Collect(slices.Chunk(buffer.Bytes, int(length))), 0
 	for i, shard := range shards {
-		if from := stripe + int64(i)*PageSize; i < stripePages {
-			ok = i != index && (from >= int64(r.layout) || r.loadPage(shard, from))
+		if i < count {
+			ok = i != index && r.loadPage(shard, stripe+int64(i)*PageSize)
 		} else {
-			_, err := r.file.ReadAt(shard, parity+int64(i-stripePages)*length)
+			_, err := r.file.ReadAt(shard, parity+int64(i-count)*length)
 			ok = err == nil
 		}
 		if !ok {
@@ -64,14 +65,15 @@ func (r *reader) restore(page []byte, at int64) (ok bool) {
 			}
 		}
 	}
+	decoder := codeFor(count)
 	// Parity has no checksums, so the second try does without the first page of it.
 	for range parityPages {
 		trial := slices.Clone(shards)
-		if code().ReconstructData(trial) == nil && r.matches(trial[index][:len(page)], at) {
+		if decoder.ReconstructData(trial) == nil && r.matches(trial[index][:len(page)], at) {
 			copy(page, trial[index])
 			return true
 		}
-		shards[stripePages] = nil
+		shards[count] = nil
 	}
 	return false
 }
