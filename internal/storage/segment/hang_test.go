@@ -146,3 +146,23 @@ func TestASegmentNoticesTheLossOfItsOlderDirectory(t *testing.T) {
 		t.Errorf("it did not ask once for an audit, or is %+v", s.Status())
 	}
 }
+
+func TestAnOlderDirectoryThatReturnsIsWatchedAgain(t *testing.T) {
+	newer, older, away := t.TempDir(), t.TempDir(), t.TempDir()+"/away"
+	if err := write(t, open(segment.Dir(older)), segment.Name{Owner: 1}, noise(10)); err != nil {
+		t.Fatal(err)
+	}
+	s := open(segment.Union(segment.Dir(newer), segment.Dir(older)))
+	for i, move := range []struct {
+		from, to string
+		owners   int
+	}{{older, away, 0}, {away, older, 1}, {older, away, 0}} {
+		s.Owners() // which waits for the index
+		if err := os.Rename(move.from, move.to); err != nil {
+			t.Fatal(err)
+		}
+		if !s.Probe() || len(s.Owners()) != move.owners || s.Probe() {
+			t.Fatalf("after move %d it did not ask once for an audit, or is %+v", i, s.Status())
+		}
+	}
+}

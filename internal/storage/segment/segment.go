@@ -189,7 +189,8 @@ func touch(d Disk, name string) error {
 func (s *Segment) examine() (returned bool) {
 	probe, older := s.probeName(), s.olderDirs()
 	// Without one of its older directories the segment works on, but is mounted again, since it has lost their files.
-	failed := s.Status().Failure != nil || len(s.answering(older)) < len(older)
+	// So it is when one returns, whose files count again and must be watched.
+	failed := s.Status().Failure != nil || len(s.answering(older)) < len(older) || len(s.answering(directories(s.disk)[1:])) > len(older)
 	var err error
 	if failed {
 		probe, err = s.mount()
