@@ -45,7 +45,8 @@ type Disks struct {
 	// Duplicates has the other directories of a segment that is on several disks.
 	Duplicates map[int][]string
 
-	hung   []string // the disks that did not answer
+	given  []string // the disks that the options name
+	hung   []string // those that did not answer
 	node   *NodeDir
 	record diskRecord
 	listed []*survey // the disks that may be given segments
@@ -79,6 +80,7 @@ func (d *NodeDir) FindDisks(dataDir string, segmentDirs []string) (*Disks, error
 	if err != nil {
 		return nil, err
 	}
+	ds.given = paths
 	if !ds.Used() {
 		ds.presumeMounts(surveys[:len(segmentDirs)])
 	}
@@ -253,14 +255,25 @@ func (ds *Disks) Paths() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Values(ds.Dirs)), func(dir string) bool { return dir == "" })
 }
 
-// Places returns every directory under which the node may have kept the catalog, with any options that it has run with.
+// Places returns every directory on the given disks under which the node may have kept the catalog, with any options that it has run with.
 func (ds *Disks) Places() []string {
 	places := append(ds.Paths(), ds.node.Dir)
 	for _, duplicates := range ds.Duplicates {
 		places = append(places, duplicates...)
 	}
 	for path := range ds.record.Mounts {
-		if !slices.Contains(ds.hung, path) {
+		if slices.Contains(ds.given, path) && !slices.Contains(ds.hung, path) {
+			places = append(places, ds.node.Under(path))
+		}
+	}
+	return places
+}
+
+// LeftOut returns the node's directories on disks that it has used, and that its options do not name.
+// Nothing there may be changed: if this node is a copy, they are the original's.
+func (ds *Disks) LeftOut() (places []string) {
+	for _, path := range slices.Sorted(maps.Keys(ds.record.Mounts)) {
+		if !slices.Contains(ds.given, path) {
 			places = append(places, ds.node.Under(path))
 		}
 	}

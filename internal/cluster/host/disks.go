@@ -30,6 +30,8 @@ type disks struct {
 	homes []*home
 	// all has the former homes too.
 	all []*home
+	// leftOut has the former homes that are only read.
+	leftOut []*home
 	// fixed has floorFile.
 	fixed *home
 	// current is the index of the home in use. It moves on when that fails.
@@ -54,6 +56,9 @@ func newDisks(h *Host) (*disks, error) {
 	d.all, d.fixed = slices.Clone(d.homes), &home{dir: cmp.Or(h.cfg.Fixed, h.cfg.Dir)}
 	for _, dir := range h.cfg.formerHomes() {
 		d.all = append(d.all, &home{dir: dir})
+	}
+	for _, dir := range h.cfg.LeftOut {
+		d.leftOut = append(d.leftOut, &home{dir: dir, readOnly: true})
 	}
 	return d, err
 }
@@ -93,8 +98,8 @@ func (d *disks) Load() (s recovery.Stored) {
 	if _, err := os.Stat(filepath.Join(d.host.cfg.Dir, founderFile)); err == nil {
 		s.Log = &recovery.Position{}
 	}
-	var sound []storedLog
-	for _, h := range d.all {
+	var sound, leftOut []storedLog
+	for _, h := range slices.Concat(d.all, d.leftOut) {
 		c, err := within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) })
 		if err != nil {
 			slog.Warn("reading the catalog's files", "error", err)
@@ -108,9 +113,13 @@ func (d *disks) Load() (s recovery.Stored) {
 			s.Promise = max(s.Promise, l.end.Incarnation)
 			switch {
 			case errors.Is(l.err, fs.ErrNotExist):
-				d.discard(l)
+				if !h.readOnly {
+					d.discard(l)
+				}
 			case l.err != nil:
 				slog.Warn("ignoring a damaged log of the catalog", "dir", l.dir, "error", l.err)
+			case h.readOnly:
+				leftOut = append(leftOut, l)
 			case !slices.ContainsFunc(sound, l.same):
 				sound = append(sound, l)
 			}
@@ -123,7 +132,12 @@ func (d *disks) Load() (s recovery.Stored) {
 			d.discard(l)
 		}
 	}
-	// A disk that was away when the logs were cleared has an old one. That must not stand in for a later one that is away now.
+	for _, l := range leftOut {
+		if s.Log == nil || l.end.Compare(*s.Log) > 0 {
+			s.Log, d.latest = &l.end, l.dir
+		}
+	}
+	// A disk that was away or left out when the logs were cleared has an old one. That must not stand in for a later one that is away now.
 	floor, _ := within(d.fixed, d.limit(), func() (floor recovery.Position, _ error) { // it is zero if it can't be read
 		readSealed(filepath.Join(d.fixed.dir, floorFile), &floor)
 		return floor, nil

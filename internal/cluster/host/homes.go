@@ -33,6 +33,8 @@ const (
 // A home is a directory in which the member may keep its promise and its log. Its disk may fail or hang at any time.
 type home struct {
 	dir string
+	// readOnly is set if the disk is not the node's to change.
+	readOnly bool
 	// overdue counts the operations that were given up on, and have yet to return.
 	overdue atomic.Int32
 }
@@ -107,6 +109,14 @@ func (l storedLog) same(o storedLog) bool {
 	return l.end == o.end && filepath.Base(l.dir) == filepath.Base(o.dir)
 }
 
+// removeSpares frees the room that etcd sets aside for the log's next file. On a full disk, the next member needs that.
+func (l storedLog) removeSpares() {
+	spares, _ := fs.Glob(os.DirFS(l.dir), "member/wal/*.tmp") // the pattern is sound
+	for _, spare := range spares {
+		_ = os.Remove(filepath.Join(l.dir, spare)) // it only saves room
+	}
+}
+
 func parseLogName(name string) (incarnation uint64, ok bool) {
 	_, errNew := fmt.Sscanf(name, logName, &incarnation, new(uint64))
 	_, errOld := fmt.Sscanf(name, oldLogName, &incarnation)
@@ -144,10 +154,8 @@ func (h *home) read(members Members) (c contents, err error) {
 	c.witnessed = witness.Mark
 	c.logs, err = h.logs()
 	for i, l := range c.logs {
-		// etcd sets aside room for the log's next file. On a full disk, the next member needs that.
-		spares, _ := fs.Glob(os.DirFS(l.dir), "member/wal/*.tmp") // the pattern is sound
-		for _, spare := range spares {
-			_ = os.Remove(filepath.Join(l.dir, spare)) // it only saves room
+		if !h.readOnly {
+			l.removeSpares()
 		}
 		log, err := members.ReadLog(l.dir)
 		c.logs[i].end.Term, c.logs[i].end.Index, c.logs[i].err = log.Term, log.Index, err

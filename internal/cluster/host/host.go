@@ -42,6 +42,8 @@ type Config struct {
 	Homes []string
 	// Former lists directories in which a member may have kept its files under other options. Their logs are read and cleared away, but none is made there.
 	Former []string
+	// LeftOut lists such directories on disks that the node has not been given. They are only read.
+	LeftOut []string
 	// Fixed is a directory that the node has whatever its options. It is Dir if empty.
 	Fixed string
 	// Listen is where a member on this node listens.

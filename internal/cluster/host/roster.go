@@ -41,7 +41,7 @@ func founders(nodes []member.Node) recovery.Roster {
 // readRoster returns the newest copy that the node has, or a guess from its settings. A lost copy can be had again from others.
 func (c Config) readRoster() recovery.Roster {
 	newest := founders(c.Nodes)
-	for _, dir := range slices.Concat(c.homes(), c.formerHomes()) {
+	for _, dir := range slices.Concat(c.homes(), c.formerHomes(), c.LeftOut) {
 		r, err := within(&home{dir: dir}, disk.HangLimit, func() (r recovery.Roster, err error) {
 			return r, readChecked(filepath.Join(dir, rosterFile), &r)
 		})

@@ -29,6 +29,9 @@ func (c Config) hostConfig() host.Config {
 	for _, place := range c.disks.Places() {
 		config.Former = append(config.Former, filepath.Join(place, "catalog"))
 	}
+	for _, place := range c.disks.LeftOut() {
+		config.LeftOut = append(config.LeftOut, filepath.Join(place, "catalog"))
+	}
 	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
 	for _, n := range c.Nodes {
 		state := member.Active
