@@ -166,7 +166,7 @@ func addrsOf(a config.Address) member.Addrs {
 // work joins the cluster, and runs the node's services until ctx ends.
 func (n *node) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: spool.NewBudget(n.buffers(), n.disks.Paths(), n.Env.Scratch)}
+	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux()}
 	cat := n.host.Catalog()
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
@@ -196,11 +196,12 @@ func (n *node) work(ctx context.Context) (err error) {
 		Spared: func() []int { return s.jobs.Spared() },
 	}})
 	disks := n.disks.Paths()
+	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Scratch)
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
-		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: n.Env.Scratch,
+		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Scratch,
 	})
 	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
 		return err

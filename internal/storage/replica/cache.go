@@ -114,6 +114,10 @@ func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context,
 		return errs.Unavailable.Errorf("the node has no disk for a cache")
 	}
 	dir := c.dirs[rand.IntN(len(c.dirs))]
+	var err error
+	if e.file, err = c.scratch.Create(dir); err != nil { // first, since it does not wait for a hung disk
+		return err
+	}
 	free, _, err := disk.Space(dir)
 	if err != nil {
 		return err
@@ -128,9 +132,6 @@ func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context,
 	}
 	for page := range slices.Chunk(data.Bytes, cachePage) {
 		e.sums = append(e.sums, crc32.Checksum(page, castagnoli))
-	}
-	if e.file, err = c.scratch.Create(dir); err != nil {
-		return err
 	}
 	_, err = e.file.Write(data.Bytes)
 	return err

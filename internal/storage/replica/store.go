@@ -101,6 +101,7 @@ type Store struct {
 
 	batchRoom, copyRoom *spool.Budget
 	cache               cache
+	scratch             disk.Scratch
 
 	damaged struct {
 		sync.Mutex
@@ -115,9 +116,10 @@ func New(c Config) *Store {
 	s := &Store{
 		spared: c.Spared, self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
-		batchRoom: spool.NewBudget(buffers, dirs, c.Scratch), copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
-		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, scratch: c.Scratch, pieces: map[cacheKey]*cached{}},
+		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
+		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
+	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.Scratch), s.Scratch
 	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
 		s.turns.next[role] = rand.IntN(1 << 20)

@@ -114,16 +114,26 @@ func (s *Segment) whileAwake() context.Context {
 // unlessHung returns what op does, or an error once the disk is found hung.
 // A system call cannot be interrupted, so op may then outlive the call.
 func (s *Segment) unlessHung(op func() error) error {
-	awake := s.whileAwake()
+	_, err := until(s.whileAwake(), func() (struct{}, error) { return struct{}{}, op() })
+	return err
+}
+
+// until returns what op does, or the cause of the context's end if that comes first.
+func until[T any](awake context.Context, op func() (T, error)) (none T, _ error) {
 	if err := context.Cause(awake); err != nil {
-		return err
+		return none, err
 	}
+	var result T
 	done := make(chan error, 1)
-	go func() { done <- op() }()
+	go func() {
+		var err error
+		result, err = op()
+		done <- err
+	}()
 	select {
 	case err := <-done:
-		return err
+		return result, err
 	case <-awake.Done():
-		return context.Cause(awake)
+		return none, context.Cause(awake)
 	}
 }
