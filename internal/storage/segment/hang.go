@@ -27,7 +27,12 @@ type trial struct {
 // Probe notices a disk that has vanished, filled, emptied, hung or come back. It reports whether a
 // failed disk has returned, perhaps without its files. It waits for a hung disk only once. Calls must not overlap.
 func (s *Segment) Probe() (returned bool) {
-	if s.writesHang() {
+	for _, d := range directories(s.disk) {
+		if older, ok := d.(*olderDir); ok {
+			older.watch(s.marker())
+		}
+	}
+	if s.trial.overdue(s.names.begun.Load(), s.tryWrite) {
 		s.setHung(true)
 		return false
 	}
@@ -47,9 +52,8 @@ func (s *Segment) Probe() (returned bool) {
 	return returned
 }
 
-// writesHang begins a trial if one is due, and reports whether the one under way is overdue. A disk that is only busy still ends others' syncs.
-func (s *Segment) writesHang() bool {
-	t, syncs := &s.trial, s.names.begun.Load()
+// overdue begins a trial if one is due, and reports whether the one under way is overdue. A disk that is only busy still ends others' syncs.
+func (t *trial) overdue(syncs int64, write func()) bool {
 	select {
 	case <-t.ended:
 		t.ended = nil
@@ -58,7 +62,10 @@ func (s *Segment) writesHang() bool {
 	switch {
 	case t.ended == nil && time.Since(t.looked) > trialGap:
 		*t = trial{ended: make(chan struct{}), looked: monotonic.Now(), syncs: syncs}
-		go s.tryWrite(t.ended)
+		go func(ended chan struct{}) {
+			defer close(ended)
+			write()
+		}(t.ended)
 	case t.ended != nil && t.waited <= writeHangLimit:
 		t.waited += min(time.Since(t.looked), disk.HangLimit) // a longer step is a pause of this process
 		if syncs != t.syncs {
@@ -69,18 +76,16 @@ func (s *Segment) writesHang() bool {
 	return t.ended != nil && t.waited > writeHangLimit
 }
 
-// tryWrite rewrites a small file in each directory, in place, so that it needs no room.
-func (s *Segment) tryWrite(ended chan struct{}) {
-	defer close(ended)
+// rewrite writes a small file in place, so that it needs no room.
+func rewrite(d Disk, name string) error { return d.Patch(name, int64(len(magic1)), []byte(magic1), 0) }
+
+// tryWrite is the trial of the first directory.
+func (s *Segment) tryWrite() {
 	if s.Status().Failure != nil {
 		return
 	}
-	rewrite := func(d Disk, name string) error { return d.Patch(name, int64(len(magic1)), []byte(magic1), 0) }
-	if err := rewrite(s.disk, s.probeName()); !noSpace(err) {
+	if err := rewrite(directories(s.disk)[0], s.probeName()); !noSpace(err) {
 		_ = s.writeFailed(err) // it shows in Status
-	}
-	for _, d := range s.olderDirs() {
-		_ = rewrite(d, s.marker()) // it takes no new files, and need only not hang
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -164,5 +165,48 @@ func TestAnOlderDirectoryThatReturnsIsWatchedAgain(t *testing.T) {
 		if !s.Probe() || len(s.Owners()) != move.owners || s.Probe() {
 			t.Fatalf("after move %d it did not ask once for an audit, or is %+v", i, s.Status())
 		}
+	}
+}
+
+func (d frozenDisk) Remove(name string) error { d.gate.wait(); return d.Disk.Remove(name) }
+
+func TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			gate, older := &hangingDisk{wake: make(chan struct{})}, segment.Dir(t.TempDir())
+			wake := sync.OnceFunc(func() { close(gate.wake) })
+			defer wake()
+			old, purged := segment.Name{Owner: 1}, segment.Name{Owner: 2}
+			if err := write(t, open(older), old, noise(10)); err != nil {
+				t.Fatal(err)
+			}
+			s := open(segment.Union(segment.Dir(t.TempDir()), frozenDisk{older, gate}))
+			if err := write(t, s, purged, noise(10)); err != nil {
+				t.Fatal(err)
+			}
+			gate.hung.Store(true)
+			removed, audits := make(chan error, 1), 0
+			go func() { removed <- s.Remove(t.Context(), purged) }()
+			for tick := range 30 {
+				if time.Sleep(2 * time.Second); s.Probe() {
+					audits++
+				}
+				if busy {
+					if err := write(t, s, segment.Name{Owner: 3, Serial: uint64(tick)}, noise(10)); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			if audits != 1 || len(removed) == 0 || s.Status().Failure != nil {
+				t.Fatalf("busy is %t: it asked for %d audits, ended %d removals, and is %+v", busy, audits, len(removed), s.Status())
+			}
+			if err := <-removed; err != nil || s.Has(purged, 10) || s.Has(old, 10) || len(s.Entries(old.Owner)) > 0 {
+				t.Errorf("a file that is removed or out of reach counts, or %v", err)
+			}
+			wake()
+			if synctest.Wait(); !s.Probe() || !s.Has(old, 10) {
+				t.Errorf("awake, it is %+v", s.Status())
+			}
+		})
 	}
 }

@@ -10,13 +10,17 @@ import (
 // different bytes, so their files cannot disagree. New files go to the first.
 // With no directory, every call fails.
 func Union(disks ...Disk) Disk {
-	switch len(disks) {
-	case 0:
+	if len(disks) == 0 {
 		return absent{}
-	case 1:
-		return disks[0]
 	}
-	return union{disks[0], Union(disks[1:]...)}
+	return join(disks[0], disks[1:])
+}
+
+func join(first Disk, older []Disk) Disk {
+	if len(older) == 0 {
+		return first
+	}
+	return union{first, join(newOlderDir(older[0]), older[1:])}
 }
 
 type union struct {
