@@ -28,8 +28,9 @@ type trial struct {
 // failed disk has returned, perhaps without its files. It waits for a hung disk only once. Calls must not overlap.
 func (s *Segment) Probe() (returned bool) {
 	for _, d := range directories(s.disk) {
-		if older, ok := d.(*olderDir); ok {
-			older.watch(s.marker())
+		if older, ok := d.(*olderDir); ok && older.watch(s.marker()) {
+			s.setHung(true) // frees whoever waits on one of its open files
+			s.setHung(false)
 		}
 	}
 	if s.trial.overdue(s.names.begun.Load(), s.tryWrite) {

@@ -168,7 +168,8 @@ func TestAnOlderDirectoryThatReturnsIsWatchedAgain(t *testing.T) {
 	}
 }
 
-func (d frozenDisk) Remove(name string) error { d.gate.wait(); return d.Disk.Remove(name) }
+func (d frozenDisk) Link(from, to string) error { d.gate.wait(); return d.Disk.Link(from, to) }
+func (d frozenDisk) Remove(name string) error   { d.gate.wait(); return d.Disk.Remove(name) }
 
 func TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs(t *testing.T) {
 	for _, busy := range []bool{false, true} {
@@ -180,13 +181,18 @@ func TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs(t *testing.T) {
 			if err := write(t, open(older), old, noise(10)); err != nil {
 				t.Fatal(err)
 			}
-			s := open(segment.Union(segment.Dir(t.TempDir()), frozenDisk{older, gate}))
+			both := segment.Union(segment.Dir(t.TempDir()), frozenDisk{older, gate})
+			s := open(both)
 			if err := write(t, s, purged, noise(10)); err != nil {
 				t.Fatal(err)
 			}
 			gate.hung.Store(true)
 			removed, audits := make(chan error, 1), 0
 			go func() { removed <- s.Remove(t.Context(), purged) }()
+			reading, cancel := s.Awake(t.Context())
+			defer cancel()
+			linked := make(chan error, 1)
+			go func() { linked <- both.Link(old.String(), "link") }()
 			for tick := range 30 {
 				if time.Sleep(2 * time.Second); s.Probe() {
 					audits++
@@ -200,8 +206,15 @@ func TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs(t *testing.T) {
 			if audits != 1 || len(removed) == 0 || s.Status().Failure != nil {
 				t.Fatalf("busy is %t: it asked for %d audits, ended %d removals, and is %+v", busy, audits, len(removed), s.Status())
 			}
-			if err := <-removed; err != nil || s.Has(purged, 10) || s.Has(old, 10) || len(s.Entries(old.Owner)) > 0 {
+			err := <-removed
+			if errors.Is(err, errs.Unavailable) { // it was under way when the hang was found
+				err = s.Remove(t.Context(), purged)
+			}
+			if err != nil || s.Has(purged, 10) || s.Has(old, 10) || len(s.Entries(old.Owner)) > 0 {
 				t.Errorf("a file that is removed or out of reach counts, or %v", err)
+			}
+			if len(linked) == 0 || <-linked == nil || reading.Err() == nil {
+				t.Error("work on the hung disk has not been given up")
 			}
 			wake()
 			if synctest.Wait(); !s.Probe() || !s.Has(old, 10) {

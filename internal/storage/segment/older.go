@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,7 +21,7 @@ var (
 type olderDir struct {
 	Disk
 	trial   trial        // used only by watch
-	changes atomic.Int64 // removals and moves under way, including those that were given up
+	changes atomic.Int64 // those under way, including any that were given up
 
 	mu    sync.Mutex
 	awake context.Context
@@ -34,15 +35,17 @@ func newOlderDir(d Disk) *olderDir {
 }
 
 // watch tries a write to the marker when one is due. A disk that wakes is used again only once no late change can take a file from it.
-func (o *olderDir) watch(marker string) {
+func (o *olderDir) watch(marker string) (justHung bool) {
 	hung := o.trial.overdue(0, func() { _ = rewrite(o.Disk, marker) }) // it takes no new files, and need only not hang
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if hung {
+		justHung = o.awake.Err() == nil
 		o.hang(errOlderHung)
 	} else if o.awake.Err() != nil && o.changes.Load() == 0 {
 		o.awake, o.hang = context.WithCancelCause(context.Background())
 	}
+	return justHung
 }
 
 func (o *olderDir) whileAwake() context.Context {
@@ -76,6 +79,17 @@ func (o *olderDir) Remove(name string) error {
 func (o *olderDir) Move(from, to string) error {
 	return o.change(func() error { return o.Disk.Move(from, to) })
 }
+
+func (o *olderDir) Link(from, to string) error {
+	return o.change(func() error { return o.Disk.Link(from, to) })
+}
+
+func (o *olderDir) Patch(name string, size int64, data []byte, at int64) error {
+	data = slices.Clone(data) // the write may outlive the call
+	return o.change(func() error { return o.Disk.Patch(name, size, data, at) })
+}
+
+func (o *olderDir) Sync() error { return o.change(o.Disk.Sync) }
 
 // change returns what op does, or that there is no such file once the disk is found hung.
 func (o *olderDir) change(op func() error) error {
