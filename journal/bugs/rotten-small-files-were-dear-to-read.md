@@ -7,3 +7,5 @@ Found when `TestARebalanceEndsThoughSomeRowsCannotBeRead` ran out of its minute 
 **Fix.** A stripe is decoded with a code of its own length. The format and the test are unchanged.
 
 **Test.** That one, under the race detector. The tests of `storage/segment` check what is restored.
+
+**Left.** Under the detector the test went from over 60 s to 35 s on two cores, and takes 14 s on four. It still runs out of time when eight tests share six cores. A longer pause between tries at unreadable files gave 22 s on two cores but failed that case too, and was not kept.
