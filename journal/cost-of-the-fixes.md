@@ -26,6 +26,7 @@ Not timed: separate machines, full load, ingests that are split by stream or hav
 
 At 817b6c1, 144 of the 146 scripts of the 134 numbered bugs said that the promise was kept. The two others, of bugs 1 and 97, wait for a state that was the bug, and so
 can't tell. [changed-tests.md](changed-tests.md) has the independent check of those.
+At 11ea963 two more did not pass. Bug 3's missed its moment under load, and then passed 3 of 3. [Bug 22's](bugs/022-caches-kept-room-from-jobs.md) had found more to fix.
 
 ## What testing the fixes found
 

@@ -60,14 +60,16 @@ type Cluster struct {
 	Caches *Caches
 }
 
-// ClusterOf reads the nodes' reports. Nodes on one machine are taken to share its free disk.
+// ClusterOf reads the nodes' reports. Nodes on one machine may share a disk, so only the roomiest of them counts.
 func ClusterOf(reports []load.Report) Cluster {
 	c := Cluster{Memory: make(map[int]int64, len(reports))}
-	counted := map[uint64]bool{}
+	counted := map[uint64]int64{} // by machine
 	for i := range reports {
 		r := &reports[i]
-		if c.Memory[r.Node] = r.MemoryBudget; r.Machine == 0 || !counted[r.Machine] {
-			c.Disk, counted[r.Machine] = c.Disk+r.DiskFree, true
+		c.Memory[r.Node] = r.MemoryBudget
+		c.Disk += max(0, r.DiskFree-counted[r.Machine])
+		if r.Machine != 0 {
+			counted[r.Machine] = max(counted[r.Machine], r.DiskFree)
 		}
 	}
 	return c

@@ -9,9 +9,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -66,13 +68,18 @@ func (d fillingDisk) Create(name string, size int64) (segment.File, error) {
 func TestAJobThatMeetsFullDisksGetsTheRoomOfTheCaches(t *testing.T) {
 	c := newCluster(t, 3, 64<<20)
 	c.disksFull.Store(true)
-	c.on("/replica/empty-cache", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+	var emptied atomic.Pointer[time.Time]
+	c.on("/replica/empty-cache", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		emptied.CompareAndSwap(nil, new(monotonic.Now()))
 		c.disksFull.Store(false)
-		next.ServeHTTP(w, r)
+		_, _ = io.WriteString(w, "true")
 	})
 	job, err := c.nodes[0].Submit(t.Context(), alice, c.request())
 	c.must(err)
-	c.verify(0, c.wait(0, job.ID))
+	job = c.wait(0, job.ID)
+	if c.verify(0, job); time.Since(*emptied.Load()) < 2*c.nodes[0].Store.Pace {
+		t.Error("it tried again before every disk could be seen to have room")
+	}
 }
 
 func TestAJobIsRefusedForRoomOnlyOnceTheCachesAreEmpty(t *testing.T) {

@@ -210,8 +210,9 @@ func (d *driver) finish(ctx context.Context) {
 		slog.Warn("a job was held up", "job", d.id, "cause", err)
 		d.tracker.heldUp(err)
 		stalled.note(d.tracker.status().TasksDone)
-		if errors.Is(err, errs.Overloaded) {
-			d.Store.Files.EmptyCaches(ctx)
+		if errors.Is(err, errs.Overloaded) && d.Store.Files.EmptyCaches(ctx) {
+			// Disks are seen to have room one by one. Each try before two are would leave a lone copy there, and fill it again.
+			sleep.For(ctx, 2*d.Store.Pace)
 		}
 		asked := monotonic.Now()
 		r, ok := d.reread(ctx)
