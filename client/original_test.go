@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -26,20 +25,6 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 	again := func(name string, source client.Source) error {
 		return second(c.Ingest(ctx, name, source, client.IngestOptions{}))
 	}
-	// interrupt saves all of four batches but the third.
-	interrupt := func(t *testing.T, name string, n noise) {
-		holed, broken := n.source(), errors.New("the tape broke")
-		var others sync.WaitGroup
-		others.Add(3)
-		holed.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
-			if from == 2*batch {
-				others.Wait()
-				return 0, nil, broken
-			}
-			return n.source().Read(dst, from, to)
-		}
-		expect(t, second(c.Ingest(ctx, name, holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
-	}
 	restoredButShort := func(t *testing.T, name string, n noise) {
 		if err := again(name, n.source()); !errors.Is(err, client.ErrExists) || !strings.Contains(err.Error(), "stored again") {
 			t.Errorf("got %v", err)
@@ -59,14 +44,14 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 	})
 	t.Run("an ingest that was closed early", func(t *testing.T) {
 		n := newNoise(4*batch, 3)
-		interrupt(t, "cut", n)
+		n.ingestButTheThird(t, c, "cut")
 		expect(t, second(c.CloseIngestAndDiscard(ctx, "cut")), nil)
 		lose(t, n.data)
 		restoredButShort(t, "cut", n)
 	})
 	t.Run("an ingest that was closed with a hole", func(t *testing.T) {
 		n := newNoise(4*batch, 4)
-		interrupt(t, "holed", n)
+		n.ingestButTheThird(t, c, "holed")
 		expect(t, second(c.CloseIngest(ctx, "holed")), nil)
 		lose(t, n.data, n.data[2*3*batch:])
 		restoredButShort(t, "holed", n)

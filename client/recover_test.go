@@ -85,20 +85,26 @@ func theTrash(t *testing.T, ann, bob *client.Client) {
 	expect(t, second(ann.Undrop(ctx, "raw")), client.ErrNotFound)
 }
 
-func closingAtThePrefix(t *testing.T, c *client.Client) {
-	const batch = 1 << 16
-	ctx, n := t.Context(), newNoise(4*batch, 3)
+// ingestButTheThird saves the first, second and last of four batches, and leaves the ingest open.
+func (n noise) ingestButTheThird(t *testing.T, c *client.Client, name string) {
+	t.Helper()
 	holed, broken := n.source(), errors.New("the tape broke")
 	var others sync.WaitGroup
 	others.Add(3)
 	holed.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
-		if from == 2*batch {
+		if from == 2*(to-from) {
 			others.Wait()
 			return 0, nil, broken
 		}
 		return n.source().Read(dst, from, to)
 	}
-	expect(t, second(c.Ingest(ctx, "cut", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
+	expect(t, second(c.Ingest(t.Context(), name, holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
+}
+
+func closingAtThePrefix(t *testing.T, c *client.Client) {
+	const batch = 1 << 16
+	ctx, n := t.Context(), newNoise(4*batch, 3)
+	n.ingestButTheThird(t, c, "cut")
 	expect(t, errors.Join(second(c.Drop(ctx, "cut")), second(c.Undrop(ctx, "cut"))), nil)
 	closed, err := c.CloseIngestAndDiscard(ctx, "cut")
 	if err != nil || closed.Open || closed.Samples != 2*batch || closed.Discarded != batch {
@@ -108,8 +114,7 @@ func closingAtThePrefix(t *testing.T, c *client.Client) {
 	expect(t, second(c.Submit(ctx, dedisperse("cut", 1, "cut.clean"))), nil)
 	expect(t, second(c.Ingest(ctx, "cut", n.source(), client.IngestOptions{})), client.ErrExists) // not all of it is saved
 
-	others.Add(3)
-	expect(t, second(c.Ingest(ctx, "holed", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
+	n.ingestButTheThird(t, c, "holed")
 	expect(t, errors.Join(second(c.Drop(ctx, "holed")), second(c.UndropInto(ctx, "holed", "holed.copy")), second(c.Undrop(ctx, "holed"))), nil)
 	closed, err = c.CloseIngest(ctx, "holed")
 	if err != nil || closed.Open || closed.Samples != 4*batch || closed.Missing != batch || closed.Discarded != 0 {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -65,20 +67,39 @@ func (d fillingDisk) Create(name string, size int64) (segment.File, error) {
 	return d.Disk.Create(name, size)
 }
 
+// fillCaches packs the input on one segment, and runs a job that caches it on the other nodes.
+func (c *testCluster) fillCaches() {
+	packed := api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired}
+	_, err := c.nodes[0].Store.Redistribute(c.t.Context(), alice, api.RedistributeRequest{Signal: "raw", Distribution: packed})
+	c.must(err)
+	request := c.request()
+	request.Into, request.Method, request.Placement, request.DMs = "first", "subbands", plan.Cache, []float64{1}
+	job, err := c.nodes[0].Submit(c.t.Context(), alice, request)
+	c.must(err)
+	c.wait(0, job.ID)
+}
+
 func TestAJobThatMeetsFullDisksGetsTheRoomOfTheCaches(t *testing.T) {
-	c := newCluster(t, 3, 64<<20)
+	c := newCluster(t, 4, smallMemory)
+	c.fillCaches()
 	c.disksFull.Store(true)
-	var emptied atomic.Pointer[time.Time]
-	c.on("/replica/empty-cache", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		emptied.CompareAndSwap(nil, new(monotonic.Now()))
-		c.disksFull.Store(false)
-		_, _ = io.WriteString(w, "true")
+	var emptied, retried atomic.Pointer[time.Time]
+	joined := make([]atomic.Bool, len(c.nodes)) // each try of a job has its nodes join it
+	c.on("", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/replica/empty-cache"):
+			emptied.CompareAndSwap(nil, new(monotonic.Now()))
+			c.disksFull.Store(false)
+		case r.URL.Path == worker.JoinPath && joined[node].Swap(true) && emptied.Load() != nil:
+			retried.CompareAndSwap(nil, new(monotonic.Now()))
+		}
+		next.ServeHTTP(w, r)
 	})
 	job, err := c.nodes[0].Submit(t.Context(), alice, c.request())
 	c.must(err)
-	job = c.wait(0, job.ID)
-	if c.verify(0, job); time.Since(*emptied.Load()) < 2*c.nodes[0].Store.Pace {
-		t.Error("it tried again before every disk could be seen to have room")
+	c.verify(0, c.wait(0, job.ID))
+	if paused := retried.Load().Sub(*emptied.Load()); paused < 2*c.nodes[0].Store.Pace {
+		t.Errorf("it tried again after %v, before every disk could be seen to have room", paused)
 	}
 }
 

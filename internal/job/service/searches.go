@@ -20,24 +20,17 @@ const (
 	smallSearch = 1 << 36
 )
 
-func turnsToPlan(args recipe.Args, input signal.Meta) int64 {
-	dms := max(1, len(args.Canonical().DMs))
-	chirps := dms * input.NChan
-	if dms <= fewDMs && chirps <= fewChirps || chirps > recipe.MaxChirps { // the last is refused at once
-		return 0
-	}
-	return int64(min(1+max(input.NChan/channelsPerTurn, chirps/chirpsPerTurn), planningTurns))
-}
-
 // awaitPlanning waits until the node has room to plan a request.
 func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input signal.Meta) (done func(), _ error) {
-	turns := turnsToPlan(args, input)
-	if turns == 0 {
+	dms := len(args.Canonical().DMs)
+	chirps := max(1, dms) * input.NChan
+	if dms <= fewDMs && chirps <= fewChirps || chirps > recipe.MaxChirps { // the last is refused at once
 		return func() {}, nil
 	}
-	line, chirps := s.planning, int64(len(args.Canonical().DMs)*input.NChan)
-	if 0 < chirps && chirps <= fewChirps && input.Samples <= smallSearch/chirps {
+	line := s.planning
+	if 0 < chirps && chirps <= fewChirps && input.Samples <= smallSearch/int64(chirps) {
 		line = s.planningSmall
 	}
+	turns := int64(min(1+max(input.NChan/channelsPerTurn, chirps/chirpsPerTurn), planningTurns))
 	return func() { line.Release(turns) }, line.Acquire(ctx, turns)
 }
