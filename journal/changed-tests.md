@@ -26,6 +26,13 @@ No fault test's limit, timing or seed was changed. Most changes add cases or fol
 | The rebalance's tests | Stricter: their data and pace are as they were before they were shrunk. |
 | The models of Raft, `AwaitRepair`, `healthy` | Stricter. A learner keeps a lost leader, as in etcd, and any doubt in the status counts. |
 
+A third model read the later changes, as far as ec2c1d5. It found those of the twins, the data directories and the ports as strict, and two tests **weaker**:
+
+| Test | Verdict |
+|---|---|
+| `TestAJobThatMeetsFullDisksGetsTheRoomOfTheCaches` | It stubbed the call that empties caches, and timed more than the retry. It fills real caches, lets the call through, and times the retry alone. Without the pause it fails at 0.2 s. |
+| `TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs` | It let a removal that was under way fail. [The bug's file](bugs/older-directory-hung.md) has the remedy. |
+
 ### Testers' scripts that can't pass as they are
 
 | Script of | Verdict |
@@ -54,6 +61,7 @@ Each fix was taken out of a copy by a small edit.
 | Bug | Without the fix |
 |---|---|
 | 82, 83, 85, 86, 101, 103, 106 | Each test failed, for the bug's reason. |
+| 41, 107, the far clock; an export's files that are taken back, a position's rounding, an ephemeris of another pulsar | Each test failed, for the bug's reason. |
 | 99 | The test failed, but covered only the writer, and not that reads use it. `TestAReadUnderWayEndsWhenItsUserIsRemoved` is new, and gets all 16 MiB without that. No test shows that dumps and backups use it. |
 | 102 | The test failed for another reason, since its giver was an administrator, who is never denied. It also has a plain user, who is denied without the fix. |
 | 105 | **`TestOnlySilenceEndsATransfer` passed**: its connection forgot its deadline between calls. On a `net.Pipe` it fails with one deadline for a whole body, or for a whole reply. The window's test failed as it should; none shows that an ingest uses the window. |
