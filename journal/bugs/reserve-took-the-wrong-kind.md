@@ -10,4 +10,4 @@
 
 **Cost.** A loaded result waits at the disks as a job's does.
 
-**Tests.** `TestResultsLeaveTheRoomThatAnIngestHasYetToFill`.
+**Tests.** `TestResultsLeaveTheRoomThatAnIngestHasYetToFill`. The tester's script fills the disks to 30 MiB, which [the catalog's own room](../../docs/storage.md) has put out of reach. Filled to 115 MiB, where a job is refused and an ingest is not, it passes.
