@@ -2,6 +2,7 @@ package segment
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -28,9 +29,8 @@ type trial struct {
 // failed disk has returned, perhaps without its files. It waits for a hung disk only once. Calls must not overlap.
 func (s *Segment) Probe() (returned bool) {
 	for _, d := range directories(s.disk) {
-		if older, ok := d.(*olderDir); ok && older.watch(s.marker()) {
-			s.setHung(true) // frees whoever waits on one of its open files
-			s.setHung(false)
+		if older, ok := d.(*olderDir); ok {
+			older.watch(s.marker(), slices.Contains(s.olderDirs(), d))
 		}
 	}
 	if s.trial.overdue(s.names.begun.Load(), s.tryWrite) {
@@ -42,15 +42,30 @@ func (s *Segment) Probe() (returned bool) {
 		s.probing, s.probeDue = done, monotonic.Now().Add(disk.HangLimit)
 		go func() { done <- s.examine() }()
 	}
-	select {
-	case returned = <-s.probing:
-	case <-time.After(max(time.Millisecond, time.Until(s.probeDue))):
-		s.setHung(true)
-		return false
+	for {
+		select {
+		case returned = <-s.probing:
+			s.probing = nil
+			s.setHung(false)
+			return returned
+		case <-time.After(max(time.Millisecond, time.Until(s.probeDue))):
+		}
+		if !s.giveUpBusyOlder() {
+			s.setHung(true)
+			return false
+		}
+		s.probeDue = monotonic.Now().Add(disk.HangLimit)
 	}
-	s.probing = nil
-	s.setHung(false)
-	return returned
+}
+
+// giveUpBusyOlder does without the older directories that an overdue probe may be waiting for. It reports whether there were any.
+func (s *Segment) giveUpBusyOlder() (some bool) {
+	for _, d := range directories(s.disk) {
+		if older, ok := d.(*olderDir); ok && older.giveUpIfBusy() {
+			some = true
+		}
+	}
+	return some && s.whileAwake().Err() == nil
 }
 
 // overdue begins a trial if one is due, and reports whether the one under way is overdue. A disk that is only busy still ends others' syncs.
@@ -122,24 +137,4 @@ func (s *Segment) whileAwake() context.Context {
 func (s *Segment) unlessHung(op func() error) error {
 	_, err := until(s.whileAwake(), func() (struct{}, error) { return struct{}{}, op() })
 	return err
-}
-
-// until returns what op does, or the cause of the context's end if that comes first.
-func until[T any](awake context.Context, op func() (T, error)) (none T, _ error) {
-	if err := context.Cause(awake); err != nil {
-		return none, err
-	}
-	var result T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		result, err = op()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-awake.Done():
-		return none, context.Cause(awake)
-	}
 }

@@ -189,7 +189,7 @@ func TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs(t *testing.T) {
 			gate.hung.Store(true)
 			removed, audits := make(chan error, 1), 0
 			go func() { removed <- s.Remove(t.Context(), purged) }()
-			reading, cancel := s.Awake(t.Context())
+			repairing, cancel := s.Awake(t.Context())
 			defer cancel()
 			linked := make(chan error, 1)
 			go func() { linked <- both.Link(old.String(), "link") }()
@@ -206,15 +206,79 @@ func TestASegmentWorksOnWithoutAnOlderDirectoryThatHangs(t *testing.T) {
 			if audits != 1 || len(removed) == 0 || s.Status().Failure != nil {
 				t.Fatalf("busy is %t: it asked for %d audits, ended %d removals, and is %+v", busy, audits, len(removed), s.Status())
 			}
-			err := <-removed
-			if errors.Is(err, errs.Unavailable) { // it was under way when the hang was found
-				err = s.Remove(t.Context(), purged)
-			}
-			if err != nil || s.Has(purged, 10) || s.Has(old, 10) || len(s.Entries(old.Owner)) > 0 {
+			if err := <-removed; err != nil || s.Has(purged, 10) || s.Has(old, 10) || len(s.Entries(old.Owner)) > 0 {
 				t.Errorf("a file that is removed or out of reach counts, or %v", err)
 			}
-			if len(linked) == 0 || <-linked == nil || reading.Err() == nil {
+			if len(linked) == 0 || <-linked == nil {
 				t.Error("work on the hung disk has not been given up")
+			}
+			if repairing.Err() != nil {
+				t.Error("work on the sound disk has been given up")
+			}
+			wake()
+			if synctest.Wait(); !s.Probe() || !s.Has(old, 10) {
+				t.Errorf("awake, it is %+v", s.Status())
+			}
+		})
+	}
+}
+
+// deafDisk is a frozenDisk whose listings and open files hang too, while its lookups are answered from memory.
+type deafDisk struct{ frozenDisk }
+
+func (d deafDisk) Walk(dir string, visit func(string)) error {
+	d.gate.wait()
+	return d.Disk.Walk(dir, visit)
+}
+
+func (d deafDisk) Open(name string) (segment.File, error) {
+	f, err := d.Disk.Open(name)
+	return deafFile{f, d.gate}, err
+}
+
+type deafFile struct {
+	segment.File
+	gate *hangingDisk
+}
+
+func (f deafFile) ReadAt(p []byte, at int64) (int, error) { f.gate.wait(); return f.File.ReadAt(p, at) }
+
+func TestOnlyTheWorkOnAHungOlderDirectoryIsGivenUp(t *testing.T) {
+	for _, lookupsHang := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			older := segment.Dir(t.TempDir())
+			gate, old := &hangingDisk{Disk: older, wake: make(chan struct{})}, segment.Name{Owner: 1}
+			wake := sync.OnceFunc(func() { close(gate.wake) })
+			defer wake()
+			if err := write(t, open(older), old, noise(10)); err != nil {
+				t.Fatal(err)
+			}
+			if lookupsHang {
+				older = gate
+			}
+			s := open(segment.Union(segment.Dir(t.TempDir()), deafDisk{frozenDisk{older, gate}}))
+			repairing, cancel := s.Awake(t.Context())
+			defer cancel()
+			synctest.Wait()
+			gate.hung.Store(true)
+			const readers = 8 // enough to fill the queue for jobs
+			read, listed := make(chan error, readers), make(chan bool, 1)
+			for range readers {
+				go func() { read <- s.Reread(t.Context(), segment.Job, old, 10, io.Discard) }()
+			}
+			go func() { listed <- s.AnyLost() }()
+			for range 30 {
+				time.Sleep(2 * time.Second)
+				s.Probe()
+			}
+			if status := s.Status(); len(read) < readers || len(listed) == 0 || status.Queue > 0 || status.Failure != nil || repairing.Err() != nil {
+				t.Fatalf("lookupsHang is %t: %d reads and %d listings ended, other work has %v, and it is %+v", lookupsHang, len(read), len(listed), repairing.Err(), status)
+			}
+			if err := <-read; !errors.Is(err, errs.NotFound) {
+				t.Errorf("a read got %v", err)
+			}
+			if err := write(t, s, segment.Name{Owner: 2}, noise(10)); err != nil {
+				t.Error(err)
 			}
 			wake()
 			if synctest.Wait(); !s.Probe() || !s.Has(old, 10) {

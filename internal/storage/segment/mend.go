@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -126,8 +127,11 @@ func (s *Segment) scrub(ctx context.Context, r *reader) error {
 	end, at := slices.Concat(partial, want.finish()), size-int64(len(partial))
 	found, read := make([]byte, len(end)), 0
 	err := s.queue.do(ctx, Background, func() error {
-		read, _ = r.file.ReadAt(found, at) // what can't be read is rewritten
-		return nil
+		var err error
+		if read, err = r.file.ReadAt(found, at); errors.Is(err, errOlderHung) {
+			return s.readFailed(r.name, err)
+		}
+		return nil // what can't be read is rewritten
 	})
 	if err != nil {
 		return err

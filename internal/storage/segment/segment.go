@@ -241,7 +241,7 @@ func (s *Segment) writeFailed(err error) error {
 		s.space.refused = true
 		return s.errFull()
 	}
-	if !shortage(err) {
+	if !shortage(err) && !errors.Is(err, errOlderHung) {
 		s.failure = err
 	}
 	return errs.Unavailable.Errorf("writing to segment %d: %w", s.ID, err)
