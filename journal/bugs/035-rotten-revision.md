@@ -11,6 +11,6 @@ A member that was not asked can still go its own way, so members compare [tallie
 
 **Cost.** One look-up in the index for each record read, and a second read of each commit's conditions. A new call on the members' port.
 
-**Limit.** etcd has no hook before it applies an entry. A follower that has gone its own way [can answer](misled-follower-answers.md) from that for about a second, to a node that has turned to it from the leader.
+**What it left.** A follower that had gone its own way could answer from that for about a second, until [a later fix](misled-follower-answers.md) moved the check to each read of the store.
 
 **Test.** `TestAMemberWithARottenRevisionDoesNotGoItsOwnWay`.

@@ -6,4 +6,6 @@ Found by running the tests of `cluster/host` under the race detector, which `mak
 
 **Fix.** Only connections that have failed are reset. The others have no pause to end.
 
+**Cost.** A connection that is still making its first try is not reset, so if that fails it waits out one pause: 25 ms below 300 nodes. No format or protocol changes.
+
 **Test.** `TestRedialIsSafeBesideAConnectionsFirstCall` in `cluster/catalog`, under the race detector.

@@ -197,7 +197,7 @@ func (spec Spec) start(dir string) (*etcdserver.EtcdServer, error) {
 	cfg.PeerTLSInfo = transport.TLSInfo{
 		CertFile: spec.CertFile, KeyFile: spec.KeyFile, TrustedCAFile: spec.CAFile, ServerName: trust.AnyNode,
 	}
-	s, err := etcdserver.NewServer(cfg)
+	s, err := NewServer(cfg)
 	if err == nil {
 		s.Start()
 	}

@@ -16,8 +16,8 @@ import (
 // tallyPath is where a member tells another its tally.
 const tallyPath = "/chirpdb/tally"
 
-// A comparer checks a member's tally against the others'. Each member tests a commit's conditions on
-// its own database, so rot can make one apply a commit that the others refuse, or the reverse.
+// A comparer checks a member's tally against the others'. Each applies the log to its own database,
+// so this shows whatever has made one go its own way in spite of its own checks.
 type comparer struct {
 	*guard
 	client *http.Client

@@ -64,7 +64,7 @@ func (c *child) restore(dir string) (*draft, error) {
 	})
 }
 
-// records reads a member's own copy of every record, checking each.
+// records reads a member's own copy of every record.
 func records(s *etcdserver.EtcdServer) iter.Seq2[*mvccpb.KeyValue, error] {
 	const pageSize = 4096
 	return func(yield func(*mvccpb.KeyValue, error) bool) {
@@ -75,7 +75,7 @@ func records(s *etcdserver.EtcdServer) iter.Seq2[*mvccpb.KeyValue, error] {
 				return
 			}
 			for _, kv := range page.Kvs {
-				if mustBeSealed(kv); !yield(kv, nil) {
+				if !yield(kv, nil) {
 					return
 				}
 			}

@@ -1,12 +1,10 @@
 package etcd
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -23,58 +21,47 @@ func mustBeSealed(kv *mvccpb.KeyValue) {
 	}
 }
 
-// mustBeIntact checks records that were read as of rev: their values by their seals, and their revisions by the index.
-func mustBeIntact(view mvcc.ReadView, kvs []*mvccpb.KeyValue, rev int64) {
-	for _, kv := range kvs {
-		if mustBeSealed(kv); view.FirstRev() <= rev && kv.ModRevision != indexed(view, kv.Key, rev) {
-			dieOfRot(fmt.Sprintf("record %q has the wrong revision", kv.Key))
-		}
-	}
+// A checkedStore checks each record that etcd reads, whether for an answer or for a commit's conditions.
+// So a member ends before rot can make it apply a commit that the others refuse, or the reverse.
+type checkedStore struct{ mvcc.WatchableKV }
+
+func (s checkedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
+	return checkedRead{s.WatchableKV.Read(mode, trace)}
 }
 
-// inspect checks the records in the answer to a request, and those on which a commit's outcome depended.
-func inspect(store mvcc.KV, req, resp any) {
-	switch req := req.(type) {
-	case *pb.RangeRequest:
-		view := store.Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
-		defer view.End()
-		list := resp.(*pb.RangeResponse)
-		inspectRange(view, req, list, list.GetHeader().GetRevision())
-	case *pb.TxnRequest:
-		view := store.Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
-		defer view.End()
-		outcome := resp.(*pb.TxnResponse)
-		rev, ops := outcome.GetHeader().GetRevision(), req.Failure
-		if outcome.Succeeded {
-			ops = req.Success
-		}
-		for i, op := range ops {
-			inspectRange(view, op.GetRequestRange(), outcome.Responses[i].GetResponseRange(), rev)
-		}
-		conditions := req.Compare
-		if len(conditions) > 0 && outcome.Succeeded { // it is a commit, which wrote its slot
-			conditions, rev = slices.Concat(conditions, ops[0].GetRequestTxn().GetCompare()), rev-1
-		}
-		for _, c := range conditions {
-			tested, _ := view.Range(context.Background(), c.Key, rangeEnd(c.RangeEnd), mvcc.RangeOptions{Rev: rev}) // empty if rev has been compacted
-			mustBeIntact(view, tested.KVs, rev)
-		}
-	}
+func (s checkedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+	return checkedWrite{s.WatchableKV.Write(trace)}
 }
 
-func inspectRange(view mvcc.ReadView, req *pb.RangeRequest, resp *pb.RangeResponse, now int64) {
-	if !req.GetKeysOnly() { // those come from the index
-		mustBeIntact(view, resp.GetKvs(), cmp.Or(req.GetRevision(), now))
-	}
+type checkedRead struct{ mvcc.TxnRead }
+
+func (r checkedRead) Range(ctx context.Context, key, end []byte, o mvcc.RangeOptions) (*mvcc.RangeResult, error) {
+	return checkedRange(ctx, r.TxnRead, key, end, o)
 }
 
-// rangeEnd turns a request's end of a range into the store's, which is nil for one key and empty for no end.
-func rangeEnd(end []byte) []byte {
-	switch string(end) {
-	case "":
-		return nil
-	case "\x00":
-		return []byte{}
+type checkedWrite struct{ mvcc.TxnWrite }
+
+func (w checkedWrite) Range(ctx context.Context, key, end []byte, o mvcc.RangeOptions) (*mvcc.RangeResult, error) {
+	return checkedRange(ctx, w.TxnWrite, key, end, o)
+}
+
+// checkedRange checks the records' values by their seals, and their keys and revisions by the index in memory.
+func checkedRange(ctx context.Context, view mvcc.ReadView, key, end []byte, o mvcc.RangeOptions) (*mvcc.RangeResult, error) {
+	read, err := view.Range(ctx, key, end, o)
+	if err != nil || o.FastKeysOnly || len(read.KVs) == 0 { // nothing came from the disk
+		return read, err
 	}
-	return end
+	index, err := view.Range(ctx, key, end, mvcc.RangeOptions{Rev: o.Rev, Limit: o.Limit, FastKeysOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	for i, kv := range read.KVs {
+		want := index.KVs[i]
+		// One bit in its tag turns either of the last two fields into a lease, and a backup leaves out records with leases.
+		if !bytes.Equal(kv.Key, want.Key) || kv.ModRevision != want.ModRevision || kv.CreateRevision == 0 || kv.Version == 0 {
+			dieOfRot(fmt.Sprintf("record %q has the wrong key or revision", want.Key))
+		}
+		mustBeSealed(kv)
+	}
+	return read, nil
 }

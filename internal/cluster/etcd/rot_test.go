@@ -41,6 +41,10 @@ func TestMain(m *testing.M) {
 		check(backend.NewDefaultBackend(serverLog(), path).Close())
 		return
 	}
+	if rot := os.Getenv(misleadEnv); rot != "" {
+		misleadings[rot].run(os.Args[1])
+		return
+	}
 	m.Run()
 }
 

@@ -80,17 +80,22 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 	}
 }
 
+// NewServer returns a member that has yet to start, and that panics if it reads a rotten record.
+func NewServer(cfg config.ServerConfig) (*etcdserver.EtcdServer, error) {
+	s, err := etcdserver.NewServer(cfg)
+	if err == nil {
+		replaceStore(s, checkedStore{s.KV()})
+	}
+	return s, err
+}
+
 // Clients returns the server for a member's clients. The catalog is full past quota bytes.
 func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
 			return nil, rpctypes.ErrGRPCNoSpace
 		}
-		resp, err := answer(ctx, s, req, handle)
-		if err == nil {
-			inspect(s.KV(), req, resp)
-		}
-		return resp, err
+		return answer(ctx, s, req, handle)
 	}
 	who := leadership{func() bool { return leads(s) }, s.LeaderChanged}
 	return v3rpc.Server(s, nil, intercept, append(more, grpc.ChainStreamInterceptor(batchWatches(), queueRenewals(who)),

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,41 +35,11 @@ func sealedPut(key string, size int) *pb.PutRequest {
 	return &pb.PutRequest{Key: []byte(key), Value: catalog.Seal([]byte(key), make([]byte, size))}
 }
 
-// flip changes the lowest bit of a byte of a file that is in use.
-func flip(path string, at int) {
+// flip changes some bits of a byte of a file that is in use.
+func flip(path string, at int, bits byte) {
 	file := must(os.OpenFile(path, os.O_WRONLY, 0))
 	defer file.Close()
-	must(file.WriteAt([]byte{must(os.ReadFile(path))[at] ^ 1}, int64(at)))
-}
-
-// The commit reaches the member as it does a follower, which applies it but is not asked for the outcome. The read comes before any comparison of tallies.
-func TestAMemberThatRotHasMisledDoesNotAnswer(t *testing.T) {
-	s, path := runAlone(t)
-	clients, port := Clients(s, quota, newGuard(s).screen()...), must(net.Listen("tcp", "127.0.0.1:0"))
-	go clients.Serve(port) //nolint:errcheck // it ends with the test
-	defer clients.Stop()
-	cat := must(catalog.New(catalog.Config{Members: []catalog.Member{{Addr: port.Addr().String()}}}))
-	defer cat.Close()
-	commitAndRead := func(key string, rot bool) catalog.Entry {
-		rev := must(s.Put(t.Context(), sealedPut(key, 0))).Header.Revision
-		s.Backend().ForceCommit()
-		if rot { // after its key, a record has a tag and the revision that made it, and a tag and the revision that last wrote it
-			flip(path, bytes.Index(must(os.ReadFile(path)), []byte(key+"\x10"))+len(key)+3)
-		}
-		must(s.Txn(t.Context(), &pb.TxnRequest{
-			Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: rev}}},
-			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: sealedPut(key+"/result", 0)}}},
-		}))
-		return must(cat.Get(t.Context(), key+"/result"))
-	}
-	if commitAndRead("sound", false).Rev == 0 {
-		t.Fatal("a commit failed with no rot")
-	}
-	var broken error
-	if commitAndRead("rotten", true).Rev == 0 {
-		broken = errors.New("it answers that a record does not exist, which every sound member has written")
-	}
-	knownbug.Expect(t, "a catalog member with a rotten disk can answer wrongly for about a second", broken)
+	must(file.WriteAt([]byte{must(os.ReadFile(path))[at] ^ bits}, int64(at)))
 }
 
 // A leader verifies its database for each new member, and must end if that member can't use the copy.
@@ -104,7 +73,7 @@ func TestALeaderNoticesRotInAPagesLength(t *testing.T) {
 	i := slices.IndexFunc(pages, func(at int) bool {
 		return hasRecords(at) && hasRecords(at+size)
 	})
-	flip(path, pages[i]+12)
+	flip(path, pages[i]+12, 1)
 	if out, _ := send(); !bytes.Contains(out, []byte("multiple references")) {
 		t.Fatalf("a member that is sent the rotten copy says: %s", out)
 	}

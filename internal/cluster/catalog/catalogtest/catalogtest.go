@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
@@ -33,7 +32,7 @@ func StartSmall(t testing.TB, quota int64) catalog.Member {
 	cfg := etcd.Settings(t.TempDir(), "test", types.URLsMap{"test": {url.URL{Scheme: "http", Host: addr}}}, zap.NewNop())
 	cfg.NewCluster, cfg.UnsafeNoFsync, cfg.TickMs = true, true, 10
 	cfg.BackendBatchInterval = 50 * time.Millisecond // so that it soon knows its size
-	server, err := etcdserver.NewServer(cfg)
+	server, err := etcd.NewServer(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
