@@ -10,3 +10,4 @@
 - **Test.** `test_what_is_made_of_private_samples_is_private` and those after it in `test_copies.py`.
 - **What else was tried.** Knowing copies by their content would catch `np.array(x)`, but not arithmetic, and would take equal samples from
   elsewhere for private.
+- **Later.** The subclass has been [replaced](untraced-copies-were-public.md).

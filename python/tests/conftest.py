@@ -46,6 +46,12 @@ def db(cluster):
         yield client
 
 
+@pytest.fixture(autouse=True)
+def new_program():
+    """Each test starts as a program that has read no private samples."""
+    chirpdb.private._forget()
+
+
 @pytest.fixture
 def name(request):
     """A signal's name that no other test uses."""

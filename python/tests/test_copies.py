@@ -1,8 +1,12 @@
 """What samples keep when they are fetched and stored again."""
 
 import io
+import multiprocessing
+import os
 import pickle
 import re
+import subprocess
+import sys
 
 import astropy.units as u
 import dask.array
@@ -87,9 +91,16 @@ COPIES = {
     "chunked": lambda s: dask.array.from_array(s[...], 16) + 1,
     "written_out": lambda s: np.concatenate([s[:8], s[:8]], out=np.empty((16, 1, 1), s.dtype)),
     "copied_to": lambda s: (np.copyto(plain := np.empty(s.shape, s.dtype), s[...]), plain)[1],
+    "array": lambda s: np.array(s[...]),
+    "function_of_the_signal": lambda s: np.fft.fft(s, axis=0),
+    "numbers": lambda s: s[:, 0, 0].tolist(),
+    "bytes": lambda s: np.frombuffer(s[...].tobytes(), s.dtype),
 }
 
+GUESSED = "this program has read private samples"
 
+
+@pytest.mark.filterwarnings(f"ignore:{GUESSED}")
 @pytest.mark.parametrize("way", COPIES)
 def test_what_is_made_of_private_samples_is_private(db, name, noise, project, way):
     signal = db.ingest(name, noise(64), project=project, public_from="2999-01-01")
@@ -97,11 +108,88 @@ def test_what_is_made_of_private_samples_is_private(db, name, noise, project, wa
     assert (copy.project, copy.public_from) == (project, signal.public_from)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues: an untraced copy is public")
-@pytest.mark.parametrize("copy", [lambda s: np.array(s[...]), lambda s: np.fft.fft(s, axis=0)], ids=["array", "signal"])
-def test_a_copy_that_numpy_makes_as_a_plain_array_is_private(db, name, noise, project, copy):
-    signal = db.ingest(name, noise(64), project=project)
-    assert db.ingest(f"{name}.copy", copy(signal)).project == project
+def power_of(db, name):
+    return np.array(abs(db[name][...]) ** 2)
+
+
+def store(db, name, array):
+    return db.ingest(name, array).project
+
+
+@pytest.mark.filterwarnings(f"ignore:{GUESSED}", "ignore:.*use of fork")
+@pytest.mark.parametrize("start", ["fork", "spawn", "forkserver"])
+def test_a_program_and_its_workers_know_what_each_has_read(db, name, noise, project, start):
+    db.ingest(name, noise(64), project=project)
+    context = multiprocessing.get_context(start)
+    with context.Pool(1) as reader, context.Pool(1) as writer:
+        power = reader.apply(power_of, (db, name))
+        assert writer.apply(store, (db, f"{name}.by_worker", power)) == project
+    assert store(db, f"{name}.by_parent", power) == project
+
+
+def test_a_signal_that_is_sent_away_counts_as_read(db, name, noise, project):
+    pickle.dumps(db.ingest(name, noise(64), project=project))
+    with pytest.warns(match=GUESSED):
+        assert store(db, f"{name}.copy", noise(8)) == project
+
+
+def test_an_array_is_public_until_the_program_reads_private_samples(cluster, db, name, noise, project, tmp_path):
+    secret = db.ingest(f"{name}.secret", noise(64), project=project)
+    db.list(), secret.weights[...], db.fft(secret)
+    public = db.ingest(name, noise(64))
+    assert public.project is store(db, f"{name}.scaled", 2 * public[...]) is None
+
+    secret[0]
+    with pytest.warns(match='project="none"'):
+        assert store(db, f"{name}.new", noise(64)) == project
+    with pytest.warns(match=GUESSED):
+        assert db.ingest(f"{name}.like", noise(64), like=public).project == project
+    with pytest.warns(match=GUESSED), pytest.raises(chirpdb.Exists, match="is public"):
+        db.ingest(name, noise(8), append=True)
+    assert db.ingest(f"{name}.shown", noise(64), project="none").project is None
+    assert len(db.ingest(name, noise(8), append=True, project="none")) == 72
+
+    another = "import chirpdb, sys; db = chirpdb.connect(sys.argv[1]); db.ingest(sys.argv[2], [1]); db[sys.argv[3]][0]"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "TMPDIR": str(tmp_path)}
+    arguments = cluster.directory, f"{name}.other", secret.ref
+    subprocess.run([sys.executable, "-c", another, *arguments], env=environment, check=True)
+    assert db[f"{name}.other"].project is None
+    assert not list(tmp_path.iterdir())
+
+
+def test_fetched_samples_keep_their_own_terms_unless_they_are_written_to(db, name, noise, project):
+    public = db.ingest(name, noise(64, 3, 2))
+    secret = db.ingest(f"{name}.secret", noise(64, 3, 2, seed=2), project=project)[...]
+    part = public[40:8:-3, 1:]
+    for i, same in enumerate([public, public.to_dask(), part, part[2:], np.asarray(public, np.complex128)]):
+        assert store(db, f"{name}.{i}", same) is None
+    part[0, 0, 0] += secret[0, 0, 0]
+    with pytest.warns(match=GUESSED):
+        assert store(db, f"{name}.mixed", part) == project
+
+
+def test_a_program_that_reads_two_projects_says_whose_an_array_is(db, name, noise, project):
+    db.add_project("others")
+    signals = [db.ingest(f"{name}.{each}", noise(64), project=each) for each in (project, "others")]
+    for signal in signals:
+        assert store(db, f"{signal.name}.cut", signal[:8]) == signal.project
+        assert db.ingest(f"{signal.name}.scaled", 2 * signal[...], like=signal).project == signal.project
+    with pytest.raises(chirpdb.Invalid, match="copies and others: give the one project"):
+        db.ingest(name, signals[0][...] + signals[1][...])
+
+
+def test_an_array_joins_a_signal_that_is_as_private_as_all_that_was_read(db, name, noise, project):
+    early, late = (db.ingest(f"{name}.{y}", noise(64), project=project, public_from=f"{y}-01-01") for y in (2998, 2999))
+    assert len(db.ingest(late.name, 2 * early[:8], append=True)) == 72
+    with pytest.warns(match=GUESSED), pytest.raises(chirpdb.Exists, match="until 2998"):
+        db.ingest(early.name, 2 * late[:8], append=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues: samples that come by a file")
+def test_an_array_from_an_exported_file_is_private(cluster, db, name, noise, project, tmp_path):
+    db.ingest(name, noise(64), project=project)
+    cluster.run("export", name, "-o", tmp_path / "file.npy")
+    assert store(db, f"{name}.copy", np.load(tmp_path / "file.npy")) == project
 
 
 def test_private_samples_leave_quantities_their_units(db, name, project):
@@ -122,7 +210,7 @@ def test_private_samples_compute_as_any_array_does(db, name, noise, project):
     fetched = db.ingest(name, data, project=project)[...]
     for compute in np.mean, np.std, np.argmax, np.shape, lambda x: np.divmod(x.real, 2), lambda x: x[:, 0].T @ x[:, 1]:
         assert_allclose(compute(fetched), compute(data), rtol=1e-5)
-    assert type(fetched.sum()) is np.complex64
+    assert type(fetched) is np.ndarray
 
 
 def test_lazy_samples_keep_their_dm(db, name, noise):

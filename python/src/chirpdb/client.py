@@ -12,20 +12,18 @@ from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
-from .ingest import IngestOptions, Source, access_of_copy, description, gaps_of_copy, ingest, request_for
+from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
-from .lazy import sources, unwrapped
 from .many import Jobs, submit_all
-from .private import origins_of
+from .origin import access_for, origin_of
 from .progress import Progress, reporter
-from .signal import Signal, origin, signals_behind
+from .signal import Signal
 from .tempo2 import with_predictor
 from .units import Instant, utc_text
 
@@ -301,18 +299,22 @@ class Client:
         samples follow those of the latest version, in a new one.
 
         The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
-        Signal or the array fetched from one. A part of such an array keeps only the DM. Any part of a private signal,
-        an array that numpy or dask computes from one, or one `like` it, keeps its project and date, unless a `project`
-        is given.
+        Signal or the array fetched from one. A part of such an array keeps only the DM.
+
+        Without a `project`, a part of a private signal, or an array `like` one, keeps its project and date. Once this
+        program has read private samples, so does any array that could have been made from them.
         """
-        fetched_from, whole = origin(data)
+        origin = origin_of(data)
+        fetched_from, whole = origin.signal, origin.whole
+        given_like = self[like] if isinstance(like, str) else like
+        appended_to = self[name] if append else None
         # An appended array follows the signal's end, whenever it was recorded.
-        if like is None and whole and (isinstance(data, Signal) or not append):
-            like = fetched_from
-        model = self[like] if isinstance(like, str) else like
+        model = given_like
+        if model is None and whole and (isinstance(data, Signal) or not append):
+            model = fetched_from
         described = {}
-        if append:
-            described = description(self.info(name), whole=False)
+        if appended_to is not None:
+            described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
         elif fetched_from is not None and append and whole:  # so that it is refused if it differs from the signal
@@ -320,12 +322,10 @@ class Client:
             del described["start"]
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
+        source = Source(data)
         if options.get("project") is None:
             options.pop("project", None)
-            known = [signal for signal in (fetched_from, model) if signal is not None]
-            parts = data if isinstance(data, list | tuple) and np.ndim(data[:1]) > 1 else [unwrapped(data)]
-            options = access_of_copy([*known, *signals_behind(data), *origins_of([parts, sources(data)])]) | options
-        source = Source(data)
+            options = access_for(name, origin, given_like, appended_to) | options
         if model is None and whole:
             model = fetched_from
         if model is not None and model.shape == (source.samples, source.nchan, source.npol):
@@ -388,7 +388,7 @@ class Client:
             return submit_all(self._submit, requests, report)
 
     def _submit(self, request: dict[str, Any]) -> Job:
-        request["key"] = request.get("key") or secrets.token_hex(16)  # so that no retry or later call makes two jobs
+        request["key"] = request.get("key") or _request_id()  # so that no retry or later call makes two jobs
         request = with_predictor(self._cluster, request)
         return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request))
 

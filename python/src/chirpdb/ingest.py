@@ -4,8 +4,8 @@ import hashlib
 import itertools
 import json
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import date, datetime
+from collections.abc import Iterator, Mapping, Sequence
+from datetime import date
 from typing import Any, Literal, TypedDict
 
 import numpy as np
@@ -14,7 +14,6 @@ from numpy.typing import ArrayLike, NDArray
 from . import errors, units
 from .cluster import LASTING, Cluster
 from .parallel import in_parallel
-from .private import Origin
 from .progress import Report
 from .signal import FAR, Signal
 
@@ -133,19 +132,6 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
     """Return what samples take from a signal: all but their shape, or only what an append shares with it."""
     shared = ["kind", "freq_mhz", "bw_mhz", "sample_rate_hz", "dedispersed", "bins"]
     return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
-
-
-def access_of_copy(sources: Iterable[Origin]) -> IngestOptions:
-    """Return the project and date that keep an array as private as the signals that it came from."""
-    embargoes = [embargo for source in dict.fromkeys(sources) for embargo in source._embargoes_now()]
-    projects = sorted({embargo["project"] for embargo in embargoes})
-    if not projects:
-        return {}
-    if len(projects) > 1:
-        raise errors.Invalid(f"the samples are private to {' and '.join(projects)}: give the one project to keep them")
-    dates = [embargo.get("public_from", "never") for embargo in embargoes]
-    latest = "never" if "never" in dates else max(dates, key=datetime.fromisoformat)
-    return {"project": projects[0], "public_from": latest}
 
 
 def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:

@@ -52,11 +52,11 @@ def unwrapped(data: Any) -> Any:
     return data.data if isinstance(data, labelled) else data
 
 
-def sources(data: Any) -> list[Any]:
-    """Return what the graph of a dask array or a DataArray holds, with the signals and arrays that it reads."""
-    layers = getattr(getattr(unwrapped(data), "dask", None), "layers", {})
+def sources(array: Any) -> list[Any]:
+    """Return what the graph of a dask array holds, with the signals that it reads."""
+    layers = getattr(getattr(array, "dask", None), "layers", {})
     held = (node for layer in layers.values() if layer.is_materialized() for node in layer.values())
-    return [node if isinstance(node, np.ndarray) else getattr(node, "value", node) for node in held]
+    return [getattr(node, "value", node) for node in held]
 
 
 def is_all_of(array: Any, signal: "Signal") -> bool:

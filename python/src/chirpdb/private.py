@@ -1,102 +1,80 @@
-"""Arrays that remember which private signals their values came from, so that they are private when stored."""
+"""The embargoes of the private samples that this program has read.
 
-import weakref
-from typing import Any, NamedTuple, Protocol
+Nothing in an array says what it was computed from, so `Client.ingest` takes any array to be bound by all of them.
 
-import numpy as np
-from numpy.typing import NDArray
+A program is a process and its `multiprocessing` workers, which hand arrays to each other. They share a temporary
+directory, with an empty file for each embargo. It is named after the key that workers inherit.
+"""
 
+import atexit
+import hashlib
+import multiprocessing
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable
+from contextlib import suppress
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import parse_qsl, urlencode
 
-class Origin(Protocol):
-    """A Signal, or what is known of one."""
-
-    def _embargoes_now(self) -> list[dict[str, Any]]: ...
-
-    def _embargoes_known(self) -> list[dict[str, Any]]: ...
-
-
-class _Pickled(NamedTuple):
-    """Stands for a Signal in a pickled array, which must open without the cluster's credentials."""
-
-    embargoes: tuple[tuple[tuple[str, Any], ...], ...]
-
-    def _embargoes_known(self) -> list[dict[str, Any]]:
-        return [dict(embargo) for embargo in self.embargoes]
-
-    def _embargoes_now(self) -> list[dict[str, Any]]:
-        return self._embargoes_known()
+from . import errors
 
 
-# By the id of the array that owns some memory, so that a plain view of it is known too.
-_origins: dict[int, frozenset[Origin]] = {}
+class Embargo(NamedTuple):
+    project: str
+    public_from: str
+
+    @classmethod
+    def of(cls, described: dict[str, Any]) -> "Embargo":
+        return cls(described["project"], described.get("public_from", "never"))
 
 
-def owner_of(array: NDArray[Any]) -> NDArray[Any]:
-    while isinstance(array.base, np.ndarray):
-        array = array.base
-    return array
+# Those that this process knows of, even if the directory is cleared away.
+_read: set[Embargo] = set()
+_importer = os.getpid()
 
 
-def _mark(array: NDArray[Any], origins: frozenset[Origin]) -> None:
-    owner = owner_of(array)
-    if id(owner) not in _origins:
-        weakref.finalize(owner, _origins.pop, id(owner), None)
-    _origins[id(owner)] = origins | origins_of(owner)
+def _directory() -> Path:
+    program = hashlib.sha256(multiprocessing.current_process().authkey).hexdigest()[:32]
+    return Path(tempfile.gettempdir(), f"chirpdb-{program}")
 
 
-class PrivateArray(np.ndarray[Any, Any]):
-    """An ndarray of private samples. So is whatever numpy copies or computes from it."""
-
-    def __array_finalize__(self, source: object) -> None:
-        _mark(self, origins_of(source))
-
-    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        given = options.get("out", ())
-        origins = origins_of([inputs, list(options.values())])
-        result = getattr(ufunc, method)(*_plain(inputs), **{key: _plain(value) for key, value in options.items()})
-        for out in given:
-            if isinstance(out, np.ndarray):
-                _mark(out, origins)
-        return given[0] if len(given) == 1 else private(result, origins)
-
-    def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
-        origins = origins_of([args, list(options.values())])
-        if all(kind in (np.ndarray, PrivateArray) for kind in types):
-            result = super().__array_function__(function, types, args, options)
-        else:  # given plain arrays, numpy leaves the call to the other type, such as astropy's Quantity
-            result = function(*_plain(args), **{key: _plain(value) for key, value in options.items()})
-        out = args[0] if function in (np.copyto, np.put, np.place, np.putmask) and args else options.get("out")
-        if isinstance(out, np.ndarray):
-            _mark(out, origins)
-        return out if out is not None and result is not None else private(result, origins)
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        super().__setitem__(key, value)
-        _mark(self, origins_of(value))
-
-    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        known = tuple(tuple(embargo.items()) for origin in origins_of(self) for embargo in origin._embargoes_known())
-        return private, (np.asarray(self), frozenset([_Pickled(known)]))
+def note_read(embargoes: set[Embargo]) -> None:
+    """Record that the program is about to get samples under some embargoes."""
+    for embargo in embargoes:
+        try:
+            _directory().mkdir(0o700, exist_ok=True)
+            (_directory() / urlencode(embargo._asdict())).touch()
+        except OSError as cause:
+            raise errors.Unavailable(
+                f"private samples can't be read without a note of that in a temporary directory ({cause}): "
+                "set TMPDIR to one that can be written"
+            ) from cause
+        _read.add(embargo)
 
 
-def private(value: Any, origins: frozenset[Origin]) -> Any:
-    """Mark an array, or those in a list or a tuple. Another subclass keeps its type, and so passes no mark on."""
-    if type(value) in (list, tuple):
-        return type(value)(private(item, origins) for item in value)
-    if not isinstance(value, np.ndarray) or not origins:
-        return value
-    _mark(value, origins)
-    return value.view(PrivateArray) if type(value) is np.ndarray else value
+def embargoes_read() -> set[Embargo]:
+    with suppress(FileNotFoundError):
+        _read.update([Embargo(**dict(parse_qsl(name))) for name in os.listdir(_directory())])
+    return set(_read)
 
 
-def _plain(value: Any) -> Any:
-    if type(value) in (list, tuple):
-        return type(value)(map(_plain, value))
-    return np.asarray(value) if isinstance(value, PrivateArray) else value
+@atexit.register
+def _forget() -> None:
+    if os.getpid() == _importer and multiprocessing.parent_process() is None:
+        _read.clear()
+        with suppress(OSError):
+            shutil.rmtree(_directory())
 
 
-def origins_of(value: Any) -> frozenset[Origin]:
-    """Return the private signals behind an array, a view of one, or the arrays in some lists or tuples."""
-    if isinstance(value, list | tuple):
-        return frozenset().union(*map(origins_of, value))
-    return _origins.get(id(owner_of(value)), frozenset()) if isinstance(value, np.ndarray) else frozenset()
+def strictest(embargoes: Iterable[Embargo]) -> list[Embargo]:
+    """Return each project's embargo that lasts longest."""
+
+    def end(embargo: Embargo) -> float:
+        return (
+            float("inf") if embargo.public_from == "never" else datetime.fromisoformat(embargo.public_from).timestamp()
+        )
+
+    return sorted({embargo.project: embargo for embargo in sorted(embargoes, key=end)}.values())

@@ -3,14 +3,14 @@
 import operator
 import weakref
 from types import EllipsisType
-from typing import Any, SupportsIndex
+from typing import Any, NamedTuple, SupportsIndex
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import lazy
+from . import errors, lazy
 from .cluster import BRIEF, Cluster
-from .private import owner_of, private
+from .private import Embargo, note_read
 from .read import Read
 
 Index = SupportsIndex | slice | EllipsisType | None
@@ -25,8 +25,8 @@ DEDISPERSED_KEYS = {
 # Further from any signal than a sweep can reach.
 FAR = 1 << 52
 
-# By the id of the object that owns fetched samples: their signal, and their layout if they are all of it.
-_fetched: dict[int, tuple["Signal", object]] = {}
+# By the id of the array that owns fetched samples.
+_fetched: dict[int, "Fetch"] = {}
 
 
 class Signal:
@@ -95,18 +95,24 @@ class Signal:
             if "next" not in page:
                 return gaps
 
-    def _embargoes_now(self) -> list[dict[str, Any]]:
+    def _embargoes_now(self) -> set[Embargo]:
         """Return the embargoes that bind the version, or if it has gone, all that it is known to have had."""
         after = f"{self.name}@{self.version - 1}" if self.version > 1 else None
         for trash in False, True:
             query = {"name": self.name, "versions": True, "trash": trash, "after": after, "limit": 1}
             for info in self._cluster.call("GET", "/v1/signals", None, BRIEF, **query)["signals"]:
                 if info["version"] == self.version:
-                    return list(info.get("embargoes", ()))
+                    return set(map(Embargo.of, info.get("embargoes", ())))
         return self._embargoes_known()
 
-    def _embargoes_known(self) -> list[dict[str, Any]]:
-        return [*self.info.get("embargoes", ()), *filter(None, [self._access_when_read])]
+    def _embargoes_known(self) -> set[Embargo]:
+        return set(map(Embargo.of, [*self.info.get("embargoes", ()), *filter(None, [self._access_when_read])]))
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Count a private signal as read, since a worker on another machine may send its samples back."""
+        if self._path == "/v1/samples":
+            note_read(self._embargoes_known())
+        return self.__dict__
 
     def _whole_info(self) -> dict[str, Any]:
         """Return `info` with what a listing leaves out."""
@@ -141,51 +147,69 @@ class Signal:
         samples = self[...]
         if dtype is None or dtype == samples.dtype:
             return np.asarray(samples)
-        return np.asarray(self._remember(samples.astype(dtype, subok=False)))
+        return self._remember(samples.astype(dtype), *map(range, self.shape))
 
-    def __array_wrap__(self, result: NDArray[Any], context: object = None, return_scalar: bool = False) -> Any:
-        """Keep private what a ufunc makes of the samples."""
-        return result[()] if result.ndim == 0 else self._guarded(result)
+    def __getitem__(self, key: Index | tuple[Index, ...]) -> Any:
+        chosen, rest = _select(key if isinstance(key, tuple) else (key,), self.shape)
+        return self._remember(self._read(*chosen), *chosen)[rest]
 
-    def _guarded(self, samples: Any) -> Any:
-        is_private = self._access_when_read and self._path == "/v1/samples"
-        return private(samples, frozenset([self])) if is_private else samples
+    def _read(self, times: range, channels: range, pols: range) -> NDArray[Any]:
+        shape = len(channels), len(pols), len(times)
+        if 0 in shape:
+            return np.empty(shape, self.dtype).transpose(2, 0, 1)
+        streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
+        read = Read(self._cluster, self.info, streams, times, self._path)
+        rows = read.run().reshape(shape)
+        if read.access and self._path == "/v1/samples":
+            self._access_when_read = read.access
+            note_read(self._embargoes_known())
+        return rows.transpose(2, 0, 1)
 
-    def _remember(self, samples: NDArray[Any]) -> NDArray[Any]:
+    def _remember(self, samples: NDArray[Any], *chosen: range) -> NDArray[Any]:
         """Note that a new array, and so any view of it, is from this signal."""
         if self._path == "/v1/samples":
-            owner = owner_of(samples)
-            _fetched[id(owner)] = self, _layout(samples) if samples.shape == self.shape else None
+            owner = _owner_of(samples)
+            whole = _layout(samples) if samples.shape == self.shape else None
+            _fetched[id(owner)] = Fetch(self, chosen, weakref.ref(owner), samples.strides, whole)
             weakref.finalize(owner, _fetched.pop, id(owner), None)
         return samples
 
-    def __getitem__(self, key: Index | tuple[Index, ...]) -> Any:
-        (times, channels, pols), rest = _select(key if isinstance(key, tuple) else (key,), self.shape)
-        shape = len(channels), len(pols), len(times)
-        if 0 in shape:
-            rows = np.empty(shape, self.dtype)
-        else:
-            streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
-            read = Read(self._cluster, self.info, streams, times, self._path)
-            rows = read.run().reshape(shape)
-            self._access_when_read = read.access or self._access_when_read
-        return self._guarded(self._remember(rows.transpose(2, 0, 1))[rest])
+
+class Fetch(NamedTuple):
+    """Some samples that were fetched, for as long as the program has any view of them."""
+
+    signal: Signal
+    chosen: tuple[range, ...]
+    owner: "weakref.ref[NDArray[Any]]"
+    strides: tuple[int, ...]
+    layout_if_whole: object
+
+    def is_all(self, view: NDArray[Any]) -> bool:
+        return _layout(view) == self.layout_if_whole
+
+    def is_unchanged(self) -> bool:
+        """Fetch the samples again, and report whether the array still holds them. False if they can't be read."""
+        owner, (times, channels, pols) = self.owner(), self.chosen
+        assert owner is not None
+        held = np.lib.stride_tricks.as_strided(owner, tuple(map(len, self.chosen)), self.strides)
+        step = max(1, lazy.CHUNK_BYTES // max(1, held[:1].nbytes))
+        try:
+            return all(
+                np.array_equal(held[at : at + step], self.signal._read(times[at : at + step], channels, pols))
+                for at in range(0, len(times), step)
+            )
+        except (errors.NotFound, errors.Denied):
+            return False
 
 
-def origin(data: object) -> tuple[Signal | None, bool]:
-    """Return the signal of which an array is a view, if any, and whether the array is all of it."""
-    if isinstance(data, Signal):
-        return data, True
-    data = lazy.unwrapped(data)
-    if not isinstance(data, np.ndarray):
-        return next(((signal, True) for signal in signals_behind(data) if lazy.is_all_of(data, signal)), (None, False))
-    signal, whole = _fetched.get(id(owner_of(data)), (None, None))
-    return signal, _layout(data) == whole
+def fetch_behind(view: NDArray[Any]) -> Fetch | None:
+    return _fetched.get(id(_owner_of(view)))
 
 
-def signals_behind(data: object) -> list[Signal]:
-    """Return the signals whose samples a dask array or a DataArray would fetch."""
-    return [source for source in lazy.sources(data) if isinstance(source, Signal) and source._path == "/v1/samples"]
+def _owner_of(array: NDArray[Any]) -> NDArray[Any]:
+    while isinstance(array.base, np.ndarray):
+        array = array.base
+    return array
 
 
 def _layout(array: NDArray[Any]) -> object:
