@@ -22,7 +22,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // processName is the argv[0] with which any binary that holds this package becomes a member.
@@ -119,7 +118,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	go c.guard.keepTally()
 	go c.guard.keepScrubbing()
 	go func() {
-		others := newComparer(c.guard, id.Client(trust.AnyNode))
+		others := newComparer(c.guard, c.conns)
 		if !c.Founder {
 			others.awaitAgreement()
 			if err := c.prove(); err != nil {
@@ -184,24 +183,27 @@ func (c *child) keepReporting() {
 func say(r report) { _ = json.NewEncoder(os.Stdout).Encode(r) }
 
 // start runs etcd on the files in dir.
-func (spec Spec) start(dir string) (*etcdserver.EtcdServer, error) {
-	self := slices.IndexFunc(spec.Replicas, func(r recovery.Replica) bool { return r.ID == spec.ID })
-	urls, err := types.NewURLs([]string{catalog.URL(spec.Replicas[self])})
+func (c *child) start(dir string) (*etcdserver.EtcdServer, error) {
+	self := slices.IndexFunc(c.Replicas, func(r recovery.Replica) bool { return r.ID == c.ID })
+	urls, err := types.NewURLs([]string{catalog.URL(c.Replicas[self])})
 	if err != nil {
 		return nil, err
 	}
-	name := spec.Replicas[self].Addr
+	name := c.Replicas[self].Addr
 	cfg := Settings(dir, name, types.URLsMap{name: urls}, serverLog())
-	cfg.ElectionTicks = int(spec.Timeouts.Election / tick)
+	cfg.ElectionTicks = int(c.Timeouts.Election / tick)
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
-	cfg.PeerTLSInfo = transport.TLSInfo{
-		CertFile: spec.CertFile, KeyFile: spec.KeyFile, TrustedCAFile: spec.CAFile, ServerName: trust.AnyNode,
-	}
+	// etcd's own TLS settings know nothing of withdrawals. With a name that no certificate has, they reach nobody.
+	cfg.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: c.CAFile, ServerName: "nobody.invalid"}
 	s, err := NewServer(cfg)
-	if err == nil {
-		s.Start()
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	if err := secureCalls(s, c.conns.secure); err != nil {
+		return nil, err
+	}
+	s.Start()
+	return s, nil
 }
 
 // defragment gives space back after a mass drop. It stops the member answering

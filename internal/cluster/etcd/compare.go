@@ -1,10 +1,10 @@
 package etcd
 
 import (
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -23,8 +23,10 @@ type comparer struct {
 	client *http.Client
 }
 
-func newComparer(g *guard, config *tls.Config) *comparer {
-	return &comparer{g, &http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: g.server.Cfg.ElectionTimeout()}}
+func newComparer(g *guard, conns *connTable) *comparer {
+	calls := &http.Transport{DialContext: (&net.Dialer{Timeout: conns.handshake}).DialContext}
+	conns.secure(calls)
+	return &comparer{g, &http.Client{Transport: calls, Timeout: g.server.Cfg.ElectionTimeout()}}
 }
 
 // ServeHTTP gives the tally of a revision.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-// A connTable knows who is on each connection, since those of gRPC and Raft last for ever.
+// A connTable knows who is on each connection, whichever end made it, since those of gRPC and Raft last for ever.
 type connTable struct {
 	id        *trust.Identity
 	handshake time.Duration
@@ -41,13 +42,30 @@ func (t *connTable) admit(conn *tls.Conn) error {
 	return t.id.Admit(peer)
 }
 
+// secure has a client refuse withdrawn certificates, and hang up on one when it is withdrawn.
+func (t *connTable) secure(client *http.Transport) {
+	config := t.id.Client(trust.AnyNode)
+	client.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		socket, err := client.DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(trackedConn{socket, t}, config)
+		if err := t.admit(conn); err != nil {
+			_ = conn.Close() // the handshake's error says more
+			return nil, err
+		}
+		return conn, nil
+	}
+}
+
 func (t *connTable) withdraw(w trust.Withdrawn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.id.Withdraw(w)
 	for conn, peer := range t.peers {
 		if t.id.Admit(peer) != nil {
-			_ = conn.(trackedConn).Conn.Close() // its server then closes the rest
+			_ = conn.(trackedConn).Conn.Close() // its server or client then closes the rest
 		}
 	}
 }

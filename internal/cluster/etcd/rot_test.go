@@ -76,6 +76,7 @@ func alone(dir, source string) Spec {
 // foundAlone runs such a founder in this process.
 func foundAlone(dir, source string) *etcdserver.EtcdServer {
 	c := &child{Spec: alone(dir, source)}
+	c.conns = newConnTable(must(c.Identity()), c.Timeouts.Dial)
 	s := must(c.apply(must(c.copyLog(dir))))
 	check(c.prove())
 	return s

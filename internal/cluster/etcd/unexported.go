@@ -1,19 +1,24 @@
 package etcd
 
 import (
+	"net/http"
 	"reflect"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 // This file has all that reaches into etcd and bbolt, where they have no hook for something that safety needs.
 
-// field returns the address of an unexported field. It panics if another version of the
-// library has renamed or retyped that, and so does every test that starts a member.
-func field[T any](structPointer any, name string) *T {
-	f := reflect.ValueOf(structPointer).Elem().FieldByName(name)
+// field returns the address of an unexported field, given a name for each level of nesting. It panics if
+// another version of the library has renamed or retyped that, and so does every test that starts a member.
+func field[T any](structPointer any, names ...string) *T {
+	f := reflect.ValueOf(structPointer).Elem()
+	for _, name := range names {
+		f = f.FieldByName(name)
+	}
 	return reflect.NewAt(f.Type(), f.Addr().UnsafePointer()).Interface().(*T)
 }
 
@@ -21,4 +26,25 @@ func field[T any](structPointer any, name string) *T {
 func replaceStore(s *etcdserver.EtcdServer, store mvcc.WatchableKV) {
 	*field[mvcc.WatchableKV](s, "kv") = store
 	*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier()
+}
+
+// secureCalls has a server that has yet to start make its TLS connections to other members with secure.
+func secureCalls(s *etcdserver.EtcdServer, secure func(*http.Transport)) error {
+	raft := (*field[rafthttp.Transporter](s, "r", "transport")).(*rafthttp.Transport)
+	// It has begun to dial, so it is made afresh.
+	raft.Stop()
+	if err := raft.Start(); err != nil {
+		return err
+	}
+	for _, calls := range []*http.RoundTripper{
+		field[http.RoundTripper](raft, "streamRt"), field[http.RoundTripper](raft, "pipelineRt"), field[http.RoundTripper](s, "peerRt"),
+	} {
+		secure((*calls).(*http.Transport))
+	}
+	for _, m := range s.Cluster().Members() {
+		if m.ID != s.MemberID() {
+			raft.AddPeer(m.ID, m.PeerURLs)
+		}
+	}
+	return nil
 }

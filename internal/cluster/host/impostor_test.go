@@ -2,14 +2,12 @@ package host_test
 
 import (
 	"crypto/tls"
-	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
-	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 func TestRaftSendsNothingToAWithdrawnCertificate(t *testing.T) {
@@ -33,21 +31,28 @@ func TestRaftSendsNothingToAWithdrawnCertificate(t *testing.T) {
 		port, err = net.Listen("tcp", c.nodes[1].CatalogAddr)
 		return err == nil
 	})
-	called := make(chan error, 1)
-	old := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/raft") {
-			select {
-			case called <- fmt.Errorf("a member sent it %s %s", r.Method, r.URL.Path):
-			default:
+	var refusals, calls atomic.Int64
+	old := &http.Server{
+		ReadHeaderTimeout: time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+		Handler:           http.HandlerFunc(func(http.ResponseWriter, *http.Request) { calls.Add(1) }),
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state != http.StateClosed {
+				return
 			}
-		}
-	})}
-	defer old.Close()
-	go func() { _ = old.Serve(tls.NewListener(port, c.identity(1, 0).Server())) }()
-	var broken error
-	select {
-	case broken = <-called:
-	case <-time.After(30 * time.Second):
+			// Nodes dial it too, and ask for HTTP/2.
+			if handshake := conn.(*tls.Conn).ConnectionState(); !handshake.HandshakeComplete && handshake.NegotiatedProtocol == "" {
+				refusals.Add(1)
+			}
+		},
 	}
-	knownbug.Expect(t, "the catalog's members call a withdrawn node", broken)
+	defer old.Close()
+	config := c.identity(1, 0).Server()
+	config.NextProtos = []string{"h2"}
+	go func() { _ = old.Serve(tls.NewListener(port, config)) }()
+	// Each of the three members tries about twenty times a second.
+	c.await("the members to dial", func() bool { return refusals.Load() >= 200 || calls.Load() > 0 })
+	if calls.Load() > 0 {
+		t.Error("a member sent it a request")
+	}
 }

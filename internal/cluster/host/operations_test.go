@@ -136,7 +136,7 @@ func TestWithdrawnCertificatesOpenNothing(t *testing.T) {
 	}
 }
 
-// Raft's own calls check no withdrawal, so they must have no reason to go to the old machine.
+// A member may be late to hear of a withdrawal, so Raft's calls must have no reason to go to the old machine.
 func TestAReplacedMemberLeavesRaftWithItsCertificate(t *testing.T) {
 	t.Parallel()
 	c, ctx := newCluster(t, 4), t.Context()

@@ -24,8 +24,8 @@ func lacks(r recovery.Roster, nodes []member.Node) bool {
 	return !maps.Equal(r.Withdrawn, r.Withdrawn.With(withdrawn(nodes)))
 }
 
-// ousted returns a replica of a node that has been replaced since the roster was written. Raft's own
-// calls check no withdrawal, so the old machine could answer as that replica for as long as it has an address.
+// ousted returns a replica of a node that has been replaced since the roster was written. Members
+// hear of a withdrawal one by one, and until then the old machine could answer as that replica if it has an address.
 func ousted(r recovery.Roster, view *member.View, c recovery.Cluster) (recovery.Replica, bool) {
 	for _, replica := range c.Replicas {
 		if node := replica.Node(); replica.Addr != "" && view.Node(node).Generation > r.Withdrawn[node] && !view.Live(node) {
