@@ -8,7 +8,7 @@
 
 **Cost.** One small write in two copies when an ingest begins or is resumed, and one for each such batch, after its samples. So an ingest can't begin if even the disks' reserve is gone. Bringing one back reads it twice. A field in the record, and the meaning of some bits of file names.
 
-**Limits.** An ingest that an earlier release began has no notes. Notes are in no group, so until they are in `lost+found` nothing repairs or drains them. If one batch was written twice with different samples, nothing shows which was acknowledged, and it comes back as a gap.
+**Limits.** An ingest that an earlier release began has no notes. Notes are in no group, so nothing repaired or drained them until [a later fix](open-ingests-notes-are-not-repaired.md). If one batch was written twice with different samples, nothing shows which was acknowledged, and it comes back as a gap.
 
 **What failed.** Notes first took their turn among the segments as pages do. That moved the pages, and so changed which groups a rebalance picks: it split a scan in a third of the runs of its test. Notes now go to random segments, but a rebalance's moves of whole groups still know nothing of scans.
 

@@ -103,6 +103,7 @@ func (j *janitor) census(ctx context.Context) error {
 		return err
 	}
 	j.counted = troubles
+	j.notes.unwalked.Store(true)
 	for _, e := range stamps {
 		if node, roster := version.NumberIn(e.Key), j.files.Roster(); !roster.IsLive(node) && !roster.Is(node, member.Removed) {
 			continue // it went down meanwhile

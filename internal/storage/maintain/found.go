@@ -146,7 +146,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 			best[id] = v
 		}
 	}
-	openings := map[identity]segment.Name{}
+	openings := map[identity]map[segment.Name]*source{}
 	for name, file := range files {
 		src, err := k.readFound(ctx, file)
 		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
@@ -156,22 +156,20 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		}
 		if id := (identity{src.Ref(), src.Created}); !src.Open {
 			offer(name, src)
-		} else if name.Serial > openings[id].Serial {
-			openings[id] = name
+		} else if src.page.Pieces = nil; openings[id] == nil { // its batches are read again if they are needed
+			openings[id] = map[segment.Name]*source{name: src}
+		} else {
+			openings[id][name] = src
 		}
 	}
-	for id, name := range openings {
+	for id, notes := range openings {
 		if closed, ok := best[id]; ok && closed.MissingRows == 0 {
 			continue
 		}
-		src, err := k.readFound(ctx, files[name])
-		if err == nil {
-			src, err = k.gatherBatches(ctx, src, false)
-		}
-		if err == nil {
-			offer(name, src)
-		} else if !errors.Is(err, errs.NotFound) {
+		if name, src, err := k.fullestOf(ctx, notes); err != nil {
 			return api.Found{}, err
+		} else if src != nil {
+			offer(name, src)
 		}
 	}
 	versions := slices.AppendSeq([]api.FoundVersion{}, maps.Values(best))

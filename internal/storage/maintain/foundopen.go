@@ -14,27 +14,55 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// gatherBatches returns the source that is an ingest which never closed, given the note that has its record.
+// fullestOf returns an ingest that never closed, and the one of its full notes to bring it back by. That is the one whose
+// pages reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
+func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (name segment.Name, best *source, _ error) {
+	names := slices.SortedFunc(maps.Keys(notes), func(a, b segment.Name) int {
+		return cmp.Or(cmp.Compare(notes[b].pagedTo(), notes[a].pagedTo()), cmp.Compare(b.Serial, a.Serial))
+	})
+	for _, note := range slices.CompactFunc(names, func(a, b segment.Name) bool { return notes[a].pagedTo() == notes[b].pagedTo() }) {
+		src, err := k.gatherBatches(ctx, notes[note], false)
+		switch {
+		case errors.Is(err, errs.NotFound):
+		case err != nil || k.missingRows(ctx, src) == 0:
+			return note, src, err
+		case best == nil:
+			name, best = note, src
+		}
+	}
+	return name, best, nil
+}
+
+// gatherBatches returns the source that is an ingest which never closed, given one of its full notes.
 // It has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing.
 func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool) (*source, error) {
-	in := opening.Ingest
+	in, paged := opening.Ingest, opening.pagedTo()
+	folded := (paged - in.Base + in.BatchSamples - 1) / in.BatchSamples
 	files, _, err := k.lostEverywhere(ctx, &in.Writer)
 	if err != nil {
 		return nil, err
 	}
 	tries := map[int64][][]replica.Piece{} // by index; a batch that was sent again may have been written again
 	for name, file := range files {
-		pieces, err := k.batchIn(ctx, &opening.Record, name, file)
+		pieces, err := k.batchesIn(ctx, &opening.Record, name, file)
 		if err != nil {
 			return nil, err
-		} else if len(pieces) > 0 {
-			index := (pieces[0].Box.From - in.Base) / in.BatchSamples
-			tries[index] = append(tries[index], pieces)
+		}
+		batches := map[int64][]replica.Piece{}
+		for _, p := range pieces {
+			if index := (p.Box.From - in.Base) / in.BatchSamples; p.Box.From >= paged {
+				batches[index] = append(batches[index], p)
+			}
+		}
+		for index, batch := range batches {
+			if !slices.ContainsFunc(tries[index], func(try []replica.Piece) bool { return slices.EqualFunc(try, batch, sameFiles) }) {
+				tries[index] = append(tries[index], batch)
+			}
 		}
 	}
 	v := &version.Version{Record: opening.Record, Groups: opening.groups, Held: &version.Holding{Tree: opening.page.Children}}
 	for _, index := range slices.Sorted(maps.Keys(tries)) {
-		if index-int64(len(v.Tail)) > int64(version.MostHoles(len(v.Tail))) {
+		if index-folded-int64(len(v.Tail)) > int64(version.MostHoles(len(v.Tail))) {
 			break
 		}
 		pieces, err := k.agreedBatch(ctx, opening, tries[index], summed)
@@ -44,7 +72,7 @@ func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool
 			v.Tail = append(v.Tail, version.Batch{Index: index, Pieces: pieces})
 		}
 	}
-	if len(v.Tail) == 0 {
+	if folded == 0 && len(v.Tail) == 0 {
 		return nil, errs.NotFound.Errorf("lost+found has no batch of %s", v.Ref())
 	}
 	src, err := unfinished(v)
@@ -55,8 +83,15 @@ func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool
 	return src, err
 }
 
-// batchIn returns the pieces of the batch that a file is or describes, if any.
-func (k *Keeper) batchIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
+func sameFiles(a, b replica.Piece) bool { return slices.Equal(a.Copies, b.Copies) }
+
+// pagedTo returns the sample at which the pages that a full note lists end.
+func (src *source) pagedTo() int64 {
+	return max(src.Ingest.Base, (&manifest.Page{Children: src.page.Children}).Totals().To)
+}
+
+// batchesIn returns the pieces of the batches that a file is or describes, if any.
+func (k *Keeper) batchesIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
 	if p, ok := r.PlainBatch(name, file.Size); ok {
 		p.Copies = []replica.Copy{file.Copies[0], file.Copies[len(file.Copies)-1]}
 		return []replica.Piece{p}, nil

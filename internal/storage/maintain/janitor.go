@@ -32,6 +32,7 @@ func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leade
 // janitor has the duties that no node can do for its own files.
 type janitor struct {
 	*Keeper
+	notes *noteKeeper
 	// tried holds when the work for each mark last failed.
 	tried sync.Map
 	// counted is the nodes that were in trouble at the last census.
@@ -76,7 +77,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		done, deferred := true, out
+		done, deferred := j.notes.triedTo.Load() >= started.Rev, out
 		for _, b := range backlogs {
 			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, node)
 			deferred = deferred || slices.Contains(b.Deferred, node) // that node's news of who is out may differ

@@ -25,6 +25,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -75,13 +76,14 @@ type Keeper struct {
 	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
 	hopeless *lru.Cache[segment.Name, time.Time]
 	// copied has the names of the files that were lately restored here, by their first names.
-	copied   *lru.Cache[replica.Copy, segment.Name]
-	repairer repairer
-	lost     lostKeeper
-	restored sync.Map      // of replica.Copy: the files that are being restored here
-	leaving  sync.Map      // of share: those that are being handed over
-	gifts    sync.Map      // of share to gift: those that a move has no more need of
-	tidying  chan struct{} // full during a round
+	copied    *lru.Cache[replica.Copy, segment.Name]
+	fullNotes *lru.Cache[signal.Ref, fullNote]
+	repairer  repairer
+	lost      lostKeeper
+	restored  sync.Map      // of replica.Copy: the files that are being restored here
+	leaving   sync.Map      // of share: those that are being handed over
+	gifts     sync.Map      // of share to gift: those that a move has no more need of
+	tidying   chan struct{} // full during a round
 }
 
 // New returns a Keeper, which does no background work until Run.
@@ -92,6 +94,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
+	k.fullNotes, _ = lru.New[signal.Ref, fullNote](1 << 16)
 	return k
 }
 
@@ -105,6 +108,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
 	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
+	mux.Handle("POST "+unlabelledPath, rpc.JSON(k.unlabelledHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
 	mux.Handle("POST "+takeLostPath, rpc.JSON(k.takeLost))
@@ -130,10 +134,11 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack*slack, "collecting files", (&collector{Keeper: k}).step) })
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
-		j := &janitor{Keeper: k}
+		j := &janitor{Keeper: k, notes: newNoteKeeper(k)}
 		all := map[string]func(context.Context) error{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
+			"renewing the notes of open ingests": j.notes.step,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup

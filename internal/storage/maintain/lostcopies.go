@@ -42,12 +42,18 @@ type lostPass struct {
 	losses   int64  // the sum of the segments' Losses
 }
 
+// troublesOf sums up the state and failed segments of some nodes.
+func (k *Keeper) troublesOf(nodes []int) (troubles string) {
+	for _, node := range nodes {
+		n := k.versions.Members.Node(node)
+		troubles += fmt.Sprint(node, n.State, n.Failed, ";")
+	}
+	return troubles
+}
+
 func (l *lostKeeper) due() (pass lostPass, due bool) {
 	pass.troubled, pass.starts = l.troubled(), l.repairer.lastStart()
-	for _, node := range pass.troubled {
-		n := l.versions.Members.Node(node)
-		pass.roster += fmt.Sprint(node, n.State, n.Failed, ";")
-	}
+	pass.roster = l.troublesOf(pass.troubled)
 	for _, seg := range l.files.Local() {
 		pass.losses += seg.Losses()
 	}

@@ -71,7 +71,8 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 			return false, nil
 		}
 	}
-	return true, nil
+	err = k.renewNotes(ctx)
+	return err == nil, err
 }
 
 // holdsMissing reports whether a node that answers has, under any name, a file that one of its homes lacks, or might have.

@@ -13,19 +13,23 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// acceptLoss restarts every node on a backup, as after a restore with loss, and waits until they have sorted their files.
+// acceptLoss restarts the running nodes on a backup, as after a restore with loss, and waits until they have sorted their files.
 func (c *cluster) acceptLoss(backup []catalog.Entry) {
+	var nodes []int
+	for _, s := range c.running() {
+		nodes = append(nodes, s.Node)
+		c.halt(s.Node)
+	}
 	c.setCatalog(backup)
 	c.commit(catalog.DeletePrefix("table/live/"), catalog.Put(catalog.RestoredKey, []byte("5")), version.NewEpoch())
-	for node := range c.stores {
+	for _, node := range nodes {
 		c.boot(node)
 	}
-	c.run().found()
+	c.run(nodes...).found()
 }
 
 func (c *cluster) purge(name string) { c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0))) }
@@ -280,17 +284,7 @@ func TestTheBatchesOfAnIngestThatNeverClosedComeBack(t *testing.T) {
 func TestAnIngestsNotesGoWhenItCloses(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), small(1)
-	notes := func() (count int) {
-		c.chores()
-		for _, disk := range c.disks {
-			c.must(disk.Walk("", func(text string) {
-				if name := new(segment.Name); name.UnmarshalText([]byte(text)) == nil && version.IsNote(*name) {
-					count++
-				}
-			}))
-		}
-		return count
-	}
+	notes := func() int { c.chores(); return len(c.notes()) }
 	c.paired("x", src)
 	if count := notes(); count != replica.Copies {
 		t.Errorf("four plain batches have %d files of notes", count)

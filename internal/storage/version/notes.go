@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -13,6 +14,7 @@ import (
 // An open ingest has no top page, so its files describe it in case the catalog is lost. A note is a page that no manifest
 // lists, and that is kept while its owner is open. One note has the record. A plain batch needs none, since its file's
 // name has its index and all else follows from its size. Any other batch has a note that lists its pieces.
+// A full note has the record and every batch up to some moment, and so stands in for all earlier notes.
 const (
 	// A note's serial number is these bits and a random number. They include TopBit.
 	noteBits = 0xffffff << 40
@@ -23,33 +25,48 @@ const (
 // IsNote reports whether a file is a note.
 func IsNote(name segment.Name) bool { return name.Serial&noteBits == noteBits }
 
-// NoteOpening writes the note that has an open ingest's record, and the pieces from before its first batch.
+// IsNoted reports whether a version is an open ingest that has notes.
+func (r *Record) IsNoted() bool { return r.Open && r.Ingest != nil && r.Ingest.Noted }
+
+// FullNote returns the note that has an open ingest's record, its pages, and those batches of its tail that are not plain.
+func (v *Version) FullNote() ([]byte, error) {
+	record, err := json.Marshal(&v.Record)
+	page := pageOf(v.Held.Tree, slices.DeleteFunc(slices.Clone(v.Tail), func(b Batch) bool { return v.isPlain(b.Pieces) }))
+	page.Note = record
+	return page.Encode(), err
+}
+
+// NoteOpening writes the full note of an ingest that has just begun, or been resumed.
 func (s *Store) NoteOpening(ctx context.Context, v *Version) error {
-	if !v.Ingest.Noted || v.Held.Folded > 0 {
+	if !v.IsNoted() {
 		return nil
 	}
-	record, err := json.Marshal(&v.Record)
-	if err != nil {
-		return err
+	data, err := v.FullNote()
+	if err == nil {
+		_, err = s.WriteNote(ctx, v.Ingest.Writer, data)
 	}
-	return s.writeNote(ctx, v.Ingest.Writer, &manifest.Page{Note: record, Children: v.Held.Tree})
+	return err
 }
 
 // NoteBatch writes a batch's note, if it needs one.
 func (s *Store) NoteBatch(ctx context.Context, r *Record, pieces []replica.Piece) error {
-	if !r.Ingest.Noted {
+	if !r.Ingest.Noted || r.isPlain(pieces) {
 		return nil
 	}
-	for _, c := range pieces[0].Copies {
-		if _, plain := r.PlainBatch(c.File, pieces[0].Size); !plain {
-			return s.writeNote(ctx, r.Ingest.Writer, &manifest.Page{Pieces: pieces})
-		}
-	}
-	return nil
+	_, err := s.WriteNote(ctx, r.Ingest.Writer, (&manifest.Page{Pieces: pieces}).Encode())
+	return err
 }
 
-func (s *Store) writeNote(ctx context.Context, owner uint64, page *manifest.Page) error {
-	name, data := segment.Name{Owner: owner, Serial: noteBits | rand.Uint64()}, page.Encode()
+func (r *Record) isPlain(batch []replica.Piece) bool {
+	return !slices.ContainsFunc(batch[0].Copies, func(c replica.Copy) bool {
+		_, plain := r.PlainBatch(c.File, batch[0].Size)
+		return !plain
+	})
+}
+
+// WriteNote stores an encoded note on two nodes.
+func (s *Store) WriteNote(ctx context.Context, owner uint64, data []byte) (replica.Piece, error) {
+	name := segment.Name{Owner: owner, Serial: noteBits | rand.Uint64()}
 	// Other pages go round the segments. If notes took every other turn, those would go to only half of them.
 	var to replica.Target
 	roster := s.Files.Roster()
@@ -65,8 +82,7 @@ func (s *Store) writeNote(ctx context.Context, owner uint64, page *manifest.Page
 			break
 		}
 	}
-	_, err := s.Files.Write(ctx, segment.Essential, name, replica.Blob(int64(len(data))), data, to)
-	return err
+	return s.Files.Write(ctx, segment.Essential, name, replica.Blob(int64(len(data))), data, to)
 }
 
 // BatchName returns an unused name for a piece of one of an open ingest's batches.
