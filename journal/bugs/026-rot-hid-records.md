@@ -20,7 +20,7 @@ for a high bit in a page's overflow count, and a cursor loops for ever in a rott
 **Cost.** A founder reads its records twice and rewrites them, where it copied a file and read once. With a million records a recovery took 29 s against 17, and a rejoin 7.4 s against 4.9 (`BenchmarkMillionKeys`, one run each, on a busy machine). One new key among etcd's settings, which earlier releases ignore.
 
 **Limits.** A database that no member of this release has run on has no tally, so records already hidden at the upgrade are not missed. The changes of the last 50 ms before a cut are
-checked only for gaps and against the log. A running leader [does not notice](leader-misses-rot-in-a-pages-length.md) rot in a page's overflow count, and members that copy its file may fail, until another leads.
+checked only for gaps and against the log. Rot in a page's overflow count on a running leader needed [a later fix](leader-misses-rot-in-a-pages-length.md).
 
 **Tests.** `TestRotIsRefusedOrHarmless` flips bits in each kind of field, and 40 at random (it has passed with 1,500). The tester's script asks the log whether the rotten node was chosen to found.
 That was logged only on success, so a founder's failure is now logged with the same fields.

@@ -55,19 +55,14 @@ func (g *guard) current() *verified {
 	return nil
 }
 
-func (g *guard) mustVerify() *verified {
+func (g *guard) adopt() {
 	db := g.server.Backend()
 	c, err := verify(db)
 	if err != nil {
 		dieOfRot(err)
 	}
-	return &verified{db, []tally{c.tally}}
-}
-
-func (g *guard) adopt() {
-	v := g.mustVerify()
-	v.latest().save(v.db)
-	g.state.Store(v)
+	c.save(db)
+	g.state.Store(&verified{db, []tally{c.tally}})
 }
 
 // keepTally verifies each new database, and keeps its tally within a tick of its records.
@@ -113,6 +108,14 @@ func (g *guard) doubt() {
 	}
 }
 
+// scrub checks all that this member reads of its database, and if it leads, all that others read of the copies that it sends.
+func (g *guard) scrub() error {
+	if _, err := verify(g.server.Backend()); err != nil || !leads(g.server) {
+		return err
+	}
+	return verifyMembership(g.server)
+}
+
 // keepScrubbing verifies the database now and then, and when there is a doubt. A leader also does so for each
 // learner, since one that is sent a corrupt copy dies, and the next would be sent the same.
 func (g *guard) keepScrubbing() {
@@ -131,7 +134,9 @@ func (g *guard) keepScrubbing() {
 		case <-g.doubts:
 		}
 		began := monotonic.Now()
-		g.mustVerify()
+		if err := g.scrub(); err != nil {
+			dieOfRot(err)
+		}
 		time.Sleep(3 * time.Since(began)) // doubts that never end must not take a whole core
 	}
 }

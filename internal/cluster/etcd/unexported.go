@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"reflect"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -48,3 +50,9 @@ func secureCalls(s *etcdserver.EtcdServer, secure func(*http.Transport)) error {
 	}
 	return nil
 }
+
+// boltTx returns the transaction on the file that a read goes to, for all that is not in etcd's buffer.
+func boltTx(read backend.ReadTx) *bbolt.Tx { return *field[*bbolt.Tx](read, "tx") }
+
+// mappedFile returns the pages of the file as tx sees them, for as long as it is open. By then the file's name may be another's.
+func mappedFile(tx *bbolt.Tx) []byte { return (*field[[]byte](tx.DB(), "dataref"))[:tx.Size()] }

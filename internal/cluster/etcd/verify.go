@@ -2,10 +2,17 @@ package etcd
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -27,6 +34,7 @@ func (c *contents) revisionOf(key []byte) int64 { return c.written[xxh3.Hash128(
 
 // verify reads a whole database as a member that started on it would, and checks that:
 //
+//   - the file's pages form a sound tree;
 //   - each change is sealed, has the revision of its place, and can be found by that place;
 //   - no change is missing since the last compaction;
 //   - the records at the tally's revision add up to it;
@@ -36,6 +44,9 @@ func (c *contents) revisionOf(key []byte) int64 { return c.written[xxh3.Hash128(
 func verify(db backend.Backend) (*contents, error) {
 	tx := db.ConcurrentReadTx()
 	defer tx.RUnlock()
+	if err := checkPages(boltTx(tx)); err != nil {
+		return nil, err
+	}
 	want, err := readTally(tx)
 	if err != nil {
 		return nil, err
@@ -107,6 +118,29 @@ func (c *contents) apply(rev int64, change []byte, deletes, whole bool) error {
 		if c.written[id] = rev; kv.Lease != 0 {
 			c.leased[id] = kv.Lease
 		}
+	}
+	return nil
+}
+
+// verifyMembership checks the members and the version in a leader's database against those in its memory. It goes
+// by its memory, but a member that is sent a copy goes by that.
+func verifyMembership(s *etcdserver.EtcdServer) error {
+	describe := func(members []*membership.Member, version fmt.Stringer) string {
+		slices.SortFunc(members, func(a, b *membership.Member) int { return cmp.Compare(a.ID, b.ID) })
+		text := fmt.Sprint(version)
+		for _, m := range members {
+			text += fmt.Sprint(" ", m.ID, m.RaftAttributes)
+		}
+		return text
+	}
+	inMemory := func() string { return describe(s.Cluster().Members(), s.ClusterVersion()) }
+
+	want, db := inMemory(), schema.NewMembershipBackend(s.Logger(), s.Backend())
+	members, removed := db.MustReadMembersFromBackend()
+	maps.DeleteFunc(members, func(id types.ID, m *membership.Member) bool { return m.ID != id || removed[id] })
+	// If it has changed meanwhile, the database may have had either.
+	if got := describe(slices.Collect(maps.Values(members)), db.ClusterVersionFromBackend()); got != want && inMemory() == want {
+		return errs.Corrupt.Errorf("its membership is %s, and should be %s", got, want)
 	}
 	return nil
 }

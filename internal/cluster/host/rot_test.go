@@ -65,6 +65,17 @@ func TestARejoinDoesNotCopyTheLeadersRot(t *testing.T) {
 	}
 }
 
+// The leader's own reads are right, but no member that is sent its database can read the version in it.
+func TestALeaderWithARottenVersionLetsOthersRejoin(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.restart(0)
+	c.lead(0)
+	rotten := c.rot(0, "clusterVersion3.", len("clusterVersion3"))
+	c.restart(1)
+	c.awaitReplaced(0, rotten)
+}
+
 // A commit's conditions fail on the rotten member alone. As the leader it is asked for the outcome, and as a follower it is not.
 func TestAMemberWithARottenRevisionDoesNotGoItsOwnWay(t *testing.T) {
 	t.Parallel()

@@ -3,7 +3,6 @@ package etcd
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,9 +12,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -37,9 +36,10 @@ func sealedPut(key string, size int) *pb.PutRequest {
 
 // flip changes some bits of a byte of a file that is in use.
 func flip(path string, at int, bits byte) {
-	file := must(os.OpenFile(path, os.O_WRONLY, 0))
+	file, old := must(os.OpenFile(path, os.O_RDWR, 0)), []byte{0}
 	defer file.Close()
-	must(file.WriteAt([]byte{must(os.ReadFile(path))[at] ^ bits}, int64(at)))
+	must(file.ReadAt(old, int64(at)))
+	must(file.WriteAt([]byte{old[0] ^ bits}, int64(at)))
 }
 
 // A leader verifies its database for each new member, and must end if that member can't use the copy.
@@ -77,9 +77,57 @@ func TestALeaderNoticesRotInAPagesLength(t *testing.T) {
 	if out, _ := send(); !bytes.Contains(out, []byte("multiple references")) {
 		t.Fatalf("a member that is sent the rotten copy says: %s", out)
 	}
-	var broken error
 	if _, err := verify(s.Backend()); err == nil {
-		broken = errors.New("the leader finds its database sound, though no member can open a copy of it")
+		t.Error("the leader finds its database sound, though no member can open a copy of it")
 	}
-	knownbug.Expect(t, "rot on the catalog's leader can keep other members from rejoining", broken)
+}
+
+// Each bit is flipped under an open database, and put back.
+func TestRotInAnyPagesHeaderIsNoticed(t *testing.T) {
+	dir, _ := cutLog(t)
+	path := datadir.ToBackendFileName(dir)
+	db := backend.NewDefaultBackend(serverLog(), path)
+	defer db.Close()
+	must(verify(db))
+	file := must(os.ReadFile(path))
+	_, pages := aimedBits(file)
+	for _, at := range pages {
+		if at%int(binary.LittleEndian.Uint32(file[24:])) != 0 {
+			continue // it is inside a bucket's value
+		}
+		for bit := range 8 * headerBytes {
+			flip(path, at+bit/8, 1<<(bit%8))
+			if _, err := verify(db); err == nil {
+				t.Errorf("bit %d of the page at %d is not noticed", bit, at)
+			}
+			flip(path, at+bit/8, 1<<(bit%8))
+		}
+	}
+	must(verify(db))
+}
+
+// A leader has no use for these, but a member that is sent its database does.
+func TestALeaderNoticesRotInItsStoredMembership(t *testing.T) {
+	for what, text := range map[string]string{
+		"a member's id": `{"id":65536`, "a member's address": "https://127.0.0.1:1", "the version": "clusterVersion3",
+	} {
+		t.Run(what, func(t *testing.T) {
+			s, path := runAlone(t)
+			g := newGuard(s)
+			s.Backend().ForceCommit()
+			check(g.scrub())
+			file := must(os.ReadFile(path))
+			for at := range file {
+				if bytes.HasPrefix(file[at:], []byte(text)) { // the lowest bit of its last byte
+					flip(path, at+len(text)-1, 1)
+				}
+			}
+			// A read may have kept a copy of a small bucket, until the next commit.
+			must(s.Put(t.Context(), sealedPut("later", 0)))
+			s.Backend().ForceCommit()
+			if g.scrub() == nil {
+				t.Error("it finds its database sound")
+			}
+		})
+	}
 }
