@@ -141,12 +141,16 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	}
 	var short error
 	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+		links, err := k.lostLinks(ctx, chunk)
+		if err != nil {
+			return err
+		}
 		for i, p := range chunk.pieces {
-			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i]); err != nil {
+			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
 				return err
 			}
 			for role, c := range p.Copies {
-				if found := chunk.found[i][role]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], role)) {
+				if found := chunk.found[i][role]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], role, links[i])) {
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
 				}
 			}
@@ -156,8 +160,8 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	return cmp.Or(err, short)
 }
 
-// rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk can still be read. It then returns ErrRaced.
-func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition) error {
+// rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk, or a link in lost+found, can still be read. It then returns ErrRaced.
+func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition, links []replica.Copy) error {
 	roster, groups, g := k.files.Roster(), v.Groups, placement.GroupOf(p)
 	homes := groups.Of(g).Homes
 	if !replica.AllGone(found) || !k.versions.Unfit(roster, homes[0]) || !k.versions.Unfit(roster, homes[1]) {
@@ -167,19 +171,19 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 	for _, c := range p.Copies { // a disk that missed an upgrade has only the first name
 		p.Copies = append(slices.Clip(p.Copies), replica.Copy{Site: c.Site, File: c.File.First()})
 	}
-	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
+	p.Copies = slices.DeleteFunc(append(p.Copies, links...), func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
 	if readable := k.files.FetchSpan(ctx, segment.Background, p, segment.Span{To: 1}, make([]byte, 1)) == nil; !readable {
 		return nil
 	}
 	return k.versions.Resettle(ctx, g, groups.Of(g), v.OnSegments)
 }
 
-func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int) bool {
+func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int, links []replica.Copy) bool {
 	home := groups.Locate(p).Copies[role].Site
 	if k.versions.Unfit(k.files.Roster(), home) {
 		return false
 	}
-	file := offered{labelOf(p, version.HoldingID{}), groups.Anywhere(p).Copies, true}
+	file := offered{labelOf(p, version.HoldingID{}), append(groups.Anywhere(p).Copies, links...), true}
 	reply, err := k.send(ctx, offer{Group: placement.GroupOf(p), To: home, Role: role, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

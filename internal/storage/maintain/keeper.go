@@ -78,12 +78,14 @@ type Keeper struct {
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied    *lru.Cache[replica.Copy, segment.Name]
 	fullNotes *lru.Cache[signal.Ref, fullNote]
-	repairer  repairer
-	lost      lostKeeper
-	restored  sync.Map      // of replica.Copy: the files that are being restored here
-	leaving   sync.Map      // of share: those that are being handed over
-	gifts     sync.Map      // of share to gift: those that a move has no more need of
-	tidying   chan struct{} // full during a round
+	// lostTops has what the top pages in lost+found were found to list.
+	lostTops *lru.Cache[segment.Name, rowsOf]
+	repairer repairer
+	lost     lostKeeper
+	restored sync.Map      // of replica.Copy: the files that are being restored here
+	leaving  sync.Map      // of share: those that are being handed over
+	gifts    sync.Map      // of share to gift: those that a move has no more need of
+	tidying  chan struct{} // full during a round
 }
 
 // New returns a Keeper, which does no background work until Run.
@@ -95,6 +97,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	k.fullNotes, _ = lru.New[signal.Ref, fullNote](1 << 16)
+	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)
 	return k
 }
 
@@ -110,6 +113,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
 	mux.Handle("POST "+unlabelledPath, rpc.JSON(k.unlabelledHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
+	mux.Handle("POST "+lostLinksPath, rpc.JSON(k.lostLinksHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
 	mux.Handle("POST "+takeLostPath, rpc.JSON(k.takeLost))
 	mux.Handle("POST "+lostSparesPath, rpc.JSON(k.lost.sparesHere))

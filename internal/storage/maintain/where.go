@@ -85,10 +85,9 @@ func (k *Keeper) locate(ctx context.Context, groups *placement.Groups, pieces []
 	return ctx.Err()
 }
 
-// piecesOf yields a source's pieces, as locate leaves them.
-func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Piece, error] {
-	groups, top := src.groups, src.page
-	open := func(file replica.Piece) (*manifest.Page, error) {
+// openAnywhere reads pages wherever locate finds them.
+func (k *Keeper) openAnywhere(ctx context.Context, groups *placement.Groups) manifest.Opener {
+	return func(file replica.Piece) (*manifest.Page, error) {
 		located := []replica.Piece{file}
 		if err := k.locate(ctx, groups, located); err != nil {
 			return nil, err
@@ -99,10 +98,14 @@ func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Pi
 		}
 		return manifest.Decode(data)
 	}
+}
+
+// piecesOf yields a source's pieces, as locate leaves them.
+func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Piece, error] {
 	return func(yield func(replica.Piece, error) bool) {
-		for pieces, err := range manifest.Chunks(top.All(open), version.Chunk) {
+		for pieces, err := range manifest.Chunks(src.page.All(k.openAnywhere(ctx, src.groups)), version.Chunk) {
 			if err == nil {
-				err = k.locate(ctx, groups, pieces)
+				err = k.locate(ctx, src.groups, pieces)
 			}
 			if err != nil {
 				yield(replica.Piece{}, err)

@@ -39,6 +39,20 @@ func (s *Segment) Lost() (map[Name]int64, error) {
 	return files, err
 }
 
+// LostLinks returns the files in lost+found that were written under some names. It leaves out any that the disk can't list.
+func (s *Segment) LostLinks(firsts []Name) (links []Name) {
+	wanted := map[Name]bool{}
+	for _, name := range firsts {
+		wanted[name] = true
+	}
+	_ = s.walkLost(func(name Name) {
+		if wanted[name.First()] {
+			links = append(links, name)
+		}
+	})
+	return links
+}
+
 // AnyLost reports whether lost+found may have a file.
 func (s *Segment) AnyLost() (some bool) {
 	err := s.walkLost(func(Name) { some = true })

@@ -46,7 +46,8 @@ func New(c Config) *Store {
 	versions := version.New(version.Config{
 		Node: c.Node, Catalog: c.Catalog, Members: c.Members, Clock: c.Clock, Files: replica.New(c.Config), Pace: c.Pace, Leaf: c.Leaf,
 	})
-	return &Store{versions, read.New(versions), ingest.New(versions), maintain.New(versions, c.Peers, upgrade.Decode), upgrade.New(versions)}
+	keeper := maintain.New(versions, c.Peers, upgrade.Decode)
+	return &Store{versions, read.New(versions), ingest.New(versions), keeper, upgrade.New(versions, keeper.ListedInLost)}
 }
 
 // Routes adds the calls that other nodes make.

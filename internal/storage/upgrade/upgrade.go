@@ -30,13 +30,20 @@ import (
 // Upgrader converts versions.
 type Upgrader struct {
 	versions *version.Store
-	done     bool
-	due      time.Time // of the next pass, after one that failed
+	// listedInLost returns a version's pieces as a manifest in lost+found lists them, or nil.
+	listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)
+
+	done bool
+	due  time.Time // of the next pass, after one that failed
+	// left is the versions that could not be converted at the last pass, or nil before the first.
+	left []signal.Ref
+	// completedBut is how many were left when completeAll last succeeded, or 0.
+	completedBut int
 }
 
 // New returns an Upgrader, and has versions use it.
-func New(versions *version.Store) *Upgrader {
-	u := &Upgrader{versions: versions}
+func New(versions *version.Store, listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)) *Upgrader {
+	u := &Upgrader{versions: versions, listedInLost: listedInLost}
 	versions.Upgrade = u.convert
 	return u
 }
@@ -53,7 +60,13 @@ func (u *Upgrader) Step(ctx context.Context) error {
 		return err
 	}
 	// A version that can't be converted yet must not hold up the others.
-	if err := errors.Join(u.convertAll(ctx), u.completeAll(ctx)); err != nil {
+	if err = u.convertAll(ctx); len(u.left) == 0 || len(u.left) != u.completedBut {
+		incomplete := u.completeAll(ctx)
+		if err = errors.Join(err, incomplete); incomplete == nil {
+			u.completedBut = len(u.left)
+		}
+	}
+	if err != nil {
 		u.due = monotonic.Now().Add(retryPaces * s.Pace)
 		return err
 	}
@@ -63,21 +76,45 @@ func (u *Upgrader) Step(ctx context.Context) error {
 	return s.Commit(ctx, nil, catalog.Put(completedKey, nil))
 }
 
+// convertAll tries every version that is left. Only the first pass walks the records.
 func (u *Upgrader) convertAll(ctx context.Context) error {
 	const width = 16
 	s := u.versions
 	done, err := s.Upgraded(ctx)
-	if done || err != nil {
+	if err != nil {
 		return err
+	} else if done {
+		u.left = nil
+		return nil
 	}
+	if u.left == nil {
+		var old []signal.Ref
+		for r, err := range s.Records(ctx, "") {
+			if err != nil {
+				return err
+			} else if r.Format != version.Format {
+				old = append(old, r.Ref())
+			}
+		}
+		u.left = old
+	}
+	failures := make([]error, len(u.left))
 	var group errgroup.Group
 	group.SetLimit(width)
-	for r, unread := range s.Records(ctx, "") {
-		if err = unread; err == nil && r.Format != version.Format {
-			group.Go(func() error { return version.UntilSettled(ctx, func() error { return u.convert(ctx, r.Ref()) }) })
+	for i, ref := range u.left {
+		group.Go(func() error {
+			failures[i] = version.UntilSettled(ctx, func() error { return u.convert(ctx, ref) })
+			return failures[i]
+		})
+	}
+	err = group.Wait()
+	left := []signal.Ref{}
+	for i, ref := range u.left {
+		if failures[i] != nil {
+			left = append(left, ref)
 		}
 	}
-	if err := errors.Join(err, group.Wait()); err != nil {
+	if u.left = left; err != nil {
 		return err
 	}
 	return s.Commit(ctx, nil, catalog.Put(version.UpgradedKey, nil))
@@ -103,19 +140,32 @@ type old struct {
 	batches []version.Batch
 }
 
-func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
-	o := &old{Version: v}
-	if file := v.Manifest; file.Size > 0 {
-		data := make([]byte, file.Size)
-		if err := u.versions.Files.FetchRows(ctx, segment.Job, file, file, data); err != nil {
-			return nil, fmt.Errorf("the list of the rows of %s is unavailable, so start its nodes, or purge it and ingest the original: %w", v.Ref(), err)
-		}
-		_, page, err := Decode(data)
-		if err != nil {
-			return nil, fmt.Errorf("reading the list of the rows of %s: %w", v.Ref(), err)
-		}
-		o.listed = page.Pieces
+// list returns the pieces of a version's manifest. If that is out of reach, the one that an earlier conversion wrote may be in lost+found.
+func (u *Upgrader) list(ctx context.Context, v *version.Version) ([]replica.Piece, error) {
+	file := v.Manifest
+	if file.Size == 0 {
+		return nil, nil
 	}
+	data := make([]byte, file.Size)
+	if unread := u.versions.Files.FetchRows(ctx, segment.Job, file, file, data); unread != nil {
+		if pieces, err := u.listedInLost(ctx, &v.Record); pieces != nil || err != nil {
+			return pieces, err
+		}
+		return nil, fmt.Errorf("the list of the rows of %s is unavailable, so start its nodes, or purge it and ingest the original: %w", v.Ref(), unread)
+	}
+	_, page, err := Decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("reading the list of the rows of %s: %w", v.Ref(), err)
+	}
+	return page.Pieces, nil
+}
+
+func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
+	listed, err := u.list(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	o := &old{Version: v, listed: listed}
 	var entries []catalog.Entry // nothing adds to them any more
 	for e, err := range u.versions.Catalog.All(ctx, version.OldBatchesOf(v.Ref()), catalog.ListOptions{}) {
 		if err != nil {
@@ -123,7 +173,6 @@ func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
 		}
 		entries = append(entries, e)
 	}
-	var err error
 	o.batches, err = version.DecodeBatches(entries)
 	return o, err
 }
