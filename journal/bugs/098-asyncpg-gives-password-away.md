@@ -7,5 +7,5 @@
   obeys those even in a root. Connection strings from before name that file, so they are protected too.
 - **Rejected.** A revocation list needs serial numbers that were never recorded, an authority that may sign lists, and a new connection string.
 - **Cost.** Users need the new `ca.pem` after each `cluster remove` or `replace`. It grows by one subject for each removed node or withdrawn generation. Nodes do no more work, and no protocol changes.
-- **What remains.** A copy of the user's directory knows only the withdrawals from before it was made. Go ignores such constraints, so pgx still relies on channel binding.
-- **Test.** `TestOpenSSLRefusesWithdrawnNodes`.
+- **What remains.** A copy of the user's directory knows only the withdrawals from before it was made. Go ignores constraints on subjects, so pgx needed [more](sql-clients-believe-a-withdrawn-node.md).
+- **Test.** `TestSQLClientsRefuseWithdrawnNodes`.

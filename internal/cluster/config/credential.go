@@ -74,8 +74,8 @@ func OpenCredential(dir string) (*Credential, error) {
 
 // URL returns a PostgreSQL connection string, password included, that has a client try some nodes in turn.
 // They are in the query, the one form that libpq, pgx and SQLAlchemy all read.
-// Clients that use OpenSSL refuse the withdrawn certificates that nodesCertFile excludes. Channel binding keeps
-// libpq and pgx from giving any such node the password.
+// Clients refuse the withdrawn certificates that nodesCertFile excludes. If that file is old, channel binding
+// still keeps libpq and pgx from giving such a node the password.
 func (c *Credential) URL(nodes ...Address) string {
 	var hosts, ports []string
 	for _, node := range nodes {

@@ -174,5 +174,12 @@ func (c *Cluster) certForUsers() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nodes.Excluding(withdrawnOf(c.Nodes))
+	withdrawn, issued := withdrawnOf(c.Nodes), map[int][]byte{}
+	for node := range withdrawn {
+		issued[node], err = os.ReadFile(filepath.Join(c.NodeDir(node), nodeCertFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return nodes.Excluding(withdrawn, issued)
 }

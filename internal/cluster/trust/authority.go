@@ -24,8 +24,20 @@ import (
 // will do, check it instead of an address.
 const AnyNode = "node.chirpdb"
 
-// NodeName is the name that only one node's certificate has.
+// NodeName is the subject of one node's certificates.
 func NodeName(node int) string { return fmt.Sprintf("%d.%s", node, AnyNode) }
+
+// generationName is the DNS name that only one generation of a node's certificates has, so that Excluding can single it out.
+// Releases up to 0.3.0.dev0 gave every generation the name of the first.
+func generationName(node, generation int) string {
+	if generation == 0 {
+		return NodeName(node)
+	}
+	return fmt.Sprintf("%d.%s", generation, successorsDomain(node))
+}
+
+// successorsDomain has the names of all of a node's generations but the first.
+func successorsDomain(node int) string { return fmt.Sprintf("%d.successor.chirpdb", node) }
 
 // Pair is a certificate and its private key, both in PEM.
 type Pair struct{ Cert, Key []byte }
@@ -46,7 +58,7 @@ func NewAuthority(name string) (Authority, error) {
 func (a Authority) IssueNode(node, generation int, hosts ...string) (Pair, error) {
 	cert := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: NodeName(node), SerialNumber: strconv.Itoa(generation)},
-		DNSNames:    []string{NodeName(node), AnyNode},
+		DNSNames:    []string{generationName(node, generation), AnyNode},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

@@ -13,34 +13,45 @@ import (
 	"strconv"
 )
 
-// These are the name constraints of RFC 5280, section 4.2.1.10, as far as they exclude subjects.
+// These are the name constraints of RFC 5280, section 4.2.1.10, as far as they exclude names.
 type (
 	nameConstraints struct {
 		Excluded []subtree `asn1:"tag:1"`
 	}
-	// subtree is every subject that starts with Base.
+	// subtree has one of its fields. It is a domain, or every subject that starts with Subject.
 	subtree struct {
-		Base pkix.RDNSequence `asn1:"explicit,tag:4"`
+		Domain  string           `asn1:"optional,ia5,tag:2"`
+		Subject pkix.RDNSequence `asn1:"optional,explicit,tag:4"`
 	}
 )
 
 var nameConstraintsOID = asn1.ObjectIdentifier{2, 5, 29, 30}
 
-// Excluding returns a certificate of the nodes' authority that does not vouch for withdrawn certificates. It is for clients
-// that use OpenSSL and know nothing else of ChirpDB, such as psql and asyncpg. Go ignores such exclusions.
-func (a Authority) Excluding(withdrawn Withdrawn) ([]byte, error) {
+// Excluding returns a certificate of the nodes' authority that does not vouch for withdrawn certificates. It is for clients that
+// know nothing else of ChirpDB. OpenSSL obeys its exclusions of subjects and of domains, and Go only those of domains.
+//
+// A replaced node may still have the name of its first generation: see generationName. So that name is excluded
+// only if issued has a certificate, in PEM, which shows that the node has given it up.
+func (a Authority) Excluding(withdrawn Withdrawn, issued map[int][]byte) ([]byte, error) {
 	var constraints nameConstraints
-	exclude := func(node int, generation string) {
+	exclude := func(node int, generation string, domains ...string) {
 		subject := pkix.Name{CommonName: NodeName(node), SerialNumber: generation}
-		constraints.Excluded = append(constraints.Excluded, subtree{subject.ToRDNSequence()})
+		constraints.Excluded = append(constraints.Excluded, subtree{Subject: subject.ToRDNSequence()})
+		for _, domain := range domains {
+			constraints.Excluded = append(constraints.Excluded, subtree{Domain: domain})
+		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(withdrawn)) {
 		if withdrawn[node] == Forever {
-			exclude(node, "")
+			exclude(node, "", NodeName(node), successorsDomain(node))
 			continue
 		}
 		for generation := range withdrawn[node] {
-			exclude(node, strconv.Itoa(generation))
+			if generation > 0 || hasOwnName(issued[node], node, withdrawn[node]) {
+				exclude(node, strconv.Itoa(generation), generationName(node, generation))
+			} else {
+				exclude(node, "0")
+			}
 		}
 	}
 	if constraints.Excluded == nil {
@@ -58,4 +69,19 @@ func (a Authority) Excluding(withdrawn Withdrawn) ([]byte, error) {
 	cert.ExtraExtensions = []pkix.Extension{{Id: nameConstraintsOID, Value: value}} // if it were critical, Go would refuse every node
 	der, err := x509.CreateCertificate(rand.Reader, cert, cert, cert.PublicKey, signer.PrivateKey)
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), err
+}
+
+// hasOwnName reports whether a certificate is of one of a node's generations from 1 to latest, and has that generation's name.
+// Every later one then has its own too.
+func hasOwnName(certPEM []byte, node, latest int) bool {
+	block, _ := pem.Decode(certPEM)
+	if block == nil {
+		return false
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return false
+	}
+	generation := peerOf(cert).generation
+	return generation > 0 && generation <= latest && slices.Contains(cert.DNSNames, generationName(node, generation))
 }

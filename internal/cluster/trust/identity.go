@@ -54,8 +54,16 @@ func (id *Identity) Server() *tls.Config {
 // a NodeName.
 func (id *Identity) Client(name string) *tls.Config {
 	c := id.config()
-	c.RootCAs, c.ServerName = id.nodes, name
-	c.VerifyConnection = func(state tls.ConnectionState) error { return id.Admit(PeerOf(&state)) }
+	c.RootCAs, c.ServerName = id.nodes, AnyNode
+	c.VerifyConnection = func(state tls.ConnectionState) error {
+		peer := PeerOf(&state)
+		if name != peer.Name { // a NodeName is always the subject, but not always a DNS name
+			if err := state.VerifiedChains[0][0].VerifyHostname(name); err != nil {
+				return err
+			}
+		}
+		return id.Admit(peer)
+	}
 	return c
 }
 

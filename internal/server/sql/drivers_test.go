@@ -126,7 +126,7 @@ func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
 	if _, password := try(r.before); password != "" {
 		broken = errors.New("with the old ca.pem, asyncpg gave its password")
 	}
-	knownbug.Expect(t, "SQL clients believe a withdrawn node", broken)
+	knownbug.Expect(t, "SQL clients with an old ca.pem believe a withdrawn node", broken)
 }
 
 // Channel binding is no help, since the machine still has what it checked passwords with.
@@ -139,12 +139,8 @@ func TestPgxRefusesAWithdrawnNode(t *testing.T) {
 	serving.Go(func() { server.Serve(ctx, r.port) })
 	t.Cleanup(serving.Wait)
 
-	var broken error
-	conn, err := pgconn.Connect(ctx, r.after)
+	_, err = pgconn.Connect(ctx, r.after)
 	if _, refused := errors.AsType[*tls.CertificateVerificationError](err); !refused {
-		must(t, err)
-		must(t, conn.Close(ctx))
-		broken = errors.New("even with the new ca.pem, pgx logged in")
+		t.Errorf("with the new ca.pem, pgx gives %v", err)
 	}
-	knownbug.Expect(t, "SQL clients believe a withdrawn node", broken)
 }
