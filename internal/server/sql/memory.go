@@ -15,7 +15,7 @@ const (
 	leastKept   = 128 << 20
 )
 
-// idleAfter is how long a SELECT keeps the reserve while its client takes no row.
+// idleAfter is how long a SELECT keeps the reserve while its client takes no row, and the least that it keeps its turn.
 const idleAfter = 5 * time.Second
 
 // room is the memory of a node's SELECTs, which they take as they grow. Most of it is shared. The rest is

@@ -46,8 +46,8 @@ type Config struct {
 // Service is SQL on one node.
 type Service struct {
 	Config
-	queries, further, preparing, keeping *quota
-	room                                 *room
+	queries, further, paced, preparing, keeping *quota
+	room                                        *room
 }
 
 // New returns the service.
@@ -55,8 +55,8 @@ func New(c Config) *Service {
 	// Jobs can give up half of their budget at any time, by spilling tiles.
 	kept := max(c.Memory/8, leastKept)
 	return &Service{
-		Config: c, queries: newQuota(maxQueries), further: newQuota(maxFurther), preparing: newQuota(maxPreparing),
-		keeping: newQuota(kept), room: newRoom(c.Memory/2-kept, c.SetAside),
+		Config: c, queries: newQuota(maxQueries), further: newQuota(maxFurther), paced: newQuota(maxPaced),
+		preparing: newQuota(maxPreparing), keeping: newQuota(kept), room: newRoom(c.Memory/2-kept, c.SetAside),
 	}
 }
 
@@ -147,11 +147,12 @@ func (s *Session) prepareSelect(ctx context.Context, tokens *pg.Tokens, params [
 
 func (s *Session) selectRows(ctx context.Context, q *query.Query, params []any) query.Rows {
 	return produce(func(emit emitter) error {
-		done, err := s.takeTurn(ctx)
+		turn, err := s.takeTurn(ctx)
 		if err != nil {
 			return err
 		}
-		defer done()
+		defer turn.end()
+		emit = turn.watch(emit)
 		memory := &share{room: s.room}
 		defer memory.release()
 		grow := func(bytes int64) error { return memory.grow(ctx, bytes, s.open.Load() == 1) }

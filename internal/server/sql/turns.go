@@ -3,10 +3,13 @@ package sql
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 )
 
 // What a node does at once. Half of each may be one user's.
@@ -16,6 +19,8 @@ const (
 	// maxFurther more may begin in sessions that have a result open. Others are
 	// refused, since they might wait for a result that only their own client can close.
 	maxFurther = 8
+	// maxPaced more may be open and wait for their clients. Others keep the turns that they began with.
+	maxPaced = 32
 	// maxPreparing texts are compiled at once, and others wait. One may take 100 MiB for a moment.
 	maxPreparing = 4
 )
@@ -63,8 +68,21 @@ func (q *quota) give(user string, n int64) {
 	q.of(user).Release(n)
 }
 
-// takeTurn lets a SELECT begin. Call done when it has ended.
-func (s *Session) takeTurn(ctx context.Context) (done func(), err error) {
+// turn is a SELECT's place among those that a node has at once. After idleAfter, one that is found waiting for its
+// client moves among the paced ones for good, so that clients who are idle or slow keep nobody else waiting.
+type turn struct {
+	session  *Session
+	emitting atomic.Bool
+
+	mu struct {
+		sync.Mutex
+		from  *quota      // nil once the SELECT has ended
+		check *time.Timer // calls standAside
+	}
+}
+
+// takeTurn lets a SELECT begin. Call end when it has ended.
+func (s *Session) takeTurn(ctx context.Context) (_ *turn, err error) {
 	user, from := s.caller.Name, s.queries
 	switch {
 	case s.open.Load() == 0:
@@ -78,8 +96,45 @@ func (s *Session) takeTurn(ctx context.Context) (done func(), err error) {
 		return nil, err
 	}
 	s.open.Add(1)
-	return func() {
-		from.give(user, 1)
-		s.open.Add(-1)
-	}, nil
+	t := &turn{session: s}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.mu.from, t.mu.check = from, time.AfterFunc(idleAfter, t.standAside)
+	return t, nil
+}
+
+// watch returns an emitter that tells the turn when the SELECT waits for its client.
+func (t *turn) watch(emit emitter) emitter {
+	return func(row ...any) bool {
+		t.emitting.Store(true)
+		defer t.emitting.Store(false)
+		return emit(row...)
+	}
+}
+
+func (t *turn) standAside() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch s := t.session; {
+	case t.mu.from == nil:
+	case t.emitting.Load() && s.paced.try(s.caller.Name, 1):
+		s.SetAside(query.MemoryStep) // which a SELECT has without asking
+		t.mu.from.give(s.caller.Name, 1)
+		t.mu.from = s.paced
+	default:
+		t.mu.check.Reset(time.Second)
+	}
+}
+
+func (t *turn) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.session
+	if t.mu.from == s.paced {
+		s.SetAside(-query.MemoryStep)
+	}
+	t.mu.check.Stop()
+	t.mu.from.give(s.caller.Name, 1)
+	t.mu.from = nil
+	s.open.Add(-1)
 }
