@@ -5,6 +5,8 @@
 - **Cause.** asyncpg tries the next host only after an error of the socket or of TLS. It has no time limit for one host.
 - **Fix.** A node that can't read the catalog turns a client away before TLS, unless that host has a statement under way and may have come to cancel it. Hanging up after TLS, as was first
   suggested, is no error of the socket to asyncpg. The node waits out the catalog's limit first, since libpq moves on at its own timeout.
-- **What remains.** A paused node can't answer at all, so the script's second half still fails. The manual says what to do.
-- **Cost.** One more read of the catalog for each connection. Most drivers do not show the text of an error that comes before TLS.
-- **Tests.** `TestANodeWithoutTheCatalogTurnsClientsAwayBeforeTLS`. `TestAsyncpgPassesOverAPausedNode` is expected to fail.
+- **A paused node** can't answer, and was at first given up on. But its kernel can. The port's connections start with keep-alive probes and a socket filter that hides the replies, and `Accept` takes the filter off.
+  So the kernel resets any that has waited 5 s, which is an error of the socket. The tester's script passes: asyncpg moves on after 8 s from a cut-off node, and after 5 s from a paused one.
+- **What remains.** A machine that drops every packet sends nothing at all, and one that pauses in the middle of a login has already accepted it. No other node hears of the attempt, and asyncpg takes no limit from the string, so only the caller can end the wait.
+- **Cost.** One more read of the catalog for each connection. Most drivers do not show the text of an error that comes before TLS. A client that is given only one node fails after 5 s of a pause, where it used to wait. The port offers no multipath TCP.
+- **Tests.** `TestANodeWithoutTheCatalogTurnsClientsAwayBeforeTLS`, `TestOnlyAConnectionThatIsNotAcceptedIsReset` and `TestAsyncpgPassesOverAPausedNode`, whose case of a silent machine is expected to fail.

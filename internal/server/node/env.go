@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/server/pgwire"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -31,6 +32,13 @@ type Env struct {
 func (e Env) listen(addr string) (net.Listener, error) {
 	if e.Listen == nil {
 		return net.Listen("tcp", addr)
+	}
+	return e.Listen(addr)
+}
+
+func (e Env) listenSQL(addr string) (net.Listener, error) {
+	if e.Listen == nil {
+		return pgwire.Listen(addr)
 	}
 	return e.Listen(addr)
 }

@@ -23,7 +23,7 @@ func (s *services) openSQL() (run func(context.Context) error) {
 	})
 	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live})
 	server.Routes(s.routes)
-	listener, err := s.Env.listen(s.Listen.SQL())
+	listener, err := s.Env.listenSQL(s.Listen.SQL())
 	return func(ctx context.Context) error {
 		if err != nil {
 			return errs.Unavailable.Errorf("%w: free the SQL port, or give the node others with `chirpdb cluster replace`", err)

@@ -59,7 +59,7 @@ func start(t testing.TB) *ports {
 	for i, link := range rpctest.New(t, len(p.servers)) {
 		users, err := user.New(ctx, p.catalog, ann)
 		must(t, err)
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := Listen("127.0.0.1:0")
 		must(t, err)
 		live := func(node int) bool { return node < len(p.servers) }
 		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(bytes int64) { p.setAside.Add(bytes) }}), Peers: link.Peers, Live: live})

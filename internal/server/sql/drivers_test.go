@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
@@ -38,7 +40,7 @@ func connectByAsyncpg(t *testing.T, url string, seconds int) string {
 // listenAsNode returns a SQL port, and the address of the node that would have it.
 func listenAsNode(t *testing.T) (net.Listener, config.Address) {
 	address := config.Address(fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, config.PortsPerNode)))
-	port, err := net.Listen("tcp", address.SQL())
+	port, err := pgwire.Listen(address.SQL())
 	must(t, err)
 	t.Cleanup(func() { _ = port.Close() })
 	return port, address
@@ -50,18 +52,28 @@ func TestAsyncpgPassesOverAPausedNode(t *testing.T) {
 	admin, err := config.OpenCredential(c.UserDir(config.Admin))
 	must(t, err)
 	_, paused := listenAsNode(t) // the kernel takes its connections, and nothing answers
-	if got := connectByAsyncpg(t, admin.URL(c.Nodes[0].Address, paused), 60); got != "connected" {
-		t.Fatalf("with the paused node last, asyncpg gives %s", got)
+	if got := connectByAsyncpg(t, admin.URL(paused, c.Nodes[0].Address), 60); got != "connected" {
+		t.Errorf("with the paused node first, asyncpg gives %s", got)
 	}
-	var broken error
-	switch got := connectByAsyncpg(t, admin.URL(paused, c.Nodes[0].Address), 8); got { // the string allows each node 5 s
-	case "TimeoutError":
-		broken = errors.New("it was still waiting for the first node after 8 s")
-	case "connected":
-	default:
-		t.Fatal(got)
-	}
-	knownbug.Expect(t, "asyncpg waits for a paused first node", broken)
+
+	t.Run("and a silent machine", func(t *testing.T) {
+		port, silent := listenAsNode(t)
+		socket, err := port.(syscall.Conn).SyscallConn()
+		must(t, err)
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		must(t, socket.Control(func(fd uintptr) {
+			must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		}))
+		var broken error
+		switch got := connectByAsyncpg(t, admin.URL(silent, c.Nodes[0].Address), 8); got { // the string allows each node 5 s
+		case "TimeoutError":
+			broken = errors.New("it was still waiting for the first node after 8 s")
+		case "connected":
+		default:
+			t.Fatal(got)
+		}
+		knownbug.Expect(t, "asyncpg waits for a first node whose machine is silent", broken)
+	})
 }
 
 // replaced is a machine that has been replaced, but still has its node's address.
