@@ -8,4 +8,4 @@
   asyncpg can send nothing without a type, so it is told the usual one, and a cast (`$1::text`) asks for another. It is known by how it spells its encoding; if that changes, its errors will be explicit.
 - **What remains.** None of asyncpg's types takes both a float and a string, so its range needs the cast. The tester's script has none, and still fails for that one of its four statements. In [an independent check](../changed-tests.md) it passed with the cast.
 - **Cost.** None.
-- **Test.** `TestSQL/options`, `TestSQL/asyncpg`.
+- **Test.** `TestSQL/options`, `TestSQL/asyncpg`. `TestSQL/range_by_asyncpg` is expected to fail: asyncpg refuses the value itself, before it sends anything, and `text` would have it refuse a plain number.

@@ -5,5 +5,5 @@
 - **Cause.** Views share lists of columns, and new ones were added to lists that others follow.
 - **Decision.** 0.3.0 is released with the present order. Moving the columns back would give its programs the same wrong answers, so the order stays, and the upgrade step names the columns. The tester's script therefore still fails.
 - **Fix.** A test holds every view and function to 0.3.0's order. It at once found that `maker` had moved the last column of `near`; that has been mended.
-- **Test.** `TestSQL/column_order`.
+- **Test.** `TestSQL/column_order`, whose case of 0.2.0 is expected to fail. No fix is possible: the same query must give one order to programs of both releases, and nothing in it says which it was written for.
 - **Checked.** By [an independent check](../changed-tests.md), the script is right, and this stays broken for programs of 0.2.0 that take columns by position.

@@ -1,14 +1,18 @@
 package sql_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
-// Programs read SELECT * by position. Each line of the file is a view or a function, with its columns as release 0.3.0 has them.
-func (s site) columnOrder(t *testing.T) {
-	released, err := os.ReadFile("testdata/columns.txt")
+// movedColumns compares the views and functions with a file, in which each line has the columns that a release gave one of them.
+func (s site) movedColumns(t *testing.T, file string) (moved error) {
+	released, err := os.ReadFile(file)
 	must(t, err)
 	db := connect(t, s.admin)
 	for line := range strings.Lines(string(released)) {
@@ -20,7 +24,16 @@ func (s site) columnOrder(t *testing.T) {
 			names = append(names, field.Name)
 		}
 		if got := strings.Join(names, " "); !strings.HasPrefix(got+" ", want+" ") {
-			t.Errorf("%s has %s\nwhich must start with %s", source, got, want)
+			moved = errors.Join(moved, fmt.Errorf("%s has %s\nwhich must start with %s", source, got, want))
 		}
 	}
+	return moved
+}
+
+// Programs read SELECT * by position.
+func (s site) columnOrder(t *testing.T) {
+	must(t, s.movedColumns(t, "testdata/columns.txt")) // of 0.3.0
+	t.Run("of 0.2.0", func(t *testing.T) {
+		knownbug.Expect(t, "Some of SQL's columns have moved since 0.2.0", s.movedColumns(t, "testdata/columns-0.2.0.txt"))
+	})
 }

@@ -1,13 +1,18 @@
 package sql_test
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // requested returns the options with which a job was run, as JSON has them.
@@ -86,4 +91,18 @@ func (s site) asyncpg(t *testing.T) {
 	if want := []uint32{pgtype.TextOID, pgtype.Float8OID, pgtype.TextOID, pgtype.IntervalOID, pgtype.Int8OID}; !slices.Equal(described.ParamOIDs, want) {
 		t.Errorf("the parameters have types %v, want %v", described.ParamOIDs, want)
 	}
+}
+
+func (s site) asyncpgRange(t *testing.T) {
+	python := cmp.Or(os.Getenv("CHIRPDB_PYTHON"), "python3")
+	need(t, python, "-c", "import asyncpg")
+	var broken error
+	switch got := output(t, "", python, "testdata/dm_range.py", url(t, s.admin), "B1937+21"); got {
+	case "accepted\nrefused\n":
+		broken = errors.New("without the cast, it would not send the range")
+	case "accepted\naccepted\n":
+	default:
+		t.Fatal(got)
+	}
+	knownbug.Expect(t, "asyncpg needs a cast for a range of DMs", broken)
 }
