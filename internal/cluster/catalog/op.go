@@ -61,6 +61,7 @@ type Op struct {
 	ifRoom bool
 }
 
+// verb is stored with a saved Op, so its numbers are fixed.
 type verb int
 
 const (
@@ -101,6 +102,32 @@ func DeletePrefix(prefix string) Op { return Op{key: prefix, verb: removePrefix}
 
 // Key returns the key that o changes.
 func (o Op) Key() string { return o.key }
+
+// Value returns what o puts.
+func (o Op) Value() []byte { return o.value }
+
+// savedOp is an Op that is kept for a later commit.
+type savedOp struct {
+	Key   string          `json:"key"`
+	Value json.RawMessage `json:"value,omitempty"`
+	Verb  verb            `json:"verb,omitempty"`
+}
+
+// MarshalJSON saves a change whose value is JSON or empty, without its IfRoom.
+func (o Op) MarshalJSON() ([]byte, error) {
+	if o.err != nil {
+		return nil, o.err
+	}
+	return json.Marshal(savedOp{o.key, o.value, o.verb})
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (o *Op) UnmarshalJSON(text []byte) error {
+	var saved savedOp
+	err := json.Unmarshal(text, &saved)
+	*o = Op{key: saved.Key, value: saved.Value, verb: saved.Verb}
+	return err
+}
 
 func (o Op) request() *pb.RequestOp {
 	if o.verb == put || o.verb == pin {

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -11,10 +14,19 @@ import (
 // A client whose reply is lost sends its request again, and must be told what the first try did. So
 // the reply is committed with the change, and kept for longer than any client goes on trying.
 const (
-	outcomePrefix    = "outcome/of/"  // REQUEST: the reply, packed
-	outcomeDuePrefix = "outcome/due/" // TIME/REQUEST: to be forgotten then
-	outcomeLife      = time.Hour
+	outcomePrefix     = "outcome/of/"   // REQUEST: a keptReply
+	outcomePartPrefix = "outcome/part/" // REQUEST/TRY/INDEX: some of a long reply's JSON, compressed
+	outcomeDuePrefix  = "outcome/due/"  // TIME/REQUEST: to be forgotten then
+	outcomeLife       = time.Hour
+	// outcomePartBytes is the most of a long reply that one commit writes.
+	outcomePartBytes = 512 << 10
 )
+
+// keptReply has a reply, or else the prefix of its parts.
+type keptReply struct {
+	Reply json.RawMessage `json:"reply,omitempty"`
+	Parts string          `json:"parts,omitempty"`
+}
 
 type requestKey struct{}
 
@@ -36,7 +48,36 @@ func Outcome(ctx context.Context, reply any) []Op {
 	if !ok {
 		return nil
 	}
-	return []Op{PutPacked(outcomePrefix+r.id, reply), Put(dueAt(r.now().Add(outcomeLife))+r.id, nil)}
+	text, err := json.Marshal(reply)
+	ops := r.keep(keptReply{Reply: text})
+	ops[0].err = cmp.Or(err, ops[0].err)
+	return ops
+}
+
+func (r request) keep(reply keptReply) []Op {
+	return []Op{PutJSON(outcomePrefix+r.id, reply), r.due()}
+}
+
+// due has all that is kept for the request forgotten in time.
+func (r request) due() Op { return Put(dueAt(r.now().Add(outcomeLife))+r.id, nil) }
+
+// LongOutcome is Outcome for a reply of any length. It writes a long one in parts, which count only once the changes are committed.
+func (c *Catalog) LongOutcome(ctx context.Context, reply any) ([]Op, error) {
+	r, ok := ctx.Value(requestKey{}).(request)
+	if !ok {
+		return nil, nil
+	}
+	text, err := json.Marshal(reply)
+	if err != nil || len(text) <= bulkBytes {
+		return r.keep(keptReply{Reply: text}), err
+	}
+	parts := outcomePartPrefix + r.id + "/" + rand.Text() + "/"
+	for i, part := range slices.Collect(slices.Chunk(text, outcomePartBytes)) {
+		if _, err := c.Commit(ctx, nil, Put(fmt.Sprintf("%s%08d", parts, i), Compress(part)), r.due()); err != nil {
+			return nil, err
+		}
+	}
+	return r.keep(keptReply{Parts: parts}), nil
 }
 
 // KeptOutcome returns the reply that some try of ctx's request has committed, or nil.
@@ -45,13 +86,19 @@ func (c *Catalog) KeptOutcome(ctx context.Context) (json.RawMessage, error) {
 	if !ok {
 		return nil, nil
 	}
+	var kept keptReply
 	e, err := c.Get(ctx, outcomePrefix+r.id)
-	if err != nil {
-		return nil, err
+	if err := cmp.Or(err, e.Decode(&kept)); err != nil || kept.Parts == "" {
+		return kept.Reply, err
 	}
-	var reply json.RawMessage
-	err = e.Unpack(&reply)
-	return reply, err
+	for part, err := range c.All(ctx, kept.Parts, ListOptions{Large: true}) {
+		text, unread := part.Decompress()
+		if err := cmp.Or(err, unread); err != nil {
+			return nil, err
+		}
+		kept.Reply = append(kept.Reply, text...)
+	}
+	return kept.Reply, nil
 }
 
 // ForgetOutcomes deletes some of the replies that have been kept long enough.
@@ -62,7 +109,7 @@ func (c *Catalog) ForgetOutcomes(ctx context.Context, now time.Time) error {
 	for _, e := range oldest {
 		if e.Key < dueAt(now) {
 			_, id, _ := strings.Cut(strings.TrimPrefix(e.Key, outcomeDuePrefix), "/")
-			ops = append(ops, Delete(e.Key), Delete(outcomePrefix+id))
+			ops = append(ops, Delete(e.Key), Delete(outcomePrefix+id), DeletePrefix(outcomePartPrefix+id+"/"))
 		}
 	}
 	if len(ops) > 0 {

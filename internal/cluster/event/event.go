@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	loosePrefix = "event/new/" // ID: an api.Event
+	// LoosePrefix and an ID are the key of an api.Event that is in no page yet.
+	LoosePrefix = "event/new/"
 	pagesPrefix = "event/archive/"
 	// Budget is a thirty-second of the catalog.
 	Budget = 256 << 20
@@ -77,7 +78,7 @@ func put(ctx context.Context, e api.Event) catalog.Op {
 	by := ActorOf(ctx)
 	e.Time, e.User, e.Via, e.Detail = by.Now().UTC().Truncate(time.Microsecond), by.User, by.Via, fmt.Sprintf("%.*s", maxDetail, e.Detail)
 	e.ID = fmt.Sprintf("%012s", strconv.FormatInt(max(0, e.Time.UnixMicro()), 36)) + strings.ToLower(rand.Text()[:6])
-	return catalog.PutJSON(loosePrefix+e.ID, e)
+	return catalog.PutJSON(LoosePrefix+e.ID, e)
 }
 
 // Log is one node's access to the events.
@@ -86,13 +87,16 @@ type Log struct{ Catalog *catalog.Catalog }
 func (l Log) book() pages.Book { return pages.Book{Catalog: l.Catalog, Prefix: pagesPrefix} }
 
 // Latest yields a user's events, or with "" everyone's, from the newest. It ends at the first error.
-func (l Log) Latest(ctx context.Context, user string) iter.Seq2[api.Event, error] {
+// unwritten are those that count already, and have yet to be put under LoosePrefix.
+func (l Log) Latest(ctx context.Context, user string, unwritten ...catalog.Entry) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		loose, rev, err := l.loose(ctx)
 		if err != nil {
 			yield(api.Event{}, err)
 			return
 		}
+		loose = append(loose, unwritten...)
+		slices.SortFunc(loose, func(a, b catalog.Entry) int { return strings.Compare(a.Key, b.Key) })
 		seen := map[string]bool{} // an event is in a page before its own key goes
 		for _, entry := range slices.Backward(loose) {
 			var e api.Event
@@ -116,7 +120,7 @@ func (l Log) Latest(ctx context.Context, user string) iter.Seq2[api.Event, error
 func (l Log) loose(ctx context.Context) (all []catalog.Entry, rev int64, err error) {
 	for page := (catalog.ListOptions{Limit: atOnce}); ; page.After, page.Rev = all[len(all)-1].Key, cmp.Or(page.Rev, rev) {
 		var some []catalog.Entry
-		some, rev, err = l.Catalog.List(ctx, loosePrefix, page)
+		some, rev, err = l.Catalog.List(ctx, LoosePrefix, page)
 		if all = append(all, some...); len(some) < atOnce {
 			return all, cmp.Or(page.Rev, rev), err
 		}
@@ -126,7 +130,7 @@ func (l Log) loose(ctx context.Context) (all []catalog.Entry, rev int64, err err
 // Archive moves events into pages, and deletes the oldest pages beyond a budget of bytes.
 func (l Log) Archive(ctx context.Context, budget int64) error {
 	for {
-		loose, _, err := l.Catalog.List(ctx, loosePrefix, catalog.ListOptions{Limit: atOnce})
+		loose, _, err := l.Catalog.List(ctx, LoosePrefix, catalog.ListOptions{Limit: atOnce})
 		if err != nil {
 			return err
 		} else if len(loose) < leastArchived {

@@ -1,13 +1,9 @@
 package pages
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
-	"io"
 	"strings"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -38,27 +34,18 @@ func paginate(lines []Line) (pages [][]Line) {
 }
 
 func pack(lines []Line) []byte {
-	var packed bytes.Buffer
-	w := gzip.NewWriter(&packed)
+	var text []byte
 	for _, l := range lines {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", l.ID, l.User, l.Record)
+		text = fmt.Appendf(text, "%s\t%s\t%s\n", l.ID, l.User, l.Record)
 	}
-	_ = w.Close() // the writer is memory
-	return packed.Bytes()
+	return catalog.Compress(text)
 }
 
 // unpack gives no lines for a page that is absent.
-func unpack(page catalog.Entry) (lines []Line, err error) {
-	if page.Rev == 0 {
-		return nil, nil
-	}
-	var text []byte
-	r, err := gzip.NewReader(bytes.NewReader(page.Value))
-	if err == nil {
-		text, err = io.ReadAll(r)
-	}
+func unpack(page catalog.Entry) (lines []Line, _ error) {
+	text, err := page.Decompress()
 	if err != nil {
-		return nil, errs.Corrupt.Errorf("catalog record %q is unreadable: %w", page.Key, err)
+		return nil, err
 	}
 	for rest := range strings.Lines(string(text)) {
 		var l Line

@@ -30,8 +30,8 @@ const maxRequest = 1 << 20
 func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/signals", urgently(s.listSignals))
 	s.forUsers("GET /v1/signal", s.signalInfo)
-	s.forUsers("DELETE /v1/signal", s.onceDropping(s.dropSignal))
-	s.forUsers("DELETE /v1/results", s.onceDropping(s.dropResults))
+	s.forUsers("DELETE /v1/signal", s.once(s.dropSignal))
+	s.forUsers("DELETE /v1/results", s.once(s.dropResults))
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))
 	s.forUsers("GET /v1/weights", urgently(s.readWeights))
 	s.forUsers("GET /v1/gaps", s.listGaps)

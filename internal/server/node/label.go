@@ -39,7 +39,11 @@ func (s *services) dropResults(c *call) (any, error) {
 		doomed[i] = version.Doomed{Ref: ref, Seen: catalog.ReadsAt(seen)}
 	}
 	reply := api.DroppedResults{Dropped: refs}
-	return reply, s.store.DropTogether(c.ctx, c.caller, doomed, catalog.Outcome(c.ctx, reply)...)
+	outcome, err := s.store.Catalog.LongOutcome(c.ctx, reply)
+	if err != nil {
+		return nil, err
+	}
+	return reply, s.store.DropTogether(c.ctx, c.caller, doomed, outcome...)
 }
 
 func (s *services) resultsOf(ctx context.Context, user, label string) ([]signal.Ref, error) {

@@ -35,14 +35,3 @@ func (s *services) once(h handler) handler {
 		return nil, failure
 	}
 }
-
-// onceDropping is once for drops, of which an earlier try may have committed more than it has yet made.
-func (s *services) onceDropping(h handler) handler {
-	return func(c *call) (any, error) {
-		reply, err := s.once(h)(c)
-		if err == nil && c.repeated {
-			err = s.store.AwaitDrops(c.ctx)
-		}
-		return reply, err
-	}
-}

@@ -119,7 +119,11 @@ func eventsView() *view {
 		if keyed && user == "" {
 			return nil
 		}
-		for e, err := range (event.Log{Catalog: r.Store.Catalog}).Latest(r.fixed, user) {
+		unwritten, err := r.Store.Unsettled(r.fixed, event.LoosePrefix)
+		if err != nil {
+			return err
+		}
+		for e, err := range (event.Log{Catalog: r.Store.Catalog}).Latest(r.fixed, user, unwritten...) {
 			if err != nil || !each(e) {
 				return err
 			}

@@ -35,7 +35,7 @@ var numberEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Head reads a name's head.
 func (s *Store) Head(ctx context.Context, name string) (Head, error) {
-	entries, err := s.Catalog.GetMany(ctx, headPrefix+name, catalog.RestoredKey)
+	entries, err := s.getMany(ctx, headPrefix+name, catalog.RestoredKey)
 	if err != nil {
 		return Head{}, err
 	}

@@ -26,9 +26,10 @@ const (
 	freedPrefix    = "table/freed/"       // BUCKET: the last owners, of those that end so, to have had a holding deleted
 	expiryPrefix   = "table/expiry/"      // TIME/REF: to be dropped then
 	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
-	trashedPrefix  = "table/trashed/"     // REF: the same recordings, in order of name
-	largeDropKey   = "table/large-drop"   // drops that are committed, and are being made in parts
-	reprieveKey    = "table/reprieve"     // the last name to have a version brought back or handed over
+	trashedPrefix  = "table/trashed/"     // REF: the same recordings in order of name, and any that a large drop meant to put there
+	stagingPrefix  = "table/staging/"     // DROP: a large drop's claim, until it is decided
+	stagedPrefix   = "table/staged/"      // REF, or NAME ~ for a head: what a large drop changes
+	decidedKey     = "table/decided"      // the large drop that has been made, and is not yet settled
 	livePrefix     = "table/live/"        // OWNER: a writer that may yet publish files
 	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows

@@ -56,7 +56,12 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		}
 	}
 	var embargoes *embargoView
+	var decided catalog.Entry
 	var beside errgroup.Group // the first page
+	beside.Go(func() (err error) {
+		decided, err = s.Catalog.Get(ctx, decidedKey)
+		return err
+	})
 	beside.Go(func() (err error) {
 		embargoes, err = s.embargoesNow(ctx)
 		return err
@@ -74,6 +79,9 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			entries, err = s.recordsOf(ctx, entries)
 		} else if more && !r.Versions {
 			page.After, err = s.beforeLatest(ctx, page.After)
+		}
+		if err == nil {
+			err = s.overlayPage(ctx, entries, decided)
 		}
 		if err != nil {
 			return list, err
@@ -116,7 +124,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 // revision. It reads only the names' heads, which are far smaller than their records.
 func (s *Store) Latest(ctx context.Context, prefix string) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
-		for e, err := range s.Catalog.All(ctx, headPrefix+prefix, catalog.ListOptions{}) {
+		for e, err := range s.all(ctx, headPrefix+prefix, catalog.ListOptions{}) {
 			var h Head
 			if err = cmp.Or(err, e.Decode(&h)); err != nil {
 				yield(signal.Ref{}, err)

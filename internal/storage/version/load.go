@@ -18,7 +18,7 @@ func NotFound(ref signal.Ref) error {
 
 // record reads only the record of a numbered version, dropped or not, and of either format.
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
-	entries, err := s.Catalog.GetMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey, catalog.ClosedKey)
+	entries, err := s.getMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey, catalog.ClosedKey)
 	if err != nil {
 		return nil, err
 	}
@@ -143,13 +143,11 @@ func (s *Store) find(ctx context.Context, asked signal.Ref, read func(context.Co
 		}
 		return NotFound(asked)
 	})
-	if errors.Is(err, errs.NotFound) && catalog.ReadsAt(ctx) == 0 {
-		err = cmp.Or(s.AwaitDrops(ctx), err) // whoever has seen one version go finds the rest of that drop gone too
-	}
 	return v, err
 }
 
 // Records yields the record of every version, or of every version of a name, dropped or not.
+// It is of no one moment, and shows a large drop only as that is settled.
 func (s *Store) Records(ctx context.Context, name string) iter.Seq2[*Record, error] {
 	prefix := RecordPrefix
 	if name != "" {
@@ -170,7 +168,7 @@ func (s *Store) Records(ctx context.Context, name string) iter.Seq2[*Record, err
 
 // previous returns the newest version before ref that has not been dropped, or nil.
 func (s *Store) previous(ctx context.Context, ref signal.Ref) (*Record, error) {
-	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), Descending: true}) {
+	for e, err := range s.all(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), Descending: true}) {
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ func (s *Store) CanPublish(ctx context.Context, caller api.Caller, names ...stri
 		keys = append(keys, headPrefix+name)
 	}
 	return UntilSettled(ctx, func() error {
-		entries, err := s.Catalog.GetMany(ctx, keys...)
+		entries, err := s.getMany(ctx, keys...)
 		if err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 				return err
 			}
 		}
-		entries, err := s.Catalog.GetMany(ctx, keys...)
+		entries, err := s.getMany(ctx, keys...)
 		if err != nil {
 			return err
 		}
@@ -126,8 +126,12 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		for _, e := range entries {
 			ours = append(ours, e.Same())
 		}
-		if slices.Equal(ours, refused) {
-			return errs.Conflict.Errorf("the job changed before its results were committed")
+		if slices.Equal(ours, refused) { // so the cause was the caller's conditions, or a lock that has gone
+			if err := s.Commit(ctx, conds); errors.Is(err, ErrRaced) {
+				return errs.Conflict.Errorf("the job changed before its results were committed")
+			} else if err != nil {
+				return err
+			}
 		}
 		groups, err := s.GroupsSince(ctx, epoch.Rev)
 		if err != nil {

@@ -113,8 +113,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 		return terms, err
 	}
 	// An embargo covers later versions by itself, so appends hold up only a change to the records.
-	rewrites := t.request.Owner != "" || len(t.parting) > 0
-	if rewrites {
+	if t.request.Owner != "" || len(t.parting) > 0 {
 		if err := t.changeRecords(ctx, owner); err != nil {
 			return terms, err
 		}
@@ -133,10 +132,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.full {
 		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
 	}
-	if t.conds = append(t.conds, t.end.Same()); rewrites {
-		return terms, t.commitReprieve(ctx, t.ref.Name, t.conds, t.ops...)
-	}
-	return terms, t.Commit(ctx, t.conds, t.ops...)
+	return terms, t.Commit(ctx, append(t.conds, t.end.Same()), t.ops...)
 }
 
 // choose finds the lineages that the request means, and checks that the caller may change them.
@@ -145,7 +141,7 @@ func (t *setting) choose(ctx context.Context) (err error) {
 		return err
 	}
 	t.newest = map[string]*Record{}
-	for e, err := range t.Catalog.All(ctx, versionsOf(t.ref.Name), catalog.ListOptions{}) {
+	for e, err := range t.all(ctx, versionsOf(t.ref.Name), catalog.ListOptions{}) {
 		if err != nil {
 			return err
 		}
@@ -290,7 +286,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	}
 	size := 0
 	for _, v := range moving {
-		if t.full = size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
+		if t.full = size > partBytes || len(t.ops) > catalog.MaxOps/2; t.full {
 			break
 		}
 		if v.Owner = owner; v.Charge.Bytes > 0 {

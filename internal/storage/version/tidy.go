@@ -11,11 +11,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// Tidy is the janitor's round. Idle, it is eleven short reads.
+// Tidy is the janitor's round. Idle, it is twelve short reads.
 func (s *Store) Tidy(ctx context.Context) error {
 	now := s.Clock.Now()
 	return errors.Join(
-		s.finishLargeDrop(ctx),
+		s.settleAll(ctx),
 		s.Catalog.ForgetOutcomes(ctx, now),
 		s.EachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
@@ -79,13 +79,7 @@ func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}
-	return UntilSettled(ctx, func() error { // the versions of a name share its head
-		t := dropping{Store: s, caller: api.Caller{Admin: true}}
-		if err := t.add(ctx, []Doomed{{Ref: RefIn(e.Key), expired: true}}); err != nil || len(t.ops) == 0 {
-			return err
-		}
-		return t.commit(ctx, nil, nil)
-	})
+	return s.DropTogether(ctx, api.Caller{Admin: true}, []Doomed{{Ref: RefIn(e.Key), expired: true}})
 }
 
 // announce gathers the notices since the last round into one. A notice that every

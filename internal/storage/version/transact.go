@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -19,17 +20,52 @@ import (
 // ErrRaced says that a transaction lost a race, and is worth planning again.
 var ErrRaced = errs.Conflict.Errorf("the signal kept changing: try again")
 
-// Commit is a catalog transaction whose failed conditions are ErrRaced.
+// Commit is a catalog transaction whose failed conditions are ErrRaced. So is a large drop's lock
+// on a name that they depend on, which it sees off before it returns.
 func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
 	if slices.ContainsFunc(ops, func(op catalog.Op) bool { return op.Key() == EpochKey }) {
 		if err := s.giveWay(ctx); err != nil {
 			return err
 		}
 	}
-	_, err := s.Catalog.Commit(ctx, conds, ops...)
-	if errors.Is(err, errs.Conflict) {
+	locks := locksOf(conds)
+	conds = slices.Clip(conds)
+	for _, lock := range locks {
+		conds = append(conds, catalog.Cond{Key: lock})
+	}
+	if _, err := s.Catalog.Commit(ctx, conds, ops...); !errors.Is(err, errs.Conflict) {
+		return err
+	} else if len(locks) == 0 {
 		return ErrRaced
 	}
+	return cmp.Or(s.awaitUnlocked(ctx, locks), ErrRaced)
+}
+
+// partBytes is about the most that one transaction writes, of work that can be divided.
+const partBytes = 1 << 20
+
+// part is such a transaction, as it is gathered.
+type part struct {
+	conds []catalog.Cond
+	ops   []catalog.Op
+	size  int
+}
+
+func (p *part) add(conds []catalog.Cond, ops ...catalog.Op) {
+	p.conds, p.ops = append(p.conds, conds...), append(p.ops, ops...)
+	for _, op := range ops {
+		p.size += len(op.Key()) + len(op.Value())
+	}
+}
+
+func (p *part) full() bool { return p.size > partBytes || len(p.ops) > catalog.MaxOps/2 }
+
+// flush commits the changes, if there are any, and begins the next part.
+func (p *part) flush(ctx context.Context, s *Store) (err error) {
+	if len(p.ops) > 0 {
+		err = s.Commit(ctx, p.conds, p.ops...)
+	}
+	*p = part{}
 	return err
 }
 

@@ -49,7 +49,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 	conds, refusal, reply, size := []catalog.Cond{h.Same}, NotInTrash(ref), api.Dropped{Name: ref.Name, Versions: slices.Clone(back.Versions)}, 0
 	var ops []catalog.Op
 	// The newest goes first, so that the name never stands for an old version on the way.
-	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
+	for e, err := range s.all(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
 		if err != nil {
 			return false, err
 		}
@@ -70,7 +70,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 			refusal = errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: give it another with --into", v.Ref(), ref.Name, h.Latest, h.Owner)
 			continue
 		}
-		if more = size > dropBytes || len(ops) > catalog.MaxOps/2; more {
+		if more = size > partBytes || len(ops) > catalog.MaxOps/2; more {
 			break
 		}
 		if newest {
@@ -86,7 +86,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 	} else if !more {
 		ops = append(ops, catalog.Outcome(ctx, reply)...)
 	}
-	if err := s.commitReprieve(ctx, ref.Name, conds, append(ops, h.Put())...); err != nil {
+	if err := s.Commit(ctx, conds, append(ops, h.Put())...); err != nil {
 		return false, err
 	}
 	*back = reply
@@ -127,7 +127,7 @@ func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 
 // NewestInTrash returns the caller's newest version in the trash that ref covers.
 func (s *Store) NewestInTrash(ctx context.Context, caller api.Caller, ref signal.Ref) (signal.Ref, error) {
-	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
+	for e, err := range s.all(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
 		if err != nil {
 			return ref, err
 		}
