@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -32,6 +34,9 @@ type diskRecord struct {
 	Segments map[int]string `json:"segments"`
 	// Mounts has the mount point that each disk was on.
 	Mounts map[string]string `json:"mounts"`
+	// DataDirs has each data directory that may hold the node's latest catalog, and where the node's directory was when it last used that one.
+	// Earlier releases left it nil.
+	DataDirs map[string]string `json:"data_dirs"`
 }
 
 // Disks is where a node's segments are.
@@ -45,12 +50,16 @@ type Disks struct {
 	// Duplicates has the other directories of a segment that is on several disks.
 	Duplicates map[int][]string
 
-	given  []string // the disks that the options name
-	hung   []string // those that did not answer
-	node   *NodeDir
-	record diskRecord
-	listed []*survey // the disks that may be given segments
-	grows  bool      // whether a spare disk gets a new segment
+	given   []string // the disks that the options name
+	hung    []string // those that did not answer
+	node    *NodeDir
+	user    string // the node's directory, as DataDirs names it
+	dataDir string
+	// recording is held by the methods that use record once the node runs.
+	recording sync.Mutex
+	record    diskRecord
+	listed    []*survey // the disks that may be given segments
+	grows     bool      // whether a spare disk gets a new segment
 }
 
 // survey is what one disk holds.
@@ -61,6 +70,7 @@ type survey struct {
 	segments []int
 	others   []int // the cluster's other nodes that have segments there
 	exists   bool
+	hasLog   bool // of the catalog, as a data directory would
 	moved    bool // it has segments that were last seen at another path
 	// problem says why no segment may be made there.
 	problem error
@@ -71,7 +81,7 @@ var errHung = errors.New("it does not answer")
 // FindDisks looks for the node's segments on segmentDirs, in dataDir and in the node's directory. It changes nothing.
 func (d *NodeDir) FindDisks(dataDir string, segmentDirs []string) (*Disks, error) {
 	ds := &Disks{Dirs: map[int]string{}, Duplicates: map[int][]string{}, node: d, grows: len(segmentDirs) > 0}
-	ds.record = diskRecord{header{format}, map[int]string{}, map[string]string{}}
+	ds.record = diskRecord{header: header{format}, Segments: map[int]string{}, Mounts: map[string]string{}}
 	if err := readSettings(filepath.Join(d.Dir, disksFile), &ds.record); err != nil && !errors.Is(err, errs.NotFound) {
 		return nil, err
 	}
@@ -81,6 +91,9 @@ func (d *NodeDir) FindDisks(dataDir string, segmentDirs []string) (*Disks, error
 		return nil, err
 	}
 	ds.given = paths
+	if err := ds.noteDataDir(surveys[len(segmentDirs)]); err != nil {
+		return nil, err
+	}
 	if !ds.Used() {
 		ds.presumeMounts(surveys[:len(segmentDirs)])
 	}
@@ -153,7 +166,8 @@ func (d *NodeDir) survey(path string) *survey {
 	s.segments, errOwn = numbered(d.Under(path), segmentPrefix)
 	if path != "" {
 		_, err := os.Stat(path)
-		s.exists = err == nil
+		logs, _ := fs.Glob(os.DirFS(d.CatalogDir(path)), "*/member") // the pattern is sound
+		s.exists, s.hasLog = err == nil, len(logs) > 0
 		var nodes []int
 		nodes, errOthers = numbered(path, d.nodePrefix())
 		s.others = slices.DeleteFunc(nodes, func(node int) bool {
@@ -269,17 +283,6 @@ func (ds *Disks) Places() []string {
 	return places
 }
 
-// LeftOut returns the node's directories on disks that it has used, and that its options do not name.
-// Nothing there may be changed: if this node is a copy, they are the original's.
-func (ds *Disks) LeftOut() (places []string) {
-	for _, path := range slices.Sorted(maps.Keys(ds.record.Mounts)) {
-		if !slices.Contains(ds.given, path) {
-			places = append(places, ds.node.Under(path))
-		}
-	}
-	return places
-}
-
 // Spare returns how many of the segment directories are sound, and have no segment.
 func (ds *Disks) Spare() int {
 	if !ds.grows {
@@ -294,6 +297,8 @@ func (ds *Disks) empty() []*survey {
 
 // Place gives a directory to each of the node's segments that has none, and makes it if that is safe.
 func (ds *Disks) Place(segments []int) error {
+	ds.recording.Lock()
+	defer ds.recording.Unlock()
 	made := map[int]*survey{}
 	var unseen []int
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(segments), maps.Keys(ds.record.Segments))))) {
@@ -340,10 +345,21 @@ func (ds *Disks) Place(segments []int) error {
 func (ds *Disks) save() error {
 	path := filepath.Join(ds.node.Dir, disksFile)
 	var saved diskRecord
-	if readSettings(path, &saved) == nil && reflect.DeepEqual(saved, ds.record) {
+	read := readSettings(path, &saved) == nil
+	if read && reflect.DeepEqual(saved, ds.record) {
 		return nil
 	}
-	return writeSettings(path, ds.record)
+	err := writeSettings(path, ds.record)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && read && ds.canKeep(saved) {
+		return nil
+	}
+	return err
+}
+
+// canKeep reports whether a saved record would do, since it has the same disks and leads a later start to this one's catalog.
+func (ds *Disks) canKeep(saved diskRecord) bool {
+	leads := saved.DataDirs == nil || ds.dataDir == "" || saved.DataDirs[ds.dataDir] != ""
+	return leads && maps.Equal(saved.Segments, ds.record.Segments) && maps.Equal(saved.Mounts, ds.record.Mounts)
 }
 
 // take notes the disks of segments that are about to be made.

@@ -31,7 +31,7 @@ type disks struct {
 	// all has the former homes too.
 	all []*home
 	// leftOut has the former homes that are only read.
-	leftOut []*home
+	leftOut, doubtful []*home
 	// fixed has floorFile.
 	fixed *home
 	// current is the index of the home in use. It moves on when that fails.
@@ -59,6 +59,9 @@ func newDisks(h *Host) (*disks, error) {
 	}
 	for _, dir := range h.cfg.LeftOut {
 		d.leftOut = append(d.leftOut, &home{dir: dir, readOnly: true})
+	}
+	for _, dir := range h.cfg.Doubtful {
+		d.doubtful = append(d.doubtful, &home{dir: dir, readOnly: true})
 	}
 	return d, err
 }
@@ -142,8 +145,31 @@ func (d *disks) Load() (s recovery.Stored) {
 		readSealed(filepath.Join(d.fixed.dir, floorFile), &floor)
 		return floor, nil
 	})
-	s.Outdated = s.Log != nil && s.Log.Compare(floor) < 0
+	outranked := d.outranked(s.Log)
+	s.Outdated = s.Log != nil && (outranked || s.Log.Compare(floor) < 0)
 	return s
+}
+
+// outranked reports whether a doubtful home has a later log than the node's own, which may be nil.
+func (d *disks) outranked(own *recovery.Position) bool {
+	return slices.ContainsFunc(d.doubtful, func(h *home) bool {
+		c, _ := within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) }) // it is empty if it can't be read
+		later := slices.ContainsFunc(c.logs, func(l storedLog) bool { return l.err == nil && (own == nil || l.end.Compare(*own) > 0) })
+		if later {
+			slog.Warn("a former data directory has a later log of the catalog, which is the original's if this node is a copy. "+
+				"If it is one, stop it and delete that directory's line under `data_dirs` in its disks.json. If not, start it once with that --data-dir", "dir", h.dir)
+		}
+		return later
+	})
+}
+
+// forgetLeftOut only logs a failure, which has the next start read them again.
+func (d *disks) forgetLeftOut() {
+	if forget := d.host.cfg.ForgetLeftOut; forget != nil {
+		if err := d.fixed.do(d.limit(), forget); err != nil {
+			slog.Warn("noting that former data directories are not needed", "error", err)
+		}
+	}
 }
 
 func (d *disks) discard(l storedLog) {
@@ -246,7 +272,9 @@ func (d *disks) Prune(restored uint64) {
 	}
 	if err := d.raiseFloor(keep); err != nil {
 		slog.Warn("noting where the catalog's log ends", "error", err)
+		return
 	}
+	d.forgetLeftOut()
 }
 
 func (d *disks) raiseFloor(running string) error {

@@ -44,6 +44,10 @@ type Config struct {
 	Former []string
 	// LeftOut lists such directories on disks that the node has not been given. They are only read.
 	LeftOut []string
+	// Doubtful lists those that may be another's, since this node may be a copy. Their logs are never used, but a later one makes the node's own count as outdated.
+	Doubtful []string
+	// ForgetLeftOut, unless it is nil, is called once the node needs nothing that is in LeftOut or Doubtful.
+	ForgetLeftOut func() error `json:"-"`
 	// Fixed is a directory that the node has whatever its options. It is Dir if empty.
 	Fixed string
 	// Listen is where a member on this node listens.
@@ -188,6 +192,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.tasks.Go(func() { h.askAround(h.life) })
 	known := h.cfg.known()
 	var roster *catalog.Follower
+	var seated bool
 	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
 		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
 			return err
@@ -199,7 +204,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		if err != nil {
 			return err
 		}
-		h.joined = confirmed.Restored
+		h.joined, seated = confirmed.Restored, confirmed.Holds(h.cfg.Node)
 		if err := member.Introduce(ctx, h.catalog, h.cfg.Nodes[h.cfg.Node]); err != nil {
 			return err
 		}
@@ -208,6 +213,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !seated { // a member waits until it votes
+		h.disks.forgetLeftOut()
 	}
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
 	view, err := member.Join(ctx, h.catalog, h.cfg.Node, h.cfg.Identity.Self().Generation())

@@ -21,17 +21,12 @@ func (c Config) hostConfig() host.Config {
 		config.Homes = []string{config.Dir}
 	}
 	if len(c.SegmentDirs) > 0 {
-		for _, segment := range c.disks.Paths() {
-			config.Homes = append(config.Homes, filepath.Join(segment, "catalog"))
-		}
+		config.Homes = append(config.Homes, catalogsIn(c.disks.Paths())...)
 	}
 	config.Fixed = c.CatalogDir("")
-	for _, place := range c.disks.Places() {
-		config.Former = append(config.Former, filepath.Join(place, "catalog"))
-	}
-	for _, place := range c.disks.LeftOut() {
-		config.LeftOut = append(config.LeftOut, filepath.Join(place, "catalog"))
-	}
+	config.Former = catalogsIn(c.disks.Places())
+	own, doubtful := c.disks.LeftOut()
+	config.LeftOut, config.Doubtful, config.ForgetLeftOut = catalogsIn(own), catalogsIn(doubtful), c.disks.ForgetLeftOut
 	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
 	for _, n := range c.Nodes {
 		state := member.Active
@@ -41,6 +36,13 @@ func (c Config) hostConfig() host.Config {
 		config.Nodes = append(config.Nodes, member.Node{ID: n.ID, Addrs: addrsOf(n.Address), Segments: n.Segments, State: state, Generation: n.Generation})
 	}
 	return config
+}
+
+func catalogsIn(places []string) (dirs []string) {
+	for _, place := range places {
+		dirs = append(dirs, filepath.Join(place, "catalog"))
+	}
+	return dirs
 }
 
 func (s *services) catalogSeats(c *call) (any, error) {

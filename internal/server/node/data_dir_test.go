@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -13,8 +15,8 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 	"github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
@@ -72,11 +74,50 @@ func TestACopyOfAClusterKeepsItsOwnHistory(t *testing.T) {
 
 	cluster.Dir = filepath.Join(copied, "cluster")
 	runNodes(t, cluster, filepath.Join(copied, "data"))
-	var broken error
-	if _, users := awaitUsers(t, cluster); users != 2 {
-		broken = fmt.Errorf("the copy was made with 2 users, and has %d", users)
+	addUserAfter(t, cluster, 2)
+}
+
+func TestAnOldCopyOfADataDirectoryDoesNotRollTheCatalogBack(t *testing.T) {
+	t.Parallel()
+	cluster, original, copied := copyCluster(t)
+	stop := runNodes(t, cluster, filepath.Join(original, "data"))
+	addUserAfter(t, cluster, 2)
+	stop()
+	runNodes(t, cluster, filepath.Join(copied, "data"))
+	addUserAfter(t, cluster, 3)
+}
+
+func TestAFormerDataDirectoryIsLeftAloneOnceTheCatalogHasMoved(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	const nodes = recovery.MaxSeats + 1 // so one has no member
+	cluster, err := config.InitLocal(filepath.Join(top, "cluster"), nodes, 1, clustertest.ReservePorts(t, nodes*config.PortsPerNode), config.Local{})
+	if err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Expect(t, "A former --data-dir is still read", broken)
+	former, present := filepath.Join(top, "a"), filepath.Join(top, "b")
+	stop := runNodes(t, cluster, former)
+	addUserAfter(t, cluster, 1)
+	stop()
+	runNodes(t, cluster, present)
+	addUserAfter(t, cluster, 2)
+	for id := range nodes {
+		dir, err := config.OpenNode(cluster.NodeDir(id))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+			disks, err := dir.FindDisks(present, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if own, doubtful := disks.LeftOut(); own == nil && doubtful == nil {
+				break
+			} else if time.Since(began) > time.Minute {
+				t.Fatalf("the next start of node %d would read %v and %v", id, own, doubtful)
+			}
+		}
+	}
 }
 
 // modified returns when each file and directory under dir last changed.
@@ -140,4 +181,52 @@ func runNodes(t *testing.T, cluster *config.Cluster, dataDir string) (stop func(
 	}
 	t.Cleanup(running.Wait)
 	return func() { cancel(); running.Wait() }
+}
+
+// An earlier release's record does not show whether the node's directory is a copy, so neither history may be chosen.
+func TestACopyOfAnEarlierReleasesClusterWaitsIfTheOriginalHasGoneOn(t *testing.T) {
+	t.Parallel()
+	cluster, original, copied := copyCluster(t)
+	stop := runNodes(t, cluster, filepath.Join(original, "data"))
+	addUserAfter(t, cluster, 2)
+	stop()
+
+	cluster.Dir = filepath.Join(copied, "cluster")
+	editRecords(t, cluster, func(record map[string]any) { delete(record, "data_dirs") })
+	stop = runNodes(t, cluster, filepath.Join(copied, "data"))
+	admin, err := client.Open(cluster.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer admin.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // a recovery takes about two
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if users, err := admin.Users(ctx); err == nil {
+			t.Fatalf("it serves, with %d users", len(users))
+		}
+	}
+	stop()
+
+	editRecords(t, cluster, func(record map[string]any) {
+		delete(record["data_dirs"].(map[string]any), filepath.Join(original, "data"))
+	})
+	runNodes(t, cluster, filepath.Join(copied, "data"))
+	addUserAfter(t, cluster, 2)
+}
+
+// editRecords changes each node's disks.json.
+func editRecords(t *testing.T, cluster *config.Cluster, edit func(record map[string]any)) {
+	for id := range cluster.Nodes {
+		path, record := filepath.Join(cluster.NodeDir(id), "disks.json"), map[string]any{}
+		text, err := os.ReadFile(path)
+		if err := errors.Join(err, json.Unmarshal(text, &record)); err != nil {
+			t.Fatal(err)
+		}
+		edit(record)
+		text, err = json.Marshal(record)
+		if err := errors.Join(err, os.WriteFile(path, text, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
