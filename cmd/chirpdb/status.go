@@ -144,6 +144,9 @@ func (s clusterStatus) print(w io.Writer) {
 			} else if segment.Full {
 				n.Problem += fmt.Sprintf("segment %d is full. ", segment.Segment)
 			}
+			for _, dir := range segment.LostDirs {
+				n.Problem += fmt.Sprintf("segment %d has lost its directory %s. ", segment.Segment, dir)
+			}
 		}
 		if !n.MaintainedUntil.IsZero() {
 			n.Problem = fmt.Sprintf("under maintenance until %s. ", timeText(n.MaintainedUntil)) + n.Problem

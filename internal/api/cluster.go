@@ -181,4 +181,6 @@ type SegmentStatus struct {
 	Queue     int    `json:"queue"` // reads and writes under way or waiting
 	Full      bool   `json:"full,omitempty"`
 	Failure   string `json:"failure,omitempty"`
+	// LostDirs names the segment's directories on other disks that have failed or hang. It works on without them.
+	LostDirs []string `json:"lost_dirs,omitempty"`
 }

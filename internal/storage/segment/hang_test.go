@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -164,6 +165,9 @@ func TestAnOlderDirectoryThatReturnsIsWatchedAgain(t *testing.T) {
 		}
 		if !s.Probe() || len(s.Owners()) != move.owners || s.Probe() {
 			t.Fatalf("after move %d it did not ask once for an audit, or is %+v", i, s.Status())
+		}
+		if lost := s.Status().LostDirs; slices.Equal(lost, []string{older}) != (move.to == away) {
+			t.Errorf("after move %d it has lost %v", i, lost)
 		}
 	}
 }

@@ -345,6 +345,8 @@ type Status struct {
 	// Indexing says that the index is being compared with the disk, so Files and Bytes may be out of date.
 	Indexing bool
 	Failure  error
+	// LostDirs has the paths of the older directories that the segment works without.
+	LostDirs []string
 }
 
 // Status returns what is known without asking the disk. A file that has just been replaced may count twice.
@@ -354,6 +356,11 @@ func (s *Segment) Status() Status {
 	status := Status{
 		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
 		Full: s.space.full || s.space.refused, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
+	}
+	for _, d := range directories(s.disk)[1:] {
+		if s.failure == nil && !slices.Contains(s.older, d) {
+			status.LostDirs = append(status.LostDirs, d.Path(""))
+		}
 	}
 	for _, size := range s.changed {
 		if size >= 0 {
