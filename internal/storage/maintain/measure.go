@@ -22,7 +22,7 @@ type contents struct {
 	Segments []api.SegmentStatus `json:"segments"`
 	// Groups has the bytes of each group, by name.
 	Groups map[string]int64 `json:"groups"`
-	// Leaving says that some files have yet to be handed over to their groups' homes.
+	// Leaving says that some files have yet to be handed over to their groups' homes, not counting those that can't be read.
 	Leaving bool `json:"leaving,omitempty"`
 }
 
@@ -47,7 +47,7 @@ func (k *Keeper) measureHere(ctx context.Context, _ struct{}) (c contents, _ err
 	for sh, digest := range k.shares() {
 		if place, site := groups.Of(sh.group), k.site(sh.segment); place.Homes.Has(site) {
 			c.Groups[sh.group.String()] = digest.Bytes
-		} else if place.Next == nil {
+		} else if place.Next == nil && !k.repairer.stuck(sh) {
 			c.Leaving = true
 		}
 	}

@@ -76,7 +76,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 	if err != nil || !began.Running {
 		return err
 	}
-	r := &rebalancer{Keeper: j.Keeper}
+	r := &rebalancer{Keeper: j.Keeper, passedOver: map[signal.Ref]bool{}}
 	r.moved.Store(began.MovedBytes)
 	r.total.Store(began.MovedBytes + began.LeftBytes)
 	working, stop := context.WithCancel(ctx)
@@ -110,6 +110,7 @@ type rebalancer struct {
 	moved, total atomic.Int64 // bytes
 	spread       float64      // at the end
 	delay        atomic.Pointer[delay]
+	passedOver   map[signal.Ref]bool // the versions that are beyond moving
 }
 
 // delay is why the move of a version was last held up, and how many bytes had moved by then.
@@ -303,6 +304,9 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 	var passing error
 	for _, pass := range []shedding{{aim: placement.NoOvershoot}, {aim: placement.EvenDisks}, {placement.EvenDisks, true}} {
 		for _, v := range largest {
+			if r.passedOver[v.Ref()] {
+				continue
+			}
 			if pass.splits && (v.Key == api.ByBlock || passing != nil || w.nodesEven()) || w.even() || !w.Uneven(float64(v.Root.Bytes)/float64(v.Root.Pieces), pass.aim) {
 				continue
 			}
@@ -316,6 +320,7 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 			case err == nil:
 				continue
 			case beyondMoving(err):
+				r.passedOver[v.Ref()] = true
 				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
 			default:
 				passing = cantMove(v.Ref(), err)

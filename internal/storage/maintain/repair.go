@@ -128,6 +128,13 @@ func (r *repairer) lastStart() int64 {
 	return r.seen
 }
 
+// stuck reports whether a share's last try left only files that can't be read.
+func (r *repairer) stuck(sh share) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.states[sh] != nil && r.states[sh].marked
+}
+
 // nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
 func (k *Keeper) nodesOf(place placement.Place) []int {
 	goal := place.Goal()
