@@ -8,4 +8,4 @@ Found when `TestARebalanceEndsThoughSomeRowsCannotBeRead` ran out of its minute 
 
 **Test.** That one, under the race detector. The tests of `storage/segment` check what is restored.
 
-**Left.** Under the detector the test went from over 60 s to 35 s on two cores, and takes 14 s on four. It still runs out of time when eight tests share six cores. A longer pause between tries at unreadable files gave 22 s on two cores but failed that case too, and was not kept.
+**Left.** Under the detector the test went from over 60 s to 35 s on two cores, and still ran out of time on a busy machine. The rest had [another cause](rebalance-waited-for-unreadable-files.md).
