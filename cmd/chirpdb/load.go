@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
@@ -34,7 +35,7 @@ A dump that is cut short or damaged stores nothing.`,
 				defer in.Close()
 			}
 			began, bar := time.Now(), newProgress("load "+path)
-			info, err := c.Load(ctx, in, options, bar.Set)
+			info, err := c.Load(ctx, disk.PipeReader(in), options, bar.Set)
 			if bar.Close(); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
@@ -78,7 +79,7 @@ func (in *input) reach(end int64) (int64, error) {
 		if in.size == (in.released+int64(len(in.pages)))*pageBytes {
 			in.pages = append(in.pages, memory.Get(pageBytes))
 		}
-		n, err := in.file.Read(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:])
+		n, err := disk.PipeReader(in.file).Read(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:])
 		in.size += int64(n)
 		if in.ended = errors.Is(err, io.EOF); err != nil && !in.ended {
 			return 0, err
