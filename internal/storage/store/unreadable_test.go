@@ -37,7 +37,7 @@ func TestFilesThatCannotBeHandedOverAreNotWaitedFor(t *testing.T) {
 			}
 		}
 		var reply struct{ Leaving bool }
-		if err := c.nets[1].Peers.Call(c.ctx, 0, "/node/maintain/measure", struct{}{}, &reply); err != nil || left == 0 || reply.Leaving {
+		if err := c.nets[1].Call(c.ctx, 0, "/node/maintain/measure", struct{}{}, &reply); err != nil || left == 0 || reply.Leaving {
 			return errors.Join(err, fmt.Errorf("node 0 has files of %d groups that have moved, and says %+v", left, reply))
 		}
 		return nil
