@@ -10,4 +10,5 @@
 
 **Cost.** A goroutine for each call on such a file, and one more copy of what is read from it. Not timed.
 
-**Tests.** `TestScratchFilesDoNotWaitForAHungDisk`.
+**Tests.** `TestScratchFilesDoNotWaitForAHungDisk` deadlocks when the segment hands out plain files, as was checked in a scratch copy. But it passed when no caller went through the segment, which is the bug as it showed.
+So `TestNoScratchFileIsMadeOnAHungDisk` (slow readers and spills, on whole nodes) and `TestSlowBatchesAndCachesMakeNoFileOnAHungDisk` were added. With the callers put back as they were, all four of their cases fail.
