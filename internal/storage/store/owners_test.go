@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -182,23 +180,4 @@ func TestOnlyThePresentOwnerRestoresRows(t *testing.T) {
 		c.refused(errs.Denied, s.PutBatch(c.ctx, ann, again, bytes.NewReader(src.raw)))
 		c.must(s.PutBatch(c.ctx, bob, again, bytes.NewReader(src.raw)))
 	}
-}
-
-func TestAResultOfAnEarlierReleaseFollowsAnInputBeyondADroppedOne(t *testing.T) {
-	t.Parallel()
-	c, src := newCluster(t, 2).withProjects(), newSource(1, signal.Int8, 1, 1000)
-	c.storeOld("raw", src, 1)
-	c.storeOld("last", src, 1) // which was made from a result of raw that has gone
-	v, err := c.stores[0].LoadOld(c.ctx, signal.Ref{Name: "last", Version: 1})
-	c.must(err)
-	v.Ingest, v.Made = nil, &api.Provenance{Input: signal.Ref{Name: "middle", Version: 1}}
-	c.commit(v.Put())
-	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("bob")}))
-	var broken error
-	if c.mayRead(1, eve, "last") {
-		broken = errors.New("an outsider may read it")
-	}
-	c.must(c.set(ann, api.SetRequest{Signal: "last", Project: new("bob")})) // the remedy
-	c.expectReaders(eve, map[string]bool{"last": false})
-	knownbug.Expect(t, "a result of 0.2.0 whose chain was cut", broken)
 }

@@ -4,6 +4,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"iter"
 	"net/http"
 	"time"
 
@@ -24,6 +25,8 @@ const defaultPace = 2 * time.Second
 type Config struct {
 	replica.Config
 	Clock *clock.Clock
+	// Jobs yields the jobs that are still kept, which say where an earlier release's results came from.
+	Jobs func(context.Context) iter.Seq2[api.Job, error]
 	// Leaf is the most pieces in a leaf of a manifest, 1,024 if zero.
 	Leaf int
 }
@@ -47,7 +50,9 @@ func New(c Config) *Store {
 		Node: c.Node, Catalog: c.Catalog, Members: c.Members, Clock: c.Clock, Files: replica.New(c.Config), Pace: c.Pace, Leaf: c.Leaf,
 	})
 	keeper := maintain.New(versions, c.Peers, upgrade.Decode)
-	return &Store{versions, read.New(versions), ingest.New(versions), keeper, upgrade.New(versions, keeper.ListedInLost)}
+	upgrader := upgrade.New(versions, keeper.ListedInLost)
+	upgrader.Jobs = c.Jobs
+	return &Store{versions, read.New(versions), ingest.New(versions), keeper, upgrader}
 }
 
 // Routes adds the calls that other nodes make.

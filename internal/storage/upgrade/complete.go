@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -15,7 +16,7 @@ const completedKey = "table/upgrade-completed"
 
 // completeAll does what converting each version by itself leaves undone, whichever release converted it.
 // A recording's versions each have links to all their pieces, so the janitor is asked to have them share files, as appends do.
-// And a result that has no record of its input's start is given one.
+// And a result that has no record of its input's start is given one, and the sources that it lacks.
 func (u *Upgrader) completeAll(ctx context.Context) error {
 	marked := "" // the janitor goes on from a name's first mark to its later versions
 	for r, err := range u.versions.Records(ctx, "") {
@@ -39,9 +40,11 @@ func (u *Upgrader) completeResult(ctx context.Context, ref signal.Ref) error {
 	if err != nil {
 		return err
 	}
-	was := *v.Made
-	if err := u.traceInput(ctx, &v.Record); err != nil || v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart {
+	was, sources := *v.Made, len(v.Sources)
+	if err := cmp.Or(u.traceInput(ctx, &v.Record), u.traceSources(ctx, &v.Record)); err != nil {
 		return err
+	} else if v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart && len(v.Sources) == sources {
+		return nil
 	}
 	return u.versions.Commit(ctx, []catalog.Cond{v.Same}, v.Put())
 }

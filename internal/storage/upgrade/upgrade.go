@@ -11,11 +11,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -29,7 +31,11 @@ import (
 
 // Upgrader converts versions.
 type Upgrader struct {
+	// Jobs yields the jobs that are still kept. Set it before the first use.
+	Jobs func(context.Context) iter.Seq2[api.Job, error]
+
 	versions *version.Store
+	evidence evidence
 	// listedInLost returns a version's pieces as a manifest in lost+found lists them, or nil.
 	listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)
 
@@ -44,6 +50,7 @@ type Upgrader struct {
 // New returns an Upgrader, and has versions use it.
 func New(versions *version.Store, listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)) *Upgrader {
 	u := &Upgrader{versions: versions, listedInLost: listedInLost}
+	u.evidence.old.reading, u.evidence.jobs.reading = make(chan struct{}, 1), make(chan struct{}, 1)
 	versions.Upgrade = u.convert
 	return u
 }
@@ -214,7 +221,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	v.Format, v.OldRecord, v.Holding = version.Format, version.OldRecord{}, version.HoldingID{Owner: w.Owner}
 	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(version.OldBatchesOf(v.Ref()))}
 	same, grown, err := u.versions.Grow(ctx, &v.Record, v.Bytes)
-	if err := cmp.Or(err, u.versions.TraceSources(ctx, &v.Record), u.measureProfile(ctx, &v.Record), u.traceInput(ctx, &v.Record)); err != nil {
+	if err := cmp.Or(err, u.traceSources(ctx, &v.Record), u.measureProfile(ctx, &v.Record), u.traceInput(ctx, &v.Record)); err != nil {
 		return err
 	}
 	if ops = append(ops, grown...); !v.Open {

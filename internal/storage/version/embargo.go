@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
@@ -58,29 +57,6 @@ func (r *Result) CheckSources() error {
 	if len(r.Sources) > maxSources {
 		return errs.Invalid.Errorf("a result can be made from at most %d signals, counting those that its inputs were made from: give the steps of a long chain one name, with --into", maxSources)
 	}
-	return nil
-}
-
-// TraceSources gives a result of format 1, which named only its inputs, the lineages of those and of all that still exist behind them.
-func (s *Store) TraceSources(ctx context.Context, r *Record) error {
-	seen := map[signal.Ref]bool{{}: true}
-	for todo := []*api.Provenance{r.Made}; len(todo) > 0; todo = todo[1:] {
-		if todo[0] == nil {
-			continue
-		}
-		for _, ref := range []signal.Ref{todo[0].Input, todo[0].Response} {
-			if seen[ref] {
-				continue
-			}
-			seen[ref], r.Sources = true, append(r.Sources, ref.Name)
-			if input, err := s.record(ctx, ref); err == nil {
-				r.Sources, todo = append(r.Sources, input.Sources...), append(todo, input.Made)
-			} else if !errors.Is(err, errs.NotFound) {
-				return err
-			}
-		}
-	}
-	r.Sources = slices.Compact(slices.Sorted(slices.Values(r.Sources)))
 	return nil
 }
 

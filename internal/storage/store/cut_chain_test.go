@@ -1,0 +1,116 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// observed describes a millisecond of a pulsar, from some seconds after the epoch.
+func observed(pulsar string, mhz, seconds float64) *source {
+	src := newSource(1, signal.Int8, 1, 1000)
+	src.meta.FreqMHz, src.meta.BWMHz, src.meta.Header = mhz, 0.5, map[string]string{"SOURCE": pulsar}
+	src.meta.Start = src.meta.Start.AddSeconds(seconds)
+	return src
+}
+
+// storeOldResult stores a result of format 1, which is later than all before it.
+func (c *cluster) storeOldResult(name string, src *source, input string) {
+	c.storeOld(name, src, 1)
+	v, err := c.stores[0].LoadOld(c.ctx, signal.Ref{Name: name, Version: 1})
+	c.must(err)
+	v.Ingest, v.Made, v.Created = nil, &api.Provenance{Input: signal.Ref{Name: input, Version: 1}}, time.Now()
+	c.commit(v.Put())
+}
+
+// withCutChain has, in format 1, the chain raw, first, middle, last, without middle. It has other signals too, each like raw but in one way.
+func withCutChain(t *testing.T) *cluster {
+	c := newCluster(t, 2).withProjects()
+	for name, src := range map[string]*source{
+		"raw": observed("B1937", 1400, 10), "twin": observed("B1937", 1400, 10),
+		"earlier": observed("B1937", 1400, 9.999), "later": observed("B1937", 1400, 11), "low": observed("B1937", 430, 10), "crab": observed("B0531", 1400, 10),
+		"bandpass": newSource(1, signal.Int8, 1, 1000),
+	} {
+		c.storeOld(name, src, 1)
+	}
+	trimmed := observed("B1937", 1400, 10.0002)
+	c.storeOldResult("first", trimmed, "raw")
+	c.storeOldResult("sibling", trimmed, "middle")
+	c.storeOldResult("last", trimmed, "middle")
+	c.commit(catalog.PutJSON("table/name/middle", version.Head{Owner: ann.Name, Last: 1}))
+	return c
+}
+
+// expectBound makes each signal private in turn, and checks whether a result follows it.
+func (c *cluster) expectBound(result string, by map[string]bool) {
+	c.t.Helper()
+	for name, bound := range by {
+		c.must(c.set(ann, api.SetRequest{Signal: name, Project: new("bob")}))
+		if c.mayRead(1, eve, result) == bound || !c.mayRead(1, bob, result) {
+			c.t.Errorf("%s is bound by %s: want %t", result, name, bound)
+		}
+		c.must(c.set(ann, api.SetRequest{Signal: name, Project: new(api.NoProject)}))
+	}
+}
+
+func TestAResultOfAnEarlierReleaseFollowsAnInputBeyondADroppedOne(t *testing.T) {
+	t.Parallel()
+	withCutChain(t).expectBound("last", map[string]bool{
+		"raw": true, "first": true, "middle": true, "twin": true, "bandpass": true,
+		"earlier": false, "later": false, "low": false, "crab": false, "sibling": false,
+	})
+}
+
+func TestTheJobThatMadeADroppedInputSaysWhatItCameFrom(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	for _, s := range c.stores {
+		s.upgrader.Jobs = func(context.Context) iter.Seq2[api.Job, error] {
+			return func(yield func(api.Job, error) bool) {
+				yield(api.Job{State: api.Done, Request: api.JobRequest{Input: "first", Response: "crab@1"}, Results: []api.JobResult{{Signal: "middle", Version: 1}}}, nil)
+			}
+		}
+	}
+	c.expectBound("last", map[string]bool{"raw": true, "first": true, "crab": true, "twin": false, "bandpass": false})
+}
+
+func TestAChainThatAnEarlierReleaseLeftCutIsMended(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	c.derive("heir", "last")
+	// That release gave the one only its input, and the other what it inherited.
+	for name, sources := range map[string][]string{"last": {"middle"}, "heir": {"last", "middle"}} {
+		v, err := c.stores[0].Resolve(c.ctx, name)
+		c.must(err)
+		v.Sources = sources
+		c.commit(v.Put())
+	}
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	for _, name := range []string{"last", "heir"} {
+		c.expectBound(name, map[string]bool{"raw": true, "later": false})
+	}
+}
+
+func TestAResultOfAnEarlierReleaseFollowsADeletedRecordingBeyondADeletedResult(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.storeOldResult("last", observed("B1937", 1400, 10), "middle")
+	for _, name := range []string{"raw", "middle"} { // this is all that is left of them
+		c.commit(catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Last: 1}))
+	}
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("bob")}))
+	var broken error
+	if c.mayRead(1, eve, "last") {
+		broken = errors.New("an outsider may read it")
+	}
+	c.expectBound("last", map[string]bool{"last": true}) // the remedy
+	knownbug.Expect(t, "A deleted recording of 0.2.0 may have results that can't be traced to it", broken)
+}

@@ -1,0 +1,208 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A result of format 1 named only its own inputs, and embargoes need all that it came from. The chain is followed through
+// the versions that still exist. Where one has gone, the job that made it says what came before, if that is still kept.
+// If not, the origin can't be proved, and the result is bound by every signal that its description does not rule out.
+
+// isOldLineage reports whether a lineage began in format 1, and so is just a name.
+func isOldLineage(lineage string) bool { return signal.CheckName(lineage) == nil }
+
+// tracing finds the sources of one result.
+type tracing struct {
+	*Upgrader
+	sources map[string]bool
+	seen    map[signal.Ref]bool
+}
+
+// traceSources adds to a result's sources the signals of format 1 that it was, or may have been, made from.
+func (u *Upgrader) traceSources(ctx context.Context, r *version.Record) (err error) {
+	if r.Made == nil {
+		return nil
+	}
+	t := &tracing{u, map[string]bool{}, map[signal.Ref]bool{}}
+	t.add(r.Sources...)
+	if r.Lineage == "" {
+		err = t.inputs(ctx, r)
+	} else {
+		err = t.inherited(ctx, r)
+	}
+	r.Sources = slices.Sorted(maps.Keys(t.sources))
+	return err
+}
+
+func (t *tracing) add(lineages ...string) {
+	for _, lineage := range lineages {
+		t.sources[lineage] = true
+	}
+}
+
+// inputs follows those of a result of format 1.
+func (t *tracing) inputs(ctx context.Context, r *version.Record) error {
+	if r.Made == nil {
+		return nil
+	}
+	return errors.Join(t.follow(ctx, r.Made.Input, r), t.follow(ctx, r.Made.Response, nil))
+}
+
+// inherited follows the sources of a later release's result, which may have had them from a chain that was cut.
+func (t *tracing) inherited(ctx context.Context, r *version.Record) error {
+	for _, lineage := range r.Sources {
+		if !isOldLineage(lineage) {
+			continue
+		}
+		if done, err := t.hasRecordingOf(ctx, r); err != nil || done {
+			return err
+		}
+		if err := t.follow(ctx, signal.Ref{Name: lineage}, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow adds a version of format 1, or with no number any of that name, and all that is behind it.
+// heir is a result that has its description from that version. It is nil for a response, which passes none on.
+func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Record) error {
+	if ref.Name == "" || t.seen[ref] {
+		return nil
+	}
+	if t.seen[ref] = true; ref.Version == 0 {
+		return t.followName(ctx, ref.Name, heir)
+	}
+	t.add(ref.Name)
+	if v, err := t.versions.LoadOld(ctx, ref); err == nil && v.Lineage == "" {
+		t.add(v.Sources...)
+		return t.inputs(ctx, &v.Record)
+	} else if !errors.Is(err, errs.NotFound) {
+		return err
+	}
+	made, err := t.madeByJobs(ctx)
+	if err != nil {
+		return err
+	} else if from, ok := made[ref.Name][ref.Version]; ok {
+		return errors.Join(t.follow(ctx, from.input, heir), t.follow(ctx, from.response, nil))
+	}
+	return t.suspect(ctx, ref, heir)
+}
+
+// followName is follow for a job's request, which need not say which version it took.
+func (t *tracing) followName(ctx context.Context, name string, heir *version.Record) error {
+	t.add(name)
+	old, err := t.oldVersions(ctx)
+	if err != nil {
+		return err
+	}
+	made, err := t.madeByJobs(ctx)
+	if err != nil {
+		return err
+	}
+	known := slices.Collect(maps.Keys(made[name]))
+	for _, r := range old.byName[name] {
+		known = append(known, r.Version)
+	}
+	known = slices.Compact(slices.Sorted(slices.Values(known)))
+	for _, number := range known {
+		if err := t.follow(ctx, signal.Ref{Name: name, Version: number}, heir); err != nil {
+			return err
+		}
+	}
+	if h, err := t.versions.Head(ctx, name); err != nil || h.Last <= int64(len(known)) {
+		return err
+	}
+	return t.suspect(ctx, signal.Ref{Name: name}, heir)
+}
+
+// hasRecordingOf reports whether the sources so far include a recording that a result may have come from.
+func (t *tracing) hasRecordingOf(ctx context.Context, heir *version.Record) (bool, error) {
+	old, err := t.oldVersions(ctx)
+	if err != nil {
+		return false, err
+	}
+	for lineage := range t.sources {
+		if slices.ContainsFunc(old.byName[lineage], func(r *version.Record) bool { return r.Made == nil && !isResponse(r) && mayHaveGiven(r, heir) }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// suspect adds all that a version may have been made from, when it has gone without a trace.
+func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Record) error {
+	if heir == nil {
+		return nil
+	}
+	// An earlier tracing may have reached the recording before the chain was cut.
+	if done, err := t.hasRecordingOf(ctx, heir); err != nil || done {
+		return err
+	}
+	old, err := t.oldVersions(ctx)
+	if err != nil {
+		return err
+	}
+	suspects := old.undetected
+	if heir.Header[signal.DetectedKey] != "" {
+		suspects = old.all
+	}
+	for _, r := range suspects {
+		if !mayHaveGiven(r, heir) || old.descends(r, gone) {
+			continue
+		}
+		t.add(r.Lineages()[0])
+		for _, response := range old.responses {
+			if mayHaveFiltered(response, r) {
+				t.add(response.Lineages()[0])
+			}
+		}
+		// What is behind it is either a suspect too, or has gone, and is known only by name.
+		if t.add(r.Sources...); r.Made != nil {
+			t.add(r.Made.Input.Name)
+		}
+	}
+	return nil
+}
+
+// mayHaveGiven reports whether a chain of jobs may lead from a version to a result.
+// Jobs stay within their input's time and band, and those of format 1 kept its header.
+func mayHaveGiven(r, heir *version.Record) bool {
+	const slack = 1e-6 // of seconds, and of MHz
+	switch offset := heir.Start.Sub(r.Start); {
+	case offset < -slack, offset > slack && offset >= r.Seconds():
+		return false
+	case math.Abs(heir.FreqMHz-r.FreqMHz) > math.Abs(r.BWMHz)/2+slack:
+		return false
+	case r.Dedispersed != nil && heir.Dedispersed == nil:
+		return false
+	case r.Made != nil && !r.Created.Before(heir.Created):
+		return false
+	case heir.Lineage != "":
+		return true
+	}
+	for key, value := range r.Header {
+		if key != "STATE" && heir.Header[key] != value { // detection sets that
+			return false
+		}
+	}
+	return true
+}
+
+// isResponse reports whether a version looks like a frequency response, and not an observation.
+func isResponse(r *version.Record) bool {
+	return r.Made == nil && (r.Kind == signal.Spectrum || r.FreqMHz == 0)
+}
+
+// mayHaveFiltered reports whether a response fits a signal. Real samples take one of half their length.
+func mayHaveFiltered(response, r *version.Record) bool {
+	return response.Samples >= r.Samples/2 && (response.NChan == 1 || response.NChan == r.NChan) && (response.NPol == 1 || response.NPol == r.NPol)
+}
