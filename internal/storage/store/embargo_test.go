@@ -205,9 +205,11 @@ func TestEmbargoesOutliveNamesAndVersions(t *testing.T) {
 	expect("result", true)
 	c.must(c.set(ann, api.SetRequest{Signal: "copy", PublicFrom: new(api.Date{})}))
 
-	// Whoever has the original decides for its copies, and those can't decide for it.
+	// Once the original is another's, its copy can't decide for it.
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
-	c.refused(errs.Denied, c.set(ann, api.SetRequest{Signal: "copy", Project: show.Project}))
+	c.must(c.set(ann, api.SetRequest{Signal: "copy", Project: show.Project}))
+	expect("result", false)
+	c.refused(errs.Denied, c.set(ann, show))
 	c.must(c.set(bob, api.SetRequest{Signal: "raw", Owner: "ann"}))
 
 	// Another signal under the same name is not.

@@ -10,7 +10,7 @@ import (
 )
 
 // A copy from the trash or lost+found shares its original's lineage, and so its embargo, while the two have one owner.
-// When Set gives it to another, or finds that it has another, it parts: it goes on as a lineage of its own.
+// When Set gives either to another, or finds that they differ in owner, the copy parts: it goes on as a lineage of its own.
 
 // CopyAs makes a record, which was another version's, the first of a copy under a name that h has just taken.
 func (r *Record) CopyAs(h *Head) {
@@ -69,7 +69,7 @@ func (t *setting) findParting(ctx context.Context) error {
 			return err
 		}
 		holder := cmp.Or(original, t.embargoes.present(lineage, r.Embargoes).Owner, t.subject.Owner)
-		if holder == cmp.Or(t.request.Owner, t.subject.Owner) {
+		if holder == cmp.Or(t.request.Owner, t.subject.Owner) && !t.onlyParts {
 			continue
 		}
 		first := slices.IndexFunc(t.versions, func(v *Version) bool { return v.lineage() == lineage })

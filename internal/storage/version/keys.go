@@ -41,6 +41,8 @@ const (
 	extentPrefix   = "table/extent/"      // NAME LINEAGE: the bytes of a recording's versions together
 	embargoPrefix  = "table/embargo/"     // NUMBER: the last change to one lineage's embargo
 	lastEmbargoKey = "table/embargo-last" // the highest such number
+	copyPrefix     = "table/copy/"        // LINEAGE COPY: a copyNote
+	copiesNotedKey = "table/copies-noted" // those of earlier releases have notes too
 	waitingPrefix  = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs
 	turnPrefix     = "table/turn/"        // USER/RANDOM: a commit waits for others of that user
 	EpochKey       = "table/epoch"        // rewritten with any place, and when a disk may have lost files

@@ -36,6 +36,9 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if err := s.CheckTerms(ctx, r.Owner, *cmp.Or(r.Project, new(""))); err != nil {
 		return terms, err
 	}
+	if err := s.noteOlderCopies(ctx); err != nil {
+		return terms, err
+	}
 	// Only those who may change the signal take turns at it.
 	var first *setting
 	if err := UntilSettled(ctx, func() error {
@@ -60,7 +63,7 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 				return catalog.ErrOvertaken
 			}
 			terms, err = t.commit(ctx)
-			more = t.full
+			more = t.unfinished
 			return err
 		})
 	}
@@ -73,6 +76,8 @@ type setting struct {
 	caller  api.Caller
 	ref     signal.Ref
 	request api.SetRequest
+	// onlyParts marks a step of another setting, which parts the copy that ref names and has no request.
+	onlyParts bool
 
 	end  catalog.Entry // of the log of embargoes
 	last int64         // the number that it holds
@@ -85,7 +90,8 @@ type setting struct {
 	parting map[string]string
 	conds   []catalog.Cond
 	ops     []catalog.Op
-	full    bool // some records did not fit
+	// unfinished is set if some records did not fit, or copies had to part first.
+	unfinished bool
 }
 
 func (t *setting) read(ctx context.Context) (err error) {
@@ -128,8 +134,12 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	if len(t.ops) == 0 {
 		return terms, nil
 	}
+	if parted, err := t.partOthersCopies(ctx, owner); err != nil || parted {
+		t.unfinished = true
+		return terms, err
+	}
 	detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
-	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.full {
+	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.unfinished && !t.onlyParts {
 		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
 	}
 	return terms, t.Commit(ctx, append(t.conds, t.end.Same()), t.ops...)
@@ -240,7 +250,7 @@ func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.E
 		e.Signal = cmp.Or(own, lineage)
 		// If no record is left, results may have an embargo that the log lacks.
 		if parts || e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero() {
-			if (r.isCopy() || r.Version == 0) && was.Project != "" && !t.caller.Owns(was.Owner) { // as when its original has been given away
+			if (r.isCopy() && !parts || r.Version == 0) && was.Project != "" && !t.caller.Owns(was.Owner) { // as when its original has been given away
 				return was, e, errs.Denied.Errorf("%s has the embargo of %s's %s, and only they or an admin may change that", t.ref, was.Owner, lineage)
 			}
 			e.Changed = t.after(was.Changed)
@@ -269,7 +279,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	var moving []*Version
 	var charged int64
 	for _, v := range t.versions {
-		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped {
+		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped && !t.onlyParts {
 			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
 		} else if changes && (v.Owner != owner || t.parting[v.lineage()] != "") {
 			if moving = append(moving, v); v.Owner != owner && !v.Charge.Exempt {
@@ -286,7 +296,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	}
 	size := 0
 	for _, v := range moving {
-		if t.full = size > partBytes || len(t.ops) > catalog.MaxOps/2; t.full {
+		if t.unfinished = size > partBytes || len(t.ops) > catalog.MaxOps/2; t.unfinished {
 			break
 		}
 		if v.Owner = owner; v.Charge.Bytes > 0 {
@@ -303,7 +313,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		}
 		t.conds, t.ops, size = append(t.conds, v.Same), append(t.ops, catalog.Put(v.Same.Key, text)), size+len(text)
 	}
-	if t.full {
+	if t.unfinished {
 		return nil
 	}
 	if name && (t.head.Owner != owner || len(t.parting) > 0) {
