@@ -1,3 +1,4 @@
+import contextlib
 import ctypes
 import itertools
 import json
@@ -8,6 +9,7 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import sys
 
 import pytest
@@ -130,6 +132,24 @@ def test_calls_move_on_from_a_failed_node(cluster, name, noise, fault):
         finally:
             if fault == signal.SIGSTOP:
                 os.kill(pid, signal.SIGCONT)
+            cluster.start()
+
+
+def test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead(cluster):
+    """A call goes on for longer while nodes answer, and its error names the cause."""
+    nodes = ",".join(str(cluster.pid(node)) for node in range(3))
+    members = [int(pid) for pid in subprocess.check_output(["pgrep", "-P", nodes]).split()]
+    with chirpdb.connect(cluster.directory, via=[0]) as db:
+        db.list()
+        for pid in members:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            with pytest.raises(chirpdb.Unavailable, match="catalog"):
+                db._cluster.send(db._cluster._addresses[0], "GET", "/v1/signals")
+        finally:
+            for pid in members:
+                with contextlib.suppress(ProcessLookupError):  # its node may have replaced it
+                    os.kill(pid, signal.SIGCONT)
             cluster.start()
 
 

@@ -210,10 +210,11 @@ class Connections:
         self._tls.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=SERVER_NAME)
 
     def _lives(self, address: str) -> bool:
+        """Ask for something that needs no catalog. A node that is waiting for that will soon say so itself."""
         with closing(_Connection(address, self._tls, self._withdrawn, lambda: False)) as probe:
             try:
-                probe.request("GET", "/v1/health")
-                return probe.getresponse().status != http.client.SERVICE_UNAVAILABLE
+                probe.request("GET", "/v1/withdrawn")
+                return probe.getresponse().status == http.client.OK
             except (OSError, http.client.HTTPException):
                 return False
 
