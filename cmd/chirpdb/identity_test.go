@@ -4,16 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
@@ -195,4 +198,35 @@ func TestANodeThatWasRemovedSinceTheBackupIsNotWaitedForAndCanBeRemovedAgain(t *
 	}
 	s.run(true, "cluster", "remove", "3")
 	s.run(true, "check", "x")
+}
+
+// Without the catalog, an old copy of the cluster's directory does not know that the node has been replaced before.
+func TestAnOldCopyOfTheDirectoryLeavesNoReplacedCredentialGood(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.awaitMembers(4)
+	old := s.Cluster.Cluster
+	s.Kill(2)
+	s.run(true, "cluster", "replace", "2")
+	s.awaitMembers(4)
+	stolen := s.copySettings(2)
+	s.Kill(2)
+	remake := func(dial rpc.Dial) {
+		dir := *old
+		dir.Nodes, dir.Dial = slices.Clone(old.Nodes), dial
+		succeed(t, dir.RemakeNode(t.Context(), 2, ""))
+	}
+
+	remake(func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+	if log := refusedNode(t, s.NodeDir(2)); !strings.Contains(log, "does not withdraw") {
+		t.Errorf("with no node to ask: %s", log)
+	}
+
+	remake(nil)
+	s.Restart()
+	s.awaitMembers(4)
+	s.Kill(2)
+	if log := refusedNode(t, stolen); !strings.Contains(log, "has been replaced") {
+		t.Error(log)
+	}
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -238,7 +240,7 @@ func (c *Cluster) ReplaceNode(node int, host string, register func(Node) error) 
 			return err
 		}
 	}
-	n.Generation++
+	n.Generation = n.lastIssued() + 1
 	return c.settle(*n, register)
 }
 
@@ -260,9 +262,43 @@ func (c *Cluster) RemakeNode(ctx context.Context, node int, host string) error {
 	if probe.Call(ctx, node, StatusPath, struct{}{}, nil) == nil {
 		return errs.Conflict.Errorf("node %d is running: stop it before replacing it", node)
 	}
-	n.Generation++
-	defer func() { n.Generation-- }() // it may never be started
-	return c.writeNode(node, false)
+	generation := max(n.lastIssued(), c.generationAtNodes(ctx, probe, node))
+	if generation == trust.Forever {
+		return errs.Conflict.Errorf("node %d has been removed from the cluster: add it as a new node", node)
+	}
+	// The generation is saved before its certificate exists, so that no other is given it.
+	n.Remade = generation + 1
+	if err := writeSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
+		return err
+	}
+	remade := *c
+	remade.Nodes = slices.Clone(c.Nodes)
+	remade.Nodes[node].Generation = n.Remade
+	if err := remade.writeNode(node, false); err != nil {
+		return err
+	}
+	return c.tellUsers()
+}
+
+// generationAtNodes returns the latest generation that two running nodes know a node to have reached, since this
+// directory may be an old copy. One alone might be a withdrawn machine.
+func (c *Cluster) generationAtNodes(ctx context.Context, probe *rpc.Peers, node int) int {
+	const atOnce = 256
+	known := make([]int, len(c.Nodes))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for _, n := range c.Members() {
+		group.Go(func() error {
+			var withdrawn rpc.Withdrawn
+			if probe.Call(ctx, n.ID, rpc.WithdrawnPath, struct{}{}, &withdrawn) == nil {
+				known[n.ID] = withdrawn[node]
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // one that is down knows nothing
+	slices.Sort(known)
+	return known[len(known)-2]
 }
 
 func (c *Cluster) settle(n Node, register func(Node) error) error {

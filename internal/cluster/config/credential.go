@@ -111,7 +111,7 @@ func escape(value string) string {
 func withdrawnOf(nodes []Node) trust.Withdrawn {
 	w := trust.Withdrawn{}
 	for i, n := range nodes {
-		w.Note(i, n.Generation, n.Removed)
+		w.Note(i, n.lastIssued(), n.Removed)
 	}
 	return w
 }

@@ -100,7 +100,13 @@ type Node struct {
 	Removed  bool    `json:"removed,omitempty"`
 	// Generation is how often it has been replaced. Certificates of earlier ones are refused.
 	Generation int `json:"generation,omitempty"`
+	// Remade is the generation of its last directory that was made while the catalog was down. Users refuse earlier
+	// certificates at once. Other nodes do so only when it is Generation, since the new machine may never be started.
+	Remade int `json:"remade,omitempty"`
 }
+
+// lastIssued returns the generation of the node's newest certificate.
+func (n Node) lastIssued() int { return max(n.Generation, n.Remade) }
 
 // header starts every settings file.
 type header struct {

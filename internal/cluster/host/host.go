@@ -205,7 +205,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 			return err
 		}
 		h.joined, seated = confirmed.Restored, confirmed.Holds(h.cfg.Node)
-		if err := member.Introduce(ctx, h.catalog, h.cfg.Nodes[h.cfg.Node]); err != nil {
+		if err := member.Introduce(ctx, h.catalog, h.cfg.Nodes[h.cfg.Node], h.cfg.Identity.Self().Serial); err != nil {
 			return err
 		}
 		roster, err = h.catalog.Follow(ctx, catalog.RosterKey)

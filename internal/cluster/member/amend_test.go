@@ -78,7 +78,7 @@ func TestAMachineWhoseNumberWasGivenAgainIsRefused(t *testing.T) {
 	for generation := range 2 {
 		old := member.Node{ID: 3, Addrs: member.Addrs{Addr: "old.invalid:1"}, Segments: []int{3}, State: member.Active, Generation: generation}
 		want(t, member.Recall(ctx, c.Catalogs[0], []member.Node{old}), nil)
-		want(t, member.Introduce(ctx, c.Catalogs[0], old), errs.Conflict)
+		want(t, member.Introduce(ctx, c.Catalogs[0], old, "old"), errs.Conflict)
 	}
-	want(t, member.Introduce(ctx, c.Catalogs[0], added), nil)
+	want(t, member.Introduce(ctx, c.Catalogs[0], added, "new"), nil)
 }

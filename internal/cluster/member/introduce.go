@@ -3,14 +3,44 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
+// certificatePrefix and NODE/GENERATION hold the serial number of the first such certificate that joined.
+const certificatePrefix = "certificate/"
+
 // Introduce compares a node's settings with its record, before it joins. It refuses a machine whose number has gone to another,
 // and registers one whose directory was made while the catalog was down, which withdraws the earlier certificates.
-func Introduce(ctx context.Context, c *catalog.Catalog, own Node) error {
+// serial is that of the machine's certificate.
+func Introduce(ctx context.Context, c *catalog.Catalog, own Node, serial string) error {
+	if err := register(ctx, c, own); err != nil || own.Generation == 0 {
+		return err
+	}
+	return claimGeneration(ctx, c, own, serial)
+}
+
+// claimGeneration refuses a certificate if another of its generation has joined. That one is still good, though
+// the operator meant to withdraw it: an old copy of the cluster's directory made this one, with nobody to ask.
+func claimGeneration(ctx context.Context, c *catalog.Catalog, own Node, serial string) error {
+	for {
+		first, err := c.Get(ctx, fmt.Sprintf("%s%d/%d", certificatePrefix, own.ID, own.Generation))
+		switch {
+		case err != nil || string(first.Value) == serial:
+			return err
+		case first.Rev != 0:
+			return errs.Conflict.Errorf("this directory was made from an old copy of the cluster's, and does not withdraw node %d's last credential: "+
+				"run `chirpdb cluster replace %d` again while the other nodes run, and copy the new directory", own.ID, own.ID)
+		}
+		if _, err := c.Commit(ctx, []catalog.Cond{first.Same()}, catalog.Put(first.Key, []byte(serial))); !errors.Is(err, errs.Conflict) {
+			return err
+		}
+	}
+}
+
+func register(ctx context.Context, c *catalog.Catalog, own Node) error {
 	for {
 		entries, err := c.GetMany(ctx, nodeKey(own.ID), catalog.RestoredKey)
 		if err != nil {
