@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,13 +38,21 @@ func (h *Host) Routes(mux *http.ServeMux) {
 type network struct{ *Host }
 
 func (n network) Greet(ctx context.Context, node int, in recovery.Greeting) (s recovery.Status, err error) {
-	if err = n.peers.Call(ctx, node, greetPath, in, &s); errors.Is(err, errs.Denied) {
+	if err = n.peers.Call(ctx, node, greetPath, in, &s); errors.Is(err, errs.Denied) && n.believesRefusal(ctx, node, in) {
 		select {
 		case n.refused <- err:
 		default: // one is enough
 		}
 	}
 	return s, err
+}
+
+// believesRefusal reports whether a node's refusal of a greeting is the cluster's. One that has missed
+// a restore may remember a removal which that undid. So after a restore, another seat must refuse too.
+func (n network) believesRefusal(ctx context.Context, refuser int, in recovery.Greeting) bool {
+	return in.Roster.Restored == 0 || slices.ContainsFunc(in.Roster.Nodes(), func(node int) bool {
+		return node != refuser && node != n.cfg.Node && errors.Is(n.peers.Call(ctx, node, greetPath, in, nil), errs.Denied)
+	})
 }
 
 func (n network) Promise(ctx context.Context, node int, incarnation uint64) (s recovery.Status, err error) {

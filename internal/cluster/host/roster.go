@@ -74,7 +74,7 @@ func (h *Host) rosterChanged(r recovery.Roster, seats []recovery.Seat) {
 	if err := h.catalog.SetMembers(membersOf(seats)); err != nil {
 		slog.Error("using the catalog's roster", "error", err)
 	}
-	h.cfg.Identity.Withdraw(r.Withdrawn)
+	h.cfg.Identity.Follow(r.Withdrawn)
 	if p := h.disks.process.Load(); p != nil {
 		p.Withdraw(r.Withdrawn)
 	}

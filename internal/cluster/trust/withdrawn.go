@@ -8,7 +8,7 @@ import (
 )
 
 // Withdrawn gives, for each node that has been replaced or removed, the first generation
-// of its certificates that is still good. It only grows, so any two copies can be merged.
+// of its certificates that is still good. It only grows, so any two copies can be merged, unless a restore has undone a removal.
 type Withdrawn map[int]int
 
 // Forever is the entry of a node that has been removed.
@@ -41,6 +41,14 @@ func (id *Identity) Withdraw(more Withdrawn) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
 	id.mu.withdrawn = id.mu.withdrawn.With(more)
+}
+
+// Follow is Withdraw for the catalog's latest list. It also undoes any removal which that lacks, since a restore has put the node back.
+func (id *Identity) Follow(latest Withdrawn) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	maps.DeleteFunc(id.mu.withdrawn, func(_, generation int) bool { return generation == Forever })
+	id.mu.withdrawn = id.mu.withdrawn.With(latest)
 }
 
 // Withdrawn returns the certificates that this identity refuses.
