@@ -104,7 +104,8 @@ func restoreCommand() *cobra.Command {
 members' logs when the cluster starts, and waits if too few of them survive.
 With --accept-loss it starts even then, from the latest surviving log or the backup, and forgets later commits.
 For a local cluster, name the cluster's directory. Otherwise run this on the machine of any node,
-with the --dir, --data-dir and --segment-dirs that the node runs with.`,
+with the --dir, --data-dir and --segment-dirs that the node runs with. If that node has lost its records,
+--accept-loss needs to know which nodes to wait for: give the cluster's directory with --cluster, or --last-node.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var req host.RestoreRequest
@@ -114,7 +115,11 @@ with the --dir, --data-dir and --segment-dirs that the node runs with.`,
 	cmd.Flags().StringSliceVar(&req.Users, "users", nil, "the `names` whose credentials are still good, or '*' for all; without it, they are only listed")
 	cmd.Flags().BoolVar(&req.AcceptLoss, "accept-loss", false, "if too few logs survive, start without the commits that are missing")
 	cmd.Flags().IntSliceVar(&req.Without, "without", nil, "with --accept-loss, the `nodes` not to wait for; their certificates are withdrawn")
+	cmd.Flags().IntVar(&req.LastNode, "last-node", 0, "with --accept-loss, the highest `number` that a node has had, even one since removed")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if req.LastNode != 0 && (req.LastNode < config.MinNodes-1 || req.LastNode >= config.MaxNodes) {
+			return errs.Invalid.Errorf("--last-node takes a number from %d to %d", config.MinNodes-1, config.MaxNodes-1)
+		}
 		if !req.AcceptLoss && (len(args) == 0 || len(req.Without) > 0) {
 			return errs.Invalid.Errorf("only a restore with --accept-loss can do without a backup, or without nodes")
 		}
@@ -122,6 +127,7 @@ with the --dir, --data-dir and --segment-dirs that the node runs with.`,
 		if err != nil {
 			return err
 		}
+		req.Joined, req.LastNode = nodes[0].HasJoined(), max(req.LastNode, takeLaterNodes(nodes[0].NodeDir))
 		if len(args) > 0 {
 			backup, err := os.Open(args[0])
 			if err != nil {
@@ -147,6 +153,18 @@ with the --dir, --data-dir and --segment-dirs that the node runs with.`,
 		})
 	}
 	return cmd
+}
+
+// takeLaterNodes adds to a node's settings the later nodes in its cluster's directory, and returns
+// the last one's number. It returns 0 if neither --dir nor --cluster names that directory.
+func takeLaterNodes(dir *config.NodeDir) (last int) {
+	for _, path := range []string{global.dir, global.cluster} {
+		if whole, err := config.Open(path); path != "" && err == nil && whole.ID == dir.Cluster && len(whole.Nodes) >= len(dir.Nodes) {
+			dir.Nodes = append(dir.Nodes, whole.Nodes[len(dir.Nodes):]...)
+			return len(dir.Nodes) - 1
+		}
+	}
+	return 0
 }
 
 // nodesToRestore returns the node that --dir names, or all those of the local cluster that it names, but for some.

@@ -536,7 +536,7 @@ func (s *stage) loseLargestPiece() {
 func (s *stage) restore(backup io.Reader, acceptLoss bool) {
 	c, err := s.stopped(0).config()
 	if err == nil {
-		_, err = node.RestoreCatalog(host.RestoreRequest{Backup: backup, Users: []string{"*"}, AcceptLoss: acceptLoss}, c)
+		_, err = node.RestoreCatalog(host.RestoreRequest{Backup: backup, Users: []string{"*"}, AcceptLoss: acceptLoss, Joined: c.HasJoined()}, c)
 	}
 	s.must(err)
 }

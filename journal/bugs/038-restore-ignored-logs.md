@@ -10,6 +10,6 @@ Found by a model tester that had written none of the code.
 
 **Cost.** It may wait for a node that had no seat. It names that, and `--without` gives it up.
 
-**Limit.** Nodes added since the backup are known only from `added.json` and the roster. If both are lost, the restore [does not wait for them](restore-forgot-newer-nodes.md).
+**Limit.** Nodes added since the backup are known only from `added.json` and the roster. If both are lost, the restore [must be told of them](restore-forgot-newer-nodes.md).
 
 **Test.** `TestARestoreWaitsForTheNodesThatTheBackupWouldSeat`.

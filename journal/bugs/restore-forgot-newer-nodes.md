@@ -1,12 +1,22 @@
-# A restore does not wait for nodes that it has forgotten (open)
+# A restore did not wait for nodes that it had forgotten
 
 Noted by the model that [made restores wait](038-restore-ignored-logs.md), and shown in a test by another.
 
-**How it shows.** A cluster grows from three nodes to six after its backup. The first three lose all their disks, get their first settings again, and are started alone after `catalog restore --accept-loss`.
-They start from the backup, though the three logs on the newer nodes would have lost nothing.
+**How it showed.** A cluster grew from three nodes to six after its backup. The first three lost all their disks, got their first settings again, and were started alone after `catalog restore --accept-loss`.
+They started from the backup, though the three logs on the newer nodes would have lost nothing.
 
-**Cause.** Nothing that they have names the newer nodes. A restore takes those from the settings and `added.json` of the node on which it is run, and from any roster that it hears of.
+**Cause.** Nothing that they had named the newer nodes, and the restore took that to mean that there were none. To them it looks exactly like a cluster of three that has lost everything, so only the operator can tell.
 
-**Partly fixed.** The loss of `catalog/` alone is covered by the [second copy](restore-missed-an-added-node.md) of `added.json`. For the rest the operator would have to be asked how many nodes there are, which was not tried.
+**Fix.** A restore takes later nodes from the cluster's directory whenever `--cluster` names it. On a node that has no roster, no list of added nodes, and has never run with its settings,
+`--accept-loss` is refused without that directory or `--last-node`. It waits for nodes that it knows only by number until they call.
+The same mistake was in the wait itself: with no roster it waited for the six lowest nodes, though seats can move to any. Until some node gives it a roster, it asks them all, and also waits while three or more are silent, since their logs could be enough.
 
-**Tests.** `TestARestoreWaitsForNodesThatWereAddedSinceTheBackup` passes. `TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten` is expected to fail.
+**Cost.** One more option in that case. A cluster of over six nodes that has lost every roster must start all but two of its nodes for a restore, or name those that are gone with `--without`.
+
+**Limit.** A node can't tell that its whole disk is an old copy. If every node that starts has one from before the cluster grew, or none, only `--cluster` or `--last-node` tells it of the others.
+
+**What failed.** It first waited for every node. That held up a restore of seven nodes for one that had no seat, which the manual allows. So one or two silent nodes beyond the lowest six may have a log that is later than the backup, and is not used.
+
+**Tests.** `TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten`, `TestARestoreOnANodeThatHasLostItsRecordsMustBeToldOfLaterNodes`, `TestARestoreWithNoRosterWaitsWhileTheSilentNodesCouldRecover`.
+
+**Tests that changed.** The first of those expected a wait for nodes that nothing had named, which no program could do. It expects the refusal, then the wait, and then every commit. The host's other tests of restores give the last node's number.

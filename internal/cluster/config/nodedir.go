@@ -96,9 +96,12 @@ func OpenNode(dir string) (*NodeDir, error) {
 	return d, nil
 }
 
+// HasJoined reports whether the node has joined its cluster from this very directory, with this release.
+func (d *NodeDir) HasJoined() bool { return d.Format == joinedFormat }
+
 // ShutOutEarlierReleases marks the directory as this release's. Call it once the catalog has been converted, since until then they may return.
 func (d *NodeDir) ShutOutEarlierReleases() error {
-	if d.Format == joinedFormat {
+	if d.HasJoined() {
 		return nil
 	}
 	marked := *d

@@ -315,7 +315,7 @@ func (c *cluster) identity(node, generation int) *trust.Identity {
 }
 
 func (c *cluster) restore(cluster string, req host.RestoreRequest) error {
-	req.Users = []string{user.Everyone}
+	req.Users, req.LastNode = []string{user.Everyone}, len(c.nodes)-1
 	_, err := host.Restore(c.config(0), cluster, req)
 	return err
 }

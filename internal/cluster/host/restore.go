@@ -37,6 +37,10 @@ type RestoreRequest struct {
 	AcceptLoss bool
 	// Without lists the nodes not to wait for. Their certificates are withdrawn.
 	Without []int
+	// LastNode is the highest number that a node has had, or 0 if the administrator has not said.
+	LastNode int
+	// Joined says that the node has run with its present settings, and so has noted the nodes added since.
+	Joined bool
 }
 
 // reached is what reachedFile holds.
@@ -66,7 +70,7 @@ func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.Backu
 	case len(req.Users) == 0:
 		err = errs.Invalid.Errorf("name with --users those whose credentials are still good, or give --users '%s' for all", user.Everyone)
 	default:
-		err = giveUp(cfg, cfg.known(), req.Without, &order)
+		err = chooseAwaited(cfg, cfg.known(), req, &order)
 	}
 	if err != nil {
 		return info, err
@@ -86,14 +90,26 @@ func writeChecked(dir, name string, v any) error {
 	return disk.WriteFile(filepath.Join(dir, name), text)
 }
 
-// giveUp has an order withdraw the certificates of some nodes.
-func giveUp(cfg Config, nodes []member.Node, without []int, order *recovery.Restore) error {
-	withdrawn := cfg.readRoster().Withdrawn
-	for _, node := range without {
+// chooseAwaited has an order wait for some nodes and any later ones, but for those that the request gives up.
+func chooseAwaited(cfg Config, nodes []member.Node, req RestoreRequest, order *recovery.Restore) error {
+	roster := cfg.readRoster()
+	if remembers := req.Joined || roster.Version > 0 || len(cfg.known()) > len(cfg.Nodes); req.AcceptLoss && !remembers && req.LastNode == 0 {
+		return errs.Invalid.Errorf("node %d has lost its records, and knows only of nodes 0 to %d. Any that were added later may have logs that would lose nothing: "+
+			"name the cluster's directory with --cluster, or give the highest number that a node has had with --last-node", cfg.Node, len(nodes)-1)
+	}
+	for id := len(nodes); id <= req.LastNode; id++ {
+		nodes = append(nodes, member.Node{ID: id, State: member.Active}) // it gives its address when it calls
+	}
+	for _, node := range req.Without {
 		if node < 0 || node >= len(nodes) || node == cfg.Node {
 			return errs.Invalid.Errorf("--without takes nodes from 0 to %d, other than node %d, on which this runs", len(nodes)-1, cfg.Node)
 		}
-		order.Without[node] = min(max(nodes[node].Generation, withdrawn[node]), trust.Forever-1) + 1
+		order.Without[node] = min(max(nodes[node].Generation, roster.Withdrawn[node]), trust.Forever-1) + 1
+	}
+	for _, n := range nodes {
+		if n.State != member.Removed {
+			order.Seats = append(order.Seats, seatOf(n))
+		}
 	}
 	return nil
 }
@@ -130,8 +146,7 @@ func keepBackup(cfg Config, cluster string, req RestoreRequest, order *recovery.
 			order.Admins[e.Key] = e.Value
 		}
 	}
-	order.Seats = founders(nodes).Seats
-	if err := giveUp(cfg, nodes, req.Without, order); err != nil {
+	if err := chooseAwaited(cfg, nodes, req, order); err != nil {
 		return info, err
 	}
 	return info, errors.Join(file.CloseAtomicallyReplace(), disk.SyncDir(cfg.Dir))

@@ -1,18 +1,26 @@
 package host_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // stopAll stops a cluster of three, and returns a function that starts it again.
@@ -96,7 +104,7 @@ func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) 
 	start := c.stopAll()
 	c.wipe(0)
 	c.wipe(2)
-	must(host.Restore(c.config(0), "ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{3}, Users: []string{"admin"}}))
+	must(host.Restore(c.config(0), "ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{3}, LastNode: 3, Users: []string{"admin"}}))
 	start()
 	c.verify()
 	if users := must(c.Catalog().GetMany(ctx, "user/admin", "user/chief")); users[0].Rev == 0 || users[1].Rev != 0 {
@@ -107,11 +115,11 @@ func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) 
 	}
 }
 
-// restoreOutgrown grows a cluster from three nodes to six after its backup. The first three then lose some of their
-// disks, and are started alone with leave to lose commits. It fails if they do not wait for the logs of the others.
-func restoreOutgrown(t *testing.T, lost ...string) error {
-	c := newCluster(t, 3)
-	backup, first := c.backUp(), c.nodes
+// outgrown returns a cluster that has grown from three nodes to six since its backup, and has stopped. The first three have
+// lost some of their disks, and have their first settings. They are what start starts.
+func outgrown(t *testing.T, lost ...string) (c *cluster, all []member.Node, backup []byte, start func()) {
+	c = newCluster(t, 3)
+	backup, first := c.backUp().Bytes(), c.nodes
 	for node := 3; node < 6; node++ {
 		c.nodes = append(c.nodes, must(c.view.Add(t.Context(), freeAddrs(), 1)))
 		c.start(node)
@@ -123,32 +131,103 @@ func restoreOutgrown(t *testing.T, lost ...string) error {
 	})
 	c.write(5)
 	c.kill(3, 4, 5)
-	start := c.stopAll()
-	c.nodes = first
+	start = c.stopAll()
+	all, c.nodes = c.nodes, first
 	for node := range c.nodes {
 		for _, dir := range lost {
 			check(os.RemoveAll(filepath.Join(c.path("disks", node), dir)))
 		}
 	}
-	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true}))
-	start()
+	return c, all, backup, start
+}
+
+// acceptLoss leaves a backup on node 0, with leave to lose commits.
+func (c *cluster) acceptLoss(backup []byte, lastNode int) error {
+	_, err := host.Restore(c.config(0), "ours", host.RestoreRequest{Backup: bytes.NewReader(backup), Users: []string{"admin"}, AcceptLoss: true, LastNode: lastNode})
+	return err
+}
+
+// awaitsAndKeepsAll checks that a restore waits for nodes 3 to 5, and then has every commit from their logs.
+func (c *cluster) awaitsAndKeepsAll(all []member.Node) {
 	c.await("the restore to wait or to end", func() bool {
 		return c.Roster().Restored != 0 || strings.Contains(c.log(0), "the restore waits for nodes [3 4 5]")
 	})
-	if c.Roster().Restored != 0 {
-		return errors.New("the catalog was restored from the backup, though three of its six logs survive")
+	c.nodes = all
+	c.start(3, 4, 5)
+	if c.verify(); c.Roster().Restored != 0 {
+		c.t.Error("the catalog was restored with loss, though three of its six logs survive")
 	}
-	return nil
 }
 
 func TestARestoreWaitsForNodesThatWereAddedSinceTheBackup(t *testing.T) {
 	t.Parallel()
-	if err := restoreOutgrown(t, "system/catalog", "segment-0", "segment-1"); err != nil {
-		t.Error(err)
-	}
+	c, all, backup, start := outgrown(t, "system/catalog", "segment-0", "segment-1")
+	check(c.acceptLoss(backup, 0))
+	start()
+	c.awaitsAndKeepsAll(all)
 }
 
 func TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a restore does not wait for nodes that it has forgotten", restoreOutgrown(t, "."))
+	c, all, backup, start := outgrown(t, ".")
+	if err := c.acceptLoss(backup, 0); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "--last-node") {
+		t.Fatalf("a node that can't know of later ones gave %v", err)
+	}
+	check(c.acceptLoss(backup, 5))
+	start()
+	c.awaitsAndKeepsAll(all)
+}
+
+// Node 1 has a disk from before the restore, and hears of that only once nodes 0 and 3 go on.
+func TestANodeThatMissedARestoreAcceptsOneThatItPutBack(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 4), t.Context()
+	backup := c.backUp().Bytes()
+	check(errors.Join(c.view.Drain(ctx, 2), c.view.Remove(ctx, 2)))
+	c.await("node 1 to note the removal", func() bool {
+		roster, _ := os.ReadFile(filepath.Join(c.catalogDir(1), "roster.json"))
+		return strings.Contains(string(roster), fmt.Sprint(trust.Forever))
+	})
+	c.kill(0, 1, 2)
+	c.leave()
+	check(os.Rename(c.path("disks", 1), c.path("copy", 1)))
+	for node := range c.nodes {
+		c.wipe(node)
+	}
+	check(c.acceptLoss(backup, 3))
+	c.start(0, 1, 3)
+	c.Host = open(ctx, c.config(2))
+	t.Cleanup(c.Close)
+	c.view = must(c.Join(ctx))
+	c.awaitWhole()
+
+	c.signal(0, syscall.SIGSTOP)
+	c.signal(3, syscall.SIGSTOP)
+	c.kill(1)
+	c.wipe(1)
+	check(os.Rename(c.path("copy", 1), c.path("disks", 1)))
+	c.start(1)
+	peers := rpc.NewPeers(2, c.identity(2, 0), func(node int) string { return c.nodes[node].Addr })
+	defer peers.Close()
+	greet := func() error {
+		return peers.Call(ctx, 1, rpc.Prefix+"catalog/status", recovery.Greeting{From: c.Roster().Seats[2]}, new(recovery.Status))
+	}
+	c.await("node 1 to refuse node 2", func() bool { return errors.Is(greet(), errs.Denied) })
+	c.refuses("nodes [0 1 3] do not answer")
+	c.signal(0, syscall.SIGCONT)
+	c.signal(3, syscall.SIGCONT)
+	brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	if err := c.AwaitRefusal(brief); err != nil {
+		t.Errorf("node 2 would have ended: %v", err)
+	}
+	c.await("node 1 to accept node 2", func() bool { return greet() == nil })
+
+	c.awaitWhole()
+	check(errors.Join(c.view.Drain(ctx, 2), c.view.Remove(ctx, 2)))
+	patient, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := c.AwaitRefusal(patient); !errors.Is(err, errs.Denied) {
+		t.Errorf("once it has been removed again, node 2 hears %v", err)
+	}
 }

@@ -165,10 +165,15 @@ func (a answers) sufficeToRestore(r Roster, restore Restore) error {
 	gone := func(s Seat) bool { return restore.givesUp(s.Node) || r.Withdrawn[s.Node] == trust.Forever }
 	seats := slices.DeleteFunc(slices.Clone(r.All()), gone)
 	// A roster that is only a guess, or is from before the cluster grew, may leave out the nodes whose logs would do for a recovery.
-	if likely := slices.DeleteFunc(slices.Clone(restore.Seats), gone); r.Version == 0 || len(seats) < len(likely) {
+	if likely := slices.DeleteFunc(slices.Clone(restore.lowest()), gone); r.Version == 0 || len(seats) < len(likely) {
 		seats = append(seats, slices.DeleteFunc(likely, func(s Seat) bool { return r.Holds(s.Node) })...)
 	}
-	if _, missing := a.split(seats, anyStatus); missing != nil {
+	_, missing := a.split(seats, anyStatus)
+	// Seats may have moved to any nodes. While none has given the roster, those that are silent must be too few for a recovery.
+	if _, silent := a.split(slices.DeleteFunc(slices.Clone(restore.Seats), gone), anyStatus); missing == nil && r.Version == 0 && len(silent) >= logQuorum(MaxSeats) {
+		missing = silent
+	}
+	if missing != nil {
 		return errs.Unavailable.Errorf("the restore waits for nodes %v: start them, even with empty disks, or give them up with --without", missing)
 	}
 	return nil
