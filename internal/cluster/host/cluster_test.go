@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -83,6 +84,7 @@ type cluster struct {
 	t         testing.TB
 	dir       string
 	authority trust.Authority
+	pairs     sync.Map // by node and generation
 	nodes     []member.Node
 	processes map[int]*exec.Cmd
 
@@ -167,7 +169,8 @@ func (c *cluster) config(node int) host.Config {
 		_ = os.MkdirAll(c.segment(node, i), 0o700) // a test may have broken it
 		cfg.Homes = append(cfg.Homes, filepath.Join(c.segment(node, i), "catalog"))
 	}
-	pair := must(c.authority.IssueNode(node, c.nodes[node].Generation))
+	issued, _ := c.pairs.LoadOrStore([2]int{node, c.nodes[node].Generation}, must(c.authority.IssueNode(node, c.nodes[node].Generation)))
+	pair := issued.(trust.Pair)
 	for path, text := range map[string][]byte{cfg.CertFile: pair.Cert, cfg.KeyFile: pair.Key, cfg.CAFile: c.authority.Cert} {
 		check(os.WriteFile(path, text, 0o600))
 	}
