@@ -91,6 +91,8 @@ COPIES = {
     "chunked": lambda s: dask.array.from_array(s[...], 16) + 1,
     "written_out": lambda s: np.concatenate([s[:8], s[:8]], out=np.empty((16, 1, 1), s.dtype)),
     "copied_to": lambda s: (np.copyto(plain := np.empty(s.shape, s.dtype), s[...]), plain)[1],
+    "added_to": lambda s: np.zeros(s.shape, s.dtype).__iadd__(s),
+    "lazy_part": lambda s: s.to_dask(16)[8:40],
     "array": lambda s: np.array(s[...]),
     "function_of_the_signal": lambda s: np.fft.fft(s, axis=0),
     "numbers": lambda s: s[:, 0, 0].tolist(),
@@ -217,6 +219,31 @@ def test_lazy_samples_keep_their_dm(db, name, noise):
     clean = db.dedisperse(db.ingest(name, noise(16000), **BAND), 0.01).result
     for way, lazy in ("dask", clean.to_dask()), ("xarray", clean.to_xarray()):
         assert db.ingest(f"{name}.{way}", lazy).info["dedispersed"] == clean.info["dedispersed"]
+    parts = clean.to_dask(64)[100:900, 0], clean.to_dask(64)[[1, 500, 7]], clean.to_xarray().isel(sample=slice(9, 99))
+    for i, part in enumerate(parts):
+        assert db.ingest(f"{name}.{i}", part, **BAND).info["dedispersed"] == clean.info["dedispersed"]
+    rechunked = db.ingest(f"{name}.rechunked", clean.to_dask(64).rechunk(100))
+    assert (rechunked.start, rechunked.header) == (clean.start, clean.header)
+    assert "dedispersed" not in db.ingest(f"{name}.computed", 2 * clean.to_dask()).info
+
+
+def test_a_stretch_of_another_band_is_not_appended(db, name, noise):
+    ours = db.ingest(name, noise(64, 2), **BAND)
+    other = db.ingest(f"{name}.other", noise(64, 2, seed=2), freq_mhz=800, bw_mhz=-64)
+    for part in other[:63], other[...][5:9, :, 0], other.to_dask()[:63]:
+        with pytest.raises(chirpdb.Invalid, match="another"):
+            db.ingest(name, part, append=True)
+    # These have not the band or the rate of their signal, and so may have ours.
+    wide = db.ingest(f"{name}.wide", noise(64, 4, seed=3), freq_mhz=1408, bw_mhz=32)
+    for part in ours[:8], wide[:8, :2], other[:16:2], other[:8, ::-1]:
+        db.ingest(name, part, append=True)
+
+
+def test_weights_do_not_pass_for_their_signal(db, name, noise):
+    weights = db.ingest(name, noise(64)).weights
+    for call in db.fft, db.drop, lambda response: db.filter(name, response):
+        with pytest.raises(TypeError, match="weights"):
+            call(weights)
 
 
 @pytest.mark.parametrize("kind", ["npy", "dada"])

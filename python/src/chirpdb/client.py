@@ -317,7 +317,9 @@ class Client:
             described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
-        elif fetched_from is not None and append and whole:  # so that it is refused if it differs from the signal
+        elif (
+            fetched_from is not None and append and origin.stretch
+        ):  # so that it is refused if it differs from the signal
             described = description(fetched_from.info, whole=True)
             del described["start"]
         elif fetched_from is not None:

@@ -78,6 +78,8 @@ class JobOptions(TypedDict, total=False):
 def reference_to(signal: str | Signal) -> str:
     if not isinstance(signal, str | Signal):
         raise TypeError(f"give a Signal or its name, not {type(signal).__name__}: store an array with ingest first")
+    if isinstance(signal, Signal) and signal._path != "/v1/samples":
+        raise TypeError(f"the weights of {signal.ref} are not stored as a signal: store weights[...] with ingest first")
     return signal.ref if isinstance(signal, Signal) else signal
 
 

@@ -11,6 +11,9 @@ if TYPE_CHECKING:
 
 # Large enough that a request's cost does not count, and small enough for a chunk on each of many threads.
 CHUNK_BYTES = 64 << 20
+# dask's steps that leave an array as it is, and those that leave its values so.
+KEEPING = {"original-array", "array", "rechunk-split", "rechunk-merge"}
+SELECTING = {"getitem", "shuffle", "reshape", "transpose"}
 
 
 def to_dask(signal: "Signal", chunks: Any) -> Any:
@@ -52,13 +55,12 @@ def unwrapped(data: Any) -> Any:
     return data.data if isinstance(data, labelled) else data
 
 
-def sources(array: Any) -> list[Any]:
-    """Return what the graph of a dask array holds, with the signals that it reads."""
+def selection_of(array: Any) -> tuple[list[Any], bool]:
+    """Return what a dask array reads, if it only selects from that, and whether it takes all just as it is."""
     layers = getattr(getattr(array, "dask", None), "layers", {})
-    held = (node for layer in layers.values() if layer.is_materialized() for node in layer.values())
-    return [getattr(node, "value", node) for node in held]
-
-
-def is_all_of(array: Any, signal: "Signal") -> bool:
-    """Report whether a dask array is a signal just as `to_dask` gave it."""
-    return bool(array.name == to_dask(signal, array.chunks).name) if array.shape == signal.shape else False
+    # A layer is named after its step, and a hash.
+    steps = {name.rpartition("-")[0] for name in layers}
+    if not steps <= KEEPING | SELECTING:
+        return [], False
+    held = (node for name, layer in layers.items() if name.startswith("original-") for node in layer.values())
+    return [getattr(node, "value", node) for node in held], steps <= KEEPING

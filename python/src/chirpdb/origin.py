@@ -14,21 +14,23 @@ from .signal import Fetch, Signal, fetch_behind
 class Origin(NamedTuple):
     signal: Signal | None = None
     whole: bool = False
+    stretch: bool = False
+    """Whether it is a stretch of time with every channel, and so has the signal's band and rate."""
     fetch: Fetch | None = None
     """The fetch of which the array is a view. The program may have written to it since."""
 
 
 def origin_of(data: object) -> Origin:
-    """Know a Signal, a view of an array that was fetched from one, and what `to_dask` or `to_xarray` gave."""
+    """Know a Signal, a view of an array that was fetched from one, and any slice of `to_dask` or `to_xarray`."""
     data = lazy.unwrapped(data)
     if isinstance(data, Signal):
-        return Origin(data, whole=True)
+        return Origin(data, whole=True, stretch=True)
     if isinstance(data, np.ndarray):
         fetch = fetch_behind(data)
-        return Origin(fetch.signal, fetch.is_all(data), fetch) if fetch else Origin()
-    for source in lazy.sources(data):
-        if isinstance(source, Signal) and source._path == "/v1/samples" and lazy.is_all_of(data, source):
-            return Origin(source, whole=True)
+        return Origin(fetch.signal, fetch.is_all(data), fetch.is_stretch(data), fetch) if fetch else Origin()
+    match lazy.selection_of(data):
+        case [Signal(_path="/v1/samples") as signal], whole:
+            return Origin(signal, whole, stretch=(*np.shape(data), 1)[1] == signal.shape[1])  # type: ignore[call-overload]
     return Origin()
 
 

@@ -187,6 +187,14 @@ class Fetch(NamedTuple):
     def is_all(self, view: NDArray[Any]) -> bool:
         return _layout(view) == self.layout_if_whole
 
+    def is_stretch(self, view: NDArray[Any]) -> bool:
+        """Report whether a view has successive samples of all the signal's channels, in their order."""
+        times, channels, _ = self.chosen
+        if view.ndim == 0 or times.step != 1 or not len(channels) == self.signal.shape[1] == (*view.shape, 1)[1]:
+            return False
+        axes = zip(view.shape[:2], view.strides, self.strides, strict=False)
+        return all(size == 1 or stride == fetched for size, stride, fetched in axes)
+
     def is_unchanged(self) -> bool:
         """Fetch the samples again, and report whether the array still holds them. False if they can't be read."""
         owner, (times, channels, pols) = self.owner(), self.chosen
