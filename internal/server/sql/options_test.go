@@ -62,6 +62,12 @@ func (s site) options(t *testing.T) {
 	expect("duration", "0.02", fromColumns)
 	db.expect("22023", "FFT timed WITH (from = '00:00:00')") // a time of day is not an offset
 
+	for _, statement := range []string{"FFT timed WITH (key = NULL)", "FFT timed INTO null", "DROP SIGNAL NULL"} {
+		db.expect("22004", statement)
+	}
+	expect("label", `"null"`, "FFT timed WITH (label = 'null')")
+	db.expect("42704", `DROP SIGNAL "null"`)
+
 	const fold = "DEDISPERSE timed WITH (dm = 1, output = profile, bins = 4, "
 	expect("subint", "0.0155780646", fold+"period = 0.01, subint = '15578.0646us')")
 	expect("period", "0.0015578064688", fold+"period = $1)", 0.0015578064688)

@@ -18,6 +18,9 @@ func (p *parser) term(natural pg.Type) term {
 	if p.Peek(0).Kind == pg.Parameter {
 		return p.parameter(natural)
 	}
+	if p.Sees("null") { // as drivers that bind on the client write it
+		p.Fail(pg.NullNotAllowed, `a name or a value cannot be NULL: leave out an option that has none, or write "null" for that name`)
+	}
 	sign := p.OneOf("-", "+")
 	if kind := p.Peek(0).Kind; kind == pg.End || kind == pg.Symbol || sign != "" && kind != pg.Number {
 		p.Unexpected("a name or a value")
