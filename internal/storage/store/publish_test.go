@@ -76,6 +76,10 @@ func race(t *testing.T, stalled bool) {
 	}
 	var tries atomic.Int64
 	count := func([]int64) []catalog.Op {
+		// Each node has one place that waits, and one may be trying.
+		if line := c.under(c.ctx, "table/turn/"); len(line) > 2*len(c.stores) {
+			t.Errorf("%d places are in line", len(line))
+		}
 		if tries.Add(1); stalled {
 			time.Sleep(100 * time.Millisecond) // so that tries which are made together overlap
 		}

@@ -20,6 +20,7 @@ package version
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,8 @@ type Store struct {
 	pages     pageCache
 	pins      pins
 	embargoes embargoLog
+	// gates has a semaphore for each line of commits that this node has joined.
+	gates sync.Map
 	// sizingTrash shares one count of the trash between those who ask together.
 	sizingTrash singleflight.Group
 	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -31,15 +33,32 @@ func (s *Store) turnOf(user string) *turn { return &turn{store: s, line: turnPre
 
 // await joins the line, unless it has a place already, and returns when none is ahead.
 //
-// If the line stands still, those at its head lose their places. The nearest behind them is the first to see to
-// that, and the rest go on waiting: were all to try at once, each try would be slower and only one would win.
+// A node's commits go through a gate, so that only one of them waits in the line at a time. Otherwise their polls would
+// starve the catalog, and a node that failed would leave hundreds of places, each to hold up the rest.
 func (t *turn) await(ctx context.Context) (err error) {
-	if t.joined == 0 {
-		t.key = cmp.Or(t.key, t.line+rand.Text())
-		if t.joined, err = t.store.Catalog.Commit(ctx, nil, catalog.Put(t.key, nil).InSession()); err != nil {
+	if t.joined != 0 {
+		if err := t.advance(ctx); err != nil || t.joined != 0 {
 			return err
 		}
 	}
+	gate, _ := t.store.gates.LoadOrStore(t.line, semaphore.NewWeighted(1))
+	if err := gate.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer gate.(*semaphore.Weighted).Release(1)
+	for t.key = cmp.Or(t.key, t.line+rand.Text()); err == nil && t.joined == 0; {
+		if t.joined, err = t.store.Catalog.Commit(ctx, nil, catalog.Put(t.key, nil).InSession()); err == nil {
+			err = t.advance(ctx)
+		}
+	}
+	return err
+}
+
+// advance returns when none is ahead, or when it has lost its place.
+//
+// If the line stands still, those at its head lose their places. The nearest behind them is the first to see to
+// that, and the rest go on waiting: were all to try at once, each try would be slower and only one would win.
+func (t *turn) advance(ctx context.Context) error {
 	for before, moved := 0, monotonic.Now(); ; {
 		asked := monotonic.Now()
 		line, _, err := t.store.Catalog.List(ctx, t.line, catalog.ListOptions{KeysOnly: true})
@@ -47,8 +66,8 @@ func (t *turn) await(ctx context.Context) (err error) {
 			return err
 		}
 		if !slices.ContainsFunc(line, func(e catalog.Entry) bool { return e.Key == t.key }) {
-			t.joined = 0 // it has lost its place, and goes to the back
-			return t.await(ctx)
+			t.joined = 0
+			return nil
 		}
 		ahead := slices.DeleteFunc(line, func(e catalog.Entry) bool { return e.Rev >= t.joined })
 		if len(ahead) == 0 {
