@@ -99,6 +99,17 @@ func TestAChainThatAnEarlierReleaseLeftCutIsMended(t *testing.T) {
 	}
 }
 
+func TestTheNameOfADroppedInputSaysWhatItCameFrom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.storeOldResult("last", observed("B1937", 1400, 10), "raw.2.dm71.02.voltage.ann.filtered.spectrum.bob")
+	deleted := map[string]bool{"raw.2": true, "raw.2.dm71.02.voltage.ann": true, "raw": false}
+	for name := range deleted {
+		c.commit(catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Last: 1}))
+	}
+	c.expectBound("last", deleted)
+}
+
 func TestAResultOfAnEarlierReleaseFollowsADeletedRecordingBeyondADeletedResult(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()

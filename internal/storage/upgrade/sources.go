@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -140,7 +141,7 @@ func (t *tracing) hasRecordingOf(ctx context.Context, heir *version.Record) (boo
 
 // suspect adds all that a version may have been made from, when it has gone without a trace.
 func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Record) error {
-	if heir == nil {
+	if t.add(namedAfter(gone.Name)...); heir == nil {
 		return nil
 	}
 	// An earlier tracing may have reached the recording before the chain was cut.
@@ -171,6 +172,17 @@ func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Re
 		}
 	}
 	return nil
+}
+
+// addedToName matches what a job of format 1 added to its input's name, to name a result, but for the user at the end.
+var addedToName = regexp.MustCompile(`(\.dm[-+.e0-9]+)?(\.filtered)?\.(voltage|spectrum|filterbank|profile)\.`)
+
+// namedAfter returns the inputs that a result's name tells of, if nobody chose it. They may have gone, and left nothing else.
+func namedAfter(name string) (inputs []string) {
+	for _, at := range addedToName.FindAllStringIndex(name, -1) {
+		inputs = append(inputs, name[:at[0]])
+	}
+	return inputs
 }
 
 // mayHaveGiven reports whether a chain of jobs may lead from a version to a result.
