@@ -157,8 +157,11 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			seen[i] = conditionAfter(seg, seg.Check(c.File, p.Size))
 		default:
 			group.Go(func() error {
+				reading, cancel := seg.Awake(ctx)
+				defer cancel()
 				rows := rowSummer{piece: p}
-				if seen[i] = conditionAfter(seg, seg.Reread(ctx, segment.Job, c.File, p.Size, &rows)); seen[i] == Sound && rows.sum != p.Sum {
+				err := unlessEnded(reading, func() error { return seg.Reread(reading, segment.Job, c.File, p.Size, &rows) })
+				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && rows.sum != p.Sum {
 					seen[i] = Gone
 				}
 				return ctx.Err()

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -15,54 +16,67 @@ import (
 // name, but are not indexed. Nothing here ever deletes them, and an operator may at any time. A file may have a link in both places.
 const lostDir = "lost+found/"
 
-func (s *Segment) walkLost(visit func(Name)) error {
-	err := s.disk.Walk(lostDir, func(text string) {
-		var name Name
-		if name.UnmarshalText([]byte(text)) == nil {
-			visit(name)
+// lostNames lists those of the files in lost+found that keep accepts. keep may outlive the call.
+func (s *Segment) lostNames(keep func(Name) bool) ([]Name, error) {
+	return until(s.whileAwake(), func() (names []Name, _ error) {
+		err := s.disk.Walk(lostDir, func(text string) {
+			var name Name
+			if name.UnmarshalText([]byte(text)) == nil && keep(name) {
+				names = append(names, name)
+			}
+		})
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil // there is seldom one
 		}
+		return names, err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // there is seldom one
-	}
-	return err
 }
+
+func anyName(Name) bool { return true }
 
 // Lost returns the names and sizes of the files in lost+found.
 func (s *Segment) Lost() (map[Name]int64, error) {
-	files := map[Name]int64{}
-	err := s.walkLost(func(name Name) {
-		if size, err := s.dataSize(lostDir + name.String()); err == nil {
-			files[name] = size
+	return until(s.whileAwake(), func() (map[Name]int64, error) {
+		files := map[Name]int64{}
+		names, err := s.lostNames(anyName)
+		for _, name := range names {
+			if size, err := s.dataSize(lostDir + name.String()); err == nil {
+				files[name] = size
+			}
 		}
+		return files, err
 	})
-	return files, err
 }
 
 // LostLinks returns the files in lost+found that were written under some names. It leaves out any that the disk can't list.
-func (s *Segment) LostLinks(firsts []Name) (links []Name) {
+func (s *Segment) LostLinks(firsts []Name) []Name {
 	wanted := map[Name]bool{}
 	for _, name := range firsts {
 		wanted[name] = true
 	}
-	_ = s.walkLost(func(name Name) {
-		if wanted[name.First()] {
-			links = append(links, name)
-		}
-	})
+	links, _ := s.lostNames(func(name Name) bool { return wanted[name.First()] })
 	return links
 }
 
 // AnyLost reports whether lost+found may have a file.
-func (s *Segment) AnyLost() (some bool) {
-	err := s.walkLost(func(Name) { some = true })
-	return some || err != nil
+func (s *Segment) AnyLost() bool {
+	seen := 0
+	first, err := s.lostNames(func(Name) bool { seen++; return seen == 1 })
+	return len(first) > 0 || err != nil
 }
 
-// IsLost reports whether a file is in lost+found.
+// IsLost reports whether a file is in lost+found, as far as the disk can tell.
 func (s *Segment) IsLost(name Name) bool {
-	_, err := s.disk.Size(lostDir + name.String())
-	return err == nil
+	lost, _ := s.isLost(name)
+	return lost
+}
+
+// isLost fails only if the disk hangs.
+func (s *Segment) isLost(name Name) (bool, error) {
+	return until(s.whileAwake(), func() (bool, error) {
+		_, err := s.disk.Size(lostDir + name.String())
+		return err == nil, nil
+	})
 }
 
 // Losses counts the files that this process has put in lost+found.
@@ -70,7 +84,7 @@ func (s *Segment) Losses() int64 { return s.losses.Load() }
 
 // SetAside moves a file to lost+found.
 func (s *Segment) SetAside(name Name) error {
-	if err := s.moveToLost(name.String(), name); err != nil {
+	if err := s.unlessHung(func() error { return s.moveToLost(name.String(), name) }); err != nil {
 		return err
 	}
 	s.forget(name)
@@ -93,6 +107,11 @@ func (s *Segment) moveToLost(path string, name Name) error {
 
 // Preserve durably links files into lost+found, so that they outlast their deletion from the segment.
 func (s *Segment) Preserve(names ...Name) error {
+	names = slices.Clone(names) // the work may outlive the call
+	return s.unlessHung(func() error { return s.preserve(names) })
+}
+
+func (s *Segment) preserve(names []Name) error {
 	failures := s.names.failures.Load()
 	for _, name := range names {
 		draft := s.newDraft()
@@ -109,11 +128,14 @@ func (s *Segment) Preserve(names ...Name) error {
 
 // WriteLost durably stores a file in lost+found.
 func (s *Segment) WriteLost(ctx context.Context, name Name, data []byte) error {
-	draft, failures := s.newDraft(), s.names.failures.Load()
-	if err := s.create(ctx, Background, draft, name, contents{bytes.NewReader(data), layout(len(data)), false}); err != nil {
-		return err
-	}
-	return cmp.Or(s.writeFailed(s.moveToLost(draft, name)), s.syncNames(failures))
+	data = slices.Clone(data) // the write may outlive the call
+	return s.unlessHung(func() error {
+		draft, failures := s.newDraft(), s.names.failures.Load()
+		if err := s.create(ctx, Background, draft, name, contents{bytes.NewReader(data), layout(len(data)), false}); err != nil {
+			return err
+		}
+		return cmp.Or(s.writeFailed(s.moveToLost(draft, name)), s.syncNames(failures))
+	})
 }
 
 func (s *Segment) newDraft() string { return s.probeName() + "-" + rand.Text() }
@@ -123,7 +145,9 @@ func (s *Segment) newDraft() string { return s.probeName() + "-" + rand.Text() }
 func (s *Segment) Reclaim(names ...Name) error {
 	failures, linked := s.names.failures.Load(), false
 	for _, name := range names {
-		if !s.IsLost(name) {
+		if lost, err := s.isLost(name); err != nil {
+			return err
+		} else if !lost {
 			continue
 		}
 		err := s.unlessHung(func() error { return s.link(name, name) })

@@ -16,7 +16,7 @@ func (s *Segment) noteRotten(name Name) {
 	s.rotten[name] = true
 	s.mu.Unlock()
 	if !known {
-		_ = touch(s.disk, rottenPrefix+name.String()) // a disk that refuses this will soon have failed
+		_ = s.unlessHung(func() error { return touch(s.disk, rottenPrefix+name.String()) }) // a disk that refuses this will soon have failed
 	}
 	s.damaged(name)
 }
@@ -28,7 +28,7 @@ func (s *Segment) clearRotten(name Name) {
 	delete(s.rotten, name)
 	s.mu.Unlock()
 	if known {
-		_ = s.disk.Remove(rottenPrefix + name.String()) // a note that stays only has the file replaced once more
+		_ = s.unlessHung(func() error { return s.disk.Remove(rottenPrefix + name.String()) }) // a note that stays only has the file replaced once more
 	}
 }
 

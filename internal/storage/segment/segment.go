@@ -3,6 +3,9 @@
 //
 // A segment whose disk refuses a write is failed until Probe finds it working
 // again. It takes no writes meanwhile, but still tries every read.
+//
+// No method waits for a disk that is found hung, but for a read or write of a file's data that was
+// already under way. That has its caller's memory, so it is the caller who must give it up: see Awake.
 package segment
 
 import (

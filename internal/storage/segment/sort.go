@@ -24,18 +24,20 @@ func sortedMarker(restore int64) string { return fmt.Sprint("sorted-", restore) 
 
 // unmarked returns those of the segment's directories that have not been sorted since a restore.
 // An older one that does not answer is left out, as its files are.
-func (s *Segment) unmarked(restore int64) (unmarked []Disk, err error) {
+func (s *Segment) unmarked(restore int64) ([]Disk, error) {
 	if restore == 0 {
 		return nil, nil
 	}
-	for i, d := range directories(s.disk) {
-		if _, err := d.Size(sortedMarker(restore)); errors.Is(err, fs.ErrNotExist) {
-			unmarked = append(unmarked, d)
-		} else if err != nil && i == 0 {
-			return nil, err
+	return until(s.whileAwake(), func() (unmarked []Disk, _ error) {
+		for i, d := range directories(s.disk) {
+			if _, err := d.Size(sortedMarker(restore)); errors.Is(err, fs.ErrNotExist) {
+				unmarked = append(unmarked, d)
+			} else if err != nil && i == 0 {
+				return nil, err
+			}
 		}
-	}
-	return unmarked, nil
+		return unmarked, nil
+	})
 }
 
 // Unsorted returns the owners that Sort must yet be given. Once there are none, it records that on the disk.
@@ -50,7 +52,7 @@ func (s *Segment) Unsorted(restore int64) (_ []uint64, err error) {
 	case state == nil || state.restore != restore:
 		state, err = s.beginSorting(restore)
 	case state.first && len(state.pending) == 0:
-		state, err = &sorting{restore: restore}, s.markSorted(restore)
+		state, err = &sorting{restore: restore}, s.unlessHung(func() error { return s.markSorted(restore) })
 	}
 	if err != nil {
 		return nil, err
@@ -76,7 +78,11 @@ func (s *Segment) beginSorting(restore int64) (*sorting, error) {
 			state.pending[owner] = nil
 		}
 	}
-	return state, s.walkLost(func(name Name) { state.pending[name.Owner] = append(state.pending[name.Owner], name) })
+	lost, err := s.lostNames(anyName)
+	for _, name := range lost {
+		state.pending[name.Owner] = append(state.pending[name.Owner], name)
+	}
+	return state, err
 }
 
 func (s *Segment) markSorted(restore int64) error {
