@@ -178,6 +178,9 @@ func (s clusterStatus) print(w io.Writer) {
 	for _, work := range s.Storage.Unfinished {
 		fmt.Fprintf(w, "Some rows that %s has saved have fewer than two copies within reach.\n", work)
 	}
+	if s.Storage.LostAndFound {
+		fmt.Fprintln(w, "Some files in lost+found may have fewer than two copies within reach.")
+	}
 	switch {
 	case s.Storage.Partial:
 		fmt.Fprintln(w, "More versions may lack copies: there were too many to look at them all.")

@@ -147,6 +147,8 @@ type StorageHealth struct {
 	MayBeUnavailable bool `json:"may_be_unavailable,omitempty"`
 	// Unfinished names the loads and jobs that have saved rows with fewer than two copies within reach.
 	Unfinished []string `json:"unfinished,omitempty"`
+	// LostAndFound says that some files in lost+found may have fewer than two copies within reach.
+	LostAndFound bool `json:"lost_and_found,omitempty"`
 	// Converting says that versions of an earlier release have yet to be converted.
 	Converting bool `json:"converting,omitempty"`
 	// Auditing lists nodes whose files are being compared with the catalog.
@@ -157,7 +159,7 @@ type StorageHealth struct {
 
 // Clear reports whether every row is known to have two copies within reach.
 func (h StorageHealth) Clear() bool {
-	return len(h.AtRisk)+len(h.Unfinished)+len(h.Auditing) == 0 && !h.Partial && !h.Converting
+	return len(h.AtRisk)+len(h.Unfinished)+len(h.Auditing) == 0 && !h.Partial && !h.Converting && !h.LostAndFound
 }
 
 // AtRisk counts a version's rows that lack copies.

@@ -12,6 +12,8 @@ const (
 	// leastTargets is how many tasks of its last stage a section should have room for. Neighbouring
 	// sections both make the tiles that the tasks at their ends need, which is then little.
 	leastTargets = 8
+	// savedPerSecond is the bytes that are worth saving for each second of a core's arithmetic. Storing them takes a few percent of that.
+	savedPerSecond = 16 << 20
 )
 
 // Pass is a run of a long program's stages, from the one after the pass before up to Stage.
@@ -23,7 +25,8 @@ type Pass struct {
 
 // Passes cuts a program into about some number of sections of equal work, or into more if
 // they would have too many tasks. It makes fewer if so many would save more than the job
-// reads and stores, and returns nil if the program is best run whole.
+// reads and stores. If any cut would, as in a search of a short signal, it may also save in proportion
+// to its arithmetic. It returns nil if the program is best run whole.
 func Passes(p Program, sections int) []Pass {
 	stages := p.Stages()
 	var seconds float64
@@ -32,9 +35,11 @@ func Passes(p Program, sections int) []Pass {
 	for _, s := range stages {
 		seconds, tasks, affordable = seconds+s.Seconds, tasks+s.Tasks, affordable+s.ReadBytes/2+s.StoreBytes*3/2
 	}
-	for sections = max(sections, tasks/MostSectionTasks); sections > 1; sections /= 2 {
-		if passes, saved := cutPasses(p, seconds/float64(sections)); saved <= affordable {
-			return passes
+	for _, most := range []int64{affordable, affordable + int64(seconds*savedPerSecond)} {
+		for n := max(sections, tasks/MostSectionTasks); n > 1; n /= 2 {
+			if passes, saved := cutPasses(p, seconds/float64(n)); saved <= most {
+				return passes
+			}
 		}
 	}
 	return nil

@@ -89,3 +89,22 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 		}
 	}
 }
+
+func TestALongSearchOfAShortSignalIsCutIntoSections(t *testing.T) {
+	c, ctx := newCluster(t, 2, 1<<30), t.Context()
+	c.repeatRaw("short", 128)
+	request := c.longRequest()
+	request.Input, request.Output, request.Average, request.DMs = "short", signal.Filterbank, 4096, nil
+	for dm := range 400 {
+		request.DMs = append(request.DMs, float64(10+dm))
+	}
+	inputs, err := c.nodes[0].openInputs(ctx, api.Caller{}, request)
+	c.must(err)
+	problem, err := worker.NewProblem(ctx, request.Args, inputs)
+	c.must(err)
+	whole, err := problem.Program(method.Subbands, flow.Shape{Tasks: 16, TaskMemory: 128 << 20})
+	c.must(err)
+	if passes := flow.Passes(whole, 10); flow.Sections(passes) < 10 {
+		t.Errorf("the passes are %v, of stages %+v", passes, whole.Stages())
+	}
+}

@@ -237,6 +237,10 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	if forgotten && len(garbage) > 0 {
 		return errors.Join(unread, setAside(garbage, o))
 	}
+	if len(garbage) > 0 && o.Restore != 0 && !k.linker.released.Load() {
+		k.doubted.add(o.ID)
+		return unread
+	}
 	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))
 }
 

@@ -24,6 +24,14 @@ type source struct {
 	groups *placement.Groups
 }
 
+// wasCopiedAs reports whether a record is a copy with all that the source has now. An open ingest has no checksum, and may have gained batches.
+func (src *source) wasCopiedAs(r *version.Record) bool {
+	if r.Ref() == src.Ref() || !r.Created.Equal(src.Created) {
+		return false
+	}
+	return !src.Open && r.Checksum == src.Checksum || src.Open && r.Samples == src.Samples && r.Ingest.Missing == src.Ingest.Missing
+}
+
 // CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.
 // The copy of an open ingest is closed, with gaps for its missing batches.
 func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
@@ -84,11 +92,13 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 		return api.Signal{}, err
 	}
 	if h.Latest != 0 {
-		made, err := s.Describe(ctx, signal.Ref{Name: name, Version: h.Latest})
-		if err == nil && made.Ref() != src.Ref() && made.Created.Equal(src.Created) && (made.Checksum == src.Checksum || src.Open) {
-			return made, nil // a repeat of the request
+		made, err := s.Load(ctx, signal.Ref{Name: name, Version: h.Latest})
+		if err != nil {
+			return api.Signal{}, err
+		} else if !src.wasCopiedAs(&made.Record) {
+			return api.Signal{}, errs.Exists.Errorf("signal %s exists: choose another name", name)
 		}
-		return made, cmp.Or(err, errs.Exists.Errorf("signal %s exists: choose another name", name))
+		return s.Describe(ctx, made.Ref()) // a repeat of the request
 	}
 	if seen := catalog.Seen(ctx); seen != 0 && h.Same.Rev > seen {
 		return api.Signal{}, errs.Conflict.Errorf("a signal %s has been dropped since this request was made, so nothing is done: make it again", name)

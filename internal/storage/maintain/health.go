@@ -39,7 +39,11 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if err := cmp.Or(err1, err2); err != nil {
 		return health, err
 	}
-	health.Converting = !upgraded
+	spared, err := k.lostSpares(ctx, d, d.out()...)
+	if err != nil {
+		return health, err
+	}
+	health.Converting, health.LostAndFound = !upgraded, !spared
 	health.Unfinished, err = k.unfinishedWith(ctx, true, func(_ replica.Piece, found []replica.Condition) bool {
 		return replica.ReadableCopies(found) < replica.Copies
 	})

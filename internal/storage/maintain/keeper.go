@@ -82,6 +82,7 @@ type Keeper struct {
 	lostTops *lru.Cache[segment.Name, rowsOf]
 	repairer repairer
 	lost     lostKeeper
+	linker   lostLinker
 	restored sync.Map      // of replica.Copy: the files that are being restored here
 	leaving  sync.Map      // of share: those that are being handed over
 	gifts    sync.Map      // of share to gift: those that a move has no more need of
@@ -91,7 +92,7 @@ type Keeper struct {
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
-	k.repairer.Keeper, k.lost.Keeper = k, k
+	k.repairer.Keeper, k.lost.Keeper, k.linker.Keeper = k, k, k
 	k.CountUnfinished(k.loads)
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
@@ -116,7 +117,8 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+lostLinksPath, rpc.JSON(k.lostLinksHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
 	mux.Handle("POST "+takeLostPath, rpc.JSON(k.takeLost))
-	mux.Handle("POST "+lostSparesPath, rpc.JSON(k.lost.sparesHere))
+	mux.Handle("POST "+lostStatePath, rpc.JSON(k.lostStateHere))
+	mux.Handle("POST "+preservePath, rpc.JSON(k.preserveHere))
 }
 
 // Run does the node's background work until ctx ends. While this node is the janitor, it also runs each duty at every tick.
@@ -131,6 +133,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("keeping two copies of lost+found", k.lost.step)
+	every("linking shared files into lost+found", k.linker.step)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
@@ -142,7 +145,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 		all := map[string]func(context.Context) error{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
-			"renewing the notes of open ingests": j.notes.step,
+			"renewing the notes of open ingests": j.notes.step, "resuming collection after a restore": k.linker.release,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -13,18 +12,13 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-const (
-	takeLostPath   = "/node/maintain/take-lost"
-	lostSparesPath = "/node/maintain/lost-spares"
-)
+const takeLostPath = "/node/maintain/take-lost"
 
 // lostKeeper keeps each file of this node's lost+found in that of two active nodes. Those files are in no group, so no repair does.
 // It looks when a node starts or is in trouble, and when files arrive. A copy that goes at another time is one that an operator has deleted.
@@ -51,13 +45,13 @@ func (k *Keeper) troublesOf(nodes []int) (troubles string) {
 	return troubles
 }
 
-func (l *lostKeeper) due() (pass lostPass, due bool) {
-	pass.troubled, pass.starts = l.troubled(), l.repairer.lastStart()
-	pass.roster = l.troublesOf(pass.troubled)
-	for _, seg := range l.files.Local() {
+// passAfter returns what a pass would allow for now, and whether the last one, which may be nil, did not.
+func (k *Keeper) passAfter(last *lostPass) (pass lostPass, due bool) {
+	pass.troubled, pass.starts = k.troubled(), k.repairer.lastStart()
+	pass.roster = k.troublesOf(pass.troubled)
+	for _, seg := range k.files.Local() {
 		pass.losses += seg.Losses()
 	}
-	last := l.secured.Load()
 	return pass, last == nil || last.roster != pass.roster || last.starts != pass.starts || last.losses != pass.losses
 }
 
@@ -77,15 +71,15 @@ func (l *lostKeeper) comparedTo() int64 {
 }
 
 func (l *lostKeeper) step(ctx context.Context) error {
-	pass, due := l.due()
+	pass, due := l.passAfter(l.secured.Load())
 	if !due {
 		return nil
 	}
 	if l.hasAny() {
 		// A copy that is only away, or has yet to be sorted, would be made again for nothing.
-		states, silent, err := l.lostStates(ctx, l.versions.Node)
-		patient := len(pass.troubled) == 0 && len(silent) > 0
-		if l.patient.Store(patient); err != nil || patient || slices.ContainsFunc(states, func(s lostState) bool { return s.Unsorted }) {
+		all, err := l.lostEveryone(ctx, nil)
+		patient := len(pass.troubled) == 0 && len(all.silent) > 0
+		if l.patient.Store(patient); err != nil || patient || all.Unsorted {
 			return err
 		}
 		for id, seg := range l.files.Local() {
@@ -193,51 +187,4 @@ func (k *Keeper) takeLost(ctx context.Context, o lostOffer) (none struct{}, _ er
 		return none, errs.Corrupt.Errorf("file %s is damaged in every copy", o.Name)
 	}
 	return none, err
-}
-
-// leaver asks whether lost+found can do without a node.
-type leaver struct {
-	Node    int   `json:"node"`
-	Restore int64 `json:"restore"`
-}
-
-type lostState struct {
-	Any      bool `json:"any,omitempty"`
-	Unsorted bool `json:"unsorted,omitempty"`
-	// Uncopied says that some files may still need the node.
-	Uncopied bool `json:"uncopied,omitempty"`
-}
-
-func (l *lostKeeper) sparesHere(_ context.Context, q leaver) (lostState, error) {
-	state := lostState{Any: l.hasAny()}
-	for _, seg := range l.files.Local() {
-		state.Unsorted = state.Unsorted || q.Restore != 0 && seg.Status().Failure == nil && !seg.Sorted(q.Restore)
-	}
-	pass, due := l.due()
-	state.Uncopied = state.Any && (due || !slices.Contains(pass.troubled, q.Node))
-	return state, nil
-}
-
-// lostStates asks every node about its lost+found, and also returns those that don't answer.
-func (k *Keeper) lostStates(ctx context.Context, node int) (states []lostState, silent []int, _ error) {
-	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
-	if err != nil {
-		return nil, nil, err
-	}
-	replies, silent := askAll[lostState](ctx, k, lostSparesPath, leaver{node, catalog.LastRestore(restored)})
-	return slices.Collect(maps.Values(replies)), silent, nil
-}
-
-// lostSpares reports whether every file in lost+found has two copies without a node that is draining.
-func (k *Keeper) lostSpares(ctx context.Context, d *doubts, node int) (bool, error) {
-	states, silent, err := k.lostStates(ctx, node)
-	if d.down = union(d.down, silent); err != nil || slices.ContainsFunc(states, func(s lostState) bool { return s.Unsorted || s.Uncopied }) {
-		return false, err
-	}
-	if out := d.out(); !slices.Contains(out, node) || len(out) < replica.Copies || !slices.ContainsFunc(states, func(s lostState) bool { return s.Any }) {
-		return true, nil
-	}
-	// It may share files only with another that is out.
-	found, err := k.Found(ctx)
-	return err == nil && !d.blind() && !slices.ContainsFunc(found.Versions, func(v api.FoundVersion) bool { return v.MissingRows > 0 }), err
 }

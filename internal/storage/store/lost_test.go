@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -18,8 +19,10 @@ import (
 )
 
 // acceptLoss restarts the running nodes on a backup, as after a restore with loss, and waits until they have sorted their files.
-func (c *cluster) acceptLoss(backup []catalog.Entry) {
-	var nodes []int
+func (c *cluster) acceptLoss(backup []catalog.Entry) { c.run(c.restoreWithLoss(backup)...).found() }
+
+// restoreWithLoss is its first half, after which those nodes do no background work.
+func (c *cluster) restoreWithLoss(backup []catalog.Entry) (nodes []int) {
 	for _, s := range c.running() {
 		nodes = append(nodes, s.Node)
 		c.halt(s.Node)
@@ -29,7 +32,7 @@ func (c *cluster) acceptLoss(backup []catalog.Entry) {
 	for _, node := range nodes {
 		c.boot(node)
 	}
-	c.run(nodes...).found()
+	return nodes
 }
 
 func (c *cluster) purge(name string) { c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0))) }
@@ -190,8 +193,87 @@ func TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt(t *testi
 	c.disks[2].Intercept(func(string) error { return syscall.EIO })
 	c.disks[2] = segmenttest.NewDisk() // so that lostTwice does not count the failed one
 	c.eventually(c.lostTwice)
+	c.awaitCensus(`"failed"`)
 	c.stop(4)
 	c.drainAndRemove(4)
+}
+
+func TestTwoNodesThatWentTogetherAreNotRemovedWithAllOfAVersionInLostAndFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backup()
+	src := small(1)
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", api.Distribution{}))
+	c.must(err)
+	for i := range src.batches(in) {
+		c.must(src.put(c.ctx, c.stores[0], in, i))
+	}
+	c.stop(0) // it is the one that is asked later, so it must not get the top page
+	c.must(second(c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Samples: src.meta.Samples})))
+	c.start(0)
+	c.chores()
+	pair := slices.DeleteFunc(slices.Collect(maps.Keys(c.onDisk())), func(c replica.Copy) bool { return c.File.Serial&version.TopBit == 0 })
+	c.acceptLoss(backup)
+	for _, copy := range pair {
+		c.stop(copy.Node)
+	}
+	c.drain(pair[0].Node)
+	c.awaitLost(pair[1].Node)
+	for began := time.Now(); time.Since(began) < 100*testPace; { // long enough for a census
+		if drained, err := c.stores[0].Drained(c.ctx, pair[0].Node); drained {
+			t.Fatalf("node %d may be removed: %v", pair[0].Node, err)
+		}
+	}
+	c.start(pair[1].Node)
+	c.run(pair[1].Node).drainAndRemove(pair[0].Node)
+	c.comesBack("x", small(1))
+}
+
+func TestHealthIsNotClearWhileLostAndFoundLacksACopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	for node := range c.stores {
+		c.halt(node)
+	}
+	c.stop(1)
+	c.wipe(1)
+	if health, err := c.stores[0].Health(c.ctx); err != nil || health.Clear() {
+		t.Fatalf("with one copy of x, health is %+v: %v", health, err)
+	}
+	for _, node := range []int{0, 2, 3} {
+		c.boot(node)
+		c.run(node)
+	}
+	c.eventually(c.healthy)
+	c.must(c.lostTwice())
+}
+
+func TestAnAppendInLostAndFoundOutlastsTheVersionThatItShares(t *testing.T) {
+	t.Parallel()
+	for _, closed := range []bool{true, false} {
+		t.Run(fmt.Sprint("closed: ", closed), func(t *testing.T) {
+			t.Parallel()
+			c, whole := newCluster(t, 3), newSource(1, signal.Int8, 1, 1<<20+1000)
+			c.ingest("x", whole.part(0, 1<<20), api.Distribution{})
+			backup, more := c.backup(), whole.part(1<<20, 1<<20+1000)
+			request := more.request("x", api.Distribution{})
+			request.Append = true
+			in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+			c.must(err)
+			if c.must(more.put(c.ctx, c.stores[0], in, 0)); closed {
+				c.send(more, request)
+			}
+			c.restoreWithLoss(backup)
+			c.purge("x") // before any node has looked at its lost+found
+			c.run().eventually(c.emptied)
+			c.eventually(c.lostTwice)
+			c.comesBack("x", whole)
+		})
+	}
 }
 
 func TestAnAppendThatMovedInTheLostHistoryComesBack(t *testing.T) {

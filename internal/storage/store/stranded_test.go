@@ -313,6 +313,24 @@ func TestACopyFromTheTrashCanBeRepeated(t *testing.T) {
 	}
 }
 
+func TestAnEarlierCopyOfAnOpenIngestIsNotTakenForARepeat(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2), small(1)
+	s, request := c.stores[0], src.request("x", api.Distribution{})
+	for step, batch := range []int64{0, 2, 1} { // it grows longer, and then fills its gap
+		in, err := s.BeginIngest(c.ctx, ann, request)
+		c.must(err)
+		c.must(errors.Join(src.put(c.ctx, s, in, batch), second(s.Drop(c.ctx, ann, "x", 0))))
+		if step > 0 {
+			c.refused(errs.Exists, second(s.Undrop(c.ctx, ann, "x", fmt.Sprint("copy", step-1))))
+		}
+		for range 2 {
+			c.must(second(s.Undrop(c.ctx, ann, "x", fmt.Sprint("copy", step))))
+		}
+		c.must(second(s.Undrop(c.ctx, ann, "x", "")))
+	}
+}
+
 func TestAFullCatalogTakesNothingFromTheTrash(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)

@@ -1,0 +1,13 @@
+# Removal retired both holders of a version in lost+found
+
+**Found by** a model tester that had written none of the code.
+
+**How it showed.** Two nodes were off with whole disks, and a plain `cluster remove` retired both.
+
+**Cause.** With two nodes out, a removal looked for a version in `lost+found` that lacked rows. One whose top page was on those two was not listed at all.
+
+**Fix.** The census records a loss as rebuilt only once `lost+found` does without it, which can't be shown while two are out together. A removal goes by that record, and no longer lists `lost+found`.
+
+**Cost.** In a cluster that has ever been restored with loss, two nodes that are lost together need `--accept-loss`, even if `lost+found` has been deleted. Nobody can tell that it was deleted on those two.
+
+**Test.** `TestTwoNodesThatWentTogetherAreNotRemovedWithAllOfAVersionInLostAndFound`. `TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt` waits for that record before its second loss, where it looked only at the disks.

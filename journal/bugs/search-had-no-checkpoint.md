@@ -1,0 +1,13 @@
+# A long search of a short signal saved no progress
+
+**Found by** a model tester that had written none of the code.
+
+**How it showed.** 400 DMs on 128 MiB ran for 95 s with no checkpoint, even with `--checkpoint`. A restart of the cluster cost all of it.
+
+**Cause.** A job was cut only if it saved less than it read and stored. Each DM has an edge series of its own, whatever the signal's length.
+
+**Fix.** If no cut fits that, it may also save 16 MiB for each second of a core's arithmetic.
+
+**Cost.** Such a job writes two copies of its edge series. Other jobs are cut as before.
+
+**Test.** `TestALongSearchOfAShortSignalIsCutIntoSections`.
