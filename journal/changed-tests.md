@@ -81,7 +81,7 @@ Each fix was taken out of a copy by a small edit.
 | 4bb7088 excuses a batch that is sent again | Its narrowing is sound: two nodes must have been out during the attempt, or within 10 s before. They need not be the batch's holders, which is wider than the promise. |
 | c320250 shortens a closed ingest | Sound for `--discard`, which alone uses it. The default close is held to the whole length (below). |
 | b38c74c forgets calls that a restore gave up | Sound. The promise excepts them, and the scenario must find those versions whole in lost+found. |
-| `check.py` | Kept. An error has `saw` only if it is `NotFound` or `Denied`, which are judged as answers, except a probe's `NotFound`. It excuses a whole name where one version has moved since a backup, and allows 120 s without success. Neither was narrowed. |
+| `check.py` | Narrowed since, which needs a check of its own. A probe's `NotFound` is excused only before its signal was made, and a restore may forget only the very version that was moved. It still allows 120 s without success. Its workload names a project in each ingest, and takes a read's `55000` for a drop, which is then judged. |
 
 `run` still keeps the catalog's unsynced writes, and the simulation has no etcd and no pauses.
 

@@ -106,6 +106,10 @@ class Caller:
         if door == "python":
             samples = self.db[ref][start : start + count]
         else:
-            rows = self.sql("SELECT re, im FROM samples(%s, %s, %s) ORDER BY sample, channel, pol", ref, start, count)
+            query = "SELECT re, im FROM samples(%s, %s, %s) ORDER BY sample, channel, pol"
+            try:
+                rows = self.sql(query, ref, start, count)
+            except psycopg.errors.ObjectNotInPrerequisiteState as dropped:  # since the statement began
+                raise chirpdb.NotFound(str(dropped)) from dropped
             samples = np.array([complex(row["re"], row["im"]) for row in rows]).reshape(-1, CHANNELS, POLS)
         return {"start": start, "count": count, "digest": digest(samples)}

@@ -122,9 +122,19 @@ def jobs(ops):
             yield "once", f"the number of {op['of']} is wrong", [op]
 
 
+def is_answer(op, made):
+    """Report whether an error is a reply that `latest` judges, or says that a signal is missing before it was made."""
+    if op["kind"] != "probe":
+        return op["error"] == "NotFound" and bool(op.get("saw"))
+    if op["error"] == "NotFound":
+        return op["call"] < made.get(op["ref"].split("@")[0], -np.inf)
+    return op["error"] == "Denied" and bool(op.get("saw"))
+
+
 def errors(ops):
+    made = {op["ref"].split("@")[0]: op["end"] for op in reversed(good(ops, "ingest", "load", "job")) if "ref" in op}
     for op in ops:
-        if op.get("error") not in (None, *PASSING) and "saw" not in op:
+        if op.get("error") not in (None, *PASSING) and not is_answer(op, made):
             yield "saved" if op["client"] == "auditor" else "clear", f"a sound request failed with {op['error']}", [op]
     if not good(ops, "audited"):
         yield "finishes", "the record was cut short", []
@@ -138,10 +148,10 @@ def restores(ops):
     for backup in good(ops, "backup"):
         if not good(ops, "bring back"):
             yield "saved", "lost+found was empty: was the catalog restored with loss?", [backup]
-        since = {op.get("ref", "").split("@")[0] for op in good(ops, "move", "undrop") if op["end"] > backup["call"]}
+        since = {op["ref"] for op in good(ops, "move") if op["end"] > backup["call"]}
         before = {op.get("ref") for op in good(ops, "ingest", "load", "job") if op["end"] < backup["call"]}
         for op in good(ops, "bring back"):
-            if op["ref"] in before and op["ref"].split("@")[0] not in since:
+            if op["ref"] in before and op["ref"] not in since:
                 yield "saved", "a restore forgot a version from before its backup", [backup, op]
 
 

@@ -32,6 +32,9 @@ def forgeries(ops):
     yield "finishes", good(ops, "job"), lambda op: {"state": "failed"}
     yield "finishes", good(ops, "audited"), lambda op: {"kind": "nothing"}
     yield "clear", good(ops, "move"), lambda op: {"error": "Internal"}
+    denied = [op for op in ops if op["kind"] == "probe" and op.get("error") == "Denied"]
+    yield "clear", denied, lambda op: {"error": "Internal"}
+    yield "clear", denied, lambda op: {"error": "NotFound", "saw": {}}
     yield "repaired", good(ops, "check"), lambda op: {"rows_with_one_copy": 1}
     steps = good(ops, "progress")
     later = [op for before, op in zip(steps, steps[1:], strict=False) if before["job"] == op["job"]]

@@ -51,14 +51,15 @@ class User(Caller):
         self.stock.append(name := f"{self.prefix}_{self.name}_{next(self.count)}")
         return name
 
-    def _ingest(self, name, before, samples, **options):
+    def _ingest(self, name, before, samples, project="none"):
+        """Name the project each time, since other threads read private samples."""
         part = self.random.getrandbits(32), samples
-        options = {"append": True} if before else {"freq_mhz": FREQ_MHZ, "bw_mhz": BW_MHZ} | options
+        options = {"append": True} if before else {"freq_mhz": FREQ_MHZ, "bw_mhz": BW_MHZ}
 
         def ingest():
-            return self._made(self.db.ingest(name, noise(*part), progress=False, **options).info)
+            return self._made(self.db.ingest(name, noise(*part), progress=False, project=project, **options).info)
 
-        return self.settle("python", "ingest", ingest, parts=[*before, part], private="project" in options)
+        return self.settle("python", "ingest", ingest, parts=[*before, part], private=project != "none")
 
     def _made(self, info):
         return described(info) | {"sets": {f"version of {info['name']}": info["version"]}}
@@ -78,7 +79,7 @@ class User(Caller):
         terms = {"project": f"{self.prefix}_closed"} if draw.random() < 0.3 else {}
         made = self._ingest(name, [], draw.randrange(1000, self.args.samples), **terms)
         while draw.random() < 0.4:
-            made = self._ingest(name, made["parts"], draw.randrange(1000, self.args.samples))
+            made = self._ingest(name, made["parts"], draw.randrange(1000, self.args.samples), **terms)
         ref = made["ref"]
         if draw.random() < 0.5:
             move = f"ALTER SIGNAL %s SET DISTRIBUTED BY ({draw.choice(('block', 'stream', 'scan'))})"

@@ -6,7 +6,7 @@
 - **Fix.** The subclass is gone. A program notes the embargo of all that it reads, and an array is bound by them all, unless it is given a project, is `like` a private
   signal, or is shown to be just what was fetched. The notes are shared with `multiprocessing` workers, since one process may read what another stores.
 - **Private, not refused.** A refusal would lose a long computation at its last step, while `set` undoes a wrong guess. Only samples of several projects are refused: either choice would show one's to the other.
-- **Cost.** An unrelated array is private too, with a warning, and can't be appended to a public signal without `project="none"`. Reading private samples needs a temporary directory.
+- **Cost.** An unrelated array is private too, with a warning, and can't be appended to a public signal without `project="none"`. The fault workload in `faults/clients` is such a program: it broke, and has taken the upgrade step. Reading private samples needs a temporary directory.
   A fetched array is fetched again if the program has read others that are more private. A pickled array says nothing to another program, and a private `like` is believed.
 - **Still open: samples that come by a file, by SQL or from another program.** `np.load` gives the same object for an exported file as for any other with those numbers, and calls nothing of ours.
   So a rule that caught it would also bind programs that touch only public data, or compare every ingest with all private samples, which any arithmetic defeats.
