@@ -49,3 +49,23 @@ def test_an_ephemeris_is_followed_across_a_leap_second(db: chirpdb.Client) -> No
     peaks = np.asarray(profile).reshape(-1, 32).argmax(1)
     assert len(peaks) == 8
     assert len(set(peaks)) == 1
+
+
+@pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
+def test_a_key_gives_its_job_though_the_input_has_grown_or_gone(cluster, db, name, noise, tmp_path) -> None:
+    db.ingest(name, noise(20_000), freq_mhz=1400, bw_mhz=1, start="2020-06-01T09:00:00Z")
+    (par := tmp_path / "pulsar.par").write_text(PAR)
+
+    def by_python():
+        return db.dedisperse(name, par=PAR, site="pks", key=name).id
+
+    def by_command():
+        return cluster.run("dedisperse", name, "--par", par, "--site", "pks", "--key", f"{name}.command")["job"]
+
+    first = by_python(), by_command()
+    db.ingest(name, noise(20_000, seed=2), append=True, start="2020-06-01T09:00:05Z")
+    assert (by_python(), by_command()) == first
+    with pytest.raises(chirpdb.Exists, match="something else"):
+        db.dedisperse(name, par=PAR, site="pks", key=name, bins=8)
+    db.drop(name)
+    assert (by_python(), by_command()) == first

@@ -1,15 +1,45 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // Tempo2Request says what a client must ask of tempo2, for a job that folds by an ephemeris.
-func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request api.JobRequest) (needed api.Tempo2Request, err error) {
+// A repeat of a job gets that job's predictor, since its input may have grown or gone.
+func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Tempo2Request, error) {
+	needed, failure := s.tempo2Runs(ctx, caller, request)
+	earlier, err := s.jobOfKey(ctx, caller, request.Key)
+	if errors.Is(err, errs.NotFound) {
+		return needed, failure
+	} else if err != nil {
+		return needed, err
+	}
+	if request.Predictor = earlier.Request.Predictor; request.Predictor == "" || !earlier.Request.Same(request) {
+		return needed, failure
+	}
+	needed.Predictor = request.Predictor
+	return needed, nil
+}
+
+func (s *Service) jobOfKey(ctx context.Context, caller api.Caller, key string) (api.Job, error) {
+	if key == "" || len(key) > maxKey {
+		return api.Job{}, errs.NotFound
+	}
+	id, err := s.jobWithKey(ctx, caller.Name, key)
+	if err != nil || id == "" {
+		return api.Job{}, cmp.Or[error](err, errs.NotFound)
+	}
+	return s.Get(ctx, id)
+}
+
+func (s *Service) tempo2Runs(ctx context.Context, caller api.Caller, request api.JobRequest) (needed api.Tempo2Request, err error) {
 	input, err := s.Store.Peek(ctx, request.Input)
 	if err == nil {
 		err = s.Store.MayRead(ctx, caller, input.Signal)

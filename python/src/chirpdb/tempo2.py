@@ -22,6 +22,8 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
     if "par" not in request or request.keys() & {"predictor", "polyco", "period"}:
         return request
     needed = cluster.call("POST", "/v1/tempo2", request)
+    if "predictor" in needed:  # the request repeats a job
+        return request | {"predictor": needed["predictor"]}
     runs = [needed[key] for key in ("pred", "pred_after_leap") if key in needed]
     return request | {"predictor": "".join(_predict(request["par"], pred, needed["spin_hz"]) for pred in runs)}
 
