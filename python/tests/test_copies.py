@@ -264,6 +264,32 @@ def test_an_exported_profile_keeps_its_length(cluster, db, name, noise, tmp_path
     assert_allclose(db[f"{name}.copy"].subint_seconds, profile.subint_seconds)
 
 
+def test_exported_power_keeps_what_its_numbers_mean(cluster, db, name, noise, tmp_path):
+    db.ingest(name, noise(16_000, 1, 2), freq_mhz=400, bw_mhz=-1)
+    four = db.dedisperse(name, 0.01, output="filterbank", channels=8, products=4).result
+    total = db.dedisperse(name, 0.01, output="filterbank", channels=8).result
+    for signal, keys in (four, ["STATE", "BE_DCC"]), (db.fft(total).result, ["FROM_DETECTED"]):
+        cluster.run("export", signal.ref, "-o", tmp_path / "power.npy")
+        copy = cluster.run("ingest", f"{name}.{signal.kind}", tmp_path / "power.npy")
+        assert [copy["header"][key] for key in keys] == [signal.header[key] for key in keys]
+    again = db.ifft(f"{name}.spectrum").result
+    assert again.kind == "filterbank"
+    assert_allclose(again[...], total[...], atol=1e-4 * total[...].max())
+    assert_array_equal(again.weights, total.weights)
+
+
+def test_a_spectrum_with_weights_is_refused_before_it_is_begun(cluster, db, name, noise, tmp_path):
+    db.ingest(name, noise(1600), **BAND)
+    db.ingest(name, noise(1600, seed=2), append=True, start="2025-01-01T00:00:00.0002")
+    spectrum = db.fft(db.dedisperse(name, 0.01, output="filterbank", channels=2).result).result
+    cluster.run("export", spectrum.ref, "-o", tmp_path / "spectrum.npy")
+    with pytest.raises(AssertionError, match="dump"):
+        cluster.run("ingest", f"{name}.copy", tmp_path / "spectrum.npy")
+    with pytest.raises(chirpdb.Invalid, match="dump"):
+        db.ingest(f"{name}.copy", spectrum)
+    assert f"{name}.copy" not in db
+
+
 def test_fetched_samples_of_another_kind_are_not_appended(db, name, noise):
     raw = db.ingest(name, noise(16000), **BAND)
     other = db.ingest(f"{name}.other", noise(64), freq_mhz=400, bw_mhz=16)

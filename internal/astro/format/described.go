@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -30,10 +31,17 @@ type description struct {
 	// Project and PublicFrom are as in api.Signal's ExportedHeader.
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
+	// Header has those of meaningKeys that the signal has. NumPy would refuse a file with all of a long header.
+	Header map[string]string `json:"header,omitempty"`
 }
 
+// meaningKeys are the keys of a header that say what the numbers are.
+var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", signal.SkySignKey, signal.DetectedKey}
+
 func describeNPY(m signal.Meta) (string, error) {
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, m.Header[api.ProjectKey], m.Header[api.PublicFromKey]})
+	meaning := maps.Clone(m.Header)
+	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -60,8 +68,9 @@ func readDescription(header []byte, m *signal.Meta) error {
 	var d description
 	err := json.Unmarshal(text, &d)
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
-	if m.Folded = d.Folded; d.Project != "" {
+	if m.Folded, m.Header = d.Folded, d.Header; d.Project != "" {
 		m.Header = map[string]string{api.ProjectKey: d.Project, api.PublicFromKey: d.PublicFrom}
+		maps.Copy(m.Header, d.Header)
 	}
 	return err
 }
@@ -90,7 +99,15 @@ func (n *npyReader) readGaps() error {
 	if err := json.NewDecoder(io.NewSectionReader(n.file, end, n.input.size-end)).Decode(&n.gaps); err != nil {
 		return n.errorf("the list of gaps after the array is damaged (%v); export the signal again", err)
 	}
+	if needWeights(n.gaps) {
+		return n.errorf("this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`")
+	}
 	return nil
+}
+
+// needWeights reports whether some gaps mean nothing without their signal's stored weights.
+func needWeights(gaps []signal.Gap) bool {
+	return slices.ContainsFunc(gaps, func(g signal.Gap) bool { return g.Weighed })
 }
 
 // TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.

@@ -39,7 +39,9 @@ func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
 		return err
 	}
 	e.path = strings.TrimSuffix(e.path, filepath.Ext(e.path)) + ".weights" + filepath.Ext(e.path)
-	if !e.Meta.Kind.Detected() && len(e.filled.gaps) > 0 {
+	if needWeights(e.filled.gaps) {
+		e.note("the signal is the spectrum of power with weights, which the array lacks, so it can't be ingested again; `chirpdb dump` keeps them")
+	} else if !e.Meta.Kind.Detected() && len(e.filled.gaps) > 0 {
 		e.note("the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them")
 	}
 	if !e.Meta.Kind.Detected() || e.Weights == nil {

@@ -84,8 +84,9 @@ func openNPY(r *Recording) (sampleReader, error) {
 	if err := n.parse(); err != nil {
 		return nil, err
 	}
-	header := o.header()
-	maps.Copy(header, m.Header) // in which an export says that it is private
+	header := map[string]string{}
+	maps.Copy(header, m.Header) // from an export
+	maps.Copy(header, o.header())
 	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding, header
 	if o.Kind != "" && m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)

@@ -141,7 +141,13 @@ def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
     """
     info = signal._whole_info()
     if signal.kind not in ("filterbank", "profile"):
-        return [gap | {"inherited": True} for gap in signal.gaps()] if info.get("has_gaps") else []
+        listed = signal.gaps() if info.get("has_gaps") else []
+        if any(gap.get("weighed") for gap in listed):
+            raise errors.Invalid(
+                f"{signal.ref} is the spectrum of power with weights, which an array lacks: copy it with dump and "
+                "load, or store np.array(samples) with no like, which has no gaps"
+            )
+        return [gap | {"inherited": True} for gap in listed]
     if not info.get("weighted"):
         return []
     lost = np.asarray(signal.weights).reshape(len(signal), -1).T == 0
