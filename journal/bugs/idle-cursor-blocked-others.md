@@ -7,7 +7,7 @@
   If that is too little, it fails with `53200` and the cause. It does not wait, since the cursor may wake and need the reserve. The cursor itself goes on when it is asked.
 - **Rejected.** Ending the idle cursor would break a program that works between fetches.
 - **Cost.** A query that does not fit beside idle results is refused, where it might have waited and then succeeded.
-- **Turns.** By reading, an open result also kept its turn among the node's 8 SELECTs, so four for each of two users stopped all others. After 5 s, one that is found waiting for its client moves to a pool of 32, and 4 MiB
+- **Turns.** By reading, and then by a tester's `fetchval` in a transaction, an open result also kept its turn among the node's 8 SELECTs, so four for each of two users stopped all others. After 5 s, one that is found waiting for its client moves to a pool of 32, and 4 MiB
   is taken from jobs for it. It never moves back, so a fetch waits for no turn, at the cost that more than 8 may compute at once.
 - **What remains.** An open result keeps its memory, and beyond 16 for one user its turn. One that is read steadily but slowly keeps the reserve.
 - **Tests.** `TestAnIdleClientKeepsNobodyWaiting` and `TestOpenResultsLeaveTheirTurnsToOthers`. The tester's two sorts are answered in 7.6 s and 2.2 s.

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -69,4 +71,23 @@ func TestGivingAwayAnOriginalDoesNotPublishACopyFromLostAndFound(t *testing.T) {
 	c.commit(v.Put())
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
 	c.expectReaders(eve, map[string]bool{"raw": true, "copy": false})
+}
+
+func TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt(t *testing.T) {
+	t.Parallel()
+	c := withCopy(t, "ann")
+	copied, err := c.stores[0].Resolve(c.ctx, "copy")
+	c.must(err)
+	copied.Copy = ""
+	c.commit(copied.Put(), catalog.DeletePrefix("table/copy/"))
+	c.derive("result", "copy")
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+	c.must(c.set(bob, api.SetRequest{Signal: "raw", Project: new(api.NoProject)}))
+	var broken error
+	if c.mayRead(1, eve, "result") {
+		broken = errors.New("the original's new owner has published it")
+	}
+	c.must(c.set(ann, api.SetRequest{Signal: "result", Project: new("ann")})) // the remedy
+	c.expectReaders(eve, map[string]bool{"copy": false, "result": false})
+	knownbug.Expect(t, "a result that an earlier release made from a copy", broken)
 }
