@@ -76,11 +76,11 @@ func TestGivingAwayAnOriginalDoesNotPublishACopyFromLostAndFound(t *testing.T) {
 func TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt(t *testing.T) {
 	t.Parallel()
 	c := withCopy(t, "ann")
-	copied, err := c.stores[0].Resolve(c.ctx, "copy")
-	c.must(err)
-	copied.Copy = ""
-	c.commit(copied.Put(), catalog.DeletePrefix("table/copy/"))
 	c.derive("result", "copy")
+	result, err := c.stores[0].Resolve(c.ctx, "result")
+	c.must(err)
+	result.Sources = []string{"raw@1"} // without the copy's own lineage
+	c.commit(result.Put())
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
 	c.must(c.set(bob, api.SetRequest{Signal: "raw", Project: new(api.NoProject)}))
 	var broken error
