@@ -43,7 +43,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if err != nil {
 		return health, err
 	}
-	health.Converting, health.LostAndFound = !upgraded, !spared
+	health.Converting, health.LostAndFound = !upgraded, !spared || d.lostStuck
 	health.Unfinished, err = k.unfinishedWith(ctx, true, func(_ replica.Piece, found []replica.Condition) bool {
 		return replica.ReadableCopies(found) < replica.Copies
 	})

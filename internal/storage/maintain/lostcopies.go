@@ -26,6 +26,8 @@ type lostKeeper struct {
 	*Keeper
 	secured atomic.Pointer[lostPass] // the last pass that succeeded
 	patient atomic.Bool              // the next pass waits for a node that is away
+	// stuck is set while passes fail, as for want of room. Health then says so, in place of an audit that would refuse the maintenance that adds room.
+	stuck atomic.Bool
 }
 
 // lostPass is what a pass over lost+found has allowed for.
@@ -64,7 +66,7 @@ func (l *lostKeeper) hasAny() (some bool) {
 
 // comparedTo returns the revision after which a start must keep its audit open for the sake of lost+found.
 func (l *lostKeeper) comparedTo() int64 {
-	if l.patient.Load() || !l.hasAny() {
+	if l.patient.Load() || l.stuck.Load() || !l.hasAny() {
 		return math.MaxInt64
 	}
 	return cmp.Or(l.secured.Load(), &lostPass{}).starts
@@ -85,12 +87,14 @@ func (l *lostKeeper) step(ctx context.Context) error {
 		for id, seg := range l.files.Local() {
 			if seg.Status().Failure == nil {
 				if err := l.secure(ctx, id, seg); err != nil {
+					l.stuck.Store(true)
 					return err
 				}
 			}
 		}
 	}
 	l.secured.Store(&pass)
+	l.stuck.Store(false)
 	return nil
 }
 

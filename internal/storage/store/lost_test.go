@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,7 +14,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -250,6 +253,29 @@ func TestHealthIsNotClearWhileLostAndFoundLacksACopy(t *testing.T) {
 	}
 	c.eventually(c.healthy)
 	c.must(c.lostTwice())
+}
+
+func TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance(t *testing.T) {
+	t.Parallel()
+	c, full := newCluster(t, 4), new(atomic.Bool)
+	c.open = func(id int) segment.Disk { return filling{c.disks[id], full} }
+	backup := c.backup()
+	c.paired("x", small(1))
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	full.Store(true)
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.stores, func(s *Store) bool { return len(s.Files.Roster().Full) < len(c.disks) }))
+	})
+	c.drain(1)
+	c.commit(maintain.AskAudit(3)...)
+	c.awaitAudits()
+	c.must(c.stores[0].Spare(c.ctx, 2, nil))
+	if health, err := c.stores[0].Health(c.ctx); err != nil || !health.LostAndFound {
+		t.Errorf("health is %+v: %v", health, err)
+	}
+	full.Store(false)
+	c.eventually(c.healthy)
 }
 
 func TestAnAppendInLostAndFoundOutlastsTheVersionThatItShares(t *testing.T) {
