@@ -32,3 +32,8 @@ At 11ea963 two more did not pass. Bug 3's missed its moment under load, and then
 
 Three model testers looked for new bugs in 73ec1df, and found 39, a few of them twice. Four more then read the fixes and tried to break them, and found 25. Eleven of those
 were caused by a fix, and four of the eleven lost data or gave a wrong answer. So the fixes of those finds need the same treatment, and most have not yet had it.
+
+## The whole simulation
+
+`make sim` ran in full at 05458a3, in about six processor-hours on a busy machine. One case failed, by a race in the simulator: it closed a killed node's sockets a moment before
+it marked the node as killed, and the node was taken to have ended by itself. The two steps are under one lock, which the check now takes.

@@ -176,8 +176,12 @@ func (c *cluster) boot(n int) {
 		if last != nil {
 			<-last.ended // it holds locks on the node's real files
 		}
-		switch err := p.run(); {
-		case p.asked.Err() != nil:
+		err := p.run()
+		c.mu.Lock() // down closes a process's sockets a moment before it kills it
+		asked := p.asked.Err() != nil
+		c.mu.Unlock()
+		switch {
+		case asked:
 		case strings.Contains(err.Error(), "start the node again"):
 			c.interrupt(time.Second, false, n)
 		case c.isLeaving(n):
