@@ -18,6 +18,15 @@ Each cell is the median of the three runs' medians, with their range.
 The fold is 3% slower, in every pair. That was not traced to a fix. Nothing else differs by more than the noise: the host took processor time from the runs at fe932db, so the
 voltages' gain is not to be believed.
 
+The three jobs ran again at 217b826, after reads of a record had gained two keys, and the catalog's members a check of each record. The host was noisier, and every pair of ranges overlaps.
+All three together took 3% more processor time, as the host counted it.
+
+| Work | 73ec1df | 217b826 |
+|---|---|---|
+| Voltages | 0.65 s (0.63 to 0.75) | 0.70 s (0.66 to 0.74) |
+| The fold | 0.48 s (0.47 to 0.52) | 0.51 s (0.49 to 0.53) |
+| The tiny job | 44 ms (43 to 50) | 45 ms (45 to 52) |
+
 `BenchmarkMillionKeys` ran once on each, on a busy machine. A recovery went from 17 to 29 s, a rejoin from 4.9 to 7.4 s, and a restore from 26 to 35 s.
 
 Not timed: separate machines, full load, ingests that are split by stream or have gaps, and starts at a year's size.
