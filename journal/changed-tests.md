@@ -92,3 +92,30 @@ The run with 32 tests at a time also ended in a panic: the tests' own etcd close
 The harness never did this, which is the default. A further client, and the scenario `close-with-hole`, withhold batches in the middle of an ingest and close it.
 The version must have its whole length, with zeros and gaps in just the hole, and jobs on it must match the reference. With a close that discards, the scenario fails.
 All 544 cases of its enumeration passed, and so did the harness on real nodes.
+
+## Changes since ec2c1d5
+
+A model that had written none of them read every change to a test, checker or harness that ec2c1d5 had, as far as 0e5f7ae. Three are **weaker**. The verdicts come from reading, unless a run is named.
+
+| Tests | Verdict |
+|---|---|
+| `TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt` | **Weaker**. It still fails without its fix, but its wait for the census hides a cost of [a later one](bugs/remove-retired-both-holders-of-lost-and-found.md). Without the wait, or with one for a clear status instead, the node was not drained in a minute. So a node that is lost between a clear status and the census needs `--accept-loss`, though nothing is lost. |
+| `TestAsyncpgPassesOverAPausedNode` | **Weaker**: it allows 60 s, where it allowed 8. With a port that resets after 42 s, it and the port's own test passed. It passes with 8 s. |
+| `TestDropsTooLargeForOneTransactionAreAllOrNone` | **Weaker** in one way: its node fails after each commit of a drop, and no longer of a purge. With a purge, its checks of the janitor pass. Otherwise it is stricter. |
+| The other tests of large drops | As strict. The old test of gifts, run again, fails only on its count of plans, since a drop first tries one transaction. Readers are checked at every revision. |
+| `TestAJobThatMeetsFullDisksGetsTheRoomOfTheCaches` | Stricter. Without the pause it fails at 0.2 s. |
+| The lock in `faults/sim/cluster.go` | As strict. It only waits for a kill that is under way. A node that ends unasked is still blamed. |
+| `check.py`, `doctor.py` | Stricter: fewer errors and forgotten versions are excused, and two more forgeries must be caught. |
+| `caller.py`, `record.py` | As strict. A read's `55000` is documented, and passes only if the signal was dropped then. The same signals are private as before. |
+| `TestRaftSendsNothingToAWithdrawnCertificate` | As strict. It counts 200 refusals in place of 30 s, and fails on any request. It failed without the fix. |
+| Rot in the catalog, a hung older directory, copies of a cluster, withdrawn nodes in SQL, Python's private arrays | Stricter. Expected failures are plain checks, with more cases. A removal under way must succeed again. The one inverted check asserted that work on a sound disk ends. |
+| Restores that wait for added nodes; `LastNode` and `Joined` in the helpers | As strict. A node that can't know of later ones must refuse, and every commit is then read. The simulation gives `Joined` as the command does. |
+| An open ingest's notes, old backups | As strict or stricter: they restore and read the samples. The old test of two copies of a note passes too. |
+| `TestEmbargoesOutliveNamesAndVersions` | As strict. It asserted a refusal that the manual denies, and checks that the original's result stays private. |
+| The rest | As strict: shared helpers, new arguments and added cases. |
+
+The two tests of [a replacement without the catalog](bugs/replace-without-catalog-kept-a-credential.md) both fail without the fix: a generation is repeated, and a node that should be refused runs on.
+One of them also fails if the running nodes are not asked, and the other if users' files are not rewritten.
+
+The README's eight known issues and the eight tests that are expected to fail match one to one. Each was run, and failed for its bug's reason.
+Three second cases have no test: an observation that was used as a response, a `ca.pem` from an old copy of the cluster's directory, and a result of a copy from `lost+found`.
