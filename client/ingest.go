@@ -44,6 +44,8 @@ type Source struct {
 
 	// hash is the Fingerprint that FromBytes gave, which other samples have too if they are equal.
 	hash string
+	// empty says that FromBytes was given no samples, so a length of 0 is not an unknown one.
+	empty bool
 }
 
 // OpenRecording reads the headers of one observation's files.
@@ -74,7 +76,7 @@ func FromBytes(meta Meta, data []byte) Source {
 	if meta.Start != (Time{}) {
 		fingerprint += " " + meta.Start.String()
 	}
-	return Source{meta, fingerprint, read, fingerprint}
+	return Source{meta, fingerprint, read, fingerprint, meta.Samples == 0}
 }
 
 // IngestOptions may be left zero.
@@ -107,6 +109,9 @@ type Batch struct {
 // stay as an open version, and calling it again sends only the others. What
 // was saved is compared with the source, and any of it that the cluster has lost is stored again.
 func (c *Client) Ingest(ctx context.Context, name string, source Source, o IngestOptions) (SignalInfo, error) {
+	if source.empty {
+		return SignalInfo{}, errs.Invalid.Errorf("there are no samples to store as %s: give some, and their number in Meta.Samples", name)
+	}
 	if source.Fingerprint == "" {
 		source.Fingerprint = rand.Text()
 	}

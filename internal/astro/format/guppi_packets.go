@@ -2,6 +2,7 @@ package format
 
 import (
 	"math"
+	"math/big"
 	"slices"
 )
 
@@ -50,12 +51,13 @@ func (g *guppiReader) settleRise(blocks []guppiBlock) ([]guppiBlock, error) {
 		blocks = append(blocks, *b)
 	}
 	steps := packetSteps(blocks)
-	switch g.packets = g.chooseRise(claimed, steps); {
+	var orLost int64
+	switch g.packets, orLost = g.chooseRise(claimed, steps); {
+	case orLost != 0:
+		return nil, first.errorf("PKTIDX rises by %d or more a block, and the header implies %d; if the file was cut to fewer bits or channels give --header PIPERBLK=%[1]d, and if blocks were lost --header PIPERBLK=%[2]d",
+			g.packets, orLost)
 	case g.packets == 0 && len(steps) == 0 && (g.overrides.Start != "" || g.origin == g.startPacket()):
 		g.packets = 1 // nothing depends on it
-	case g.packets == 0 && claimed > 0:
-		return nil, first.errorf("PKTIDX rises by %d or more a block, and PKTSIZE implies %d; if the file was cut to fewer bits or channels give --header PIPERBLK=%[1]d, and if blocks were lost --header PIPERBLK=%[2]d",
-			slices.Min(steps), claimed)
 	case g.packets == 0:
 		return nil, first.errorf("neither PKTSIZE nor the blocks show PKTIDX's rise from block to block; give it with --header PIPERBLK=N")
 	case g.packets != claimed:
@@ -76,12 +78,13 @@ func packetSteps(blocks []guppiBlock) (steps []int64) {
 }
 
 // chooseRise returns the rise that best explains some steps, or 0. A step is a
-// multiple of the rise, and more than it only where blocks were lost.
-func (g *guppiReader) chooseRise(claimed int64, steps []int64) int64 {
+// multiple of the rise, and more than it only where blocks were lost. A file that was cut down looks just like
+// one that lost blocks regularly, and then orLost is the rise that it has in the second case.
+func (g *guppiReader) chooseRise(claimed int64, steps []int64) (rise, orLost int64) {
 	fits := func(rise int64) bool {
 		return rise > 0 && !slices.ContainsFunc(steps, func(step int64) bool { return step%rise != 0 })
 	}
-	var least, repeats int64
+	var least, repeats, common int64
 	if len(steps) > 0 {
 		least = slices.Min(steps)
 	}
@@ -89,22 +92,24 @@ func (g *guppiReader) chooseRise(claimed int64, steps []int64) int64 {
 		if step == least {
 			repeats++
 		}
+		common = new(big.Int).GCD(nil, nil, big.NewInt(common), big.NewInt(step)).Int64()
 	}
 	counted := (&fields{values: g.header.values}).integer("NPKT", 0, 0, math.MaxInt32)
 	eightBit := claimed * 8 / g.bits // if the packets held 8-bit samples
-	switch {
+	switch rise = claimed; {
 	case claimed > 0 && least == claimed:
-		return claimed
 	case claimed > 0 && counted%claimed == 0 && g.advance == g.length && fits(counted):
-		return counted
+		return counted, 0
 	case g.bits < 8 && g.header.values["PKTFMT"] == "1SFA" && fits(eightBit) && (g.bits == 2 || least == eightBit):
-		return eightBit
-	case fits(least) && fits(claimed) && len(steps) > 1:
-		return 0 // a file that was cut down looks just like one that lost blocks regularly
+		rise = eightBit
 	case fits(least) && !fits(claimed) && (repeats > 1 || claimed == 0):
-		return least
+		rise = least
 	}
-	return claimed
+	const deepestCut = 16 * maxChannels // from 32 bits to 2, and to one channel
+	if fits(rise) && common > rise && common/rise <= deepestCut {
+		return common, rise
+	}
+	return rise, 0
 }
 
 // startPacket returns the PKTIDX at the time that the STT cards give.

@@ -28,6 +28,7 @@ func TestGUPPISeriesWithLostRepeatedAndCutOffBlocks(t *testing.T) {
 		}
 		want, lost, files := c.streams(value), 0, [][]byte{nil}
 		var block []byte
+		kept := blocks
 		for i := range blocks {
 			block = c.guppiBlock(i*advance, advance+overlap, overlap, o.Layout != "dspsr" && c.dims == 2, more)
 			switch fate := r.IntN(6); {
@@ -36,6 +37,7 @@ func TestGUPPISeriesWithLostRepeatedAndCutOffBlocks(t *testing.T) {
 					clear(want[s][i*advance:][:advance])
 				}
 				lost += advance * len(want)
+				kept--
 			case fate == 1 && i > 0:
 				files = append(files, block)
 			case fate == 2:
@@ -48,6 +50,10 @@ func TestGUPPISeriesWithLostRepeatedAndCutOffBlocks(t *testing.T) {
 		piped := pipe(t, slices.Concat(files...))
 		if slices.Reverse(files); len(files[0]) == 0 {
 			t.Fatal("the test made an empty file")
+		}
+		if kept == 2 && blocks > 2 { // two blocks that are far apart may be those of a file that was cut down
+			wantRefusal(t, save(t, files...), o, "if blocks were lost --header PIPERBLK=4")
+			o.Header = map[string]string{"PIPERBLK": "4"}
 		}
 		for _, paths := range [][]string{piped, save(t, files...)} {
 			got := readAll(t, paths, o, anyBatch(r))

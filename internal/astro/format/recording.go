@@ -85,8 +85,15 @@ func (r *Recording) open(paths []string) error {
 			return in.errorf("this is %s but %s is %s; ingest them as separate signals", other.name, first.name, format.name)
 		}
 	}
-	if r.samples, err = format.open(r); err != nil || r.Pipe {
+	if r.samples, err = format.open(r); err != nil {
 		return err
+	}
+	if r.Pipe {
+		// An ingest that began with no samples would leave an open version that can't be closed.
+		if n, err := r.samples.reach(1); err != nil || n > 0 {
+			return err
+		}
+		return first.errorf("no whole samples follow the header; check the program that writes to the pipe")
 	}
 	if r.Meta.Samples, err = r.samples.reach(maxSamples); err != nil {
 		return err

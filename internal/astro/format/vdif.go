@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -62,15 +63,28 @@ func openVDIF(r *Recording) (sampleReader, error) {
 	if len(v.chunks) == 0 {
 		return nil, r.inputs[0].errorf("the VDIF frames' times are jumbled; the recording is corrupted")
 	}
-	v.origin = v.chunks[0].pending
 	v.Meta.Kind, v.Meta.Header = signal.Voltage, v.overrides.header()
-	if err := v.arrange(); err != nil {
+	if err := v.settleStreams(); err != nil {
 		return nil, err
 	}
 	if err := v.setStart(); err != nil {
 		return nil, err
 	}
 	return v, cmp.Or(v.checkIndex(), v.checkLostThreads())
+}
+
+// settleStreams arranges the threads. It reads on in a pipe while the frames' numbers may yet choose between two rates.
+func (v *vdifReader) settleStreams() error {
+	for {
+		v.origin = v.chunks[0].pending
+		err := v.arrange()
+		if !errors.Is(err, errTwoRates) || v.complete || v.crossesTwoSeconds() || v.scanned >= maxPipeLookAhead {
+			return err
+		}
+		if err := v.scanPipe(); err != nil {
+			return err
+		}
+	}
 }
 
 // setStart sets the length of a second in frames, and the time of the first.
@@ -99,6 +113,9 @@ func (v *vdifReader) checkIndex() error {
 		if seen && v.slots[thread] == 0 && len(v.overrides.Threads) == 0 {
 			return in.errorf("thread %d began after the pipe's streams were settled; record to a file and ingest that, or leave it out with --threads", thread)
 		}
+	}
+	if err := v.checkHeaderRate(); err != nil {
+		return err
 	}
 	if v.end = v.last; v.complete {
 		v.end = v.withInvalid(v.last, 1)

@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ type arrangement struct {
 	pols    int
 	rate    float64
 }
+
+// errTwoRates is a doubt that more frames may settle.
+var errTwoRates = errors.New("too few whole seconds show whether the header has the rate of real samples or half of it, and --bw fits both")
 
 // arrange sets the streams, the band and the rate.
 func (v *vdifReader) arrange() error {
@@ -98,6 +102,9 @@ func (v *vdifReader) chooseThreads() ([]int, error) {
 // crossesSecond reports whether the frames so far show how many make a second.
 func (v *vdifReader) crossesSecond() bool { return v.last.second() > v.origin.second() }
 
+// crossesTwoSeconds reports whether they show it twice.
+func (v *vdifReader) crossesTwoSeconds() bool { return v.last.second() > v.origin.second()+1 }
+
 // headerRate returns the sample rate of an extended header, as the standard has it, or 0.
 func (v *vdifReader) headerRate() float64 {
 	return v.band.channelMHz() * 1e6 * 2 / float64(v.Meta.Coding.Values())
@@ -150,10 +157,21 @@ func (v *vdifReader) chooseArrangement(threads []int, rates []float64) (arrangem
 			sets[1][i] = low + i
 		}
 	}
-	a, shown := v.fitBand(sets, pols, rates)
-	room := v.channelsAt(rates[0])
+	fits := v.fitBand(sets, pols, rates)
+	var a arrangement
+	if len(fits) > 0 {
+		a = fits[0]
+	}
+	if a.rate == v.countedRate() && v.crossesSecond() && !v.halfMayBeLost() {
+		fits = slices.DeleteFunc(fits, func(other arrangement) bool { return other.rate != a.rate })
+	}
+	shown, room := len(fits) > 0, v.channelsAt(rates[0])
 	switch {
-	case shown && a.pols == 1 && len(pols) > 1 && int64(v.channelsOf(a))%2 == 0 && v.rateMayBeHalved():
+	case len(fits) > 1 && fits[len(fits)-1].rate != a.rate:
+		return a, in.errorf("%w; give --sample-rate %.10g or %.10g", errTwoRates, rates[0], rates[1])
+	case len(fits) > 1:
+		return a, in.errorf("--bw fits the threads %v as sub-bands, and also as polarisations with those between them lost; give --npol 1 or 2, and name all the threads with --threads", threads)
+	case shown && a.pols == 1 && len(pols) > 1 && int64(v.channelsOf(a))%2 == 0 && o.Rate == 0 && v.headerRate() == 0 && v.halfMayBeLost():
 		return a, in.errorf("too few whole seconds show the rate, so --bw does not show whether there are two polarisations; give --npol 1 or 2, or --sample-rate HZ")
 	case shown && (a.pols == 1 || len(pols) == 1 || len(a.threads) == 2 || v.channelsOf(a) == 1):
 		return a, nil
@@ -171,11 +189,23 @@ func (v *vdifReader) chooseArrangement(threads []int, rates []float64) (arrangem
 	return arrangement{threads, pols[0], rates[0]}, nil
 }
 
-// rateMayBeHalved reports whether the rate rests on frames' numbers alone, and the last half of each second may have been lost.
-func (v *vdifReader) rateMayBeHalved() bool {
-	if v.overrides.Rate != 0 || v.headerRate() != 0 {
-		return false
+// checkHeaderRate refuses a pipe whose header was believed, once its frames' numbers show half that rate, unless a file would be read the same way.
+func (v *vdifReader) checkHeaderRate() error {
+	if !v.Pipe || v.Meta.Rate != v.headerRate() || 2*v.countedRate() != v.Meta.Rate || !v.complete && !v.crossesTwoSeconds() {
+		return nil
 	}
+	threads, err := v.chooseThreads()
+	if err != nil {
+		return err
+	}
+	if a, err := v.chooseArrangement(threads, v.possibleRates()); err == nil && a.rate == v.Meta.Rate {
+		return nil
+	}
+	return v.inputs[0].errorf("the pipe was read at its header's %.10g samples a second, but the frames' numbers give half of that; drop what was saved, and give the true --sample-rate and --bw", v.Meta.Rate)
+}
+
+// halfMayBeLost reports whether the frames' numbers may end early because the last half of each second was lost.
+func (v *vdifReader) halfMayBeLost() bool {
 	for second, invalid := range v.tally.invalidTimes {
 		if v.origin.second() <= second && second <= v.last.second() && invalid.last.number() == 2*v.tally.topNumber+1 {
 			return true
@@ -190,8 +220,8 @@ func (v *vdifReader) wholeThreads(channels float64) bool {
 	return channels/unit <= 2*maxVDIFThreads && sameCount(channels, unit*math.Round(channels/unit))
 }
 
-// fitBand returns the first arrangement whose channels fill the band that was given.
-func (v *vdifReader) fitBand(sets [][]int, pols []int, rates []float64) (arrangement, bool) {
+// fitBand returns the arrangements whose channels fill the band that was given, in the order of the rates.
+func (v *vdifReader) fitBand(sets [][]int, pols []int, rates []float64) (fits []arrangement) {
 	for _, rate := range rates {
 		// A second's last frames may have been lost, so a counted rate that is short by under half
 		// gives way to the bandwidth's. But if whole threads would make up for it, those may be what is lost.
@@ -206,12 +236,12 @@ func (v *vdifReader) fitBand(sets [][]int, pols []int, rates []float64) (arrange
 					}
 				}
 				if sameCount(v.channelsAt(a.rate), v.channelsOf(a)) {
-					return a, true
+					fits = append(fits, a)
 				}
 			}
 		}
 	}
-	return arrangement{}, false
+	return fits
 }
 
 // checkLostThreads refuses a recording whose invalid frames leave it unsure how many threads there are.
