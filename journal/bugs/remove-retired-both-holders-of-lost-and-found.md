@@ -10,4 +10,4 @@
 
 **Cost.** In a cluster that has ever been restored with loss, two nodes that are lost together need `--accept-loss`, even if `lost+found` has been deleted. Nobody can tell that it was deleted on those two.
 
-**Test.** `TestTwoNodesThatWentTogetherAreNotRemovedWithAllOfAVersionInLostAndFound`. `TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt` waits for that record before its second loss, where it looked only at the disks.
+**Test.** `TestTwoNodesThatWentTogetherAreNotRemovedWithAllOfAVersionInLostAndFound`. `TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt` waits for a clear status before its second loss, where it looked only at the disks. At first status was clear a few ticks before the record was made, which an independent check of that test found.

@@ -52,7 +52,7 @@ func TestAsyncpgPassesOverAPausedNode(t *testing.T) {
 	admin, err := config.OpenCredential(c.UserDir(config.Admin))
 	must(t, err)
 	_, paused := listenAsNode(t) // the kernel takes its connections, and nothing answers
-	if got := connectByAsyncpg(t, admin.URL(paused, c.Nodes[0].Address), 60); got != "connected" {
+	if got := connectByAsyncpg(t, admin.URL(paused, c.Nodes[0].Address), 8); got != "connected" {
 		t.Errorf("with the paused node first, asyncpg gives %s", got)
 	}
 

@@ -95,9 +95,10 @@ func (j *janitor) census(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if spared, err := j.lostSpares(ctx, d, slices.Collect(maps.Keys(losses))...); err != nil {
+	if spared, _, err := j.lostSpares(ctx, d, slices.Collect(maps.Keys(losses))...); err != nil {
 		return err
 	} else if !spared {
+		j.rebuilt = "" // so that another census follows
 		maps.DeleteFunc(losses, func(node int, _ loss) bool { return !d.isRebuilt(node) })
 	}
 	stamps := audited(slices.Concat(d.empty, d.uncompared))
@@ -130,7 +131,7 @@ func (j *janitor) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int
 	if left := j.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(without(d.down, lost...)) > 0 {
 		return false
 	}
-	if spared, _ := j.lostSpares(ctx, d, d.out()...); !spared { // after an error it is asked again
+	if spared, _, _ := j.lostSpares(ctx, d, d.out()...); !spared { // after an error it is asked again
 		return false
 	}
 	j.rebuilt = troubles

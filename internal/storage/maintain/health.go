@@ -39,11 +39,10 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if err := cmp.Or(err1, err2); err != nil {
 		return health, err
 	}
-	spared, err := k.lostSpares(ctx, d, d.out()...)
-	if err != nil {
+	health.Converting = !upgraded
+	if health.LostAndFound, err = k.lostInDoubt(ctx, d); err != nil {
 		return health, err
 	}
-	health.Converting, health.LostAndFound = !upgraded, !spared || d.lostStuck
 	health.Unfinished, err = k.unfinishedWith(ctx, true, func(_ replica.Piece, found []replica.Condition) bool {
 		return replica.ReadableCopies(found) < replica.Copies
 	})

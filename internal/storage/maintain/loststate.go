@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -64,16 +63,23 @@ func (k *Keeper) lostEveryone(ctx context.Context, without []int) (all lostState
 }
 
 // lostSpares reports whether every file in lost+found has two copies without some nodes that are draining, or whatever of them is out.
-func (k *Keeper) lostSpares(ctx context.Context, d *doubts, nodes ...int) (bool, error) {
+// It also says whether there are any.
+func (k *Keeper) lostSpares(ctx context.Context, d *doubts, nodes ...int) (spares, some bool, _ error) {
 	if len(nodes) == 0 {
-		return true, nil
+		return true, false, nil
 	}
 	all, err := k.lostEveryone(ctx, nodes)
 	if d.down = union(d.down, all.silent); err != nil || all.Unsorted || all.Uncopied {
-		return false, err
+		return false, all.Any, err
 	}
 	// Two that went out together may have the only copies of files, of which nothing else tells.
-	out := slices.DeleteFunc(d.out(), d.isRebuilt)
+	out := d.unrebuilt()
 	together := len(out) >= replica.Copies && len(without(out, nodes...)) < len(out)
-	return !together || all.restore == 0 && !all.Any, nil
+	return !together || all.restore == 0 && !all.Any, all.Any, nil
+}
+
+// lostInDoubt reports whether lost+found may lack copies. A loss counts until the census has recorded its rebuild, so that the next is known to be a single one.
+func (k *Keeper) lostInDoubt(ctx context.Context, d *doubts) (bool, error) {
+	spares, some, err := k.lostSpares(ctx, d, d.out()...)
+	return d.lostStuck || !spares || some && len(d.unrebuilt()) > 0, err
 }

@@ -123,6 +123,11 @@ func TestEveryReaderSeesALargeDropWholeAndAtOnce(t *testing.T) {
 
 func TestDropsTooLargeForOneTransactionAreAllOrNone(t *testing.T) {
 	t.Parallel()
+	t.Run("a drop", func(t *testing.T) { failAfterEachCommit(t, false) })
+	t.Run("a purge", func(t *testing.T) { failAfterEachCommit(t, true) })
+}
+
+func failAfterEachCommit(t *testing.T, purge bool) {
 	c := newCluster(t, 3)
 	s := c.stores[0]
 	c.appendWordy("feed", manyVersions)
@@ -131,8 +136,11 @@ func TestDropsTooLargeForOneTransactionAreAllOrNone(t *testing.T) {
 		c.must(err)
 		return len(page.Signals)
 	}
-	want, halfMade := manyVersions, 0
-	for i, then := range c.revisions(func() { c.must(second(s.Drop(c.ctx, ann, "feed", 0))) }) {
+	want, halfMade, drop := manyVersions, 0, s.Drop
+	if purge {
+		drop = s.Purge
+	}
+	for i, then := range c.revisions(func() { c.must(second(drop(c.ctx, ann, "feed", 0))) }) {
 		if len(c.under(then, "table/decided")) > 0 {
 			want = 0
 		}
@@ -144,6 +152,10 @@ func TestDropsTooLargeForOneTransactionAreAllOrNone(t *testing.T) {
 		c.must(c.stores[1].Tidy(c.ctx))
 		if left, litter := c.liveRecords(), len(c.under(c.ctx, "table/stag"))+len(c.under(c.ctx, "table/decided")); before != want || left != want || litter != 0 {
 			t.Errorf("after %d commits, %d versions were listed, and %d are left with %d keys of the drop", i, before, left, litter)
+		}
+
+		if purge && want == 0 {
+			continue // there is nothing left to change
 		}
 
 		// A writer needs no janitor, and the janitor does not undo its work.

@@ -196,7 +196,7 @@ func TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt(t *testi
 	c.disks[2].Intercept(func(string) error { return syscall.EIO })
 	c.disks[2] = segmenttest.NewDisk() // so that lostTwice does not count the failed one
 	c.eventually(c.lostTwice)
-	c.awaitCensus(`"failed"`)
+	c.eventually(c.healthy)
 	c.stop(4)
 	c.drainAndRemove(4)
 }
