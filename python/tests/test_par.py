@@ -69,3 +69,13 @@ def test_a_key_gives_its_job_though_the_input_has_grown_or_gone(cluster, db, nam
         db.dedisperse(name, par=PAR, site="pks", key=name, bins=8)
     db.drop(name)
     assert (by_python(), by_command()) == first
+
+
+@pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
+def test_a_byte_order_mark_changes_no_predictor(db: chirpdb.Client, scan: chirpdb.Signal, tmp_path: Path) -> None:
+    predictors = []
+    for encoding in ("utf-8", "utf-8-sig"):
+        (path := tmp_path / f"{encoding}.par").write_text(PAR, encoding)
+        db.dedisperse(scan, par=path, site="pks", into=f"par.{encoding}")
+        predictors.append(db.info(f"par.{encoding}")["made_by"]["request"]["predictor"])
+    assert predictors[0] == predictors[1]

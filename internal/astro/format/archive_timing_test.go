@@ -106,3 +106,36 @@ func TestFilesForSearchesTakeAPositionInDegrees(t *testing.T) {
 	m.Kind = signal.Voltage
 	wantInFile(t, export(t, "x.dada", m, 0, 4, c.source), "19:30:00.0000")
 }
+
+func TestNoEpochLiesInALeapSecondOrBetweenPredictors(t *testing.T) {
+	const midnight = 57754 // which the leap second of 2016 came before
+	segment := func(from, to string) string {
+		return "ChebyModelSet 1 segments\nChebyModel BEGIN\nPSRNAME J0900-4500\nSITENAME pks\nTIME_RANGE " + from + " " + to +
+			"\nFREQ_RANGE 440 420\nDISPERSION_CONSTANT 0\nNCOEFF_TIME 2\nNCOEFF_FREQ 1\nCOEFFS 0\nCOEFFS 120000\nChebyModel END\n"
+	}
+	for name, args := range map[string]recipe.Args{
+		"a predictor": {Predictor: segment("57753.99", "57753.999999") + segment("57754", "57754.01")},
+		"a period":    {Period: 0.3},
+	} {
+		args.Output, args.Definition = signal.Profile, recipe.Definition
+		// Sub-integrations of 10 ms, from 23:59:59 to 00:00:01.
+		m := signal.Meta{Kind: signal.Profile, Bins: 1, Samples: 300, Rate: 100, FreqMHz: 430, Start: signal.FromMJD(midnight-1, 86399)}
+		timing, err := recipe.NewTiming(args, m, m.Start)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for subint := range m.Samples {
+			epoch, _ := timing.Epoch(subint, m.FreqMHz)
+			turns, covered := epoch.Sub(m.Start)/0.3, args.Predictor == ""
+			for _, b := range timing.Blocks() {
+				if seconds := epoch.Sub(b.Mid); math.Abs(seconds) < b.Span/2 {
+					_, turns = b.Phase(seconds)
+					covered = true
+				}
+			}
+			if epoch.Leap || !covered || math.Abs(math.Remainder(turns, 1)) > 1e-6 || math.Abs(epoch.Sub(m.Start)-float64(subint)/100) > 1.5 {
+				t.Fatalf("by %s, sub-integration %d has the epoch %v, at %g turns", name, subint, epoch, turns)
+			}
+		}
+	}
+}

@@ -64,5 +64,8 @@ func requireFilterbank(m signal.Meta, extension string) error {
 	if m.Kind != signal.Filterbank {
 		return errs.Invalid.Errorf("%s holds detected power against time, and this signal is a %s; export the result of dedisperse --output filterbank, or export to .npy", extension, m.Kind)
 	}
+	if m.Coding.Complex || m.Coding.Bits != 32 {
+		return errs.Invalid.Errorf("%s is made from power in floats, and this filterbank was stored as complex numbers or 8-bit integers; store it as float32, or export to .npy", extension)
+	}
 	return nil
 }

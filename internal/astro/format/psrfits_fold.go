@@ -31,7 +31,7 @@ type archive struct {
 func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	m, bins := e.Meta, int64(e.Meta.Bins)
 	switch {
-	case m.Kind != signal.Profile || e.Timing == nil:
+	case m.Kind != signal.Profile || bins < 1 || e.Timing == nil:
 		return output{}, errs.Invalid.Errorf(".ar holds folded profiles, and this signal is a %s; export the result of dedisperse --output profile, or a filterbank to .sf", m.Kind)
 	case e.From%bins != 0 || m.Samples%bins != 0:
 		return output{}, errs.Invalid.Errorf(".ar holds whole sub-integrations; use --from and --duration, or multiples of %d for --start and --samples", bins)

@@ -55,7 +55,7 @@ func (s Signal) phaseColumns() int {
 // Profile draws a folded profile about its pulse, with its polarisation if it has four
 // products, above its parts in frequency and in time if it has them.
 func Profile(ctx context.Context, s Signal) (*Figure, error) {
-	if s.Kind != signal.Profile {
+	if s.Kind != signal.Profile || s.Bins < 1 {
 		return nil, errs.Invalid.Errorf("%s is not folded; make a profile with chirpdb dedisperse --output profile --period SECONDS", s.Name)
 	}
 	if bins := int64(s.Bins); s.From%bins != 0 || s.To%bins != 0 && s.To != s.Samples {

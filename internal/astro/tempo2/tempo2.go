@@ -45,6 +45,7 @@ func run(ctx context.Context, par, request string) (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
+	par = strings.TrimPrefix(par, "\ufeff") // tempo2 would take a byte-order mark for part of the first name
 	if err := os.WriteFile(filepath.Join(dir, "pulsar.par"), []byte(par), 0o600); err != nil {
 		return "", err
 	}

@@ -48,10 +48,20 @@ func (t *Timing) BlocksAt(mhz float64) []polyco.Block {
 
 // Epoch returns the instant at which bin 0 begins, in the turn that is nearest to the middle of a
 // sub-integration, and the apparent period then. The instant is that at a sky frequency, if the
-// channels are aligned. Otherwise it is the same in all of them.
+// channels are aligned. Otherwise it is the same in all of them. A turn is passed over if it begins in a
+// leap second, which an MJD can't express, or outside its block, where PSRCHIVE predicts nothing.
 func (t *Timing) Epoch(subint int64, mhz float64) (epoch signal.Time, period float64) {
 	m := t.profile
-	seconds := (m.SecondsBefore(subint*int64(m.Bins)) + m.SecondsBefore((subint+1)*int64(m.Bins))) / 2
+	middle := (m.SecondsBefore(subint*int64(m.Bins)) + m.SecondsBefore((subint+1)*int64(m.Bins))) / 2
+	if epoch, period = t.turnNear(middle, mhz); epoch.Leap {
+		return t.turnNear(middle-float64(epoch.Picos)/1e12-period, mhz)
+	}
+	return epoch, period
+}
+
+// turnNear is Epoch for some seconds after the profile's start, with no regard to leap seconds.
+func (t *Timing) turnNear(seconds, mhz float64) (epoch signal.Time, period float64) {
+	m := t.profile
 	if t.blocks == nil {
 		since := m.Start.Sub(t.phaseZero)
 		period = t.Args.Period
@@ -59,6 +69,10 @@ func (t *Timing) Epoch(subint int64, mhz float64) (epoch signal.Time, period flo
 	} else {
 		b := t.blocks[sort.Search(len(t.blocks)-1, func(i int) bool { return float64(t.blocks[i].end) > seconds*m.Rate })]
 		seconds, period = b.NearestTurn(b.offset + seconds)
+		const margin = 1e-3 // for readers that round the block's times
+		if reach := b.Span/2 - margin; math.Abs(seconds) > reach && period < reach {
+			seconds, period = b.NearestTurn(math.Copysign(reach-period/2, seconds))
+		}
 		seconds -= b.offset
 	}
 	if d := m.Dedispersed; d != nil && d.ReferenceMHz != 0 {

@@ -43,7 +43,10 @@ func (s Selection) Samples(m signal.Meta) (from, to int64, err error) {
 	if first = max(first, 0); !(first < end) {
 		return 0, 0, errs.Invalid.Errorf("the signal lasts %.9g s from %s, and the stretch that begins %.9g s after that is outside it: change --from", float64(m.Samples)/m.Rate, m.Start, seconds)
 	}
-	bins := int64(max(1, m.Bins))
+	bins := int64(1)
+	if m.Kind == signal.Profile {
+		bins = int64(max(1, m.Bins))
+	}
 	return int64(first) / bins * bins, (int64(end) + bins - 1) / bins * bins, nil
 }
 

@@ -45,6 +45,7 @@ func (s *services) listDump(c *call) (any, error) {
 	page := api.DumpParts{Ref: snapshot.Ref(), Ends: []int64{}, Bytes: snapshot.Bytes}
 	if at == 0 {
 		head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, Lineages: snapshot.Lineages, Cluster: s.Cluster, Release: api.Release}
+		head.Signal.Bins = max(0, head.Signal.Bins) // earlier releases took any number
 		if in := snapshot.Ingest; in != nil {
 			head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -96,6 +97,19 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 	return cmp.Or(signal.CheckName(r.Name), r.Access().Check())
 }
 
+// checkProcessing refuses a fold or a dedispersion that no job could have made.
+// Dumps are not held to it, since earlier releases stored such signals.
+func checkProcessing(m signal.Meta) error {
+	switch d := m.Dedispersed; {
+	case m.Bins < 0 || m.Bins > recipe.MaxBins || m.Kind == signal.Profile && m.Bins == 0:
+		return errs.Invalid.Errorf("a %s can't have %d phase bins: give 1 to %d for a profile, and otherwise none", m.Kind, m.Bins, recipe.MaxBins)
+	case d != nil && (d.Constant <= 0 || d.ReferenceMHz < 0):
+		return errs.Invalid.Errorf("a dedispersion can't have the constant %g and the reference %g MHz: give a positive constant, such as %g, and a reference that is positive, or 0 for each channel's centre",
+			d.Constant, d.ReferenceMHz, recipe.DispersionConstant)
+	}
+	return nil
+}
+
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
@@ -103,6 +117,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 		return api.Ingest{}, err
 	}
 	if err := cmp.Or(checkIngest(r, maxHeaderBytes), format.TakeDedispersion(&r.Meta)); err != nil {
+		return api.Ingest{}, err
+	}
+	if err := checkProcessing(r.Meta); err != nil {
 		return api.Ingest{}, err
 	}
 	if r.Owner != "" && !caller.Owns(r.Owner) {

@@ -30,7 +30,8 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
 
 def _predict(par: str, pred: str, spin_hz: float) -> str:
     with tempfile.TemporaryDirectory(prefix="chirpdb-tempo2-") as directory:  # it writes files of fixed names
-        Path(directory, "pulsar.par").write_bytes(par.encode())
+        # tempo2 would take a byte-order mark for part of the first name.
+        Path(directory, "pulsar.par").write_bytes(par.removeprefix("\ufeff").encode())
         try:
             ran = subprocess.run(
                 ["tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", pred],
