@@ -18,7 +18,7 @@ that missed the upgrade and came back later counted as up, and failed every inge
 The last two are set only after the node has joined, so a cluster that can't be converted still runs on 0.2.0. A cluster that 73ec1df converted gets them at its next start.
 
 **Not chosen.** Refusing in the TLS handshake would cover the nodes' own port too, but the old node would log only a broken connection.
-A node of 73ec1df that holds a seat can still reach the catalog through its own member, so the manual still says to stop every node.
+A node of 73ec1df that held a seat [still got in](earlier-release-joined-a-recovery.md), through its own member.
 
 **Cost.** No going back to 73ec1df either. Format: `node.json` and one small file in each segment.
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
@@ -42,6 +44,13 @@ func (s *session) live() *lease {
 	return nil
 }
 
+const protocolHeader = "chirpdb-protocol"
+
+// NameProtocol adds a member's Protocol to its grant of a lease. Clients take no lease without it.
+func NameProtocol(ctx context.Context) error {
+	return grpc.SetHeader(ctx, metadata.Pairs(protocolHeader, Protocol))
+}
+
 func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeouts().Call)
 	defer cancel()
@@ -58,10 +67,18 @@ func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
 	// Each copy of the request gets its own number, and the spare ones run out. Were they to share
 	// one, a late copy could bring back a lease without its keys, and its loss would go unnoticed.
 	granted, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.LeaseGrantResponse, error) {
-		return pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: rand.Int64() | 1, TTL: int64(lifetime.Seconds())})
+		var header metadata.MD
+		granted, err := pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: rand.Int64() | 1, TTL: int64(lifetime.Seconds())}, grpc.Header(&header))
+		if !slices.Contains(header.Get(protocolHeader), Protocol) {
+			return nil, err
+		}
+		return granted, err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if granted == nil { // without a lease this node can't join
+		return nil, errs.Denied.Errorf("the cluster runs an earlier release of ChirpDB than this node: stop every node, and start them all with this one")
 	}
 	l := &lease{id: granted.ID, lifetime: lifetime}
 	l.life, l.end = context.WithCancel(c.life)

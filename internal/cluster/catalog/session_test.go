@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,5 +47,24 @@ func TestALateRequestForALeaseDoesNotHideALostClaim(t *testing.T) {
 	case <-claim.Lost():
 	case <-time.After(10 * time.Second):
 		t.Error("the node still believes in a claim that has gone")
+	}
+}
+
+// ofAnEarlierRelease is a member that grants leases without naming its protocol.
+type ofAnEarlierRelease struct{ pb.UnimplementedLeaseServer }
+
+func (ofAnEarlierRelease) LeaseGrant(_ context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	return &pb.LeaseGrantResponse{ID: r.ID, TTL: r.TTL}, nil
+}
+
+func TestANodeDoesNotJoinTheCatalogOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	port, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+	pb.RegisterLeaseServer(server, ofAnEarlierRelease{})
+	go server.Serve(port) //nolint:errcheck // it ends with the test
+	defer server.Stop()
+	_, err := catalogtest.Client(t, 0, catalog.Member{Addr: port.Addr().String()}).Claim(t.Context(), nil, "claimed", 0)
+	if err == nil || !strings.Contains(err.Error(), "earlier release") {
+		t.Errorf("got %v, want a refusal", err)
 	}
 }

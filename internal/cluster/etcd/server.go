@@ -122,6 +122,11 @@ func answer(ctx context.Context, s *etcdserver.EtcdServer, req any, handle grpc.
 	if add, ok := req.(*pb.MemberAddRequest); ok {
 		return addLearner(ctx, s, add)
 	}
+	if _, ok := req.(*pb.LeaseGrantRequest); ok {
+		if err := catalog.NameProtocol(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
 	if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
 		if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {

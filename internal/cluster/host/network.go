@@ -11,15 +11,20 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
+// The paths name the protocol, so a node of another release seems to be down. It then has no part in a recovery,
+// which would give it a member of its own, and by that a way into the catalog.
 const (
-	greetPath   = rpc.Prefix + "catalog/status"
-	promisePath = rpc.Prefix + "catalog/promise"
-	foundPath   = rpc.Prefix + "catalog/found"
-	startPath   = rpc.Prefix + "catalog/start"
+	recoveryPrefix = rpc.Prefix + catalog.Protocol + "/catalog/"
+
+	greetPath   = recoveryPrefix + "status"
+	promisePath = recoveryPrefix + "promise"
+	foundPath   = recoveryPrefix + "found"
+	startPath   = recoveryPrefix + "start"
 )
 
 // Routes adds the calls between hosts. They must be served before Join, which may depend on them.

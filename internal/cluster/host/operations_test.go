@@ -107,7 +107,7 @@ func TestWithdrawnCertificatesOpenNothing(t *testing.T) {
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
 			_, member = client.Get(ctx, "key")
-			return peers.Call(t.Context(), 0, rpc.Prefix+"catalog/status", recovery.Greeting{From: recovery.Seat{Node: added.ID}}, nil), member
+			return peers.Call(t.Context(), 0, rpc.Prefix+catalog.Protocol+"/catalog/status", recovery.Greeting{From: recovery.Seat{Node: added.ID}}, nil), member
 		}
 	}
 	opens := func(try func() (error, error)) func() bool {

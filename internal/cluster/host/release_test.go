@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // The test's own connection has a node's certificate and names no protocol, as a node of an earlier release does.
@@ -19,6 +22,20 @@ func TestANodeOfAnEarlierReleaseCanNeitherJoinNorCommit(t *testing.T) {
 	for _, err := range []error{joining, committing} {
 		if err == nil || !strings.Contains(err.Error(), "another release") {
 			t.Errorf("got %v, want a refusal", err)
+		}
+	}
+}
+
+// An earlier release calls these paths. With an answer it would take part in a recovery, and join through its own member.
+func TestANodeOfAnEarlierReleaseHasNoPartInARecovery(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	peers := rpc.NewPeers(1, identity(c.config(1)), func(node int) string { return c.nodes[node].Addr })
+	defer peers.Close()
+	calls := map[string]any{"status": recovery.Greeting{From: c.Roster().Seats[1]}, "promise": 1 << 20, "found": recovery.Founding{}, "start": recovery.Cluster{}}
+	for name, request := range calls {
+		if err := peers.Call(t.Context(), 0, rpc.Prefix+"catalog/"+name, request, nil); err == nil || !strings.Contains(err.Error(), "404") {
+			t.Errorf("%s gave %v", name, err)
 		}
 	}
 }

@@ -210,7 +210,7 @@ func TestANodeThatMissedARestoreAcceptsOneThatItPutBack(t *testing.T) {
 	peers := rpc.NewPeers(2, c.identity(2, 0), func(node int) string { return c.nodes[node].Addr })
 	defer peers.Close()
 	greet := func() error {
-		return peers.Call(ctx, 1, rpc.Prefix+"catalog/status", recovery.Greeting{From: c.Roster().Seats[2]}, new(recovery.Status))
+		return peers.Call(ctx, 1, rpc.Prefix+catalog.Protocol+"/catalog/status", recovery.Greeting{From: c.Roster().Seats[2]}, new(recovery.Status))
 	}
 	c.await("node 1 to refuse node 2", func() bool { return errors.Is(greet(), errs.Denied) })
 	c.refuses("nodes [0 1 3] do not answer")

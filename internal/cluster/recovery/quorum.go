@@ -135,7 +135,7 @@ func (a answers) suffice(r Roster) error {
 	}
 	for _, seats := range r.sets() {
 		if up, missing := a.split(seats, anyStatus); len(up) < readQuorum(len(seats)) {
-			return errs.Unavailable.Errorf("the catalog needs %d of nodes %v to recover, and nodes %v do not answer: start them, even with empty disks. %s",
+			return errs.Unavailable.Errorf("the catalog needs %d of nodes %v to recover, and nodes %v do not answer: start them with this release, even with empty disks. %s",
 				readQuorum(len(seats)), nodesOf(seats), missing, acceptLoss)
 		}
 		if logs, missing := a.split(seats, func(s Status) bool { return s.Log != nil && !s.Outdated }); len(logs) < logQuorum(len(seats)) {
@@ -174,7 +174,7 @@ func (a answers) sufficeToRestore(r Roster, restore Restore) error {
 		missing = silent
 	}
 	if missing != nil {
-		return errs.Unavailable.Errorf("the restore waits for nodes %v: start them, even with empty disks, or give them up with --without", missing)
+		return errs.Unavailable.Errorf("the restore waits for nodes %v: start them with this release, even with empty disks, or give them up with --without", missing)
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // Memory is as much of etcd as package catalog uses: keys, leases and watches, without Raft or
@@ -258,11 +260,11 @@ func (m *Memory) Watch(stream pb.Watch_WatchServer) error {
 }
 
 // LeaseGrant implements etcd's call.
-func (m *Memory) LeaseGrant(_ context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+func (m *Memory) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.leases[r.ID] = lease{r.TTL, time.Now()}
-	return &pb.LeaseGrantResponse{ID: r.ID, TTL: r.TTL}, nil
+	return &pb.LeaseGrantResponse{ID: r.ID, TTL: r.TTL}, catalog.NameProtocol(ctx)
 }
 
 // LeaseKeepAlive implements etcd's call.
