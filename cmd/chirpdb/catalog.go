@@ -127,7 +127,8 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 		if err != nil {
 			return err
 		}
-		req.Joined, req.LastNode = nodes[0].HasJoined(), max(req.LastNode, takeLaterNodes(nodes[0].NodeDir))
+		req.Joined = nodes[0].HasJoined()
+		consultCluster(nodes[0].NodeDir, &req)
 		if len(args) > 0 {
 			backup, err := os.Open(args[0])
 			if err != nil {
@@ -155,16 +156,15 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 	return cmd
 }
 
-// takeLaterNodes adds to a node's settings the later nodes in its cluster's directory, and returns
-// the last one's number. It returns 0 if neither --dir nor --cluster names that directory.
-func takeLaterNodes(dir *config.NodeDir) (last int) {
+// consultCluster tells a node's settings and a request of the later nodes and certificates in the cluster's directory, if --dir or --cluster names that.
+func consultCluster(dir *config.NodeDir, req *host.RestoreRequest) {
 	for _, path := range []string{global.dir, global.cluster} {
 		if whole, err := config.Open(path); path != "" && err == nil && whole.ID == dir.Cluster && len(whole.Nodes) >= len(dir.Nodes) {
 			dir.Nodes = append(dir.Nodes, whole.Nodes[len(dir.Nodes):]...)
-			return len(dir.Nodes) - 1
+			req.LastNode, req.Issued = max(req.LastNode, len(dir.Nodes)-1), whole.Issued()
+			return
 		}
 	}
-	return 0
 }
 
 // nodesToRestore returns the node that --dir names, or all those of the local cluster that it names, but for some.
@@ -187,6 +187,9 @@ func nodesToRestore(dataDir string, segmentDirs []string, without []int) ([]node
 	for _, n := range whole.Members() {
 		if slices.Contains(without, n.ID) {
 			continue
+		}
+		if err := whole.RemakeIfDeleted(n.ID); err != nil {
+			return nil, err
 		}
 		dir, err := config.OpenNode(whole.NodeDir(n.ID))
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
@@ -41,4 +42,89 @@ func TestARestoreOnANodeThatHasLostItsRecordsMustBeToldOfLaterNodes(t *testing.T
 	restore = append(restore, "--without", "3") // which it must then know of
 	execute(t, clustertest.Binary(t), append(restore, "--cluster=", "--last-node", "3")...)
 	s.run(true, restore...)
+}
+
+// Node 3 is replaced twice after the backup, and then every record of that is lost but the cluster's directory, which the restore is not shown.
+func TestGivingUpANodeWithdrawsTheMachinesThatReplacedIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.run(true, "catalog", "backup", "backup.gz")
+	for range 2 {
+		s.Kill(3)
+		s.eventually(func() error {
+			return exec.Command(clustertest.Binary(t), "cluster", "replace", "3", "--cluster", s.Dir).Run()
+		})
+	}
+	givenUp := s.copySettings(3)
+	s.restoreWithoutNode3()
+	if log := refusedNode(t, givenUp); !strings.Contains(log, "has been replaced") {
+		t.Error(log)
+	}
+	s.run(true, "cluster", "replace", "3")
+	s.run(true, "list", "--via", "3")
+}
+
+// restoreWithoutNode3 loses every log and list of nodes, restores on node 0 as if the cluster's directory were elsewhere, and starts the first three nodes.
+func (s *site) restoreWithoutNode3() {
+	dir, err := config.Open(s.Dir)
+	succeed(s.t, err)
+	succeed(s.t, dir.Stop(s.t.Context(), dir.Nodes...))
+	for node := range 4 {
+		succeed(s.t, os.RemoveAll(filepath.Join(s.NodeDir(node), "catalog")))
+		succeed(s.t, os.RemoveAll(filepath.Join(s.NodeDir(node), "added.json")))
+	}
+	execute(s.t, clustertest.Binary(s.t), "catalog", "restore", filepath.Join(s.dir, "backup.gz"), "--dir", s.NodeDir(0), "--cluster=",
+		"--users", "*", "--accept-loss", "--last-node", "3", "--without", "3")
+	succeed(s.t, dir.Start(s.t.Context(), clustertest.Binary(s.t), dir.Nodes[:3]...))
+}
+
+func TestANumberThatIsGivenAgainHasANewCertificate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.run(true, "catalog", "backup", "backup.gz")
+	before, err := os.ReadFile(filepath.Join(s.Dir, "cluster.json"))
+	succeed(t, err)
+	s.run(true, "cluster", "add")
+	givenUp := s.copySettings(3)
+	s.restoreWithoutNode3()
+	succeed(t, os.WriteFile(filepath.Join(s.Dir, "cluster.json"), before, 0o600))
+	succeed(t, os.RemoveAll(s.NodeDir(3)))
+	s.run(true, "cluster", "add")
+	s.run(true, "list", "--via", "3")
+	if log := refusedNode(t, givenUp); !strings.Contains(log, "has been replaced") {
+		t.Error(log)
+	}
+}
+
+func TestALocalClusterIsRestoredWithoutANodesDirectory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.ingest("x", 1, client.IngestOptions{})
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.loseEveryLog()
+	succeed(t, os.RemoveAll(s.NodeDir(0)))
+	s.acceptLoss("backup.gz")
+	s.read("x")
+}
+
+// The credential can be renewed only once the cluster runs, and that may need this node.
+func TestANodeIsReplacedWithoutTheUsersDirectories(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	succeed(t, os.RemoveAll(filepath.Join(s.Dir, "users")))
+	s.Kill(2)
+	if out := s.run(false, "cluster", "replace", "2"); !strings.Contains(out, "user renew") {
+		t.Errorf("while the others serve: %s", out)
+	}
+	s.Kill(0)
+	s.Kill(1)
+	succeed(t, os.RemoveAll(s.NodeDir(2)))
+	dir, err := config.Open(s.Dir)
+	succeed(t, err)
+	started := make(chan error)
+	go func() { started <- dir.Start(t.Context(), clustertest.Binary(t), dir.Nodes[:2]...) }() // they wait for the third
+	s.run(true, "cluster", "replace", "2")
+	succeed(t, <-started)
+	s.run(true, "user", "renew", "admin")
+	s.run(true, "list", "--via", "2")
 }

@@ -42,12 +42,12 @@ func nodeArg(dir *config.Cluster, text string) (config.Node, error) {
 	return *n, nil
 }
 
-// placer enters a node's address in the catalog, and takes from it the numbers of the node's segments.
+// placer enters a node's address in the catalog, and takes from it the node's generation and the numbers of its segments.
 func placer(ctx context.Context, dir *config.Cluster, c *client.Client) func(config.Node) error {
 	return func(n config.Node) error {
 		placed, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
 		if err == nil {
-			dir.Nodes[n.ID].Segments = placed.Segments
+			dir.Nodes[n.ID].Segments, dir.Nodes[n.ID].Generation = placed.Segments, placed.Generation
 		}
 		return err
 	}
@@ -90,9 +90,21 @@ func replaceCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	host := cmd.Flags().String("host", "", "where the new machine is reached (default: where the old one was)")
-	cmd.RunE = withCluster(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		dir, err := openCluster()
+		if err != nil {
+			return err
+		}
+		c, err := connectTo(dir, global.via)
+		if errors.Is(err, errs.NotFound) && !anyServes(ctx, dir) { // a lost credential can be renewed only once one does
+			return replaceWithoutCatalog(ctx, dir, args[0], *host, err)
+		} else if err != nil {
+			return err
+		}
+		defer c.Close()
 		reached := false
-		err := exclusively(ctx, dir, c, func() error {
+		err = exclusively(ctx, dir, c, func() error {
 			reached = true
 			n, err := nodeArg(dir, args[0])
 			if err != nil {
@@ -107,8 +119,13 @@ func replaceCommand() *cobra.Command {
 			return err
 		}
 		return replaceWithoutCatalog(ctx, dir, args[0], *host, err)
-	})
+	}
 	return cmd
+}
+
+func anyServes(ctx context.Context, dir *config.Cluster) bool {
+	statuses, _ := dir.Status(ctx) // whatever stops this stops the replacement too
+	return slices.ContainsFunc(statuses, func(s config.Status) bool { return s.Up })
 }
 
 // replaceWithoutCatalog makes a node's directory while the catalog is down, since that may be waiting for this very node.

@@ -182,6 +182,15 @@ func (c *Cluster) Member(node int) (*Node, error) {
 	return &c.Nodes[node], nil
 }
 
+// Issued returns the generation of each node's newest certificate.
+func (c *Cluster) Issued() map[int]int {
+	issued := map[int]int{}
+	for _, n := range c.Nodes {
+		issued[n.ID] = n.lastIssued()
+	}
+	return issued
+}
+
 // AddNode has register enter one more node in the catalog, and makes its
 // directory. A local cluster needs no host. Call Adopt first, and FinishAdding
 // at the end: until then, adding the same host again takes up the same node.

@@ -172,13 +172,19 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 	}
 }
 
+// RemakeIfDeleted writes the settings and credential of a local cluster's node again, if they have gone.
+func (c *Cluster) RemakeIfDeleted(node int) error {
+	if _, err := OpenNode(c.NodeDir(node)); errors.Is(err, errs.NotFound) {
+		return c.writeNode(node, false)
+	}
+	return nil
+}
+
 // spawn starts a node, and sends an error to exits if it ever ends.
 func (c *Cluster) spawn(program string, node int, exits chan<- error) error {
 	dir := c.NodeDir(node)
-	if _, err := OpenNode(dir); errors.Is(err, errs.NotFound) {
-		if err := c.writeNode(node, false); err != nil { // it was wiped
-			return err
-		}
+	if err := c.RemakeIfDeleted(node); err != nil {
+		return err
 	}
 	logPath := c.LogFile(node)
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

@@ -227,7 +227,7 @@ func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	c.start(0, 1)
 	c.verify()
 	c.awaitMembers(0, 1, 3)
-	if c.Roster().Withdrawn[2] != 1 {
+	if c.Roster().Withdrawn[2] != 16 {
 		t.Errorf("node 2 keeps its certificate: %+v", c.Roster())
 	}
 	c.await("the node that only node 1 knew of", func() bool {

@@ -27,6 +27,10 @@ const (
 	restoreFile = "restore.json"
 )
 
+// givenUpGenerations is how many generations of a node's certificates a restore withdraws, from the latest that it knows of.
+// Every record of later replacements may have been lost. It is small because users' ca.pem lists each generation.
+const givenUpGenerations = 16
+
 // RestoreRequest is what an administrator asks of a restore.
 type RestoreRequest struct {
 	// Backup may be nil. One that an earlier request left is then used, if there is one.
@@ -37,6 +41,8 @@ type RestoreRequest struct {
 	AcceptLoss bool
 	// Without lists the nodes not to wait for. Their certificates are withdrawn.
 	Without []int
+	// Issued has the generation of each node's newest certificate, if the cluster's directory is at hand.
+	Issued map[int]int
 	// LastNode is the highest number that a node has had, or 0 if the administrator has not said.
 	LastNode int
 	// Joined says that the node has run with its present settings, and so has noted the nodes added since.
@@ -104,7 +110,8 @@ func chooseAwaited(cfg Config, nodes []member.Node, req RestoreRequest, order *r
 		if node < 0 || node >= len(nodes) || node == cfg.Node {
 			return errs.Invalid.Errorf("--without takes nodes from 0 to %d, other than node %d, on which this runs", len(nodes)-1, cfg.Node)
 		}
-		order.Without[node] = min(max(nodes[node].Generation, roster.Withdrawn[node]), trust.Forever-1) + 1
+		latest := max(nodes[node].Generation, roster.Withdrawn[node], req.Issued[node])
+		order.Without[node] = min(latest, trust.Forever-givenUpGenerations) + givenUpGenerations
 	}
 	for _, n := range nodes {
 		if n.State != member.Removed {

@@ -110,7 +110,7 @@ func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) 
 	if users := must(c.Catalog().GetMany(ctx, "user/admin", "user/chief")); users[0].Rev == 0 || users[1].Rev != 0 {
 		t.Errorf("the users are %+v", users)
 	}
-	if got := must(c.Raft().Roster(ctx)).Withdrawn[3]; got != 3 {
+	if got := must(c.Raft().Roster(ctx)).Withdrawn[3]; got != 2+16 {
 		t.Errorf("node 3's certificates are good from generation %d", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
@@ -139,7 +140,12 @@ func (s *services) placeNode(c *call, id int) error {
 	if err != nil {
 		return err
 	}
-	switch nodes := s.members.Nodes(); {
+	nodes := s.members.Nodes()
+	// A restore may have given up a node of which it had no record. The next to have that number needs a later certificate.
+	if good := s.host.Roster().Withdrawn[id]; place.Recalled == nil && good < trust.Forever && (id >= len(nodes) || good > nodes[id].Generation) {
+		place.Generation = max(place.Generation, good)
+	}
+	switch {
 	case id > next:
 		return errs.Invalid.Errorf("the next node is number %d, not %d: use the cluster's own directory", next, id)
 	case place.Recalled != nil:
@@ -164,6 +170,9 @@ func (s *services) placeNode(c *call, id int) error {
 		return errs.Invalid.Errorf("a node has at most %d segments", config.MaxSegmentsPerNode)
 	default:
 		_, err = s.members.AddAs(c.ctx, id, addrsOf(address), place.Segments)
+		if err == nil && place.Generation > 0 {
+			_, err = s.members.Replace(c.ctx, id, addrsOf(address), place.Generation)
+		}
 	}
 	return err
 }
