@@ -49,7 +49,8 @@ def db(cluster):
 @pytest.fixture(autouse=True)
 def new_program():
     """Each test starts as a program that has read no private samples."""
-    chirpdb.private._forget()
+    chirpdb.private._remove_directory()
+    chirpdb.private._read.clear()
 
 
 @pytest.fixture

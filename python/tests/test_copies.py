@@ -183,8 +183,65 @@ def test_a_program_that_reads_two_projects_says_whose_an_array_is(db, name, nois
 def test_an_array_joins_a_signal_that_is_as_private_as_all_that_was_read(db, name, noise, project):
     early, late = (db.ingest(f"{name}.{y}", noise(64), project=project, public_from=f"{y}-01-01") for y in (2998, 2999))
     assert len(db.ingest(late.name, 2 * early[:8], append=True)) == 72
+    assert len(db.ingest(late.name, early[8:16], append=True)) == 80
     with pytest.warns(match=GUESSED), pytest.raises(chirpdb.Exists, match="until 2998"):
         db.ingest(early.name, 2 * late[:8], append=True)
+
+
+def test_a_signal_whose_date_has_passed_is_as_any_public_one(db, name, noise, project):
+    released = db.ingest(f"{name}.released", noise(64), project=project, public_from="2020-01-01")
+    opened_early = db.ingest(f"{name}.early", noise(64), project=project)
+    db.set(opened_early.name, public_from="2020-01-01")
+    pickle.dumps(released), released[0], opened_early[0]
+    assert store(db, name, noise(64)) is None
+    for part in noise(8, seed=2), released[:8]:
+        assert db.ingest(name, part, append=True).project is None
+
+    secret = db.ingest(f"{name}.secret", noise(64, seed=2), project=project)
+    with pytest.warns(match=GUESSED):
+        stack = db.ingest(f"{name}.stack", released[...] + secret[...], like=released)
+    assert (stack.project, stack.public_from) == (project, None)
+
+
+def test_a_date_that_has_come_since_the_read_binds_nothing(cluster, name, noise, project):
+    chirpdb.private.note_read({chirpdb.private.Embargo(project, "2020-01-01T00:00:00Z")})
+    with chirpdb.connect(cluster.directory) as unused:
+        assert store(unused, name, noise(8)) is None
+
+
+def test_a_fast_clock_in_the_client_ends_no_embargo(db, name, noise, project, monkeypatch):
+    secret = db.ingest(name, noise(64), project=project, public_from="2999-01-01")
+    monkeypatch.setattr("time.time", lambda: 1e11)
+    with pytest.warns(match=GUESSED):
+        assert store(db, f"{name}.copy", 2 * secret[...]) == project
+
+
+ENDING = """
+import atexit, multiprocessing.util, sys
+atexit.register(lambda: __name__ == "__main__" and store("at_exit", samples))
+import chirpdb
+
+def store(who, array, ending=None):
+    if ending:
+        ending.recv()
+    chirpdb.connect(sys.argv[1]).ingest(f"{sys.argv[2]}.{who}", 2 * array)
+
+if __name__ == "__main__":
+    samples = chirpdb.connect(sys.argv[1])[sys.argv[2]][...]
+    context = multiprocessing.get_context("spawn")
+    ending, sender = context.Pipe()
+    context.Process(target=store, args=("worker", samples, ending)).start()
+    multiprocessing.util.Finalize(None, sender.send, ("ending",), exitpriority=1)  # just before the worker is joined
+"""
+
+
+def test_a_program_remembers_what_it_has_read_while_it_ends(cluster, db, name, noise, project, tmp_path):
+    db.ingest(name, noise(64), project=project)
+    (script := tmp_path / "ending.py").write_text(ENDING)
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "TMPDIR": str(tmp_path)}
+    subprocess.run([sys.executable, script, cluster.directory, name], env=environment, check=True, timeout=120)
+    assert [db[f"{name}.{who}"].project for who in ("worker", "at_exit")] == [project, project]
+    assert list(tmp_path.iterdir()) == [script]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues: samples that come by a file")
@@ -219,8 +276,9 @@ def test_lazy_samples_keep_their_dm(db, name, noise):
     clean = db.dedisperse(db.ingest(name, noise(16000), **BAND), 0.01).result
     for way, lazy in ("dask", clean.to_dask()), ("xarray", clean.to_xarray()):
         assert db.ingest(f"{name}.{way}", lazy).info["dedispersed"] == clean.info["dedispersed"]
-    parts = clean.to_dask(64)[100:900, 0], clean.to_dask(64)[[1, 500, 7]], clean.to_xarray().isel(sample=slice(9, 99))
-    for i, part in enumerate(parts):
+    x = clean.to_dask(64)
+    parts = x[100:900, 0], x[[1, 500, 7]], x.blocks[1], x.partitions[2:4], x.vindex[[1, 500], 0, 0]
+    for i, part in enumerate([*parts, clean.to_xarray().isel(sample=slice(9, 99))]):
         assert db.ingest(f"{name}.{i}", part, **BAND).info["dedispersed"] == clean.info["dedispersed"]
     rechunked = db.ingest(f"{name}.rechunked", clean.to_dask(64).rechunk(100))
     assert (rechunked.start, rechunked.header) == (clean.start, clean.header)
@@ -230,13 +288,47 @@ def test_lazy_samples_keep_their_dm(db, name, noise):
 def test_a_stretch_of_another_band_is_not_appended(db, name, noise):
     ours = db.ingest(name, noise(64, 2), **BAND)
     other = db.ingest(f"{name}.other", noise(64, 2, seed=2), freq_mhz=800, bw_mhz=-64)
-    for part in other[:63], other[...][5:9, :, 0], other.to_dask()[:63]:
+    for part in other[:63], other[...][5:9, :, 0], other.to_dask()[:63], other.to_dask(1)[5:9, :, 0]:
         with pytest.raises(chirpdb.Invalid, match="another"):
             db.ingest(name, part, append=True)
     # These have not the band or the rate of their signal, and so may have ours.
     wide = db.ingest(f"{name}.wide", noise(64, 4, seed=3), freq_mhz=1408, bw_mhz=32)
     for part in ours[:8], wide[:8, :2], other[:16:2], other[:8, ::-1]:
         db.ingest(name, part, append=True)
+    for part in wide.to_dask(4)[:8, :2], other.to_dask(4)[:16:2], other.to_xarray()[:8, ::-1]:
+        db.ingest(name, part, append=True)
+
+
+POWER = BAND | {"kind": "filterbank", "sample_rate_hz": 1000}
+IN_TURN = {
+    "header": (BAND | {"header": {"SOURCE": "B1937+21", "RA": "19:39:38", "DEC": "21:34:59"}}, BAND),
+    "band_left_out": (BAND, {}),
+    "band_added": ({}, BAND),
+    "kind_and_rate_left_out": (POWER, BAND),
+    "kind_and_rate_added": ({}, POWER),
+}
+
+
+@pytest.mark.parametrize("case", IN_TURN)
+def test_slices_are_stored_in_turn_whatever_the_first_was_not_given(db, name, noise, case):
+    of_signal, of_first = IN_TURN[case]
+    signal = db.ingest(name, noise(64, 2).real, **of_signal)
+    first = db.ingest(f"{name}.cut", signal[:16], **of_first)
+    db.ingest(first.name, signal[16:32], append=True)
+    last = db.ingest(first.name, signal.to_dask()[32:], append=True)
+    assert_array_equal(last, signal)
+    assert (last.kind, last.bw_mhz, last.sample_rate_hz) == (first.kind, first.bw_mhz, first.sample_rate_hz)
+
+
+def test_a_stretch_that_contradicts_the_signal_is_not_appended(db, name, noise):
+    ours = POWER | {"header": {"SOURCE": "B1937+21"}}
+    db.ingest(name, noise(64).real, **ours)
+    for i, (other, why) in enumerate([({"header": {"SOURCE": "B0329+54"}}, "SOURCE"), ({"sample_rate_hz": 5}, "rate")]):
+        with pytest.raises(chirpdb.Invalid, match=why):
+            db.ingest(name, db.ingest(f"{name}.{i}", noise(64, seed=2).real, **ours | other)[:8], append=True)
+    voltages = db.ingest(f"{name}.voltages", noise(64), **BAND)
+    with pytest.raises(chirpdb.Invalid, match="kind"):
+        db.ingest(voltages.name, db.fft(voltages).result[...], append=True)
 
 
 def test_weights_do_not_pass_for_their_signal(db, name, noise):

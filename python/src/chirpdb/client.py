@@ -18,7 +18,7 @@ from . import errors
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
-from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, request_for
+from .ingest import IngestOptions, Source, description, description_of_append, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
 from .origin import access_for, origin_of
@@ -317,17 +317,14 @@ class Client:
             described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
-        elif (
-            fetched_from is not None and append and origin.stretch
-        ):  # so that it is refused if it differs from the signal
-            described = description(fetched_from.info, whole=True)
-            del described["start"]
+        elif fetched_from is not None and appended_to is not None and origin.stretch:
+            described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
         source = Source(data)
         if options.get("project") is None:
             options.pop("project", None)
-            options = access_for(name, origin, given_like, appended_to) | options
+            options = access_for(self._cluster, name, origin, given_like, appended_to) | options
         if model is None and whole:
             model = fetched_from
         if model is not None and model.shape == (source.samples, source.nchan, source.npol):

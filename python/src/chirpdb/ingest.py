@@ -134,6 +134,32 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
     return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
 
 
+def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole: bool) -> dict[str, Any]:
+    """Describe a stretch of `origin` that is to follow `signal`, so that a node refuses it if the two disagree.
+
+    A slice is stored with defaults for all but its DM. So what either has only by default, or lacks, is not compared.
+    """
+    ours, theirs = _stated(signal), _stated(origin)
+    described = description(signal, whole=False) | {key: theirs[key] for key in ours.keys() & theirs.keys()}
+    keys = set(signal.get("header", ()))
+    if whole:  # which never loses what its numbers mean
+        described["kind"] = origin["kind"]
+        keys.add("STATE")
+    header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
+    return described | {"dedispersed": origin.get("dedispersed"), "header": header}
+
+
+def _stated(info: dict[str, Any]) -> dict[str, Any]:
+    """Return those of a signal's kind, band, rate and bins that are not an array's defaults."""
+    rate = _default_rate(info["bw_mhz"], info["nchan"], info["coding"]["complex"])
+    defaults = {"kind": "voltage", "freq_mhz": 0, "bw_mhz": 0, "sample_rate_hz": rate, "bins": 0}
+    return {key: info[key] for key, default in defaults.items() if info.get(key, default) != default}
+
+
+def _default_rate(bw_mhz: float, nchan: int, is_complex: bool) -> float:
+    return abs(bw_mhz) * 1e6 / nchan * (1 if is_complex else 2) or 1
+
+
 def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
     """Return the gaps to store with a signal's samples. They are marked as inherited, which keeps the values in them.
 
@@ -248,8 +274,7 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
     if source.npol > 2 and not (source.npol == 4 and meta["kind"] in ("filterbank", "profile")):
         raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
-    critical = abs(meta.get("bw_mhz", 0)) * 1e6 / source.nchan * (1 if source.coding["complex"] else 2)
-    meta.setdefault("sample_rate_hz", critical or 1)
+    meta.setdefault("sample_rate_hz", _default_rate(meta.get("bw_mhz", 0), source.nchan, meta["coding"]["complex"]))
     if "start" in meta:
         meta["start"] = units.utc_text(meta["start"])
     if "header" in meta:

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 CHUNK_BYTES = 64 << 20
 # dask's steps that leave an array as it is, and those that leave its values so.
 KEEPING = {"original-array", "array", "rechunk-split", "rechunk-merge"}
-SELECTING = {"getitem", "shuffle", "reshape", "transpose"}
+SELECTING = {"getitem", "blocks", "vindex-merge", "shuffle", "reshape", "transpose"}
 
 
 def to_dask(signal: "Signal", chunks: Any) -> Any:
@@ -53,6 +53,14 @@ def unwrapped(data: Any) -> Any:
     """Return the array in a DataArray, and anything else as it is."""
     labelled: Any = getattr(sys.modules.get("xarray"), "DataArray", ())
     return data.data if isinstance(data, labelled) else data
+
+
+def compute_from(array: Any, stand_in: object) -> Any:
+    """Compute a selection as if it were of something else than what it reads."""
+    import dask.array
+
+    graph = dict(array.dask) | {name: stand_in for name in array.dask.layers if name.startswith("original-")}
+    return dask.array.Array(graph, array.name, array.chunks, array.dtype).compute(scheduler="synchronous")
 
 
 def selection_of(array: Any) -> tuple[list[Any], bool]:

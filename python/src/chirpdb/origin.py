@@ -1,13 +1,16 @@
 """Which signal an array that is to be stored came from, and so how private it must be."""
 
+import time
 import warnings
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import errors, lazy
+from .cluster import Cluster
 from .ingest import IngestOptions
-from .private import Embargo, embargoes_read, strictest
+from .private import Embargo, embargoes_read, in_force, strictest
 from .signal import Fetch, Signal, fetch_behind
 
 
@@ -30,24 +33,42 @@ def origin_of(data: object) -> Origin:
         return Origin(fetch.signal, fetch.is_all(data), fetch.is_stretch(data), fetch) if fetch else Origin()
     match lazy.selection_of(data):
         case [Signal(_path="/v1/samples") as signal], whole:
-            return Origin(signal, whole, stretch=(*np.shape(data), 1)[1] == signal.shape[1])  # type: ignore[call-overload]
+            return Origin(signal, whole, stretch=whole or _is_lazy_stretch(data, signal))
     return Origin()
 
 
-def access_for(name: str, origin: Origin, like: Signal | None, appended_to: Signal | None) -> IngestOptions:
+class _Places(Signal):
+    """Stands in for a signal, and gives each sample's place in order of time and channel."""
+
+    def _read(self, times: range, channels: range, pols: range) -> NDArray[Any]:
+        sample, channel = (np.arange(axis.start, axis.stop, axis.step) for axis in (times, channels))
+        return np.add.outer(sample * self.shape[1], channel)[..., None].repeat(len(pols), axis=2)
+
+
+def _is_lazy_stretch(array: Any, signal: Signal) -> bool:
+    """Report whether a dask selection begins with successive samples of all a signal's channels, in their order."""
+    if array.ndim == 0 or array.size == 0 or (*array.shape, 1)[1] != signal.shape[1]:
+        return False
+    corner = array[(slice(2), slice(None), 0, 0)[: array.ndim]]
+    places = lazy.compute_from(corner, _Places(signal._cluster, signal.info))
+    return bool(np.all(np.diff(places.ravel()) == 1))
+
+
+def access_for(
+    cluster: Cluster, name: str, origin: Origin, like: Signal | None, appended_to: Signal | None
+) -> IngestOptions:
     """Return the project and date for an array that was given no project.
 
     Call it once the array is computed, since that may read private samples.
     """
     modelled = like._embargoes_now() if like is not None else set()
-    known = modelled | (origin.signal._embargoes_now() if origin.signal is not None else set())
-    needed, why = strictest(known), ""
-    with_all_read = strictest(known | embargoes_read())
+    inherited = origin.signal._embargoes_now() if origin.signal is not None else set()
+    modelled, inherited, read = _still_in_force(cluster, modelled, inherited, embargoes_read())
+    needed, why = strictest(modelled | inherited), ""
+    with_all_read = strictest(modelled | inherited | read)
     if with_all_read != needed and not modelled and not _is_unchanged(origin):
-        if appended_to is not None and _covers(appended_to, with_all_read):
-            return {}
         needed, why = with_all_read, "this program has read private samples, and the array may be made from them"
-    if not needed:
+    if not needed or (appended_to is not None and _covers(appended_to, needed)):
         return {}
     projects = " and ".join(embargo.project for embargo in needed)
     if len(needed) > 1:
@@ -61,6 +82,14 @@ def access_for(name: str, origin: Origin, like: Signal | None, appended_to: Sign
             stacklevel=3,
         )
     return {"project": needed[0].project, "public_from": needed[0].public_from}
+
+
+def _still_in_force(cluster: Cluster, *groups: set[Embargo]) -> list[set[Embargo]]:
+    """Leave out the embargoes whose dates have come."""
+    if any(embargo.end <= time.time() for group in groups for embargo in group):
+        cluster.call("GET", "/v1/withdrawn")  # for the node's time
+    now = cluster.connections.time_reached()
+    return [in_force(group, now) for group in groups]
 
 
 def _is_unchanged(origin: Origin) -> bool:

@@ -6,9 +6,9 @@ A program is a process and its `multiprocessing` workers, which hand arrays to e
 directory, with an empty file for each embargo. It is named after the key that workers inherit.
 """
 
-import atexit
 import hashlib
-import multiprocessing
+import math
+import multiprocessing.util
 import os
 import shutil
 import tempfile
@@ -30,10 +30,13 @@ class Embargo(NamedTuple):
     def of(cls, described: dict[str, Any]) -> "Embargo":
         return cls(described["project"], described.get("public_from", "never"))
 
+    @property
+    def end(self) -> float:
+        return math.inf if self.public_from == "never" else datetime.fromisoformat(self.public_from).timestamp()
+
 
 # Those that this process knows of, even if the directory is cleared away.
 _read: set[Embargo] = set()
-_importer = os.getpid()
 
 
 def _directory() -> Path:
@@ -61,20 +64,22 @@ def embargoes_read() -> set[Embargo]:
     return set(_read)
 
 
-@atexit.register
-def _forget() -> None:
-    if os.getpid() == _importer and multiprocessing.parent_process() is None:
-        _read.clear()
+def _remove_directory() -> None:
+    if multiprocessing.parent_process() is None:
         with suppress(OSError):
+            embargoes_read()  # for any exit handler that is still to run
             shutil.rmtree(_directory())
+
+
+# With a negative priority it runs once the workers have been joined, which an `atexit` handler may not.
+multiprocessing.util.Finalize(None, _remove_directory, exitpriority=-1)
+
+
+def in_force(embargoes: Iterable[Embargo], now: float) -> set[Embargo]:
+    return {embargo for embargo in embargoes if embargo.end > now}
 
 
 def strictest(embargoes: Iterable[Embargo]) -> list[Embargo]:
     """Return each project's embargo that lasts longest."""
-
-    def end(embargo: Embargo) -> float:
-        return (
-            float("inf") if embargo.public_from == "never" else datetime.fromisoformat(embargo.public_from).timestamp()
-        )
-
-    return sorted({embargo.project: embargo for embargo in sorted(embargoes, key=end)}.values())
+    by_end = sorted(embargoes, key=lambda embargo: embargo.end)
+    return sorted({embargo.project: embargo for embargo in by_end}.values())

@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import errors, lazy
 from .cluster import BRIEF, Cluster
-from .private import Embargo, note_read
+from .private import Embargo, in_force, note_read
 from .read import Read
 
 Index = SupportsIndex | slice | EllipsisType | None
@@ -111,8 +111,11 @@ class Signal:
     def __getstate__(self) -> dict[str, Any]:
         """Count a private signal as read, since a worker on another machine may send its samples back."""
         if self._path == "/v1/samples":
-            note_read(self._embargoes_known())
+            note_read(self._in_force(self._embargoes_known()))
         return self.__dict__
+
+    def _in_force(self, embargoes: set[Embargo]) -> set[Embargo]:
+        return in_force(embargoes, self._cluster.connections.time_reached())
 
     def _whole_info(self) -> dict[str, Any]:
         """Return `info` with what a listing leaves out."""
@@ -162,7 +165,8 @@ class Signal:
         rows = read.run().reshape(shape)
         if read.access and self._path == "/v1/samples":
             self._access_when_read = read.access
-            note_read(self._embargoes_known())
+            if self._in_force({Embargo.of(read.access)}):  # it is the one that lasts longest
+                note_read(self._in_force(self._embargoes_known()))
         return rows.transpose(2, 0, 1)
 
     def _remember(self, samples: NDArray[Any], *chosen: range) -> NDArray[Any]:
