@@ -72,7 +72,7 @@ type NodeStatus struct {
 // Space returns the bytes that the node's segments hold, and those for which they have room.
 func (s NodeStatus) Space() (stored, free int64) {
 	for _, segment := range s.Segments {
-		stored, free = stored+segment.Bytes, free+segment.FreeBytes
+		stored, free = stored+segment.Held(), free+segment.FreeBytes
 	}
 	return stored, free
 }
@@ -183,6 +183,11 @@ type SegmentStatus struct {
 	Queue     int    `json:"queue"` // reads and writes under way or waiting
 	Full      bool   `json:"full,omitempty"`
 	Failure   string `json:"failure,omitempty"`
+	// LostAndFoundBytes is the size of the segment's lost+found, which Files and Bytes leave out.
+	LostAndFoundBytes int64 `json:"lost_and_found_bytes,omitempty"`
 	// LostDirs names the segment's directories on other disks that have failed or hang. It works on without them.
 	LostDirs []string `json:"lost_dirs,omitempty"`
 }
+
+// Held returns the bytes of the segment's files, with those in lost+found.
+func (s SegmentStatus) Held() int64 { return s.Bytes + s.LostAndFoundBytes }

@@ -73,6 +73,7 @@ type Keeper struct {
 
 	doubted inbox[uint64]       // owners that may have files to delete here
 	damaged inbox[segment.Name] // files that have yet to be mended
+	lostRot inbox[replica.Copy] // those in lost+found that have rotted
 	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
 	hopeless *lru.Cache[segment.Name, time.Time]
 	// copied has the names of the files that were lately restored here, by their first names.
@@ -134,6 +135,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("keeping two copies of lost+found", k.lost.step)
 	every("linking shared files into lost+found", k.linker.step)
+	tasks.Go(func() { k.repeat(ctx, s.Pace*lostRotPaces, "mending lost+found", k.mendLostRot) })
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)

@@ -179,6 +179,11 @@ func (k *Keeper) takeLost(ctx context.Context, o lostOffer) (none struct{}, _ er
 	if seg.Has(o.Name, o.Size) {
 		return none, seg.Preserve(o.Name)
 	}
+	return none, k.fetchLost(ctx, seg, o)
+}
+
+// fetchLost copies a file from an offer's sources into a segment's lost+found.
+func (k *Keeper) fetchLost(ctx context.Context, seg *segment.Segment, o lostOffer) error {
 	file := replica.Blob(o.Size)
 	file.Copies = o.Sources
 	err := k.files.WithCopyBuffer(ctx, o.Size, func(data []byte) error {
@@ -188,7 +193,7 @@ func (k *Keeper) takeLost(ctx context.Context, o lostOffer) (none struct{}, _ er
 		return seg.WriteLost(ctx, o.Name, data)
 	})
 	if errors.Is(err, replica.ErrEveryCopyBad) {
-		return none, errs.Corrupt.Errorf("file %s is damaged in every copy", o.Name)
+		return errs.Corrupt.Errorf("file %s is damaged in every copy", o.Name)
 	}
-	return none, err
+	return err
 }

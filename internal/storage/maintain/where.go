@@ -17,6 +17,9 @@ import (
 
 const wherePath = "/node/maintain/where"
 
+// anySize seeks a file at whatever size its holders have it.
+const anySize = -1
+
 // sought is a file to look for.
 type sought struct {
 	Name segment.Name `json:"name"`
@@ -26,15 +29,21 @@ type sought struct {
 // sighting is a whole copy of one of the files sought.
 type sighting struct {
 	replica.Site
-	File int  `json:"file"`           // its place in the question
-	Lost bool `json:"lost,omitempty"` // it is in lost+found
+	File int   `json:"file"`           // its place in the question
+	Lost bool  `json:"lost,omitempty"` // it is in lost+found
+	Size int64 `json:"size"`
 }
 
 func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
 	for id, seg := range k.files.Local() {
 		for i, f := range files {
+			if f.Size == anySize {
+				if f.Size, _ = seg.Size(f.Name); f.Size == 0 {
+					continue
+				}
+			}
 			if seg.Has(f.Name, f.Size) {
-				seen = append(seen, sighting{k.site(id), i, seg.IsLost(f.Name)})
+				seen = append(seen, sighting{k.site(id), i, seg.IsLost(f.Name), f.Size})
 			}
 		}
 	}

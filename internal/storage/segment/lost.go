@@ -126,16 +126,46 @@ func (s *Segment) preserve(names []Name) error {
 	return s.syncNames(failures)
 }
 
-// WriteLost durably stores a file in lost+found.
+// ScrubLost is Scrub for the file in lost+found, if that is still there.
+func (s *Segment) ScrubLost(ctx context.Context, name Name, size int64) error {
+	if lost, err := s.isLost(name); !lost {
+		return err
+	}
+	return s.scrubAt(ctx, lostDir+name.String(), name, size)
+}
+
+// MeasureLost brings Status.LostAndFoundBytes up to date. Links to one file count once.
+func (s *Segment) MeasureLost() {
+	total, err := until(s.whileAwake(), func() (total int64, _ error) {
+		names, err := s.lostNames(anyName)
+		counted := map[Name]bool{}
+		for _, name := range names {
+			if size, err := s.disk.Size(lostDir + name.String()); err == nil && !counted[name.First()] {
+				total, counted[name.First()] = total+size, true
+			}
+		}
+		return total, err
+	})
+	if err == nil {
+		s.lostBytes.Store(total)
+	}
+}
+
+// WriteLost durably stores a file in lost+found, in place of any that is there.
 func (s *Segment) WriteLost(ctx context.Context, name Name, data []byte) error {
 	data = slices.Clone(data) // the write may outlive the call
-	return s.unlessHung(func() error {
+	err := s.unlessHung(func() error {
 		draft, failures := s.newDraft(), s.names.failures.Load()
 		if err := s.create(ctx, Background, draft, name, contents{bytes.NewReader(data), layout(len(data)), false}); err != nil {
 			return err
 		}
 		return cmp.Or(s.writeFailed(s.moveToLost(draft, name)), s.syncNames(failures))
 	})
+	// The segment itself may have a file of this name too, which is read first and may still be rotten.
+	if err == nil && s.IsRotten(name) && s.Scrub(ctx, name, int64(len(data))) == nil {
+		s.clearRotten(name)
+	}
+	return err
 }
 
 func (s *Segment) newDraft() string { return s.probeName() + "-" + rand.Text() }

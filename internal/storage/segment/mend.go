@@ -82,11 +82,15 @@ func (r *reader) restore(page []byte, at int64) (ok bool) {
 // Scrub verifies a whole file on the device, in the background. It rewrites in place whatever
 // was damaged and can be restored, and adds parity to a file of version 1. It gives up if the disk hangs.
 func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
+	return s.scrubAt(ctx, name.String(), name, size)
+}
+
+func (s *Segment) scrubAt(ctx context.Context, path string, name Name, size int64) error {
 	if size == 0 { // No checksum could refute that size, so a file that has since been replaced would be cut to fit it.
 		return s.readFailed(name, io.ErrUnexpectedEOF)
 	}
 	return s.unlessHung(func() error {
-		r, err := s.open(name, size)
+		r, err := s.openAt(path, name, size)
 		if err != nil {
 			return err
 		}
@@ -104,7 +108,7 @@ func (s *Segment) scrub(ctx context.Context, r *reader) error {
 	buffer := memory.Get(int(min(size, chunkSize)))
 	defer buffer.Release()
 	patch := func(data []byte, at int64) error {
-		return s.queue.do(ctx, Background, func() error { return s.disk.Patch(r.name.String(), r.layout.storedSize(), data, at) })
+		return s.queue.do(ctx, Background, func() error { return s.disk.Patch(r.path, r.layout.storedSize(), data, at) })
 	}
 	var partial []byte // a last page that is not whole. It shares a sector with the trailer, so they are written together.
 	for at := int64(0); at < size; at += chunkSize {

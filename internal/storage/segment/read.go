@@ -39,6 +39,7 @@ func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w 
 // reader is an open file.
 type reader struct {
 	file   File
+	path   string
 	name   Name
 	layout layout
 	// damaged is set once a read has needed the parity or the second checksums.
@@ -47,11 +48,15 @@ type reader struct {
 }
 
 func (s *Segment) open(name Name, size int64) (*reader, error) {
+	return s.openAt(name.String(), name, size)
+}
+
+func (s *Segment) openAt(path string, name Name, size int64) (*reader, error) {
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return nil, err
 	}
-	f, err := s.disk.Open(name.String())
-	return &reader{file: f, name: name, layout: layout(size)}, s.readFailed(name, err)
+	f, err := s.disk.Open(path)
+	return &reader{file: f, path: path, name: name, layout: layout(size)}, s.readFailed(name, err)
 }
 
 func (s *Segment) send(ctx context.Context, c Class, r *reader, spans []Span, w io.Writer) error {

@@ -58,6 +58,7 @@ type Segment struct {
 	mending    sync.Map     // the names that mendSoon has in hand
 	unfinished sync.Map     // of path to *claim: the files that are being written
 	losses     atomic.Int64 // see Losses
+	lostBytes  atomic.Int64 // see MeasureLost
 	renaming   ioLock       // held while a path changes hands
 
 	names struct {
@@ -305,6 +306,18 @@ func (s *Segment) Works() bool {
 	return (err == nil || shortage(err)) && s.Status().Failure == nil
 }
 
+// Size returns how many bytes of data a file seems to have.
+func (s *Segment) Size(name Name) (int64, error) {
+	return until(s.whileAwake(), func() (int64, error) { return s.dataSize(name.String()) })
+}
+
+// IsRotten reports whether a file is known to be beyond what its parity can mend.
+func (s *Segment) IsRotten(name Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rotten[name]
+}
+
 // dataSize finds how many bytes of data a file has.
 func (s *Segment) dataSize(path string) (int64, error) {
 	stored, err := s.disk.Size(path)
@@ -340,9 +353,11 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 type Status struct {
 	Files int
 	Bytes int64
-	Free  int64
-	Queue int // operations under way or waiting
-	Full  bool
+	// LostAndFoundBytes is the size of lost+found, which Files and Bytes leave out.
+	LostAndFoundBytes int64
+	Free              int64
+	Queue             int // operations under way or waiting
+	Full              bool
 	// Reserved says that what room is left is kept for ingest and repair.
 	Reserved bool
 	// Indexing says that the index is being compared with the disk, so Files and Bytes may be out of date.
@@ -357,7 +372,7 @@ func (s *Segment) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Status{
-		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
+		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, LostAndFoundBytes: s.lostBytes.Load(), Free: s.space.free, Queue: s.queue.length(),
 		Full: s.space.full || s.space.refused, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	for _, d := range directories(s.disk)[1:] {

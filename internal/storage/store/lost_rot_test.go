@@ -1,0 +1,78 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+)
+
+func TestRotInLostAndFoundIsMendedUnread(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{})
+	pieces := c.pieces("x")
+	c.acceptLoss(backup)
+	edit := func(file replica.Copy, change func([]byte)) {
+		c.disks[file.Segment].Edit("lost+found/"+file.File.String(), change)
+	}
+	kinds := []func([]byte){
+		func(data []byte) { data[0] ^= 4 },
+		func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 },
+		func(data []byte) { clear(data) }, // and with that its length
+	}
+	for side := range replica.Copies { // the second are mended from the first
+		sound := make([][]byte, len(pieces))
+		for i, p := range pieces {
+			edit(p.Copies[side], func(data []byte) {
+				sound[i] = slices.Clone(data)
+				kinds[(i+side)%len(kinds)](data)
+			})
+		}
+		c.eventually(func() (err error) {
+			for i, p := range pieces {
+				edit(p.Copies[side], func(data []byte) {
+					if !bytes.Equal(data, sound[i]) {
+						err = fmt.Errorf("copy %d of piece %d is still rotten", side, i)
+					}
+				})
+			}
+			return err
+		})
+	}
+	c.comesBack("x", small(1))
+}
+
+func TestLostAndFoundCountsAsStoredUntilItIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{})
+	var samples int64
+	for _, p := range c.pieces("x") {
+		samples += replica.Copies * p.Size
+	}
+	awaitStored := func(least, most int64) {
+		c.eventually(func() error {
+			var total int64
+			for _, s := range c.stores {
+				stored, _ := api.NodeStatus{Segments: s.Files.Segments()}.Space()
+				total += stored
+			}
+			if total < least || total > most {
+				return fmt.Errorf("%d bytes count as stored, not %d to %d", total, least, most)
+			}
+			return nil
+		})
+	}
+	c.acceptLoss(backup)
+	c.eventually(c.emptied)
+	awaitStored(samples, 4*samples) // small files are much parity
+	c.deleteLost()
+	awaitStored(0, 0)
+}
