@@ -12,4 +12,4 @@
   `TestEmbargoesOutliveNamesAndVersions` expected the original's owner to be denied; it now shows the denial from the copy's side, which
   has passed [an independent check](../changed-tests.md).
 - **What else was tried.** Giving every copy its own lineage at birth is simpler, but `set` on a copy would then no longer reach the
-  original's results, as the manual says it does.
+  original's results, as the manual says it does. That was a wrong guess: [such a lineage](copies-shared-a-lineage.md) has replaced this fix.

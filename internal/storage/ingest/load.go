@@ -69,6 +69,8 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	}
 	if h.Cluster != cluster {
 		h.Lineages = nil
+	} else if len(h.Lineages) > 0 {
+		h.Lineages[0] = version.OwnLineage(h.Signal.Name, h.Lineages[0])
 	}
 	if err := s.KeepPrivate(ctx, &v, h.Lineages, holder); err != nil {
 		return api.Load{}, err

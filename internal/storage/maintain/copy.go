@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -107,18 +108,20 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 		return api.Signal{}, err
 	}
 	v := src.Record
-	v.CopyAs(&h)
 	v.Expires, v.Open, v.Dropped, v.InTrash = time.Time{}, false, false, false
 	v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
-	ops := []catalog.Op{h.Put().IfRoom()}
-	if reply != nil {
-		ops = append(ops, catalog.Outcome(ctx, reply(v.Signal))...)
-	}
 	err = s.AsMover(ctx, func(w *version.Mover) error {
 		if err := k.copyRows(ctx, w, src, &v); err != nil {
 			return err
 		}
-		return w.Publish(ctx, &v, append(conds, h.Same), append(ops, event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))...)
+		same, ops, err := s.CopyAs(ctx, &v, h)
+		if err != nil {
+			return err
+		}
+		if ops = append(ops, h.Put().IfRoom()); reply != nil {
+			ops = append(ops, catalog.Outcome(ctx, reply(v.Signal))...)
+		}
+		return w.Publish(ctx, &v, slices.Concat(conds, same, []catalog.Cond{h.Same}), append(ops, event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))...)
 	})
 	return v.Signal, err
 }

@@ -59,7 +59,7 @@ type layout struct {
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, Lineages: v.Lineages(), Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, v.Parted()}
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
 	return snap
 }
@@ -123,8 +123,6 @@ type Handle struct {
 	Ref   signal.Ref     `json:"ref"`
 	Root  manifest.Child `json:"root,omitzero"`
 	Epoch int64          `json:"epoch,omitempty"`
-	// Parted is as version.Record gives it.
-	Parted string `json:"parted,omitempty"`
 }
 
 // Handle returns the snapshot's handle.
@@ -158,9 +156,7 @@ func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error
 	if err != nil {
 		return nil, err
 	}
-	if record.Root = h.Root; h.Parted != "" {
-		record.Part(h.Parted)
-	}
+	record.Root = h.Root
 	return &version.Version{Record: *record, Groups: groups}, nil
 }
 

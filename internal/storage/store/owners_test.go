@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -58,27 +57,6 @@ func TestACopyThatIsGivenAwayPartsFromItsOriginal(t *testing.T) {
 	if usage, err := c.stores[0].Usage(c.ctx, nil); err != nil || usage[0].RecordingBytes != int64(len(tiny(1).raw)) || len(usage) > 1 && usage[1].RecordingBytes != 0 {
 		t.Errorf("the usage is %+v: %v", usage, err)
 	}
-}
-
-// An earlier release gave the receiver of a copy the embargo that it shares with its original.
-func TestACopyThatAnEarlierReleaseGaveAwayHasNoHoldOnItsOriginal(t *testing.T) {
-	t.Parallel()
-	c := withCopy(t, "ann")
-	v, err := c.stores[0].Resolve(c.ctx, "copy")
-	c.must(err)
-	h, err := c.stores[0].Head(c.ctx, "copy")
-	c.must(err)
-	e := v.Embargoes[0]
-	v.Owner, v.Copy, h.Owner, e.Owner, e.Changed = "bob", "", "bob", "bob", v.Created
-	c.commit(v.Put(), h.Put(), catalog.PutJSON("table/embargo/000000000001", e), catalog.PutJSON("table/embargo-last", 1))
-
-	c.expectReaders(bob, map[string]bool{"copy": true, "raw": false})
-	c.must(c.set(bob, api.SetRequest{Signal: "copy", Project: new(api.NoProject)}))
-	c.expectReaders(eve, map[string]bool{"copy": true, "raw": false})
-	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("eve")}))
-	c.must(c.set(bob, api.SetRequest{Signal: "copy", Project: new("bob")}))
-	c.derive("result", "copy")
-	c.expectReaders(eve, map[string]bool{"copy": false, "result": false, "raw": true})
 }
 
 func TestSetInTheTrashReachesWhatComesBack(t *testing.T) {

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -57,7 +58,8 @@ func (u *Upgrader) oldVersions(ctx context.Context) (oldVersions, error) {
 		for r, err := range u.versions.Records(ctx, "") {
 			if err != nil {
 				return err
-			} else if r.Lineage != "" && (r.Made != nil || !isOldLineage(r.Lineage)) {
+			}
+			if r.Lineage = cmp.Or(r.Original, r.Lineage); r.Lineage != "" && (r.Made != nil || !isOldLineage(r.Lineage)) {
 				continue
 			}
 			if r.Made != nil { // results are many, and these parts may be large

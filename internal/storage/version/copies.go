@@ -7,16 +7,60 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// A copy from the trash or lost+found shares its original's lineage, and so its embargo, while the two have one owner.
-// When Set gives either to another, or finds that they differ in owner, the copy parts: it goes on as a lineage of its own.
+// A copy from the trash or lost+found begins a lineage of its own, so it and its results are bound by no embargo but their owners'.
+// It joins its original's family, which is a mark on their entries in the log. Set gives the whole of a family the same access.
+//
+// Invariant: a family's lineages have one owner. A copy joins only its owner's, and a lineage that is given away leaves.
 
 // CopyAs makes a record, which was another version's, the first of a copy under a name that h has just taken.
-func (r *Record) CopyAs(h *Head) {
-	r.Lineage, r.Copy = r.lineage(), h.Lineage
-	r.Name, r.Version, r.Maker, h.Lineage = h.name, h.Latest, "", r.Lineage
+// Commit it with the conditions and changes that are returned, and soon, since any Set defeats them.
+func (s *Store) CopyAs(ctx context.Context, r *Record, h Head) ([]catalog.Cond, []catalog.Op, error) {
+	if err := s.logOlderCopies(ctx); err != nil {
+		return nil, nil, err
+	}
+	edit, err := s.editLog(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	source := edit.entry(r.lineage())
+	own := loggedEmbargo{Embargo: s.embargoes.present(r.lineage(), r.Embargoes), Copies: source.Copies}
+	own.Signal, own.Owner, own.Changed = h.Lineage, r.Owner, s.after(own.Changed)
+	if err := s.joinFamily(ctx, edit, own, source.Signal); err != nil {
+		return nil, nil, err
+	}
+	if own = edit.entry(own.Signal); own.Family == "" { // it is from lost+found, and its original has been given away
+		own.Access = api.Access{Project: foundProject}
+		edit.put(own)
+	}
+	r.Original = cmp.Or(r.Original, r.lineage())
+	r.Name, r.Version, r.Maker, r.Lineage = h.name, h.Latest, "", h.Lineage
+	r.Embargoes = append(slices.Clip(r.Embargoes), own.Embargo)
 	r.StandApart()
+	s.embargoes.apply(r)
+	return []catalog.Cond{edit.end.Same()}, edit.ops(), nil
+}
+
+// joinFamily logs a copy's entry, in the family of its original unless that is another user's.
+func (s *Store) joinFamily(ctx context.Context, edit *logEdit, copied loggedEmbargo, original string) error {
+	kin := edit.entry(original)
+	owner, err := s.ownerOf(ctx, original)
+	if err != nil {
+		return err
+	}
+	// The original's access stays as it is. While its entry has no time of change, its records have the last word.
+	was := kin
+	if kin.Owner = cmp.Or(owner, kin.Owner, copied.Owner); kin.Owner == copied.Owner {
+		kin.Family = cmp.Or(kin.Family, copied.Signal)
+		copied.Family = kin.Family
+	}
+	if kin.Owner != was.Owner || kin.Family != was.Family {
+		edit.put(kin)
+	}
+	edit.put(copied)
+	return nil
 }
 
 // nameOf returns the name under which a lineage began.
@@ -25,58 +69,31 @@ func nameOf(lineage string) string {
 	return name
 }
 
-// isCopy reports whether a record shares its original's lineage. An earlier release left Copy empty.
-func (r *Record) isCopy() bool {
-	return r.Copy != r.lineage() && (r.Copy != "" || nameOf(r.lineage()) != r.Name)
-}
-
-// Parted returns the lineage of a copy that has parted, which its top page may lack, or else "".
-func (r *Record) Parted() string {
-	if r.Copy != r.Lineage {
-		return ""
+// ownerOf returns who has a lineage, or "" if its versions have gone and another has had its name.
+func (s *Store) ownerOf(ctx context.Context, lineage string) (string, error) {
+	h, err := s.Head(ctx, nameOf(lineage))
+	if err != nil || cmp.Or(h.Lineage, h.name) == lineage {
+		return h.Owner, err
 	}
-	return r.Copy
-}
-
-// Part gives a copy a lineage of its own, whose embargo must be in the log.
-func (r *Record) Part(lineage string) {
-	shared := r.lineage()
-	r.Embargoes = slices.DeleteFunc(slices.Clone(r.Embargoes), func(e api.Embargo) bool { return e.Signal == shared })
-	r.Lineage, r.Copy = lineage, lineage
-}
-
-// ownerOfOriginal returns who has the versions with which a lineage began, or "" if they have gone.
-func (s *Store) ownerOfOriginal(ctx context.Context, lineage string) (string, error) {
-	for r, err := range s.Records(ctx, nameOf(lineage)) {
+	for r, err := range s.Records(ctx, h.name) {
 		if err != nil {
 			return "", err
-		} else if r.lineage() == lineage && !r.isCopy() && (!r.Dropped || r.InTrash) {
+		} else if r.lineage() == lineage && (!r.Dropped || r.InTrash) {
 			return r.Owner, nil
 		}
 	}
 	return "", nil
 }
 
-// findParting notes the copies that the request must part from their originals.
-func (t *setting) findParting(ctx context.Context) error {
-	t.parting = map[string]string{}
-	for lineage, r := range t.newest {
-		if !r.isCopy() {
-			continue
-		}
-		original, err := t.ownerOfOriginal(ctx, lineage)
-		if err != nil {
-			return err
-		}
-		holder := cmp.Or(original, t.embargoes.present(lineage, r.Embargoes).Owner, t.subject.Owner)
-		if holder == cmp.Or(t.request.Owner, t.subject.Owner) && !t.onlyParts {
-			continue
-		}
-		first := slices.IndexFunc(t.versions, func(v *Version) bool { return v.lineage() == lineage })
-		if first < 0 {
-			return NotFound(t.ref)
-		}
-		t.parting[lineage] = cmp.Or(t.versions[first].Copy, t.versions[first].Ref().String())
+// family returns the entries of a family's lineages.
+func (log *embargoLog) family(family string) (members []loggedEmbargo) {
+	if family == "" {
+		return nil
 	}
-	return nil
+	for _, logged := range log.byLineage.Range {
+		if e := logged.(loggedEmbargo); e.Family == family {
+			members = append(members, e)
+		}
+	}
+	return members
 }

@@ -15,8 +15,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
-// A lineage is one signal through time: a recording with its appends and the copies that are brought back from the
-// trash or lost+found, or the results that one name holds. It is named after its first version, and has at most one embargo.
+// A lineage is one signal through time: a recording with its appends, or the results that one name holds.
+// It is named after its first version, and has one owner and at most one embargo.
+//
+// Invariant: a version is bound by the embargoes of its own lineage and of all that it was made from, and an embargo changes
+// only at the request of its lineage's owner or an administrator. So nobody else can publish a signal, or what was made from it.
 //
 // A record names its own lineage and all those that it was made from, and repeats their embargoes as they were when it was written.
 // Set alone changes an embargo, and logs the new one in the catalog. Each node keeps that log in memory, and
@@ -31,12 +34,12 @@ func (r *Record) lineage() string { return cmp.Or(r.Lineage, r.Name) }
 
 // Lineages returns those whose embargoes bind the version, its own first.
 func (r *Record) Lineages() []string {
-	return append(slices.Compact([]string{r.lineage(), cmp.Or(r.Copy, r.lineage())}), r.Sources...)
+	return append([]string{r.lineage()}, r.Sources...)
 }
 
 // Continue puts a record in the lineage of another.
 func (r *Record) Continue(base *Record) {
-	r.Lineage, r.Copy, r.Access, r.Embargoes = base.lineage(), base.Copy, base.Access, base.Embargoes
+	r.Lineage, r.Original, r.Access, r.Embargoes = base.lineage(), base.Original, base.Access, base.Embargoes
 }
 
 // Begin makes a record the first of the lineage that a head has just begun.
@@ -70,8 +73,14 @@ type embargoLog struct {
 	byLineage sync.Map
 }
 
+// loggedEmbargo is a lineage's entry. One that has no time of change yields to any record's embargo.
 type loggedEmbargo struct {
 	api.Embargo
+	// Family is the same for an original and its copies, until they are given away (copies.go).
+	Family string `json:"family,omitempty"`
+	// Copies are those of an earlier release from which the lineage's results were made (oldcopies.go).
+	Copies []string `json:"copies,omitempty"`
+
 	number int64
 }
 
@@ -106,7 +115,7 @@ func (s *Store) embargoesTo(ctx context.Context, end catalog.Entry) (*embargoVie
 func (v *embargoView) apply(ctx context.Context, r *Record) error {
 	written, log := r.Embargoes, &v.store.embargoes
 	log.apply(r)
-	if catalog.ReadsAt(ctx) == 0 || !slices.ContainsFunc(r.Lineages(), func(lineage string) bool { return log.numberOf(lineage) > v.last }) {
+	if catalog.ReadsAt(ctx) == 0 || !slices.ContainsFunc(log.binding(r), func(lineage string) bool { return log.entry(lineage).number > v.last }) {
 		return nil
 	}
 	if v.past == nil {
@@ -121,11 +130,12 @@ func (v *embargoView) apply(ctx context.Context, r *Record) error {
 	return nil
 }
 
-// numberOf returns the number of a lineage's entry, or 0.
-func (log *embargoLog) numberOf(lineage string) int64 {
-	logged, _ := log.byLineage.Load(lineage)
-	entry, _ := logged.(loggedEmbargo)
-	return entry.number
+// entry returns a lineage's entry, whose number is 0 if the log has none.
+func (log *embargoLog) entry(lineage string) loggedEmbargo {
+	if logged, ok := log.byLineage.Load(lineage); ok {
+		return logged.(loggedEmbargo)
+	}
+	return loggedEmbargo{Embargo: api.Embargo{Signal: lineage}}
 }
 
 // catchUp reads the log as far as an entry of lastEmbargoKey says that it goes, and returns that number.
@@ -154,10 +164,10 @@ func (log *embargoLog) extend(ctx context.Context, c *catalog.Catalog) error {
 			return err
 		}
 		entry := loggedEmbargo{number: int64(NumberIn(e.Key))}
-		if err := e.Decode(&entry.Embargo); err != nil {
+		if err := e.Decode(&entry); err != nil {
 			return err
 		}
-		if entry.number > log.numberOf(entry.Signal) { // a reading that broke off may have been of a later revision
+		if entry.number > log.entry(entry.Signal).number { // a reading that broke off may have been of a later revision
 			log.byLineage.Store(entry.Signal, entry)
 		}
 		known = entry.number
@@ -168,9 +178,11 @@ func (log *embargoLog) extend(ctx context.Context, c *catalog.Catalog) error {
 
 // present returns the latest embargo of a lineage, among the log's and some others. Its Project is empty if there is none.
 func (log *embargoLog) present(lineage string, others []api.Embargo) api.Embargo {
-	latest := api.Embargo{Signal: lineage}
-	if logged, ok := log.byLineage.Load(lineage); ok {
-		latest = logged.(loggedEmbargo).Embargo
+	logged := log.entry(lineage)
+	latest := logged.Embargo
+	if shared := sharedBy(lineage); shared != "" && logged.number == 0 {
+		latest = log.present(shared, others)
+		latest.Signal = lineage
 	}
 	for _, e := range others {
 		if e.Signal == lineage && (latest.Changed.IsZero() || e.Changed.After(latest.Changed)) {
@@ -180,6 +192,19 @@ func (log *embargoLog) present(lineage string, others []api.Embargo) api.Embargo
 	return latest
 }
 
+// binding returns the lineages whose embargoes bind a record, with the older copies for which some of them stand.
+func (log *embargoLog) binding(r *Record) []string {
+	lineages := r.Lineages()
+	for _, lineage := range lineages {
+		for _, copied := range log.entry(lineage).Copies {
+			if slices.Contains(r.Sources, sharedBy(copied)) {
+				lineages = append(lineages, copied)
+			}
+		}
+	}
+	return lineages
+}
+
 // apply brings a record's embargoes up to date, and sets its Access to the one that lasts longest.
 func (log *embargoLog) apply(r *Record) {
 	if r.Embargoes == nil && log.last.Load() == 0 {
@@ -187,7 +212,7 @@ func (log *embargoLog) apply(r *Record) {
 	}
 	written := r.Embargoes
 	r.Access, r.Embargoes = api.Access{}, nil
-	for _, lineage := range r.Lineages() {
+	for _, lineage := range log.binding(r) {
 		e := log.present(lineage, written)
 		if e.Project != "" && !slices.Contains(r.Embargoes, e) {
 			r.Embargoes = append(r.Embargoes, e)
@@ -205,7 +230,7 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 		return err
 	}
 	for _, e := range sig.Embargoes {
-		if sig.Made == nil { // the embargo's owner may have only a copy
+		if sig.Made == nil { // an earlier release may have logged the owner of its copy or its original
 			e.Owner = sig.Owner
 		}
 		if caller.Owns(e.Owner) || s.knownPast(e.PublicFrom) {

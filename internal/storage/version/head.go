@@ -45,6 +45,7 @@ func (s *Store) Head(ctx context.Context, name string) (Head, error) {
 func decodeHead(e, restored catalog.Entry) (Head, error) {
 	h := Head{Same: e.Same(), name: strings.TrimPrefix(e.Key, headPrefix), restored: catalog.LastRestore(restored)}
 	err := e.Decode(&h)
+	h.Lineage = OwnLineage(h.name, h.Lineage)
 	return h, err
 }
 

@@ -41,13 +41,14 @@ const (
 	extentPrefix   = "table/extent/"      // NAME LINEAGE: the bytes of a recording's versions together
 	embargoPrefix  = "table/embargo/"     // NUMBER: the last change to one lineage's embargo
 	lastEmbargoKey = "table/embargo-last" // the highest such number
-	copyPrefix     = "table/copy/"        // LINEAGE COPY: a copyNote
-	copiesNotedKey = "table/copies-noted" // those of earlier releases have notes too
 	waitingPrefix  = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs
 	turnPrefix     = "table/turn/"        // USER/RANDOM: a commit waits for others of that user
 	EpochKey       = "table/epoch"        // rewritten with any place, and when a disk may have lost files
 	PlacesKey      = EpochKey + "-places" // rewritten with any place, and so seen by a follower of the epoch
 )
+
+// copiesLoggedKey exists once the copies that an earlier release made are in the log of embargoes.
+const copiesLoggedKey = "table/copies-logged"
 
 // RefKey returns a version's key under a prefix.
 func RefKey(prefix string, r signal.Ref) string {

@@ -256,10 +256,17 @@ func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, h
 		return nil
 	}
 	r.Access, r.Sources = api.Access{}, slices.Clone(lineages)
+	for _, input := range r.inputs() {
+		for _, copied := range r.copiesNamed(input) {
+			if s.embargoes.entry(copied).number != 0 {
+				r.Sources = append(r.Sources, copied)
+			}
+		}
+	}
 	for _, e := range dumped {
 		var present []api.Embargo
 		known := false
-		if slices.Contains(lineages, e.Signal) {
+		if slices.Contains(r.Sources, e.Signal) {
 			if present, known, err = s.embargoOf(ctx, e.Signal); err != nil {
 				return err
 			}
@@ -278,8 +285,7 @@ func (s *Store) embargoOf(ctx context.Context, lineage string) (present []api.Em
 	if e := s.embargoes.present(lineage, nil); !e.Changed.IsZero() {
 		return []api.Embargo{e}, true, nil
 	}
-	first, _ := signal.ParseRef(lineage) // what is no name has no records
-	for r, err := range s.Records(ctx, cmp.Or(first.Name, "@")) {
+	for r, err := range s.Records(ctx, cmp.Or(nameOf(lineage), "@")) { // what is no name has no records
 		if err != nil {
 			return nil, false, err
 		} else if r.lineage() == lineage {

@@ -222,9 +222,6 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 	held := v.NewHolding()
 	held.OldNames = w.OldNames
 	conds, ops = append(conds, same...), append(ops, grown...)
-	if v.isCopy() && v.Copy == v.Ref().String() {
-		ops = append(ops, v.noteCopy())
-	}
 	if base := w.base; base != nil {
 		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true
 		conds, ops = append(slices.Clip(conds), base.Same), append(slices.Clip(ops), base.Put())

@@ -25,9 +25,9 @@ type Record struct {
 	// Lineage is the version's own, and is empty if that began in format 1. Sources are those that it was made from.
 	Lineage string   `json:"lineage,omitempty"`
 	Sources []string `json:"sources,omitempty"`
-	// Copy is the lineage that a copy from the trash or lost+found has once it parts from its original.
-	Copy    string    `json:"copy,omitempty"`
-	Holding HoldingID `json:"holding,omitzero"`
+	// Original is the lineage that the samples of a copy from the trash or lost+found had first. It binds nothing.
+	Original string    `json:"original,omitempty"`
+	Holding  HoldingID `json:"holding,omitzero"`
 	// Forks are where a recording's version, or those that it continues, parted from others of its lineage.
 	Forks []Fork `json:"forks,omitempty"`
 	// Root is the top page. An open ingest has none: its holding has its pages.
@@ -126,6 +126,9 @@ func decode(e catalog.Entry) (*Record, error) {
 	}
 	if r.Format < 1 || r.Format > Format {
 		return nil, errs.Invalid.Errorf("%s is stored in format %d, and this program reads format %d: upgrade it", r.Ref(), r.Format, Format)
+	}
+	if own := OwnLineage(r.Name, r.Lineage); own != r.Lineage {
+		r.Lineage, r.Original = own, r.Lineage
 	}
 	r.changed, r.Since = cmp.Or(r.Since, e.Rev), 0
 	return &r, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -16,6 +17,7 @@ import (
 
 // Set changes the owner, project or date of a signal, in all its versions. The signal is the one that has the name, or else had
 // it last; NAME@VERSION picks out an earlier one. It may be in the trash, or have gone, since its results still follow it.
+// Unless it is given away, the rest of its family get the same project and date.
 //
 // A change of project or date is one transaction. A change of owner rewrites each version's record, and so may take
 // several. The name changes hands in the last, so that the same caller can finish it after an interruption.
@@ -36,7 +38,7 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if err := s.CheckTerms(ctx, r.Owner, *cmp.Or(r.Project, new(""))); err != nil {
 		return terms, err
 	}
-	if err := s.noteOlderCopies(ctx); err != nil {
+	if err := s.logOlderCopies(ctx); err != nil {
 		return terms, err
 	}
 	// Only those who may change the signal take turns at it.
@@ -76,21 +78,16 @@ type setting struct {
 	caller  api.Caller
 	ref     signal.Ref
 	request api.SetRequest
-	// onlyParts marks a step of another setting, which parts the copy that ref names and has no request.
-	onlyParts bool
 
-	end  catalog.Entry // of the log of embargoes
-	last int64         // the number that it holds
+	edit *logEdit
 	head Head
 	// versions are the name's, live or in the trash, and newest has the newest of them in each lineage that changes.
 	versions []*Version
 	newest   map[string]*Record
 	subject  *Record // the newest of all that change
-	// parting has the new lineage of each that is a copy's, and is to part from its original.
-	parting map[string]string
-	conds   []catalog.Cond
-	ops     []catalog.Op
-	// unfinished is set if some records did not fit, or copies had to part first.
+	conds    []catalog.Cond
+	ops      []catalog.Op
+	// unfinished is set if some changes did not fit.
 	unfinished bool
 }
 
@@ -101,32 +98,24 @@ func (t *setting) read(ctx context.Context) (err error) {
 	if err := t.choose(ctx); err != nil {
 		return err
 	}
-	if err := t.findParting(ctx); err != nil {
-		return err
-	}
 	// This comes last, since the commit needs it unchanged, and a name with many versions is slow to read.
-	if t.end, err = t.Catalog.Get(ctx, lastEmbargoKey); err == nil {
-		t.last, err = t.catchUp(ctx, t.end)
-	}
+	t.edit, err = t.editLog(ctx)
 	return err
 }
 
 func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	was := t.subject.Owner
 	owner := cmp.Or(t.request.Owner, was)
-	before, after, err := t.changeEmbargoes(owner, t.last)
+	before, after, err := t.changeEmbargoes(owner)
 	if err != nil {
 		return terms, err
 	}
 	// An embargo covers later versions by itself, so appends hold up only a change to the records.
-	if t.request.Owner != "" || len(t.parting) > 0 {
+	if t.request.Owner != "" {
 		if err := t.changeRecords(ctx, owner); err != nil {
 			return terms, err
 		}
 		t.conds = append(t.conds, t.head.Same)
-	}
-	if own, ok := t.parting[t.subject.lineage()]; ok {
-		t.subject.Part(own)
 	}
 	t.subject.Embargoes = append(t.subject.Embargoes, after)
 	t.embargoes.apply(t.subject)
@@ -134,15 +123,11 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	if len(t.ops) == 0 {
 		return terms, nil
 	}
-	if parted, err := t.partOthersCopies(ctx, owner); err != nil || parted {
-		t.unfinished = true
-		return terms, err
-	}
 	detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
-	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.unfinished && !t.onlyParts {
+	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.unfinished {
 		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
 	}
-	return terms, t.Commit(ctx, append(t.conds, t.end.Same()), t.ops...)
+	return terms, t.Commit(ctx, append(t.conds, t.edit.end.Same()), t.ops...)
 }
 
 // choose finds the lineages that the request means, and checks that the caller may change them.
@@ -191,11 +176,17 @@ func (t *setting) checkUnambiguous() error {
 		return nil
 	}
 	for _, v := range slices.Backward(t.versions) {
-		if last := cmp.Or(t.head.Lineage, v.Name); v.lineage() != last && t.caller.Owns(v.Owner) {
+		if last := cmp.Or(t.head.Lineage, v.Name); v.lineage() != last && t.caller.Owns(v.Owner) && !t.coversKin(last, v.lineage()) {
 			return errs.Invalid.Errorf("%s is in the trash, and the name has also been that of another signal, %s: give the one that you mean with its version", v.Ref(), last)
 		}
 	}
 	return nil
+}
+
+// coversKin reports whether the request, if it is made of one lineage, also changes another.
+func (t *setting) coversKin(lineage, other string) bool {
+	family := t.embargoes.entry(lineage).Family
+	return t.request.Owner == "" && family != "" && family == t.embargoes.entry(other).Family
 }
 
 // changesName reports whether the subject's lineage has the name now, or had it last.
@@ -231,10 +222,11 @@ func (t *setting) chooseGone() error {
 	return MustOwn(t.caller, t.subject.Owner, t.ref.String())
 }
 
-// changeEmbargoes logs the new embargo of each lineage after entry last, and returns the subject's.
-func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.Embargo, _ error) {
-	first := last
-	for lineage, r := range t.newest {
+// changeEmbargoes logs the new embargo of each lineage, and returns the subject's.
+func (t *setting) changeEmbargoes(owner string) (before, after api.Embargo, _ error) {
+	gift := owner != t.subject.Owner
+	for _, lineage := range slices.Sorted(maps.Keys(t.newest)) {
+		r, entry := t.newest[lineage], t.edit.entry(lineage)
 		was := t.embargoes.present(lineage, r.Embargoes)
 		e := was
 		if p := t.request.Project; p != nil && *p == "" {
@@ -246,43 +238,59 @@ func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.E
 		if e.Check() != nil {
 			return was, e, errs.Invalid.Errorf("%s has no project of its own for a date to apply to: give one too, or change the signal that it was made from", t.ref)
 		}
-		own, parts := t.parting[lineage]
-		e.Signal = cmp.Or(own, lineage)
 		// If no record is left, results may have an embargo that the log lacks.
-		if parts || e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero() {
-			if (r.isCopy() && !parts || r.Version == 0) && was.Project != "" && !t.caller.Owns(was.Owner) { // as when its original has been given away
+		changes := e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero()
+		if changes {
+			if r.Version == 0 && was.Project != "" && !t.caller.Owns(was.Owner) {
 				return was, e, errs.Denied.Errorf("%s has the embargo of %s's %s, and only they or an admin may change that", t.ref, was.Owner, lineage)
 			}
 			e.Changed = t.after(was.Changed)
-			last++
-			t.ops = append(t.ops, catalog.PutJSON(embargoKey(last), e))
-			if replaced := t.embargoes.numberOf(e.Signal); replaced != 0 && replaced <= first {
-				t.ops = append(t.ops, catalog.Delete(embargoKey(replaced)))
-			}
+		}
+		// Even a public signal's new owner is logged, since a copy from lost+found may look for its family when its records have gone.
+		if gift {
+			entry.Family = ""
+		}
+		if entry.Embargo = e; changes || gift {
+			t.edit.put(entry)
+		}
+		if t.request.Project != nil || t.request.PublicFrom != nil {
+			t.changeFamily(entry)
 		}
 		if r == t.subject {
 			before, after = was, e
 		}
 	}
-	if last > first {
-		t.ops = append(t.ops, catalog.PutJSON(lastEmbargoKey, last))
-	}
+	t.ops = append(t.ops, t.edit.ops()...)
 	return before, after, nil
 }
 
-// changeRecords gives the lineages' versions to a user, with what they count against quotas, and parts those that are to.
+// changeFamily gives a lineage's access to the rest of its family.
+func (t *setting) changeFamily(of loggedEmbargo) {
+	for _, kin := range t.embargoes.family(of.Family) {
+		if t.newest[kin.Signal] != nil || kin.Access == of.Access && !kin.Changed.IsZero() {
+			continue
+		} else if t.edit.full() {
+			t.unfinished = true
+			return
+		}
+		kin.Access, kin.Changed = of.Access, t.after(kin.Changed)
+		t.edit.put(kin)
+	}
+}
+
+// changeRecords gives the lineages' versions to a user, with what they count against quotas.
 func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	name := t.changesName()
-	if name && t.head.Open && (t.head.Owner != owner || len(t.parting) > 0) {
-		return errs.Conflict.Errorf("%s is still being ingested: make this change when that has finished", t.ref.Name)
+	if name && t.head.Open && t.head.Owner != owner {
+		return errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
 	}
 	var moving []*Version
 	var charged int64
 	for _, v := range t.versions {
-		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped && !t.onlyParts {
+		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped {
 			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
-		} else if changes && (v.Owner != owner || t.parting[v.lineage()] != "") {
-			if moving = append(moving, v); v.Owner != owner && !v.Charge.Exempt {
+		} else if changes && v.Owner != owner {
+			if moving = append(moving, v); !v.Charge.Exempt {
 				charged += v.Charge.Bytes
 			}
 		}
@@ -296,16 +304,14 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	}
 	size := 0
 	for _, v := range moving {
-		if t.unfinished = size > partBytes || len(t.ops) > catalog.MaxOps/2; t.unfinished {
+		if size > partBytes || len(t.ops) > catalog.MaxOps/2 {
+			t.unfinished = true
 			break
 		}
 		if v.Owner = owner; v.Charge.Bytes > 0 {
 			refund := v.Charge.enter(-v.Charge.Bytes)
 			v.Charge.User = owner
 			t.ops = append(t.ops, refund, v.Charge.enter(v.Charge.Bytes))
-		}
-		if own, ok := t.parting[v.lineage()]; ok {
-			v.Part(own)
 		}
 		text, err := json.Marshal(&v.Record)
 		if err != nil {
@@ -316,33 +322,16 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	if t.unfinished {
 		return nil
 	}
-	if name && (t.head.Owner != owner || len(t.parting) > 0) {
-		t.head.Owner, t.head.Lineage = owner, cmp.Or(t.parting[t.head.Lineage], t.head.Lineage)
+	if name && t.head.Owner != owner {
+		t.head.Owner = owner
 		t.ops = append(t.ops, t.head.Put())
 	}
 	for lineage := range t.newest {
-		if err := t.moveExtent(ctx, lineage, owner); err != nil {
+		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) { return extent{owner, was.Branches}, nil })
+		if err != nil {
 			return err
 		}
+		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil
-}
-
-// moveExtent counts a lineage's bytes in a user's usage, and under its new lineage if it parts.
-func (t *setting) moveExtent(ctx context.Context, lineage, owner string) error {
-	change := func(lineage string, to func(extent) extent) error {
-		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) { return to(was), nil })
-		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
-		return err
-	}
-	own, parts := t.parting[lineage]
-	if !parts {
-		return change(lineage, func(was extent) extent { return extent{owner, was.Branches} })
-	}
-	moved := extent{User: owner}
-	err := change(lineage, func(was extent) extent {
-		moved.Branches = was.Branches
-		return extent{}
-	})
-	return cmp.Or(err, change(own, func(extent) extent { return moved }))
 }

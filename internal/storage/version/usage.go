@@ -84,7 +84,7 @@ func addUsage(a, b api.Usage) api.Usage {
 // resize returns the transaction that changes a recording's extent, and its users' usage.
 func (s *Store) resize(ctx context.Context, name, lineage string, change func(extent) (extent, error)) (same []catalog.Cond, ops []catalog.Op, err error) {
 	was := extent{Branches: map[uint64]int64{}}
-	e, err := s.Catalog.Get(ctx, extentPrefix+name+" "+lineage)
+	e, err := s.Catalog.Get(ctx, extentPrefix+name+" "+cmp.Or(sharedBy(lineage), lineage))
 	if err := cmp.Or(err, e.Decode(&was)); err != nil {
 		return same, nil, err
 	}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// withOlderCopy is withCopy as an earlier release left it, with some results: the copy is in its original's lineage, and nothing is logged.
+// If given names one of the two, that release has given it to bob, with the embargo that they share.
+func withOlderCopy(t *testing.T, given string) *cluster {
+	c := withCopy(t, "ann")
+	c.derive("of-raw", "raw")
+	c.derive("of-copy", "copy")
+	c.derive("further", "of-copy")
+	s, shared := c.stores[0], c.peek("raw").Embargoes
+	ops := []catalog.Op{catalog.DeletePrefix("table/embargo"), catalog.Delete("table/copies-logged")}
+	for name, input := range map[string]string{"raw": "", "copy": "", "of-raw": "raw", "of-copy": "copy", "further": "of-copy"} {
+		v, err := s.Resolve(c.ctx, name)
+		c.must(err)
+		h, err := s.Head(c.ctx, name)
+		c.must(err)
+		if v.Embargoes = shared; input == "" {
+			v.Lineage, v.Original, h.Lineage = "raw@1", "", "raw@1"
+		} else {
+			v.Sources, v.Made = []string{"raw@1"}, &api.Provenance{Input: c.peek(input).Ref()}
+		}
+		if name == "further" {
+			v.Sources = append(v.Sources, "of-copy@1")
+		}
+		if name == given {
+			v.Owner, h.Owner = "bob", "bob"
+		}
+		ops = append(ops, v.Put(), h.Put())
+	}
+	c.commit(ops...)
+	if e := shared[0]; given != "" {
+		e.Owner, e.Changed = "bob", c.peek("raw").Created
+		c.commit(catalog.PutJSON("table/embargo/000000000001", e), catalog.PutJSON("table/embargo-last", 1))
+	}
+	c.boot(0)
+	c.boot(1)
+	c.expectReaders(eve, map[string]bool{"raw": false, "copy": false, "of-raw": false, "of-copy": false, "further": false})
+	return c
+}
+
+func TestAnOlderCopyFollowsItsOwnersOriginal(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new(api.NoProject)}))
+	c.expectReaders(eve, map[string]bool{"raw": true, "copy": true, "of-raw": true, "further": true})
+	c.must(c.set(ann, api.SetRequest{Signal: "copy", Project: new("bob")}))
+	c.expectReaders(eve, map[string]bool{"raw": false, "copy": false, "of-raw": false, "further": false})
+}
+
+func TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept(t *testing.T) {
+	t.Parallel()
+	for given, kept := range map[string]string{"raw": "copy", "copy": "raw"} {
+		c := withOlderCopy(t, given)
+		c.must(c.set(bob, api.SetRequest{Signal: given, Project: new(api.NoProject)}))
+		c.expectReaders(eve, map[string]bool{given: true, kept: false, "of-" + kept: false})
+		c.expectReaders(ann, map[string]bool{kept: true, "of-" + kept: true})
+		c.must(c.set(ann, api.SetRequest{Signal: kept, Project: new(api.NoProject)}))
+		c.expectReaders(eve, map[string]bool{kept: true, "of-" + kept: true})
+	}
+}
+
+func TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt(t *testing.T) {
+	t.Parallel()
+	for _, gone := range []string{"nothing", "copy", "copy and its name", "of-copy"} {
+		t.Run(gone, func(t *testing.T) {
+			t.Parallel()
+			c, want := withOlderCopy(t, ""), map[string]bool{"raw": true, "of-raw": true, "further": false}
+			name, _, _ := strings.Cut(gone, " ")
+			if name != "nothing" {
+				c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
+				c.chores()
+			}
+			if name != gone {
+				c.ingest(name, tiny(2), api.Distribution{})
+			}
+			if name != "of-copy" {
+				want["of-copy"] = false
+			}
+			c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+			c.must(c.set(bob, api.SetRequest{Signal: "raw", Project: new(api.NoProject)}))
+			c.expectReaders(eve, want)
+			c.expectReaders(ann, map[string]bool{"further": true})
+		})
+	}
+}
