@@ -8,7 +8,5 @@
 - **Private, not refused.** A refusal would lose a long computation at its last step, while `set` undoes a wrong guess. Only samples of several projects are refused: either choice would show one's to the other.
 - **Cost.** An unrelated array is private too, with a warning, and can't be appended to a public signal without `project="none"`. The fault workload in `faults/clients` is such a program: it broke, and has taken the upgrade step. Reading private samples needs a temporary directory.
   A fetched array is fetched again if the program has read others that are more private. A pickled array says nothing to another program, and a private `like` is believed.
-- **Still open: samples that come by a file, by SQL or from another program.** `np.load` gives the same object for an exported file as for any other with those numbers, and calls nothing of ours.
-  So a rule that caught it would also bind programs that touch only public data, or compare every ingest with all private samples, which any arithmetic defeats.
-  An audit hook on `open` would see exports, but not what `np.save` wrote, and would stay in the user's interpreter for good. It was not built.
-- **Tests.** `test_what_is_made_of_private_samples_is_private` and the six after it in `test_copies.py`. `test_an_array_from_an_exported_file_is_private` is expected to fail.
+- **Still open:** [samples that come by a file](private-samples-by-a-file.md), by SQL or from another program.
+- **Tests.** `test_what_is_made_of_private_samples_is_private` and the six after it in `test_copies.py`.

@@ -244,6 +244,20 @@ def test_a_program_remembers_what_it_has_read_while_it_ends(cluster, db, name, n
     assert list(tmp_path.iterdir()) == [script]
 
 
+@pytest.mark.parametrize("date", [None, "2999-01-01", "2020-01-01"])
+def test_an_array_mapped_from_an_exported_file_is_as_private_as_that(cluster, db, name, noise, project, date, tmp_path):
+    signal = db.ingest(name, noise(64), project=project, public_from=date)
+    cluster.run("export", name, "-o", tmp_path / "file.npy")
+    mapped = np.load(tmp_path / "file.npy", mmap_mode="r")
+    terms = (None, None) if date == "2020-01-01" else (project, signal.public_from)
+    for i, part in enumerate([mapped, mapped[8:40:2, 0].real, np.asarray(mapped)]):
+        copy = db.ingest(f"{name}.{i}", part)
+        assert (copy.project, copy.public_from) == terms
+    assert db.ingest(f"{name}.shown", mapped, project="none").project is None
+    np.save(tmp_path / "other.npy", noise(8))
+    assert store(db, f"{name}.other", np.load(tmp_path / "other.npy", mmap_mode="r")) is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues: samples that come by a file")
 def test_an_array_from_an_exported_file_is_private(cluster, db, name, noise, project, tmp_path):
     db.ingest(name, noise(64), project=project)

@@ -2,6 +2,7 @@
 
 import time
 import warnings
+from collections.abc import Set
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from . import errors, lazy
 from .cluster import Cluster
+from .exported import embargoes_of_mapped
 from .ingest import IngestOptions
 from .private import Embargo, embargoes_read, in_force, strictest
 from .signal import Fetch, Signal, fetch_behind
@@ -21,16 +23,19 @@ class Origin(NamedTuple):
     """Whether it is a stretch of time with every channel, and so has the signal's band and rate."""
     fetch: Fetch | None = None
     """The fetch of which the array is a view. The program may have written to it since."""
+    exported: Set[Embargo] = frozenset()
+    """The embargoes of the exported file from which the array is mapped."""
 
 
 def origin_of(data: object) -> Origin:
-    """Know a Signal, a view of an array that was fetched from one, and any slice of `to_dask` or `to_xarray`."""
+    """Know a Signal, a view of an array fetched from one or mapped from its export, and any lazy slice of one."""
     data = lazy.unwrapped(data)
     if isinstance(data, Signal):
         return Origin(data, whole=True, stretch=True)
     if isinstance(data, np.ndarray):
-        fetch = fetch_behind(data)
-        return Origin(fetch.signal, fetch.is_all(data), fetch.is_stretch(data), fetch) if fetch else Origin()
+        if fetch := fetch_behind(data):
+            return Origin(fetch.signal, fetch.is_all(data), fetch.is_stretch(data), fetch)
+        return Origin(exported=embargoes_of_mapped(data))
     match lazy.selection_of(data):
         case [Signal(_path="/v1/samples") as signal], whole:
             return Origin(signal, whole, stretch=whole or _is_lazy_stretch(data, signal))
@@ -62,7 +67,7 @@ def access_for(
     Call it once the array is computed, since that may read private samples.
     """
     modelled = like._embargoes_now() if like is not None else set()
-    inherited = origin.signal._embargoes_now() if origin.signal is not None else set()
+    inherited = origin.signal._embargoes_now() if origin.signal is not None else set(origin.exported)
     modelled, inherited, read = _still_in_force(cluster, modelled, inherited, embargoes_read())
     needed, why = strictest(modelled | inherited), ""
     with_all_read = strictest(modelled | inherited | read)
