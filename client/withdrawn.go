@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 const (
@@ -90,11 +91,18 @@ func (p *vettedPeers) learn(ctx context.Context, first int) error {
 		return err
 	}
 	id := p.credential.Identity
-	if known := id.Withdrawn(); agreed && !maps.Equal(known, known.With(withdrawn)) {
+	known := id.Withdrawn()
+	if !agreed {
+		delete(withdrawn, trust.LastRestore) // one node can't undo a removal
+	} else if !maps.Equal(known, known.With(withdrawn)) {
 		text, _ := json.Marshal(withdrawn) // a map of numbers
 		_ = disk.WriteFile(p.file(), text) // the directory may be read-only
 	}
-	id.Withdraw(withdrawn)
+	if withdrawn[trust.LastRestore] > known[trust.LastRestore] {
+		id.Follow(withdrawn.With(p.credential.Withdrawn)) // the user's directory may be newer than both
+	} else {
+		id.Withdraw(withdrawn)
+	}
 	p.learnt.Store(new(time.Now()))
 	return nil
 }

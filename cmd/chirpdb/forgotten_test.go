@@ -128,3 +128,24 @@ func TestANodeIsReplacedWithoutTheUsersDirectories(t *testing.T) {
 	s.run(true, "user", "renew", "admin")
 	s.run(true, "list", "--via", "2")
 }
+
+// The user's directory is from before the removal, of which its client has kept a note.
+func TestAClientAcceptsARemovedNodeThatARestorePutBack(t *testing.T) {
+	t.Parallel()
+	s, user := newSite(t, 4), t.TempDir()
+	succeed(t, os.CopyFS(user, os.DirFS(s.UserDir("admin"))))
+	s.run(true, "catalog", "backup", "backup.gz")
+	before, err := os.ReadFile(filepath.Join(s.Dir, "cluster.json"))
+	succeed(t, err)
+	s.run(true, "cluster", "remove", "3")
+	s.eventually(func() error {
+		execute(t, clustertest.Binary(t), "list", "--cluster", user)
+		_, err := os.Stat(filepath.Join(user, "withdrawn-"+s.ID+".json"))
+		return err
+	})
+	s.forgetAddedNodes(3)
+	succeed(t, os.RemoveAll(s.NodeDir(3)))
+	succeed(t, os.WriteFile(filepath.Join(s.Dir, "cluster.json"), before, 0o600))
+	s.acceptLoss("backup.gz")
+	execute(t, clustertest.Binary(t), "list", "--cluster", user, "--via", "3")
+}

@@ -16,7 +16,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import chirpdb
-from chirpdb import connection
+from chirpdb import connection, withdrawals
 from chirpdb.cluster import LASTING
 
 
@@ -65,6 +65,26 @@ def test_an_older_directory_learns_of_withdrawals_from_the_cluster(cluster, tmp_
             db.list()
             with pytest.raises(connection.Unreachable, match="withdrawn"):
                 db._cluster.send(stale, "GET", "/v1/signals")
+
+
+def test_only_a_later_restore_undoes_a_removal_that_was_learnt(cluster, tmp_path, monkeypatch):
+    copy = shutil.copytree(cluster.directory / "users" / "admin", tmp_path / "admin")
+    address = json.loads((copy / "client.json").read_text())["nodes"][1]
+    call = connection.Connections.call
+
+    def accepted_after(listed):
+        def answer(self, to, method, path, body):
+            return dict(listed) if path == "/v1/withdrawn" else call(self, to, method, path, body)
+
+        monkeypatch.setattr(connection.Connections, "call", answer)
+        with chirpdb.connect(copy) as db, contextlib.suppress(connection.Unreachable):
+            db.list()
+            return "signals" in db._cluster.send(address, "GET", "/v1/signals")
+        return False
+
+    assert not accepted_after({"1": withdrawals.FOREVER, withdrawals.LAST_RESTORE: 5})
+    assert not accepted_after({withdrawals.LAST_RESTORE: 5})
+    assert accepted_after({withdrawals.LAST_RESTORE: 6})
 
 
 def test_forked_and_pickled_signals_read_their_own_samples(db, name):

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 const rosterFile = "roster.json"
@@ -74,7 +75,7 @@ func (h *Host) rosterChanged(r recovery.Roster, seats []recovery.Seat) {
 	if err := h.catalog.SetMembers(membersOf(seats)); err != nil {
 		slog.Error("using the catalog's roster", "error", err)
 	}
-	h.cfg.Identity.Follow(r.Withdrawn)
+	h.cfg.Identity.Follow(r.Withdrawn.With(trust.Withdrawn{trust.LastRestore: int(r.Restored)}))
 	if p := h.disks.process.Load(); p != nil {
 		p.Withdraw(r.Withdrawn)
 	}

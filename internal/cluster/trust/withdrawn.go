@@ -14,6 +14,10 @@ type Withdrawn map[int]int
 // Forever is the entry of a node that has been removed.
 const Forever = math.MaxInt32
 
+// LastRestore is a key that is no node's. In the list that a node gives out, it has the incarnation of the last restore
+// with loss, if there has been one. By that a client tells a list which undoes a removal from one that is merely old.
+const LastRestore = -2
+
 // Note adds what is withdrawn by a node's being at some generation, or removed.
 func (w Withdrawn) Note(node, generation int, removed bool) {
 	if removed {

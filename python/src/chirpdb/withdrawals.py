@@ -20,13 +20,18 @@ RELEARN_AFTER = 60.0
 FIRST_ASKED, MOST_ASKED = 3, 8
 # Once one node has answered, the others have this many seconds.
 SECOND_OPINION = 2.0
+# The generation of a node that has been removed.
+FOREVER = 2**31 - 1
+# This key is no node's. It grows with each restore with loss, which may have undone a removal.
+LAST_RESTORE = "-2"
 
 
 class Withdrawals:
     """The certificates that one user refuses."""
 
     def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
-        self.known: Withdrawn = dict(settings.get("withdrawn", {}))
+        self._given: Withdrawn = settings.get("withdrawn", {})
+        self.known: Withdrawn = dict(self._given)
         self.addresses: list[str] = [address for address in settings["nodes"] if address]
         self._learnt = -math.inf
         # This keeps what has been learnt, for a day when only a withdrawn node answers.
@@ -41,12 +46,22 @@ class Withdrawals:
         others = [address for address in self.addresses if address != first]
         lists, agreed = _poll(connections, [first, *random.sample(others, min(len(others), MOST_ASKED - 1))])
         for listed in lists:
+            if not agreed:  # one node can't undo a removal
+                listed.pop(LAST_RESTORE, None)
+            elif listed.get(LAST_RESTORE, 0) > self.known.get(LAST_RESTORE, 0):
+                self._undo_removals(listed)
             if self._add(listed) and agreed:
                 with suppress(OSError):  # the directory may be read-only
                     with NamedTemporaryFile("w", dir=self._file.parent, delete=False) as file:
                         json.dump(listed, file)
                     os.replace(file.name, self._file)
         self._learnt = time.monotonic()
+
+    def _undo_removals(self, restored: Withdrawn) -> None:
+        """Forget the removals that a restore undid, but for those in the user's directory, which may be newer."""
+        for node, generation in list(self.known.items()):
+            if generation == FOREVER:
+                self.known[node] = max(restored.get(node, 0), self._given.get(node, 0))
 
     def _add(self, more: Withdrawn) -> bool:
         new = {node: generation for node, generation in more.items() if generation > self.known.get(node, 0)}
