@@ -87,6 +87,8 @@ COPIES = {
     "xarray": lambda s: s.to_xarray()[:8],
     "loaded": lambda s: s.to_xarray().load(),
     "ufunc": np.abs,
+    "weights": lambda s: s.weights[...],
+    "lazy_weights": lambda s: s.weights.to_dask(16),
     "persisted": lambda s: s.to_xarray().persist(),
     "chunked": lambda s: dask.array.from_array(s[...], 16) + 1,
     "written_out": lambda s: np.concatenate([s[:8], s[:8]], out=np.empty((16, 1, 1), s.dtype)),
@@ -137,7 +139,7 @@ def test_a_signal_that_is_sent_away_counts_as_read(db, name, noise, project):
 
 def test_an_array_is_public_until_the_program_reads_private_samples(cluster, db, name, noise, project, tmp_path):
     secret = db.ingest(f"{name}.secret", noise(64), project=project)
-    db.list(), secret.weights[...], db.fft(secret)
+    db.list(), secret.gaps(), db.fft(secret)
     public = db.ingest(name, noise(64))
     assert public.project is store(db, f"{name}.scaled", 2 * public[...]) is None
 

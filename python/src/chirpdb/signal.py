@@ -110,8 +110,7 @@ class Signal:
 
     def __getstate__(self) -> dict[str, Any]:
         """Count a private signal as read, since a worker on another machine may send its samples back."""
-        if self._path == "/v1/samples":
-            note_read(self._in_force(self._embargoes_known()))
+        note_read(self._in_force(self._embargoes_known()))
         return self.__dict__
 
     def _in_force(self, embargoes: set[Embargo]) -> set[Embargo]:
@@ -163,7 +162,7 @@ class Signal:
         streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
         read = Read(self._cluster, self.info, streams, times, self._path)
         rows = read.run().reshape(shape)
-        if read.access and self._path == "/v1/samples":
+        if read.access:
             self._access_when_read = read.access
             if self._in_force({Embargo.of(read.access)}):  # it is the one that lasts longest
                 note_read(self._in_force(self._embargoes_known()))
