@@ -116,14 +116,14 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 	cmd.Flags().BoolVar(&req.AcceptLoss, "accept-loss", false, "if too few logs survive, start without the commits that are missing")
 	cmd.Flags().IntSliceVar(&req.Without, "without", nil, "with --accept-loss, the `nodes` not to wait for; their certificates are withdrawn")
 	cmd.Flags().IntVar(&req.LastNode, "last-node", 0, "with --accept-loss, the highest `number` that a node has had, even one since removed")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if req.LastNode != 0 && (req.LastNode < config.MinNodes-1 || req.LastNode >= config.MaxNodes) {
 			return errs.Invalid.Errorf("--last-node takes a number from %d to %d", config.MinNodes-1, config.MaxNodes-1)
 		}
 		if !req.AcceptLoss && (len(args) == 0 || len(req.Without) > 0) {
 			return errs.Invalid.Errorf("only a restore with --accept-loss can do without a backup, or without nodes")
 		}
-		nodes, err := nodesToRestore(*dataDir, *segmentDirs, req.Without)
+		nodes, err := nodesToRestore(cmd.Context(), *dataDir, *segmentDirs, req.Without)
 		if err != nil {
 			return err
 		}
@@ -168,7 +168,7 @@ func consultCluster(dir *config.NodeDir, req *host.RestoreRequest) {
 }
 
 // nodesToRestore returns the node that --dir names, or all those of the local cluster that it names, but for some.
-func nodesToRestore(dataDir string, segmentDirs []string, without []int) ([]node.Config, error) {
+func nodesToRestore(ctx context.Context, dataDir string, segmentDirs []string, without []int) ([]node.Config, error) {
 	path, err := clusterDir()
 	if err != nil {
 		return nil, err
@@ -183,6 +183,11 @@ func nodesToRestore(dataDir string, segmentDirs []string, without []int) ([]node
 	if whole.Local == nil || dataDir != "" || segmentDirs != nil {
 		return nil, errs.Invalid.Errorf("%s is a cluster's directory: on the machine of one node, name that node's own", path)
 	}
+	unlock, err := whole.Lock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock.Close()
 	var nodes []node.Config
 	for _, n := range whole.Members() {
 		if slices.Contains(without, n.ID) {

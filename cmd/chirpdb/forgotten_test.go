@@ -149,3 +149,20 @@ func TestAClientAcceptsARemovedNodeThatARestorePutBack(t *testing.T) {
 	s.acceptLoss("backup.gz")
 	execute(t, clustertest.Binary(t), "list", "--cluster", user, "--via", "3")
 }
+
+// The first time its generation is the catalog's, and the second time one that only the cluster's directory has saved.
+func TestAReplacedLocalNodeStartsWithoutItsDirectory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.Kill(2)
+	s.eventually(func() error {
+		return exec.Command(clustertest.Binary(t), "cluster", "replace", "2", "--cluster", s.Dir).Run()
+	})
+	for range 2 {
+		s.awaitMembers(3)
+		s.run(true, "cluster", "stop")
+		succeed(t, os.RemoveAll(s.NodeDir(2)))
+		s.run(true, "cluster", "start")
+		s.run(true, "list", "--via", "2")
+	}
+}

@@ -275,14 +275,19 @@ func (c *Cluster) RemakeNode(ctx context.Context, node int, host string) error {
 	if generation == trust.Forever {
 		return errs.Conflict.Errorf("node %d has been removed from the cluster: add it as a new node", node)
 	}
+	return c.remake(node, generation+1)
+}
+
+// remake writes a node's directory for a generation that the catalog has yet to hear of.
+func (c *Cluster) remake(node, generation int) error {
 	// The generation is saved before its certificate exists, so that no other is given it.
-	n.Remade = generation + 1
+	c.Nodes[node].Remade = generation
 	if err := writeSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
 		return err
 	}
 	remade := *c
 	remade.Nodes = slices.Clone(c.Nodes)
-	remade.Nodes[node].Generation = n.Remade
+	remade.Nodes[node].Generation = generation
 	if err := remade.writeNode(node, false); err != nil {
 		return err
 	}

@@ -174,10 +174,13 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 
 // RemakeIfDeleted writes the settings and credential of a local cluster's node again, if they have gone.
 func (c *Cluster) RemakeIfDeleted(node int) error {
-	if _, err := OpenNode(c.NodeDir(node)); errors.Is(err, errs.NotFound) {
-		return c.writeNode(node, false)
+	if _, err := OpenNode(c.NodeDir(node)); !errors.Is(err, errs.NotFound) {
+		return nil
 	}
-	return nil
+	if last := c.Nodes[node].lastIssued(); last > 0 { // the catalog takes only one certificate of each later generation
+		return c.remake(node, last+1)
+	}
+	return c.writeNode(node, false)
 }
 
 // spawn starts a node, and sends an error to exits if it ever ends.
