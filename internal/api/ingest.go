@@ -26,6 +26,8 @@ type IngestRequest struct {
 	// Project may be NoProject, and PublicFrom the zero Date, to insist on that.
 	Project    string `json:"project,omitempty"`
 	PublicFrom *Date  `json:"public_from,omitempty"`
+	// Inherited says that Project is that of the signal which the samples came from. It may have been removed, and need not exist.
+	Inherited bool `json:"inherited,omitempty"`
 }
 
 // Access returns that of a new signal.

@@ -53,7 +53,7 @@ func (r *IngestRequest) TakeAccess(now time.Time) error {
 	case strings.Contains(projects, ","):
 		return errs.Invalid.Errorf("the samples were exported from a signal that is private to %.200s: give the one project to keep them", projects)
 	}
-	if r.Project = projects; r.PublicFrom == nil {
+	if r.Project, r.Inherited = projects, true; r.PublicFrom == nil {
 		r.PublicFrom = &date
 	}
 	return nil

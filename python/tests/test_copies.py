@@ -182,6 +182,21 @@ def test_a_program_that_reads_two_projects_says_whose_an_array_is(db, name, nois
         db.ingest(name, signals[0][...] + signals[1][...])
 
 
+def test_samples_stay_private_to_a_project_that_does_not_exist(cluster, db, name, noise, tmp_path):
+    with pytest.raises(chirpdb.Invalid, match="name"):
+        db.ingest(f"{name}.malformed", noise(8), header={"CHIRPDB_PROJECT": "x" * 1000})
+    db.add_project("removed")
+    signal = db.ingest(name, noise(64), project="removed")
+    db.remove_project("removed")
+    assert store(db, f"{name}.cut", signal[:8]) == "removed"
+    with pytest.warns(match=GUESSED):
+        assert store(db, f"{name}.new", noise(8)) == "removed"
+    cluster.run("export", name, "-o", tmp_path / "file.npy")
+    assert cluster.run("ingest", f"{name}.file", tmp_path / "file.npy")["project"] == "removed"
+    with pytest.raises(chirpdb.NotFound, match="no project"):
+        db.ingest(f"{name}.named", noise(8), project="removed")
+
+
 def test_an_array_joins_a_signal_that_is_as_private_as_all_that_was_read(db, name, noise, project):
     early, late = (db.ingest(f"{name}.{y}", noise(64), project=project, public_from=f"{y}-01-01") for y in (2998, 2999))
     assert len(db.ingest(late.name, 2 * early[:8], append=True)) == 72

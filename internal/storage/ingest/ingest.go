@@ -125,7 +125,10 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if r.Owner != "" && !caller.Owns(r.Owner) {
 		return api.Ingest{}, errs.Denied.Errorf("only an administrator may store a signal as %.40s's, and %s is not one", r.Owner, caller.Name)
 	}
-	if err := in.versions.CheckTerms(ctx, r.Owner, r.Access().Project); err != nil {
+	if err := in.versions.CheckTerms(ctx, r.Owner, ""); err != nil {
+		return api.Ingest{}, err
+	}
+	if err := in.versions.CheckTerms(ctx, "", r.Access().Project); err != nil && (!r.Inherited || !errors.Is(err, errs.NotFound)) {
 		return api.Ingest{}, err
 	}
 	if r.RestoreFrom > 0 {

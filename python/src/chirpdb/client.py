@@ -322,9 +322,12 @@ class Client:
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
         source = Source(data)
+        inherited = {}
         if options.get("project") is None:
             options.pop("project", None)
             options = access_for(self._cluster, name, origin, given_like, appended_to) | options
+            if "project" in options and options["project"] not in self.projects():  # removed, or lost+found
+                inherited = {"inherited": True}
         if model is None and whole:
             model = fetched_from
         if model is not None and model.shape == (source.samples, source.nchan, source.npol):
@@ -335,7 +338,7 @@ class Client:
             except errors.NotFound:
                 warnings.warn(f"{model.ref} has been dropped, so {name} cannot keep its gaps", stacklevel=2)
         with reporter(f"ingest {name}", progress) as report:
-            request = request_for(name, source, described, options) | {"append": append}
+            request = request_for(name, source, described, options) | inherited | {"append": append}
             return Signal(self._cluster, ingest(self._cluster, request, source, report))
 
     def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:
