@@ -26,7 +26,7 @@ type censusRecord struct {
 	Began time.Time `json:"began"`
 	// Restore is catalog.LastRestore.
 	Restore int64 `json:"restore,omitempty"`
-	// Rebuilt has, by node, the losses of disks after which no file is short of a copy, in lost+found either, but in versions that are marked as hurt.
+	// Rebuilt has, by node, the losses of disks after which no file is short of a copy, but in versions that are marked as hurt.
 	Rebuilt map[int]loss `json:"rebuilt,omitempty"`
 }
 
@@ -95,12 +95,6 @@ func (j *janitor) census(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if spared, _, err := j.lostSpares(ctx, d, slices.Collect(maps.Keys(losses))...); err != nil {
-		return err
-	} else if !spared {
-		j.rebuilt = "" // so that another census follows
-		maps.DeleteFunc(losses, func(node int, _ loss) bool { return !d.isRebuilt(node) })
-	}
 	stamps := audited(slices.Concat(d.empty, d.uncompared))
 	if err := j.markLosses(ctx, losses, nodesIn(stamps)); err != nil {
 		return err
@@ -129,9 +123,6 @@ func (j *janitor) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int
 	}
 	lost := slices.DeleteFunc(slices.Clone(d.down), func(node int) bool { return !j.files.Lost(d.roster, node) })
 	if left := j.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(without(d.down, lost...)) > 0 {
-		return false
-	}
-	if spared, _, _ := j.lostSpares(ctx, d, d.out()...); !spared { // after an error it is asked again
 		return false
 	}
 	j.rebuilt = troubles

@@ -127,7 +127,7 @@ func (d *doubts) unproven() []int {
 // blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
 // Only the manifests then tell of them.
 func (d *doubts) blind() bool {
-	out := d.unrebuilt()
+	out := slices.DeleteFunc(d.out(), d.isRebuilt)
 	doubted := union(out, d.unproven())
 	apart := len(without(doubted, d.maintained...))
 	if apart < len(doubted) {
@@ -135,9 +135,6 @@ func (d *doubts) blind() bool {
 	}
 	return len(out) > 0 && apart >= replica.Copies
 }
-
-// unrebuilt returns the nodes that are out, and on which something may still depend.
-func (d *doubts) unrebuilt() []int { return slices.DeleteFunc(d.out(), d.isRebuilt) }
 
 // isRebuilt reports whether the last census found that nothing depends on whatever of a node is out, and that has been out ever since.
 func (d *doubts) isRebuilt(node int) bool {

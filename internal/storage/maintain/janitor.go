@@ -39,10 +39,12 @@ type janitor struct {
 	counted string
 	// rebuilt is the losses whose rebuild was last seen to have ended.
 	rebuilt string
+	// spared and unspared are the troubles for which the sparedRecord was last found complete, and last looked at.
+	spared, unspared string
 	// loadsSecured is the epoch in which every load was last seen to have its copies.
 	loadsSecured int64
 	// These count the ticks of the duties that do their work only at some.
-	loadTicks, reachTicks, censusTicks int
+	loadTicks, reachTicks, censusTicks, sparedTicks int
 }
 
 // endAudits ends a node's audit once every live node has compared the groups that the two share. If some node

@@ -148,6 +148,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
 			"renewing the notes of open ingests": j.notes.step, "resuming collection after a restore": k.linker.release,
+			"recording what lost+found does without": j.recordSpared,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup

@@ -112,12 +112,16 @@ func (l *lostLinker) release(ctx context.Context) error {
 	if l.released.Load() || l.linked.Load() == nil {
 		return nil
 	}
+	d, err := l.doubts(ctx)
+	if err != nil {
+		return err
+	}
 	all, err := l.lostEveryone(ctx, nil)
 	if err != nil || all.Unlinked {
 		return err
 	}
-	if len(all.silent) >= replica.Copies {
-		return errs.Unavailable.Errorf("no file is deleted until lost+found has been searched on nodes %v: start or remove them", all.silent)
+	if segments, nodes := all.needed(d); all.hidden(nodes) {
+		return errs.Unavailable.Errorf("no file is deleted until lost+found has been searched on segments %v of nodes %v: bring them back, replace the disks, or remove the nodes", segments, nodes)
 	}
-	return l.versions.Commit(ctx, nil, catalog.PutJSON(linkedKey, all.restore))
+	return l.versions.Commit(ctx, nil, catalog.PutJSON(linkedKey, all.spared.Restore))
 }

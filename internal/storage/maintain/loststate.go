@@ -2,12 +2,25 @@ package maintain
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-const lostStatePath = "/node/maintain/lost-state"
+const (
+	lostStatePath = "/node/maintain/lost-state"
+	// sparedKey holds a sparedRecord.
+	sparedKey = "table/spared"
+)
+
+// sparedRecord lists the segments that are out, and that lost+found has been seen to do without. That can be seen for one node
+// at a time: two that went out together may have the only copies of files, of which nothing else tells.
+type sparedRecord struct {
+	Restore  int64 `json:"restore"`
+	Segments []int `json:"segments"`
+}
 
 // lostStateQuery asks how far a node has got with its lost+found, and whether that can do without some nodes.
 type lostStateQuery struct {
@@ -22,6 +35,8 @@ type lostState struct {
 	Unlinked bool `json:"unlinked,omitempty"`
 	// Uncopied says that some files may still need those nodes.
 	Uncopied bool `json:"uncopied,omitempty"`
+	// Working is the segments that may have files, or be given some.
+	Working []int `json:"working,omitempty"`
 }
 
 // unsorted reports whether a working segment here has yet to be sorted after a restore.
@@ -38,48 +53,107 @@ func (k *Keeper) lostStateHere(_ context.Context, q lostStateQuery) (lostState, 
 	pass, uncopied := k.passAfter(k.lost.secured.Load())
 	state.Unlinked = state.Unsorted || state.Any && unlinked
 	state.Uncopied = state.Any && (uncopied || len(without(q.Without, pass.troubled...)) > 0)
+	for id, seg := range k.files.Local() {
+		if seg.Sorted(q.Restore) {
+			state.Working = append(state.Working, id)
+		}
+	}
 	return state, nil
 }
 
 // lostStates has what holds for any node that answered.
 type lostStates struct {
 	lostState
-	silent  []int
-	restore int64
+	silent []int
+	spared sparedRecord // for the last restore, and without the segments that work again
+	stored catalog.Entry
 }
 
-func (k *Keeper) lostEveryone(ctx context.Context, without []int) (all lostStates, _ error) {
-	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+func (k *Keeper) lostEveryone(ctx context.Context, nodes []int) (all lostStates, _ error) {
+	entries, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, sparedKey)
 	if err != nil {
 		return all, err
 	}
-	var replies map[int]lostState
-	all.restore = catalog.LastRestore(restored)
-	replies, all.silent = askAll[lostState](ctx, k, lostStatePath, lostStateQuery{without, all.restore})
-	for _, s := range replies {
-		all.lostState = lostState{all.Any || s.Any, all.Unsorted || s.Unsorted, all.Unlinked || s.Unlinked, all.Uncopied || s.Uncopied}
+	restore := catalog.LastRestore(entries[0])
+	if all.stored = entries[1]; all.stored.Decode(&all.spared) != nil || all.spared.Restore != restore {
+		all.spared = sparedRecord{Restore: restore}
 	}
+	var replies map[int]lostState
+	replies, all.silent = askAll[lostState](ctx, k, lostStatePath, lostStateQuery{nodes, restore})
+	for _, s := range replies {
+		all.lostState = lostState{all.Any || s.Any, all.Unsorted || s.Unsorted, all.Unlinked || s.Unlinked, all.Uncopied || s.Uncopied, append(all.Working, s.Working...)}
+	}
+	all.spared.Segments = without(all.spared.Segments, all.Working...)
 	return all, nil
 }
 
-// lostSpares reports whether every file in lost+found has two copies without some nodes that are draining, or whatever of them is out.
-// It also says whether there are any.
-func (k *Keeper) lostSpares(ctx context.Context, d *doubts, nodes ...int) (spares, some bool, _ error) {
-	if len(nodes) == 0 {
-		return true, false, nil
+// needed returns the segments that are out and not spared, and their nodes.
+func (all lostStates) needed(d *doubts) (segments, nodes []int) {
+	d.down = union(d.down, all.silent)
+	for _, node := range d.out() {
+		for _, id := range without(d.roster.Nodes[node].Segments, all.spared.Segments...) {
+			if slices.Contains(d.down, node) || slices.Contains(d.failed, id) {
+				segments, nodes = append(segments, id), union(nodes, []int{node})
+			}
+		}
 	}
-	all, err := k.lostEveryone(ctx, nodes)
-	if d.down = union(d.down, all.silent); err != nil || all.Unsorted || all.Uncopied {
-		return false, all.Any, err
-	}
-	// Two that went out together may have the only copies of files, of which nothing else tells.
-	out := d.unrebuilt()
-	together := len(out) >= replica.Copies && len(without(out, nodes...)) < len(out)
-	return !together || all.restore == 0 && !all.Any, all.Any, nil
+	return segments, nodes
 }
 
-// lostInDoubt reports whether lost+found may lack copies. A loss counts until the census has recorded its rebuild, so that the next is known to be a single one.
+// hidden reports whether some nodes that are out may have files of which no other knows.
+func (all lostStates) hidden(nodes []int) bool {
+	return len(nodes) >= replica.Copies && (all.Any || all.spared.Restore != 0)
+}
+
+// lostSpares reports whether every file in lost+found has two copies without a node that is draining.
+func (k *Keeper) lostSpares(ctx context.Context, d *doubts, node int) (bool, error) {
+	all, err := k.lostEveryone(ctx, []int{node})
+	if err != nil {
+		return false, err
+	}
+	_, out := all.needed(d)
+	return !all.Unsorted && !all.Uncopied && (!slices.Contains(out, node) || !all.hidden(out)), nil
+}
+
+// lostInDoubt reports whether lost+found may lack copies. A loss counts until it is on record as spared, so that the next is known to be a single one.
 func (k *Keeper) lostInDoubt(ctx context.Context, d *doubts) (bool, error) {
-	spares, some, err := k.lostSpares(ctx, d, d.out()...)
-	return d.lostStuck || !spares || some && len(d.unrebuilt()) > 0, err
+	if d.lostStuck || len(d.out()) == 0 {
+		return d.lostStuck, nil
+	}
+	all, err := k.lostEveryone(ctx, nil)
+	if err != nil {
+		return false, err
+	}
+	_, out := all.needed(d)
+	return all.hidden(out) || len(out) > 0 && (all.Any || all.Unsorted), nil
+}
+
+// recordSpared keeps the sparedRecord up to date. It looks whenever a node has started, or its troubles have changed, until nothing that is out is needed.
+func (j *janitor) recordSpared(ctx context.Context) error {
+	pass, _ := j.passAfter(nil)
+	troubles := fmt.Sprint(pass.roster, pass.starts)
+	if j.sparedTicks++; troubles == j.spared || troubles == j.unspared && j.sparedTicks%checkPaces != 0 {
+		return nil
+	}
+	j.spared, j.unspared = "", troubles
+	d, err := j.recordedDoubts(ctx, j.files.Roster(), nil)
+	if err != nil {
+		return err
+	}
+	all, err := j.lostEveryone(ctx, pass.troubled)
+	if err != nil {
+		return err
+	}
+	segments, out := all.needed(d)
+	done := !all.Unlinked && !all.Uncopied && !all.hidden(out) && len(without(out, pass.troubled...)) == 0
+	if done {
+		all.spared.Segments = union(all.spared.Segments, segments)
+	}
+	if put := catalog.PutJSON(sparedKey, all.spared); string(put.Value()) != string(all.stored.Value) {
+		err = j.versions.Commit(ctx, []catalog.Cond{all.stored.Same()}, put)
+	}
+	if done && err == nil {
+		j.spared = troubles
+	}
+	return err
 }

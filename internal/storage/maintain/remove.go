@@ -47,7 +47,7 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 	if err != nil || len(work) > 0 {
 		return false, err
 	}
-	if spared, _, err := k.lostSpares(ctx, d, node); !spared {
+	if spared, err := k.lostSpares(ctx, d, node); !spared {
 		return false, err
 	}
 	// No node can report the files that it lacks, or has in no group. Those versions are marked as hurt, unless the loss is too recent for that.

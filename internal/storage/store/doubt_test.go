@@ -262,7 +262,10 @@ func TestDisksThatHaveBeenRebuiltAreNoDoubt(t *testing.T) {
 	c.awaitLost(3)
 	c.eventually(c.healthy)
 
-	c.awaitCensus(`"lost"`, `"failed"`)
+	c.eventually(func() error { // both losses are on record
+		e, err := c.stores[0].Catalog.Get(c.ctx, "table/census")
+		return errors.Join(err, errIf(!strings.Contains(string(e.Value), `"lost"`) || !strings.Contains(string(e.Value), `"failed"`)))
+	})
 	for node := range c.stores {
 		c.halt(node) // so that no census follows
 	}
@@ -375,13 +378,4 @@ func TestAnAppendKeepsTheMarkOfTheVersionThatItContinues(t *testing.T) {
 			t.Errorf("marked first is %t, and the risk is %+v", markedFirst, risk)
 		}
 	}
-}
-
-// awaitCensus waits until the census has some kinds of loss on record as rebuilt.
-func (c *cluster) awaitCensus(kinds ...string) {
-	c.t.Helper()
-	c.eventually(func() error {
-		e, err := c.stores[0].Catalog.Get(c.ctx, "table/census")
-		return errors.Join(err, errIf(slices.ContainsFunc(kinds, func(kind string) bool { return !strings.Contains(string(e.Value), kind) })))
-	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -230,6 +231,55 @@ func TestTwoNodesThatWentTogetherAreNotRemovedWithAllOfAVersionInLostAndFound(t 
 	c.start(pair[1].Node)
 	c.run(pair[1].Node).drainAndRemove(pair[0].Node)
 	c.comesBack("x", small(1))
+}
+
+func TestDisksThatLostAndFoundDoesWithoutStaySoAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backup()
+	c.paired("x", small(1))
+	c.acceptLoss(backup)
+	for _, id := range []int{2, 4} {
+		c.disks[id].Intercept(func(string) error { return syscall.EIO })
+		c.eventually(func() error { return errors.Join(errIf(!c.stores[0].Files.Roster().Failed[id]), c.healthy()) })
+	}
+	for node := range c.stores {
+		c.halt(node)
+	}
+	for node := range c.stores {
+		c.boot(node)
+	}
+	c.run().awaitStarts()
+	c.eventually(c.healthy)
+	c.stop(4)
+	c.drainAndRemove(4)
+}
+
+func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired})
+	c.chores()
+	files, out := c.onDisk(), new(atomic.Bool)
+	out.Store(true)
+	for _, id := range []int{2, 6} { // which might have an append to x
+		c.disks[id].Intercept(func(string) error {
+			if out.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})
+	}
+	c.run(c.restoreWithLoss(c.backup())...)
+	c.purge("x")
+	time.Sleep(100 * testPace)
+	for file := range files {
+		if _, err := c.disks[file.Segment].Size(file.File.String()); errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("%v has been deleted", file)
+		}
+	}
+	out.Store(false)
+	c.eventually(c.emptied)
 }
 
 func TestHealthIsNotClearWhileLostAndFoundLacksACopy(t *testing.T) {
