@@ -99,7 +99,7 @@ A model that had written none of them read every change to a test, checker or ha
 
 | Tests | Verdict |
 |---|---|
-| `TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt` | **Weaker**. It still fails without its fix, but its wait for the census hides a cost of [a later one](bugs/remove-retired-both-holders-of-lost-and-found.md). Without the wait, or with one for a clear status instead, the node was not drained in a minute. So a node that is lost between a clear status and the census needs `--accept-loss`, though nothing is lost. **Mended** as the checker proposed: status waits for the census, and the test for status. |
+| `TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt` | **Weaker**. It still fails without its fix, but its wait for the census hides a cost of [a later one](bugs/remove-retired-both-holders-of-lost-and-found.md). Without the wait, or with one for a clear status instead, the node was not drained in a minute. So a node that is lost between a clear status and the census needs `--accept-loss`, though nothing is lost. **Mended** as the checker proposed: status waits for the record, and the test for status. |
 | `TestAsyncpgPassesOverAPausedNode` | **Weaker**: it allows 60 s, where it allowed 8. With a port that resets after 42 s, it and the port's own test passed. It passes with 8 s, which is **put back**. |
 | `TestDropsTooLargeForOneTransactionAreAllOrNone` | **Weaker** in one way: its node fails after each commit of a drop, and no longer of a purge. With a purge, its checks of the janitor pass. Otherwise it is stricter. The purge is **put back**. |
 | The other tests of large drops | As strict. The old test of gifts, run again, fails only on its count of plans, since a drop first tries one transaction. Readers are checked at every revision. |

@@ -8,8 +8,10 @@
 
 **Fix.** Each node walks the top pages in its `lost+found`, and has the files of other owners linked into `lost+found` too (`maintain/lostshares.go`). After a restore no collector deletes anything until all nodes but one have done so. A `lost+found` from before is mended at the next start.
 
-**Cost.** A new call and a key. With two nodes out after a restore, no room is freed until one returns or is removed. A base that is dropped keeps its room until `lost+found` is deleted.
+**What failed.** At first only nodes that were down counted as out. Another model tester hid the top page on two unmounted disks, and lost the append.
 
-**Test.** `TestAnAppendInLostAndFoundOutlastsTheVersionThatItShares`.
+**Cost.** A new call and a key. With two nodes or their disks out after a restore, no room is freed until one returns, or is replaced or removed. A base that is dropped keeps its room until `lost+found` is deleted.
+
+**Test.** `TestAnAppendInLostAndFoundOutlastsTheVersionThatItShares` and `TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut`.
 
 **Rejected.** Ending the rebalance at the restore leaves every other mover. A hold in the catalog would have to be released when an operator deletes the directories, which nothing sees.

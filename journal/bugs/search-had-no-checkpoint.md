@@ -6,8 +6,10 @@
 
 **Cause.** A job was cut only if it saved less than it read and stored. Each DM has an edge series of its own, whatever the signal's length.
 
-**Fix.** If no cut fits that, it may also save 16 MiB for each second of a core's arithmetic.
+**Fix.** If no cut fits that, it may also save 16 MiB for each second of a core's arithmetic, in up to an eighth of the free disk.
+
+**What failed.** At first the free disk was no bound. Another model tester showed that a search with 4 MiB of results then filled small disks with 0.7 GB, and hung.
 
 **Cost.** Such a job writes two copies of its edge series. Other jobs are cut as before.
 
-**Test.** `TestALongSearchOfAShortSignalIsCutIntoSections`.
+**Test.** `TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom`.

@@ -52,7 +52,7 @@ func TestSectionsGiveTheWholeProgramsBytes(t *testing.T) {
 					streamed = append(streamed, pass)
 				}
 			}
-			for _, shape.Passes = range [][]flow.Pass{each, streamed, flow.Passes(program, 4)} {
+			for _, shape.Passes = range [][]flow.Pass{each, streamed, flow.Passes(program, 4, 0)} {
 				if shape.Passes == nil {
 					continue
 				}

@@ -109,7 +109,7 @@ func TestAnHourStaysSmall(t *testing.T) {
 	if survey := p.Stages()[0]; survey.Memory > 16<<20 || survey.KeepBytes > 1<<30 {
 		t.Errorf("the survey is %+v", survey)
 	}
-	shape.Passes = flow.Passes(p, 60)
+	shape.Passes = flow.Passes(p, 60, 0)
 	for _, number := range []int{0, flow.Sections(shape.Passes) / 2} {
 		for _, stage := range flow.NewSection(p, shape, number).Stages() {
 			if stage.Tasks > flow.MostSectionTasks || stage.Memory > shape.TaskMemory {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -67,7 +68,7 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 		shape := flow.Shape{Tasks: 512, TaskMemory: 256 << 20}
 		whole, err := problem.Program(method.Subbands, shape)
 		c.must(err)
-		shape.Passes = flow.Passes(whole, 10)
+		shape.Passes = flow.Passes(whole, 10, 0)
 		for section := range flow.Sections(shape.Passes) {
 			w, err := problem.Work(ctx, whole, shape, section)
 			c.must(err)
@@ -90,7 +91,7 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 	}
 }
 
-func TestALongSearchOfAShortSignalIsCutIntoSections(t *testing.T) {
+func TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom(t *testing.T) {
 	c, ctx := newCluster(t, 2, 1<<30), t.Context()
 	c.repeatRaw("short", 128)
 	request := c.longRequest()
@@ -102,9 +103,12 @@ func TestALongSearchOfAShortSignalIsCutIntoSections(t *testing.T) {
 	c.must(err)
 	problem, err := worker.NewProblem(ctx, request.Args, inputs)
 	c.must(err)
-	whole, err := problem.Program(method.Subbands, flow.Shape{Tasks: 16, TaskMemory: 128 << 20})
-	c.must(err)
-	if passes := flow.Passes(whole, 10); flow.Sections(passes) < 10 {
-		t.Errorf("the passes are %v, of stages %+v", passes, whole.Stages())
+	choice := plan.Choice{Method: method.Subbands, Shape: flow.Shape{Tasks: 16, TaskMemory: 128 << 20}}
+	choice.Seconds = 10 * plan.UsualCheckpoint
+	if passes := cutSections(choice, problem, 0, 100<<30); flow.Sections(passes) < 10 {
+		t.Errorf("with room, the passes are %v", passes)
+	}
+	if passes := cutSections(choice, problem, 0, 300<<20); passes != nil {
+		t.Errorf("its 100 MB of edge series would take most of the disks, in passes %v", passes)
 	}
 }

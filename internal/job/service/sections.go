@@ -64,8 +64,8 @@ type shareProofs struct {
 }
 
 // cutSections returns the passes of a plan that is long enough to have any. A transpose has
-// none, since it would have to save the whole signal after each stage.
-func cutSections(c plan.Choice, problem *worker.Problem, every float64) []flow.Pass {
+// none, since it would have to save the whole signal after each stage. diskFree is the cluster's.
+func cutSections(c plan.Choice, problem *worker.Problem, every float64, diskFree int64) []flow.Pass {
 	sections, tasks := int(min((c.Seconds-c.MoveSeconds)/cmp.Or(every, plan.UsualCheckpoint), mostSections)), 0
 	for _, stage := range c.Stages {
 		tasks += stage.Tasks / stage.Copies()
@@ -77,7 +77,8 @@ func cutSections(c plan.Choice, problem *worker.Problem, every float64) []flow.P
 	if err != nil {
 		return nil // the driver will meet the same error
 	}
-	return flow.Passes(program, sections)
+	const share = 16 // two copies then leave room for ingests, and for other such jobs
+	return flow.Passes(program, sections, diskFree/share)
 }
 
 // fingerprint returns a checkpoint's Program.
