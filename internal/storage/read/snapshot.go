@@ -59,7 +59,7 @@ type layout struct {
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, Lineages: v.Lineages(), Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch}
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, v.Sources}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
 	return snap
 }
@@ -123,6 +123,8 @@ type Handle struct {
 	Ref   signal.Ref     `json:"ref"`
 	Root  manifest.Child `json:"root,omitzero"`
 	Epoch int64          `json:"epoch,omitempty"`
+	// Sources are the record's. An upgrade may have traced more than the top page has.
+	Sources []string `json:"sources,omitempty"`
 }
 
 // Handle returns the snapshot's handle.
@@ -156,7 +158,9 @@ func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error
 	if err != nil {
 		return nil, err
 	}
-	record.Root = h.Root
+	if record.Root = h.Root; h.Sources != nil {
+		record.Sources = h.Sources
+	}
 	return &version.Version{Record: *record, Groups: groups}, nil
 }
 

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -74,6 +75,15 @@ func (u *Upgrader) oldVersions(ctx context.Context) (oldVersions, error) {
 			}
 		}
 		return nil
+	})
+}
+
+// retaken reports whether a recording began under a name after a version, which was therefore another signal's.
+// Every signal of format 1 has its name for a lineage, so those earlier ones need others.
+func (old oldVersions) retaken(after signal.Ref) bool {
+	return slices.ContainsFunc(old.byName[after.Name], func(r *version.Record) bool {
+		// A version that only accepts a loss has no source.
+		return r.Version > after.Version && r.Lineage == "" && r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != ""
 	})
 }
 

@@ -49,6 +49,22 @@ func (t *tracing) add(lineages ...string) {
 	}
 }
 
+// addVersion adds the lineage of a version that may have gone. If its name was taken again, nothing shows which version
+// its signal began with: the name's first stands for all those signals, and its own number for itself.
+func (t *tracing) addVersion(old oldVersions, ref signal.Ref) {
+	if old.retaken(ref) {
+		t.add(signal.Ref{Name: ref.Name, Version: 1}.String(), ref.String())
+	} else {
+		t.add(ref.Name)
+	}
+}
+
+// addAnyOf adds the lineages of all the signals that have had a name.
+func (t *tracing) addAnyOf(old oldVersions, name string) {
+	t.add(name)
+	t.addVersion(old, signal.Ref{Name: name, Version: 1})
+}
+
 // inputs follows those of a result of format 1.
 func (t *tracing) inputs(ctx context.Context, r *version.Record) error {
 	if r.Made == nil {
@@ -82,13 +98,18 @@ func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Reco
 	if t.seen[ref] = true; ref.Version == 0 {
 		return t.followName(ctx, ref.Name, heir)
 	}
-	t.add(ref.Name)
 	if v, err := t.versions.LoadOld(ctx, ref); err == nil && v.Lineage == "" {
+		t.add(ref.Name)
 		t.add(v.Sources...)
 		return t.inputs(ctx, &v.Record)
 	} else if !errors.Is(err, errs.NotFound) {
 		return err
 	}
+	old, err := t.oldVersions(ctx)
+	if err != nil {
+		return err
+	}
+	t.addVersion(old, ref)
 	made, err := t.madeByJobs(ctx)
 	if err != nil {
 		return err
@@ -100,11 +121,11 @@ func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Reco
 
 // followName is follow for a job's request, which need not say which version it took.
 func (t *tracing) followName(ctx context.Context, name string, heir *version.Record) error {
-	t.add(name)
 	old, err := t.oldVersions(ctx)
 	if err != nil {
 		return err
 	}
+	t.addAnyOf(old, name)
 	made, err := t.madeByJobs(ctx)
 	if err != nil {
 		return err
@@ -141,15 +162,18 @@ func (t *tracing) hasRecordingOf(ctx context.Context, heir *version.Record) (boo
 
 // suspect adds all that a version may have been made from, when it has gone without a trace.
 func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Record) error {
-	if t.add(namedAfter(gone.Name)...); heir == nil {
+	old, err := t.oldVersions(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range namedAfter(gone.Name) {
+		t.addAnyOf(old, name)
+	}
+	if heir == nil {
 		return nil
 	}
 	// An earlier tracing may have reached the recording before the chain was cut.
 	if done, err := t.hasRecordingOf(ctx, heir); err != nil || done {
-		return err
-	}
-	old, err := t.oldVersions(ctx)
-	if err != nil {
 		return err
 	}
 	suspects := old.undetected
@@ -168,7 +192,7 @@ func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Re
 		}
 		// What is behind it is either a suspect too, or has gone, and is known only by name.
 		if t.add(r.Sources...); r.Made != nil {
-			t.add(r.Made.Input.Name)
+			t.addVersion(old, r.Made.Input)
 		}
 	}
 	return nil

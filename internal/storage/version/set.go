@@ -162,7 +162,7 @@ func (t *setting) choose(ctx context.Context) (err error) {
 		return err
 	}
 	if t.subject == nil {
-		return t.chooseGone()
+		return t.chooseGone(ctx)
 	}
 	if t.changesName() {
 		t.subject.Owner = t.head.Owner
@@ -196,14 +196,13 @@ func (t *setting) changesName() bool {
 }
 
 // chooseGone is choose when no record is left of the version that was named.
-func (t *setting) chooseGone() error {
+func (t *setting) chooseGone(ctx context.Context) error {
 	if t.head.Last < max(1, t.ref.Version) {
 		return NotFound(t.ref)
 	}
-	// Unless the version is of the name's last lineage, it can only be taken for the first of its own.
-	lineage := cmp.Or(t.head.Lineage, t.ref.Name)
-	if first, _ := signal.ParseRef(lineage); t.ref.Version != 0 && (first.Name != t.ref.Name || t.ref.Version < first.Version || t.ref.Version <= t.head.Returned) {
-		lineage = t.ref.String()
+	lineage, err := t.lineageOfGone(ctx)
+	if err != nil {
+		return err
 	}
 	logged := t.embargoes.present(lineage, nil)
 	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Name: t.ref.Name, Owner: logged.Owner}}

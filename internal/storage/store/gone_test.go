@@ -1,0 +1,103 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// reuse deletes a signal, and stores another under its name.
+func (c *cluster) reuse(name string) {
+	c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
+	c.chores()
+	c.ingest(name, tiny(9), api.Distribution{})
+}
+
+func (c *cluster) setProject(who api.Caller, ref, project string) error {
+	return c.set(who, api.SetRequest{Signal: ref, Project: &project})
+}
+
+func TestSetOnADeletedAppendReachesItsResultsOrIsRefused(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 2).withProjects(), newSource(1, signal.Int8, 1, 30)
+	for i := range int64(3) {
+		part := whole.part(10*i, 10*i+10)
+		r := part.request("scan", api.Distribution{})
+		r.Append = i > 0
+		c.send(part, r)
+	}
+	c.derive("result", "scan@2")
+	v, err := c.stores[0].Resolve(c.ctx, "result")
+	c.must(err)
+	v.Made = &api.Provenance{Input: signal.Ref{Name: "scan", Version: 2}}
+	c.commit(v.Put())
+	c.reuse("scan")
+
+	c.refused(errs.NotFound, c.setProject(root, "scan@3", "ann"))
+	c.must(c.setProject(root, "scan@2", "ann"))
+	c.expectReaders(eve, map[string]bool{"result": false, "scan": true})
+	c.must(c.setProject(root, "scan@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"result": true})
+}
+
+func TestSetReachesADeletedRecordingOfFormat1WhoseNameIsTaken(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
+	c.storeOld("scan", src, 1)
+	c.storeOldResult("result", src, "scan")
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.reuse("scan")
+	for _, project := range []string{"ann", api.NoProject} {
+		c.must(c.setProject(root, "scan@1", project))
+		c.expectReaders(eve, map[string]bool{"result": project == api.NoProject, "scan": true})
+	}
+}
+
+// withOldSuccessor has, in format 1, a result of scan@1, which has been deleted, and scan@2, whose own ingest began at sample base.
+func withOldSuccessor(t *testing.T, base int64) *cluster {
+	c := newCluster(t, 2).withProjects()
+	c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
+	w := c.oldWriter(observed("B0531", 1400, 99))
+	c.commit(w.version("scan", 2, base, []replica.Piece{w.piece(0)}, false)...)
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	return c
+}
+
+func TestRecordingsOfFormat1ThatHadANameInTurnHaveAnEmbargoEach(t *testing.T) {
+	t.Parallel()
+	c := withOldSuccessor(t, 0)
+	c.must(c.setProject(ann, "scan", "bob"))
+	c.expectReaders(eve, map[string]bool{"result": true, "scan": false})
+	c.must(c.setProject(root, "scan@1", "ann"))
+	c.must(c.setProject(ann, "scan", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"result": false, "scan": true})
+	c.must(c.setProject(ann, "scan", "bob"))
+	c.must(c.setProject(root, "scan@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"result": true, "scan": false})
+}
+
+func TestADeletedVersionOfFormat1IsNotTakenForTheAppendAfterIt(t *testing.T) {
+	t.Parallel()
+	c := withOldSuccessor(t, 500)
+	c.must(c.setProject(ann, "scan", "bob"))
+	c.refused(errs.Invalid, c.setProject(root, "scan@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"result": false, "scan": false})
+}
+
+func TestAJobInheritsTheSourcesThatWereTracedAfterItsInputWasWritten(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.commit(catalog.PutJSON("table/name/raw", version.Head{Owner: ann.Name, Last: 1}))
+	c.derive("traced")
+	v, err := c.stores[0].Resolve(c.ctx, "traced")
+	c.must(err)
+	v.Sources = []string{"raw"} // which its top page lacks
+	c.commit(v.Put())
+	c.derive("heir", "traced")
+	c.expectBound("heir", map[string]bool{"raw": true})
+}
