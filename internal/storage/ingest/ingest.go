@@ -110,10 +110,22 @@ func checkProcessing(m signal.Meta) error {
 	return nil
 }
 
+// takeAccess keeps the embargo that an exported file's header names, unless two nodes' clocks have passed its date.
+func (in *Ingester) takeAccess(ctx context.Context, r *api.IngestRequest) error {
+	if r.Meta.Header[api.ProjectKey] == "" {
+		return nil
+	}
+	reached, _, err := in.versions.Clock.Bounds(ctx)
+	if err != nil {
+		return err
+	}
+	return r.TakeAccess(reached)
+}
+
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
-	if err := r.TakeAccess(in.versions.Clock.Now()); err != nil {
+	if err := in.takeAccess(ctx, &r); err != nil {
 		return api.Ingest{}, err
 	}
 	if err := cmp.Or(checkIngest(r, maxHeaderBytes), format.TakeDedispersion(&r.Meta)); err != nil {
