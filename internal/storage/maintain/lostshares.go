@@ -63,16 +63,18 @@ func (l *lostLinker) link(ctx context.Context, top replica.Piece, entered map[se
 	if err != nil || src.Ingest == nil || !src.Open && l.hasWhole(ctx, src.Signal) {
 		return err
 	}
+	owner := top.Copies[0].File.Owner
 	enter := func(c *manifest.Child) bool {
 		name := c.File.Copies[0].File
-		defer func() { entered[name] = true }()
-		return !entered[name]
+		first := !entered[name]
+		entered[name] = !first || name.Owner != owner // the files of its own pages are passed over here, and another may share them
+		return first
 	}
 	for pieces, unread := range manifest.Chunks(src.page.Files(l.openAnywhere(ctx, src.groups), enter), version.Chunk) {
 		var shared []sought
 		for _, p := range pieces {
 			for _, c := range p.Copies {
-				if c.File.Owner != top.Copies[0].File.Owner {
+				if c.File.Owner != owner {
 					shared = append(shared, sought{c.File, p.Size})
 				}
 			}
