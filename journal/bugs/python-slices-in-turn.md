@@ -6,5 +6,7 @@
 - **Cause.** A first slice keeps only the DM, but an appended one brought its signal's whole description. Any dask slice with all channels passed for a stretch of time.
   `blocks` and `vindex` were not among the dask steps known to select.
 - **Fix.** Only what both signals state is compared. A dask slice is run on a stand-in that gives each sample's place, which shows whether it is a stretch.
-- **Cost.** A default is not told from the same value given on purpose. So a slice of a spectrum can follow voltages of its band, though a whole one can't.
-- **Tests.** `test_slices_are_stored_in_turn_whatever_the_first_was_not_given`, its neighbours, and `test_lazy_samples_keep_their_dm`.
+- **What failed.** At first a default kind or rate was never compared. Another model tester then appended oversampled voltages, and a spectrum, to ordinary ones with no error.
+  A signal that has a band states its kind and rate.
+- **Cost.** If a first slice was given a band but not its signal's kind or rate, the next is refused until it is given the first one's.
+- **Tests.** `test_slices_are_stored_in_turn_whatever_the_first_was_not_given`, `test_a_band_implies_the_kind_and_rate_of_what_is_appended`, and `test_lazy_samples_keep_their_dm`.

@@ -7,6 +7,7 @@ import pickle
 import re
 import subprocess
 import sys
+import time
 
 import astropy.units as u
 import dask.array
@@ -15,6 +16,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import chirpdb
+from chirpdb import private
 
 BAND = {"freq_mhz": 1400, "bw_mhz": 16, "start": "2025-01-01T00:00:00"}
 
@@ -335,7 +337,7 @@ IN_TURN = {
     "header": (BAND | {"header": {"SOURCE": "B1937+21", "RA": "19:39:38", "DEC": "21:34:59"}}, BAND),
     "band_left_out": (BAND, {}),
     "band_added": ({}, BAND),
-    "kind_and_rate_left_out": (POWER, BAND),
+    "all_left_out": (POWER, {}),
     "kind_and_rate_added": ({}, POWER),
 }
 
@@ -360,6 +362,28 @@ def test_a_stretch_that_contradicts_the_signal_is_not_appended(db, name, noise):
     voltages = db.ingest(f"{name}.voltages", noise(64), **BAND)
     with pytest.raises(chirpdb.Invalid, match="kind"):
         db.ingest(voltages.name, db.fft(voltages).result[...], append=True)
+
+
+@pytest.mark.parametrize(
+    ("other", "why"), [({"sample_rate_hz": 16e6 * 32 / 27}, "rate"), ({"kind": "spectrum"}, "kind")]
+)
+def test_a_band_implies_the_kind_and_rate_of_what_is_appended(db, name, noise, other, why):
+    plain, unusual = db.ingest(name, noise(64), **BAND), db.ingest(f"{name}.other", noise(64, seed=2), **BAND | other)
+    for signal, samples in (plain, unusual[:8]), (unusual, plain[:8]):
+        with pytest.raises(chirpdb.Invalid, match=why):
+            db.ingest(signal.name, samples, append=True)
+    relabelled = db.ingest(name, unusual[:8], append=True, kind=plain.kind, sample_rate_hz=plain.sample_rate_hz)
+    assert_array_equal(relabelled[64:], unusual[:8])
+
+
+def test_an_embargo_ends_at_midnight_utc_in_every_time_zone(monkeypatch):
+    try:
+        monkeypatch.setenv("TZ", "AEDT-11")
+        time.tzset()
+        assert private.Embargo("p", "1970-01-02").end == private.Embargo("p", "1970-01-02T00:00:00Z").end == 86400
+    finally:
+        monkeypatch.undo()
+        time.tzset()
 
 
 def test_weights_do_not_pass_for_their_signal(db, name, noise):

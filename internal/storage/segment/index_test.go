@@ -199,6 +199,16 @@ func TestLastRoomGoesToIngestAndThenToTheCatalog(t *testing.T) {
 	}
 }
 
+func TestTheCatalogsRoomDoesNotCountAsFree(t *testing.T) {
+	disk := &sized{Disk: segmenttest.NewDisk()}
+	disk.free.Store(50e9)
+	s := open(disk)
+	s.HostCatalog(true, 0)
+	if s.Probe(); s.Status().Free != 45e9 {
+		t.Errorf("%d bytes are free", s.Status().Free)
+	}
+}
+
 // BenchmarkLargeSegment times a start, and then each query, with labelled files that are links to one.
 func BenchmarkLargeSegment(b *testing.B) {
 	for _, files := range []uint64{17_000, 170_000, 1_700_000} {

@@ -24,7 +24,7 @@ const (
 
 // space is what was last seen of a disk's room.
 type space struct {
-	free           int64
+	free           int64 // but for what is left to the catalog
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
 	refused  bool
@@ -60,11 +60,11 @@ func (s *Segment) roomFor(c Class, size int64) error {
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
 	capacity, reserve := min(free+s.totals.all.Bytes, total), min(total/reserveShare, maxReserve)
-	room := free - reserve
 	if s.space.catalog {
-		room -= min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)
+		free -= min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)
 	}
-	s.space.free, s.space.full, s.space.reserved = free, room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
+	room := free - reserve
+	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
 	if c != Essential && (s.space.full || size > room+reserve/2) {
 		return s.errFull()
 	}

@@ -150,9 +150,13 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
 
 
 def _stated(info: dict[str, Any]) -> dict[str, Any]:
-    """Return those of a signal's kind, band, rate and bins that are not an array's defaults."""
-    rate = _default_rate(info["bw_mhz"], info["nchan"], info["coding"]["complex"])
-    defaults = {"kind": "voltage", "freq_mhz": 0, "bw_mhz": 0, "sample_rate_hz": rate, "bins": 0}
+    """Return those of a signal's kind, band, rate and bins that are not an array's defaults.
+
+    Whoever gave it a band has also accepted the kind and rate that go with one.
+    """
+    defaults = {"kind": "voltage", "freq_mhz": 0, "bw_mhz": 0, "sample_rate_hz": 1, "bins": 0}
+    if info["bw_mhz"]:
+        defaults |= {"kind": None, "sample_rate_hz": None}
     return {key: info[key] for key, default in defaults.items() if info.get(key, default) != default}
 
 

@@ -14,7 +14,7 @@ import shutil
 import tempfile
 from collections.abc import Iterable
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import parse_qsl, urlencode
@@ -32,7 +32,10 @@ class Embargo(NamedTuple):
 
     @property
     def end(self) -> float:
-        return math.inf if self.public_from == "never" else datetime.fromisoformat(self.public_from).timestamp()
+        if self.public_from == "never":
+            return math.inf
+        end = datetime.fromisoformat(self.public_from)
+        return end.replace(tzinfo=end.tzinfo or UTC).timestamp()
 
 
 # Those that this process knows of, even if the directory is cleared away.
