@@ -112,8 +112,9 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	if source.empty {
 		return SignalInfo{}, errs.Invalid.Errorf("there are no samples to store as %s: give some, and their number in Meta.Samples", name)
 	}
+	remedy := "ingest it again to resume, close it, or drop it"
 	if source.Fingerprint == "" {
-		source.Fingerprint = rand.Text()
+		source.Fingerprint, remedy = rand.Text(), "this source can't be resumed: close it to keep them, or drop it"
 	}
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
@@ -152,7 +153,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	}
 	samples, err := in.sendAll(ctx)
 	if err != nil {
-		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (ingest it again to resume, close it, or drop it): %w", begun.Ref, err)
+		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (%s): %w", begun.Ref, remedy, err)
 	}
 	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: begun.Ref, Samples: samples}))
 }

@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"fmt"
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -32,5 +35,19 @@ func TestAnIngestRefusesAFoldOrDedispersionThatCannotBe(t *testing.T) {
 		change(&source.Meta)
 		expect(t, second(c.Ingest(t.Context(), name, source, client.IngestOptions{})), client.ErrInvalid)
 		expect(t, second(c.Info(t.Context(), name)), client.ErrNotFound)
+	}
+}
+
+func TestOnlyASourceThatCanBeResumedIsOfferedThat(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3, 1).Client()
+	for name, fingerprint := range map[string]string{"file": "its content", "pipe": ""} {
+		source := newNoise(1000, 1).source()
+		source.Fingerprint = fingerprint
+		source.Read = func([]byte, int64, int64) (int64, []client.Gap, error) { return 0, nil, io.ErrClosedPipe }
+		said := fmt.Sprint(second(c.Ingest(t.Context(), name, source, client.IngestOptions{})))
+		if !strings.Contains(said, "left open") || strings.Contains(said, "again to resume") != (name == "file") {
+			t.Errorf("the %s ended with: %s", name, said)
+		}
 	}
 }

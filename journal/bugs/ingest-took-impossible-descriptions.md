@@ -5,4 +5,4 @@
 - **Cause.** Nothing checked `bins` or `dedispersed`, and exports took a filterbank's coding for granted.
 - **Fix.** An ingest checks both. For what is stored already, a dump leaves negative bins out, only a profile's bins round a selection, and those plots and exports are refused with the cause.
 - **Cost.** A program must give `dedispersed` its `constant`. Absurd but finite frequencies, rates and DMs are still stored, since they broke nothing.
-- **Test.** `TestAnIngestRefusesAFoldOrDedispersionThatCannotBe` and `TestPowerThatNoJobCouldHaveMadeIsNotExportedAsSuch`. The dump of stored negative bins, the plot's refusal and the selection have none.
+- **Test.** `TestAnIngestRefusesAFoldOrDedispersionThatCannotBe` and `TestPowerThatNoJobCouldHaveMadeIsNotExportedAsSuch`. For what is stored already: `TestASignalThatWasStoredWithNegativeBinsCanBeDumped`, `TestAProfileWithNoBinsIsRefused` and `TestOnlyAProfilesBinsRoundASelection`.

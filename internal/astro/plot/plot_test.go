@@ -175,6 +175,14 @@ func TestAProfileIsDrawnFromTheRangeAskedFor(t *testing.T) {
 	}
 }
 
+func TestAProfileWithNoBinsIsRefused(t *testing.T) {
+	m := voltages(32, 1, 16)
+	m.Kind, m.Coding = signal.Profile, signal.Float32
+	if _, err := Profile(t.Context(), formula(m, func(int, int64) complex128 { return 1 })); !errors.Is(err, errs.Invalid) {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}
+
 func TestAHugeSignalIsNotFetchedWhole(t *testing.T) {
 	m := voltages(1<<40, 4096, 400)
 	m.Coding = signal.Int8

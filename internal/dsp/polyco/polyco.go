@@ -120,6 +120,9 @@ func newParser(text, kind, wanted string) (*parser, error) {
 	if len(text) > MaxBytes {
 		return nil, errs.Invalid.Errorf("the %s has %d bytes and the limit is %d: keep only what covers the observation", kind, len(text), MaxBytes)
 	}
+	if body := strings.TrimSpace(text); strings.Contains(body, "\r") && !strings.Contains(body, "\n") {
+		return nil, errs.Invalid.Errorf("the lines of the %s end in carriage returns alone, so it reads as one line: convert it, as with tr '\\r' '\\n'", kind)
+	}
 	return &parser{kind: kind, wanted: wanted, lines: strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n")}, nil
 }
 

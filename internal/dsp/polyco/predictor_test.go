@@ -78,6 +78,14 @@ func TestEphemerides(t *testing.T) {
 	}
 }
 
+func TestLinesThatEndInCarriageReturnsAreRefusedAsSuch(t *testing.T) {
+	for _, text := range []string{"PSRJ J0900-4500\rF0 1\rDM 2\r", "F0 1\rDM 2\r\n"} {
+		if _, err := ParseEphemeris(text); !errors.Is(err, errs.Invalid) || !strings.Contains(fmt.Sprint(err), "carriage returns") {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
 func TestRequestsNameOneSiteThatTempo2Knows(t *testing.T) {
 	at := signal.FromMJD(60000, 0)
 	for site, want := range map[string]string{"Murriyang": "parkes ", "jbroach": "jbroach ", "k": "fast ", "DE601": "DE601 ", "": "", "x 1 2": "", "-f": ""} {

@@ -23,3 +23,12 @@ func TestANarrowBandsGapsAreExact(t *testing.T) {
 		t.Errorf("at nine tenths of the rate the gaps are %+v: %v", got, err)
 	}
 }
+
+func TestOnlyAProfilesBinsRoundASelection(t *testing.T) {
+	for kind, want := range map[signal.Kind][2]int64{signal.Voltage: {10, 13}, signal.Profile: {8, 16}} {
+		m := signal.Meta{Kind: kind, Samples: 64, Rate: 1, Bins: 8}
+		if from, to, err := (Selection{From: "10", Duration: 3}).Samples(m); err != nil || [2]int64{from, to} != want {
+			t.Errorf("of a %s, got %d to %d and %v, want %v", kind, from, to, err, want)
+		}
+	}
+}

@@ -36,6 +36,16 @@ func unloadable(snapshot *read.Snapshot, cause error) error {
 	return errs.Internal.Errorf("a dump of %s could not be loaded again: %s", snapshot.Ref(), cause.Error())
 }
 
+// headOf returns the head of a version's dump, or why a load would refuse it.
+func headOf(snapshot *read.Snapshot, cluster string) (dump.Head, error) {
+	head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, Lineages: snapshot.Lineages, Cluster: cluster, Release: api.Release}
+	head.Signal.Bins = max(0, head.Signal.Bins) // earlier releases took any number
+	if in := snapshot.Ingest; in != nil {
+		head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}
+	}
+	return head, ingest.CheckHead(head, snapshot.Name)
+}
+
 // listDump gives the head of a dump, and says where to cut the rest.
 func (s *services) listDump(c *call) (any, error) {
 	snapshot, at, err := s.dumped(c)
@@ -44,12 +54,8 @@ func (s *services) listDump(c *call) (any, error) {
 	}
 	page := api.DumpParts{Ref: snapshot.Ref(), Ends: []int64{}, Bytes: snapshot.Bytes}
 	if at == 0 {
-		head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, Lineages: snapshot.Lineages, Cluster: s.Cluster, Release: api.Release}
-		head.Signal.Bins = max(0, head.Signal.Bins) // earlier releases took any number
-		if in := snapshot.Ingest; in != nil {
-			head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}
-		}
-		if err := ingest.CheckHead(head, snapshot.Name); err != nil {
+		head, err := headOf(snapshot, s.Cluster)
+		if err != nil {
 			return nil, unloadable(snapshot, err)
 		}
 		text, err := head.Encode()
