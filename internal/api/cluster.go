@@ -147,6 +147,8 @@ type StorageHealth struct {
 	MayBeUnavailable bool `json:"may_be_unavailable,omitempty"`
 	// Unfinished names the loads and jobs that have saved rows with fewer than two copies within reach.
 	Unfinished []string `json:"unfinished,omitempty"`
+	// Unnoted names some of the open ingests that lack the note by which they would be found if the catalog were lost.
+	Unnoted []string `json:"unnoted,omitempty"`
 	// LostAndFound says that some files in lost+found may have fewer than two copies within reach.
 	LostAndFound bool `json:"lost_and_found,omitempty"`
 	// Converting says that versions of an earlier release have yet to be converted.

@@ -14,7 +14,8 @@ It finds the ingests by the nodes' unlabelled files. After its election and afte
 **Cost.** At each such event, a call to every node, and one small write for each open ingest that has changed or whose last full note lacks a copy. Old notes stay until the ingest closes. One walk of the records for each new janitor and each census.
 A new call between nodes. A resumed ingest's note lists its tail. Batches cost what they did.
 
-**Limit.** If the write fails, as when even the disks' reserve is gone, it is logged and tried again, and `cluster status` does not show it.
+**If the write fails,** as when even the disks' reserve is gone, it is tried again. At first only the log said so. The janitor lists up to 20 such ingests in `table/unnoted`, and `cluster status` names them (`TestHealthNamesAnOpenIngestWhoseNoteCannotBeWritten`).
+That costs a read of one key at each of its steps, and in each status. The rows still have two copies, so the all-clear is not withheld.
 
 **Not chosen.** Copying notes by name can't mend one that has lost both copies. Finding out which batches lack a note means reading every note, and the whole manifest.
 

@@ -43,6 +43,9 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if health.LostAndFound, err = k.lostInDoubt(ctx, d); err != nil {
 		return health, err
 	}
+	if health.Unnoted, err = k.unnoted(ctx); err != nil {
+		return health, err
+	}
 	health.Unfinished, err = k.unfinishedWith(ctx, true, func(_ replica.Piece, found []replica.Condition) bool {
 		return replica.ReadableCopies(found) < replica.Copies
 	})

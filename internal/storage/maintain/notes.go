@@ -1,8 +1,10 @@
 package maintain
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -21,6 +24,12 @@ import (
 // So whenever some may have been lost, the ingest is given one new note that stands in for them all.
 
 const unlabelledPath = "/node/maintain/unlabelled"
+
+// unnotedKey lists, for Health, up to maxUnnoted of the ingests whose notes could not be written. It is absent if there are none.
+const (
+	unnotedKey = "table/unnoted"
+	maxUnnoted = 20
+)
 
 // fullNote is the last such note that this node wrote for an ingest.
 type fullNote struct {
@@ -78,8 +87,41 @@ func (n *noteKeeper) step(ctx context.Context) error {
 		failure = cmp.Or(failure, err)
 		return err == nil
 	})
+	if err := n.listUnnoted(ctx); err != nil {
+		return err
+	}
 	n.triedTo.Store(starts) // even after a failure, or full disks would keep audits open
 	return failure
+}
+
+// listUnnoted makes unnotedKey say which ingests are still due.
+func (n *noteKeeper) listUnnoted(ctx context.Context) error {
+	listed, err := n.versions.Catalog.Get(ctx, unnotedKey)
+	if err != nil || listed.Rev == 0 && len(n.due) == 0 {
+		return err
+	} else if len(n.due) == 0 {
+		return n.versions.Commit(ctx, nil, catalog.Delete(unnotedKey))
+	}
+	var names []string
+	for ref := range n.due {
+		names = append(names, ref.String())
+	}
+	slices.Sort(names)
+	text, err := json.Marshal(names[:min(len(names), maxUnnoted)])
+	if err != nil || bytes.Equal(text, listed.Value) {
+		return err
+	}
+	return n.versions.Commit(ctx, nil, catalog.Put(unnotedKey, text))
+}
+
+// unnoted returns what unnotedKey lists.
+func (k *Keeper) unnoted(ctx context.Context) (names []string, _ error) {
+	listed, err := k.versions.Catalog.Get(ctx, unnotedKey)
+	if err != nil || listed.Rev == 0 {
+		return nil, err
+	}
+	err = json.Unmarshal(listed.Value, &names)
+	return names, err
 }
 
 // renewNotes leaves every open ingest with a note that does not depend on a node that is draining.

@@ -3,6 +3,9 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -138,4 +141,31 @@ func TestASoundNoteIsNotRenewed(t *testing.T) {
 	if c.must(drained()); len(c.notes()) != before {
 		t.Errorf("%d files of notes became %d", before, len(c.notes()))
 	}
+}
+
+func TestHealthNamesAnOpenIngestWhoseNoteCannotBeWritten(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	c.leaveOpen(src, src.request("x", api.Distribution{}), 0)
+	c.keepNotesOn()
+	var room atomic.Bool
+	for _, disk := range c.disks {
+		disk.Intercept(func(op string) error {
+			if op == "create" && !room.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	awaitUnnoted := func(want ...string) {
+		c.eventually(func() error {
+			health, err := c.stores[0].Health(c.ctx)
+			return cmp.Or(err, errIf(!slices.Equal(health.Unnoted, want)))
+		})
+	}
+	c.run()
+	awaitUnnoted("x@1")
+	room.Store(true)
+	awaitUnnoted()
+	c.must(errIf(len(c.notes()) == 0))
 }
