@@ -8,4 +8,5 @@
   The upgrade gives a result of an earlier holder of a name the lineages `NAME@1` and that of its input's number, if a later recording of that name is no append. If that is in doubt, `set` on the deleted version is refused while the later one remains. A job's handle carries the record's sources.
 - **Cost.** `set` on a deleted version of any but the name's last signal, or of one from 0.2.0, reads every record. A job's record repeats its inputs' sources.
 - **What can't be told apart.** Two signals of 0.2.0 with one name, if the later has lost its first version or is a result: they keep one embargo. A result that 73ec1df converted stays bound by the later recording as well, since a `set` may have relied on that.
+  These are a known issue, with tests in `mistaken_test.go` that are expected to fail.
 - **Tests.** `gone_test.go` in `internal/storage/store`.

@@ -36,6 +36,9 @@ func CheckHead(h dump.Head, name string) error {
 	return nil
 }
 
+// sharedLineagesRelease is the one that kept a copy in its original's lineage, so its dumps don't say which of them a result came from.
+const sharedLineagesRelease = "0.3.0.dev0"
+
 // BeginLoad reads the first two lines of a dump, and opens a load for its pieces. cluster is this one's ID.
 func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.LoadOptions, cluster string, body io.Reader) (api.Load, error) {
 	s := in.versions
@@ -71,6 +74,13 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 		h.Lineages = nil
 	} else if len(h.Lineages) > 0 {
 		h.Lineages[0] = version.OwnLineage(h.Signal.Name, h.Lineages[0])
+	}
+	if h.Release == sharedLineagesRelease && len(h.Lineages) > 0 {
+		copies, err := s.OlderCopiesBehind(ctx, h.Signal, h.Lineages)
+		if err != nil {
+			return api.Load{}, err
+		}
+		h.Lineages = append(h.Lineages, copies...)
 	}
 	if err := s.KeepPrivate(ctx, &v, h.Lineages, holder); err != nil {
 		return api.Load{}, err

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"testing"
 	"time"
@@ -97,6 +98,45 @@ func TestAChainThatAnEarlierReleaseLeftCutIsMended(t *testing.T) {
 	for _, name := range []string{"last", "heir"} {
 		c.expectBound(name, map[string]bool{"raw": true, "later": false})
 	}
+}
+
+func TestALaterResultFollowsTheRecordingOfAResponseWhoseChainIsCut(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	c.derive("filtered", "crab", "last")
+	c.derive("heir", "filtered")
+	crab := c.peek("crab")
+	// An earlier release gave them only what they inherited.
+	for name, input := range map[string]string{"filtered": "crab", "heir": "filtered"} {
+		v, err := c.stores[0].Resolve(c.ctx, name)
+		c.must(err)
+		v.Start, v.FreqMHz, v.Sources = crab.Start, crab.FreqMHz, []string{"crab", "last", "middle"}
+		if v.Made = (&api.Provenance{Input: c.peek(input).Ref(), RecordingStart: &crab.Start}); name == "filtered" {
+			v.Made.Response = c.peek("last").Ref()
+		}
+		c.commit(v.Put())
+	}
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	for _, name := range []string{"filtered", "heir"} {
+		c.expectBound(name, map[string]bool{"raw": true, "crab": true, "later": false})
+	}
+}
+
+func TestAResultWithManySuspectsCanBeAnInputAndBeLoaded(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	v, err := c.stores[0].Resolve(c.ctx, "last")
+	c.must(err)
+	for i := range 1500 {
+		v.Sources = append(v.Sources, fmt.Sprint("trial.", i))
+	}
+	c.commit(v.Put())
+	var heir version.Result
+	heir.Inherit(v.Signal, v.Lineages())
+	c.must(heir.CheckSources())
+	c.must(c.stores[0].KeepPrivate(c.ctx, &v.Record, v.Lineages(), ""))
+	c.derive("heir", "last")
+	c.expectBound("heir", map[string]bool{"raw": true, "later": false})
 }
 
 func TestTheNameOfADroppedInputSaysWhatItCameFrom(t *testing.T) {

@@ -19,7 +19,10 @@ import (
 // dump returns a version's head, and each of its pieces after its line.
 func (c *cluster) dump(ref string) (head dump.Head, pieces [][]byte) {
 	snap := c.peek(ref)
-	head = dump.Head{Signal: snap.Signal, Pieces: snap.Count, Recording: &dump.Recording{Source: snap.Ingest.Source, BatchSamples: snap.Ingest.BatchSamples}}
+	head = dump.Head{Signal: snap.Signal, Pieces: snap.Count}
+	if in := snap.Ingest; in != nil {
+		head.Recording = &dump.Recording{Source: in.Source, BatchSamples: in.BatchSamples}
+	}
 	for from := int64(0); from < snap.Bytes; {
 		c.must(snap.StoredFrom(c.ctx, from, func(p replica.Piece) bool {
 			line, err := dump.Piece{Box: p.Box, Size: p.Size, Checksum: dump.Checksum(p.Sum), Gaps: p.Gaps}.Encode()

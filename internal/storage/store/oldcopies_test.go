@@ -11,7 +11,11 @@ import (
 // withOlderCopy is withCopy as an earlier release left it, with some results: the copy is in its original's lineage, and nothing is logged.
 // If given names one of the two, that release has given it to bob, with the embargo that they share.
 func withOlderCopy(t *testing.T, given string) *cluster {
-	c := withCopy(t, "ann")
+	return withCopy(t, "ann").asEarlierRelease(given)
+}
+
+// asEarlierRelease is withOlderCopy for a cluster that has raw and copy.
+func (c *cluster) asEarlierRelease(given string) *cluster {
 	c.derive("of-raw", "raw")
 	c.derive("of-copy", "copy")
 	c.derive("further", "of-copy")

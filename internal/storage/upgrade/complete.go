@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -16,7 +17,7 @@ const completedKey = "table/upgrade-completed"
 
 // completeAll does what converting each version by itself leaves undone, whichever release converted it.
 // A recording's versions each have links to all their pieces, so the janitor is asked to have them share files, as appends do.
-// And a result that has no record of its input's start is given one, and the sources that it lacks.
+// And a result that has no record of its input's start is given one, and any result the sources of format 1 that it lacks.
 func (u *Upgrader) completeAll(ctx context.Context) error {
 	marked := "" // the janitor goes on from a name's first mark to its later versions
 	for r, err := range u.versions.Records(ctx, "") {
@@ -25,7 +26,7 @@ func (u *Upgrader) completeAll(ctx context.Context) error {
 		case r.Format != version.Format:
 		case r.IsOldAppend() && r.Name != marked:
 			marked, err = r.Name, u.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, r.Ref()), nil))
-		case r.Made != nil && r.Made.RecordingStart == nil:
+		case r.Made != nil && (r.Made.RecordingStart == nil || slices.ContainsFunc(r.Sources, version.IsOldLineage)):
 			err = version.UntilSettled(ctx, func() error { return u.completeResult(ctx, r.Ref()) })
 		}
 		if err != nil && !errors.Is(err, errs.NotFound) {
@@ -41,7 +42,10 @@ func (u *Upgrader) completeResult(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	was, sources := *v.Made, len(v.Sources)
-	if err := cmp.Or(u.traceInput(ctx, &v.Record), u.traceSources(ctx, &v.Record)); err != nil {
+	if was.RecordingStart == nil {
+		err = u.traceInput(ctx, &v.Record)
+	}
+	if err := cmp.Or(err, u.traceSources(ctx, &v.Record)); err != nil {
 		return err
 	} else if v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart && len(v.Sources) == sources {
 		return nil

@@ -60,7 +60,7 @@ func (u *Upgrader) oldVersions(ctx context.Context) (oldVersions, error) {
 			if err != nil {
 				return err
 			}
-			if r.Lineage = cmp.Or(r.Original, r.Lineage); r.Lineage != "" && (r.Made != nil || !isOldLineage(r.Lineage)) {
+			if r.Lineage = cmp.Or(r.Original, r.Lineage); r.Lineage != "" && (r.Made != nil || !version.IsOldLineage(r.Lineage)) {
 				continue
 			}
 			if r.Made != nil { // results are many, and these parts may be large
@@ -85,6 +85,11 @@ func (old oldVersions) retaken(after signal.Ref) bool {
 		// A version that only accepts a loss has no source.
 		return r.Version > after.Version && r.Lineage == "" && r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != ""
 	})
+}
+
+// isCut reports whether a version is a result whose input has gone.
+func (old oldVersions) isCut(r *version.Record) bool {
+	return r.Made != nil && !slices.ContainsFunc(old.byName[r.Made.Input.Name], func(v *version.Record) bool { return v.Ref() == r.Made.Input })
 }
 
 // descends reports whether a version is known to have been made from another, or with no number from any of a name, by any number of jobs.

@@ -17,9 +17,6 @@ import (
 // the versions that still exist. Where one has gone, the job that made it says what came before, if that is still kept.
 // If not, the origin can't be proved, and the result is bound by every signal that its description does not rule out.
 
-// isOldLineage reports whether a lineage began in format 1, and so is just a name.
-func isOldLineage(lineage string) bool { return signal.CheckName(lineage) == nil }
-
 // tracing finds the sources of one result.
 type tracing struct {
 	*Upgrader
@@ -34,10 +31,13 @@ func (u *Upgrader) traceSources(ctx context.Context, r *version.Record) (err err
 	}
 	t := &tracing{u, map[string]bool{}, map[signal.Ref]bool{}}
 	t.add(r.Sources...)
-	if r.Lineage == "" {
+	switch {
+	case r.Lineage == "":
 		err = t.inputs(ctx, r)
-	} else {
-		err = t.inherited(ctx, r)
+	case r.Made.RecordingStart == nil:
+		err = errors.Join(t.inherited(ctx, r), t.responses(ctx, r))
+	default: // its input's chain is whole
+		err = t.responses(ctx, r)
 	}
 	r.Sources = slices.Sorted(maps.Keys(t.sources))
 	return err
@@ -76,7 +76,7 @@ func (t *tracing) inputs(ctx context.Context, r *version.Record) error {
 // inherited follows the sources of a later release's result, which may have had them from a chain that was cut.
 func (t *tracing) inherited(ctx context.Context, r *version.Record) error {
 	for _, lineage := range r.Sources {
-		if !isOldLineage(lineage) {
+		if !version.IsOldLineage(lineage) {
 			continue
 		}
 		if done, err := t.hasRecordingOf(ctx, r); err != nil || done {
@@ -84,6 +84,31 @@ func (t *tracing) inherited(ctx context.Context, r *version.Record) error {
 		}
 		if err := t.follow(ctx, signal.Ref{Name: lineage}, r); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// responses follows the results of format 1 that a later release's result, or one before it, may have had as a response.
+// Its own description says nothing of where those came from, so each is traced by its own.
+func (t *tracing) responses(ctx context.Context, r *version.Record) error {
+	if slices.Contains(r.Sources, r.Made.Response.Name) {
+		if err := t.follow(ctx, r.Made.Response, nil); err != nil {
+			return err
+		}
+	}
+	old, err := t.oldVersions(ctx)
+	if err != nil {
+		return err
+	}
+	for _, lineage := range r.Sources {
+		for _, v := range old.byName[lineage] {
+			if v.Kind.Detected() || !old.isCut(v) || !slices.Contains(r.Sources, v.Made.Input.Name) {
+				continue
+			}
+			if err := t.follow(ctx, v.Ref(), nil); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

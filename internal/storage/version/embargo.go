@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
@@ -27,7 +28,11 @@ import (
 // embargo and the log's is the present one, and finding it takes no further call.
 
 // maxSources bounds a record, which would otherwise grow with a chain of jobs.
+// Lineages of format 1 don't count: there will be no more of them, and the upgrade may give a result any number.
 const maxSources = 1000
+
+// IsOldLineage reports whether a lineage began in format 1, and so is just a name.
+func IsOldLineage(lineage string) bool { return signal.CheckName(lineage) == nil }
 
 // lineage returns the record's own.
 func (r *Record) lineage() string { return cmp.Or(r.Lineage, r.Name) }
@@ -57,7 +62,7 @@ func (r *Result) Inherit(input api.Signal, lineages []string) {
 
 // CheckSources refuses a result that has inherited from too many signals.
 func (r *Result) CheckSources() error {
-	if len(r.Sources) > maxSources {
+	if len(slices.DeleteFunc(slices.Clone(r.Sources), IsOldLineage)) > maxSources {
 		return errs.Invalid.Errorf("a result can be made from at most %d signals, counting those that its inputs were made from: give the steps of a long chain one name, with --into", maxSources)
 	}
 	return nil

@@ -3,11 +3,13 @@ package version
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -206,4 +208,30 @@ func (s *Store) findResultsOf(ctx context.Context, copies map[string]olderCopy) 
 		}
 	}
 	return results, nil
+}
+
+// OlderCopiesBehind does for a result that was dumped with some lineages what findResultsOf does for a stored one.
+// It returns every older copy of those lineages if an input has been deleted, and so may have been a result of any.
+func (s *Store) OlderCopiesBehind(ctx context.Context, dumped api.Signal, lineages []string) (copies []string, _ error) {
+	r := &Record{Signal: dumped, Sources: lineages}
+	for _, input := range r.inputs() {
+		if _, err := s.Load(ctx, input); err == nil {
+			continue
+		} else if !errors.Is(err, errs.NotFound) {
+			return nil, err
+		}
+		if err := cmp.Or(s.logOlderCopies(ctx), s.catchUpNow(ctx)); err != nil {
+			return nil, err
+		}
+		originals := map[string]bool{}
+		for _, named := range r.copiesNamed(input) {
+			originals[sharedBy(named)] = s.embargoes.entry(named).number == 0 // or else the input was that very copy
+		}
+		for lineage := range s.embargoes.byLineage.Range {
+			if originals[sharedBy(lineage.(string))] {
+				copies = append(copies, lineage.(string))
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(copies))), nil
 }

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Earlier releases recorded too little to tell some signals apart.
+
+const mistaken = "A result of an earlier release may follow another signal's embargo"
+
+// lockedOut returns an error unless a user may read a result.
+func (c *cluster) lockedOut(who api.Caller, result string) error {
+	if c.mayRead(1, who, result) {
+		return nil
+	}
+	return errors.New("the embargo of another signal keeps " + who.Name + " from " + result)
+}
+
+func TestOlderCopiesThatHadANameInTurnHaveAnEmbargoEach(t *testing.T) {
+	t.Parallel()
+	c := withCopy(t, "ann")
+	first := c.peek("copy").Ref()
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "copy", 0)))
+	c.chores()
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw", "copy")))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw", "")))
+	v, err := c.asEarlierRelease("copy").stores[0].Resolve(c.ctx, "of-copy")
+	c.must(err)
+	v.Made.Input = first
+	c.commit(v.Put())
+
+	c.must(c.lockedOut(ann, "of-copy"))
+	c.must(c.setProject(bob, "copy", "bob"))
+	knownbug.Expect(t, mistaken, c.lockedOut(ann, "of-copy"))
+}
+
+func TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"that has lost its first version", "that is a result", "after an earlier release converted it"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c, later := newCluster(t, 2).withProjects(), signal.Ref{Name: "scan", Version: 3}
+			c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
+			w := c.oldWriter(observed("B0531", 1400, 99))
+			c.commit(w.version(later.Name, later.Version, 0, []replica.Piece{w.piece(0)}, false)...)
+			v, err := c.stores[0].LoadOld(c.ctx, later)
+			c.must(err)
+			switch how {
+			case "that has lost its first version":
+				v.Ingest.Base = 500
+			case "that is a result":
+				v.Ingest, v.Made = nil, &api.Provenance{Input: signal.Ref{Name: "crab", Version: 1}}
+			default:
+				v, err = c.stores[0].Resolve(c.ctx, "result")
+				c.must(err)
+				v.Sources = []string{"scan"}
+			}
+			c.commit(v.Put())
+			c.must(c.stores[0].upgrader.Step(c.ctx))
+
+			c.must(c.lockedOut(eve, "result"))
+			c.must(c.setProject(ann, "scan", "bob"))
+			knownbug.Expect(t, mistaken, c.lockedOut(eve, "result"))
+		})
+	}
+}
+
+// loadOlderDump loads an earlier release's dump of further, once that and its input have been deleted, and raw given to bob.
+func (c *cluster) loadOlderDump(meanwhile func()) {
+	head, pieces := c.dump("further")
+	v, err := c.stores[0].Resolve(c.ctx, "further")
+	c.must(err)
+	head.Signal.Made, head.Signal.Embargoes, head.Lineages, head.Cluster, head.Release = v.Made, v.Embargoes, v.Lineages(), "here", "0.3.0.dev0"
+	for _, name := range []string{"further", "of-copy"} {
+		c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
+	}
+	c.chores()
+	meanwhile()
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+	id := c.beginLoad(head, "loaded")
+	c.loadPieces(id, 0, pieces)
+	c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+	c.expectReaders(eve, map[string]bool{"loaded": false})
+}
+
+func TestADumpOfAResultTwoJobsFromAnOlderCopyStaysWithIt(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	c.loadOlderDump(func() {})
+	c.must(c.setProject(bob, "raw", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"raw": true, "loaded": false})
+	c.must(c.setProject(ann, "copy", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"loaded": true})
+}
+
+func TestADumpOfAResultStaysWithAnOlderCopyThatHasLeftNoTrace(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	c.loadOlderDump(func() { c.reuse("copy") })
+	c.must(c.setProject(bob, "raw", api.NoProject))
+	var broken error
+	if c.mayRead(1, eve, "loaded") {
+		broken = errors.New("the original's new owner has published it")
+	}
+	c.must(c.setProject(ann, "loaded", "ann")) // the remedy
+	c.expectReaders(eve, map[string]bool{"loaded": false})
+	knownbug.Expect(t, mistaken, broken)
+}
