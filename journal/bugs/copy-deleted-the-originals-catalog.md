@@ -19,7 +19,7 @@ It is dropped too if `--dir` has another path and a new `--data-dir` comes with 
 Two cases can't be told from a change of options: a `--dir` that was copied or moved without its data directory, and a data directory that was copied at the upgrade from a release with no such record.
 There the former log is never used. If it is the later one, the node's own counts for no quorum, and its log gives the remedy.
 
-**What is left.** The starts before the member votes elsewhere still wait 25 s for a former disk that hangs, as it may hold the latest log and promise. Reading it later was weighed and dropped, since a restore could meanwhile prefer its backup.
+**What is left.** The starts before the member votes elsewhere still wait 25 s for a former disk that hangs, as it may hold the latest log and promise. Reading it later was weighed and dropped, since a restore could meanwhile prefer its backup. So the wait is no bug: it is bounded, the manual gives it, and it ends once the member has voted elsewhere.
 A copy that has the original's `--dir` path, in another mount namespace, and sees the original's data directory at its old path, is taken for the original.
 
 **Also.** The manual said that all small files have checksums. `disks.json` and `node.json` have none, and it says so.

@@ -15,7 +15,7 @@ The same mistake was in the wait itself: with no roster it waited for the six lo
 
 **Limit.** A node can't tell that its whole disk is an old copy. If every node that starts has one from before the cluster grew, or none, only `--cluster` or `--last-node` tells it of the others.
 
-**What failed.** It first waited for every node. That held up a restore of seven nodes for one that had no seat, which the manual allows. So one or two silent nodes beyond the lowest six may have a log that is later than the backup, and is not used.
+**What failed.** It first waited for every node. That held up a restore of seven nodes for one that had no seat, which the manual allows. So one or two silent nodes beyond the lowest six may have a log that is later than the backup, and is not used. That is a known issue, and `TestARestoreWithNoRosterWaitsForEveryNodeThatMayHaveALog` is expected to fail.
 
 **Tests.** `TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten`, `TestARestoreOnANodeThatHasLostItsRecordsMustBeToldOfLaterNodes`, `TestARestoreWithNoRosterWaitsWhileTheSilentNodesCouldRecover`.
 

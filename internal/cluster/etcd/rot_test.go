@@ -45,6 +45,10 @@ func TestMain(m *testing.M) {
 		misleadings[rot].run(os.Args[1])
 		return
 	}
+	if what := os.Getenv(lateWatchEnv); what != "" {
+		watchLate(os.Args[1], what)
+		return
+	}
 	m.Run()
 }
 
