@@ -10,8 +10,10 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -154,8 +156,11 @@ func (s *Service) progressOutOfReach(ctx context.Context, r *record) bool {
 	return false
 }
 
-// tendSaved mends the job's saved files until ctx ends. It looks at each new checkpoint, and at all of them whenever some node's or disk's state has changed.
+// tendSaved mends the job's saved files until ctx ends. It looks at each new checkpoint, and at all of them whenever some node's
+// or disk's state has changed. Nothing tells it of rot that a read has found, so it also looks at all now and then.
 func (d *driver) tendSaved(ctx context.Context) {
+	const leastRest, restFactor = 5 * fenceEvery, 50 // so that looking takes little of a long job's time
+	var reviewAt time.Time
 	var lookedIn string
 	var upTo replica.Copy
 	for sleep.For(ctx, fenceEvery) {
@@ -164,11 +169,16 @@ func (d *driver) tendSaved(ctx context.Context) {
 			continue
 		}
 		state, err := d.holdersState(ctx)
-		if state != lookedIn {
+		began := monotonic.Now()
+		all := state != lookedIn || began.After(reviewAt)
+		if all {
 			upTo = replica.Copy{}
 		}
 		if err == nil && upTo != r.Checkpoint.Copies[0] {
 			err = d.mendSaved(ctx, r, upTo)
+		}
+		if all {
+			reviewAt = began.Add(max(leastRest, restFactor*time.Since(began)))
 		}
 		if err == nil {
 			lookedIn, upTo = state, r.Checkpoint.Copies[0]

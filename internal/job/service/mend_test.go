@@ -35,8 +35,8 @@ func (c *testCluster) savedFiles(r *record) (all []replica.Piece) {
 	return all
 }
 
-// wipeSaved takes a job's saved files from a node, as an empty disk would.
-func (c *testCluster) wipeSaved(r *record, node int) {
+// loseSaved takes a job's saved files from a node, and tells nobody.
+func (c *testCluster) loseSaved(r *record, node int) {
 	ctx := c.t.Context()
 	for _, p := range c.savedFiles(r) {
 		for _, lost := range p.Copies {
@@ -45,8 +45,31 @@ func (c *testCluster) wipeSaved(r *record, node int) {
 			}
 		}
 	}
-	_, err := c.nodes[node].Catalog.Commit(ctx, nil, maintain.AskAudit(node)...)
+}
+
+// wipeSaved takes them as an empty disk would.
+func (c *testCluster) wipeSaved(r *record, node int) {
+	c.loseSaved(r, node)
+	_, err := c.nodes[node].Catalog.Commit(c.t.Context(), nil, maintain.AskAudit(node)...)
 	c.must(err)
+}
+
+func (c *testCluster) awaitSavedTwice(r *record) {
+	c.await("every saved file has two copies", func() bool {
+		found, err := c.nodes[r.Driver].Store.Files.Survey(c.t.Context(), c.savedFiles(r), replica.ByName, replica.EveryNode)
+		return err == nil && !slices.ContainsFunc(found, func(copies []replica.Condition) bool { return !replica.AllSound(copies) })
+	})
+}
+
+func TestSavedProgressIsMendedThoughNoNodesStateChanges(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, smallMemory)
+	r, release, _ := c.holdLastSection(c.longRequest())
+	defer release()
+	for _, holder := range r.Checkpoint.Copies { // the first may be found by the driver's first look
+		c.loseSaved(r, holder.Node)
+		c.awaitSavedTwice(r)
+	}
 }
 
 func TestSavedProgressOutlastsOneLossAfterAnother(t *testing.T) {
@@ -59,10 +82,7 @@ func TestSavedProgressOutlastsOneLossAfterAnother(t *testing.T) {
 			r, release, repeated := c.holdLastSection(request)
 			for _, holder := range r.Checkpoint.Copies {
 				c.wipeSaved(r, holder.Node)
-				c.await("every saved file has two copies", func() bool {
-					found, err := c.nodes[r.Driver].Store.Files.Survey(t.Context(), c.savedFiles(r), replica.ByName, replica.EveryNode)
-					return err == nil && !slices.ContainsFunc(found, func(copies []replica.Condition) bool { return !replica.AllSound(copies) })
-				})
+				c.awaitSavedTwice(r)
 			}
 			c.kill(r.Driver)
 			release()

@@ -120,8 +120,7 @@ func (c *conn) converse(ctx context.Context) (err error) {
 		if _, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
 			c.sendError("FATAL", pg.LimitExceeded.Errorf("a statement or its parameters may have at most %d bytes", maxMessage))
 			c.flush()
-			_ = c.socket.SetReadDeadline(monotonic.Now().Add(loginLimit))
-			_, _ = io.Copy(io.Discard, in) // a client reads nothing until it has sent it all
+			c.drain(in)
 			return nil
 		} else if err != nil {
 			return pg.ProtocolViolation.Errorf("%v", err)
@@ -132,6 +131,17 @@ func (c *conn) converse(ctx context.Context) (err error) {
 		c.handle(ctx, message)
 	}
 	return nil
+}
+
+// drain discards what the client sends until it pauses. One client reads no error until it has sent all, and another reports none until the connection closes.
+func (c *conn) drain(in io.Reader) {
+	discarded := make([]byte, flushBytes)
+	for began := monotonic.Now(); time.Since(began) < loginLimit; {
+		_ = c.socket.SetReadDeadline(monotonic.Now().Add(farewellLimit)) // fails only on a closed connection
+		if _, err := in.Read(discarded); err != nil {
+			return
+		}
+	}
 }
 
 // watchAccount ends the session when its user is removed. An idle session

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -51,5 +52,15 @@ func TestWhatSessionsKeepIsBoundedAndGivenBack(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatalf("%d bytes are still taken from jobs", p.setAside.Load())
 		}
+	}
+}
+
+// libpq reports an error only once the server is ready again, or has hung up.
+func TestAStatementOverTheLimitEndsItsConnectionPromptly(t *testing.T) {
+	c := start(t).connect(t, "")
+	must(t, c.Conn().SetDeadline(time.Now().Add(loginLimit/2)))
+	send(t, c.Frontend(), &pgproto3.Query{String: strings.Repeat(" ", maxMessage+1)})
+	if rest, err := io.ReadAll(c.Conn()); err != nil || !strings.Contains(string(rest), "54000") {
+		t.Errorf("got %q, and then %v", rest, err)
 	}
 }
