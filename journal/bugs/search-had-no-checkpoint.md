@@ -8,7 +8,7 @@
 
 **Fix.** If no cut fits that, it may also save 16 MiB for each second of a core's arithmetic, in up to an eighth of the free disk.
 
-**What failed.** At first the free disk was no bound. Another model tester showed that a search with 4 MiB of results then filled small disks with 0.7 GB, and hung.
+**What failed.** At first the free disk was no bound. Another model tester showed that a search with 4 MiB of results then filled small disks with 0.7 GB, and hung. A third did the same beside one roomy node, so the fullest node is the measure.
 
 **Cost.** Such a job writes two copies of its edge series. Other jobs are cut as before.
 

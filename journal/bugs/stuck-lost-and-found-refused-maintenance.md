@@ -8,6 +8,8 @@
 
 **Fix.** A node whose pass fails holds up no audit. Status says that `lost+found` may lack copies until one succeeds, and removals still wait.
 
+**What failed.** At first a cancelled drain left the warning in status, since no pass was then due. Another model tester found that.
+
 **Cost.** A node may then be stopped for maintenance while it has the only copy of such a file, which is out of reach until it returns.
 
-**Test.** `TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance`.
+**Test.** `TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance` and `TestACancelledDrainLeavesNoDoubtOfLostAndFound`.

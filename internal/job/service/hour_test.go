@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -103,12 +104,19 @@ func TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom(t *testing
 	c.must(err)
 	problem, err := worker.NewProblem(ctx, request.Args, inputs)
 	c.must(err)
+	room := func(free ...int64) int64 {
+		nodes := make([]load.Report, len(free))
+		for i := range nodes {
+			nodes[i].Node, nodes[i].DiskFree = i, free[i]
+		}
+		return evenRoom(nodes)
+	}
 	choice := plan.Choice{Method: method.Subbands, Shape: flow.Shape{Tasks: 16, TaskMemory: 128 << 20}}
 	choice.Seconds = 10 * plan.UsualCheckpoint
-	if passes := cutSections(choice, problem, 0, 100<<30); flow.Sections(passes) < 10 {
+	if passes := cutSections(choice, problem, 0, room(30<<30, 30<<30, 30<<30)); flow.Sections(passes) < 10 {
 		t.Errorf("with room, the passes are %v", passes)
 	}
-	if passes := cutSections(choice, problem, 0, 300<<20); passes != nil {
-		t.Errorf("its 100 MB of edge series would take most of the disks, in passes %v", passes)
+	if passes := cutSections(choice, problem, 0, room(100<<30, 100<<20, 100<<20)); passes != nil {
+		t.Errorf("its 100 MB of edge series would take most of the small disks, in passes %v", passes)
 	}
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -63,8 +65,19 @@ type shareProofs struct {
 	Proofs []flow.Proof `json:"proofs"`
 }
 
+// evenRoom returns the bytes that can be spread evenly over the nodes before one is full.
+func (s *Service) evenRoom() int64 { return evenRoom(s.Picture.Cached(s.up())) }
+
+func evenRoom(nodes []load.Report) int64 {
+	room := admit.ClusterOf(nodes).Disk // nodes may share a disk
+	for i := range nodes {
+		room = min(room, nodes[i].DiskFree*int64(len(nodes)))
+	}
+	return room
+}
+
 // cutSections returns the passes of a plan that is long enough to have any. A transpose has
-// none, since it would have to save the whole signal after each stage. diskFree is the cluster's.
+// none, since it would have to save the whole signal after each stage. diskFree is as evenRoom gives.
 func cutSections(c plan.Choice, problem *worker.Problem, every float64, diskFree int64) []flow.Pass {
 	sections, tasks := int(min((c.Seconds-c.MoveSeconds)/cmp.Or(every, plan.UsualCheckpoint), mostSections)), 0
 	for _, stage := range c.Stages {

@@ -74,7 +74,7 @@ func (l *lostKeeper) comparedTo() int64 {
 
 func (l *lostKeeper) step(ctx context.Context) error {
 	pass, due := l.passAfter(l.secured.Load())
-	if !due {
+	if !due && !l.stuck.Load() {
 		return nil
 	}
 	if l.hasAny() {
@@ -84,13 +84,19 @@ func (l *lostKeeper) step(ctx context.Context) error {
 		if l.patient.Store(patient); err != nil || patient || all.Unsorted {
 			return err
 		}
+		d, err := l.recordedDoubts(ctx, l.files.Roster(), nil)
+		if err != nil {
+			return err
+		}
+		out, _ := all.needed(d)
 		for id, seg := range l.files.Local() {
 			if seg.Status().Failure == nil {
-				if err := l.secure(ctx, id, seg); err != nil {
-					l.stuck.Store(true)
-					return err
-				}
+				err = cmp.Or(err, l.secure(ctx, id, seg, len(out) > 0))
 			}
+		}
+		if err != nil {
+			l.stuck.Store(true)
+			return err
 		}
 	}
 	l.secured.Store(&pass)
@@ -98,11 +104,12 @@ func (l *lostKeeper) step(ctx context.Context) error {
 	return nil
 }
 
-func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment) error {
+// secure passes over a file that is damaged in every copy within reach, unless some segment is out that may have a sound one.
+func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment, someOut bool) error {
 	lost, err := seg.Lost()
 	var all []sought
 	for name, size := range lost {
-		if size > 0 && seg.Has(name, size) { // and not torn by a crash
+		if size > 0 && (seg.Has(name, size) || someOut && seg.IsRotten(name)) { // and not torn by a crash
 			all = append(all, sought{name, size})
 		}
 	}
@@ -110,7 +117,12 @@ func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment) e
 	copying.SetLimit(takeWidth)
 	for files := range slices.Chunk(all, offerFiles) {
 		for i, seen := range l.where(ctx, files) {
-			copying.Go(func() error { return l.complete(ctx, files[i], l.site(id), seen) })
+			copying.Go(func() error {
+				if err := l.complete(ctx, files[i], l.site(id), seen); someOut || !errors.Is(err, errs.Corrupt) {
+					return err
+				}
+				return nil
+			})
 		}
 	}
 	return cmp.Or(err, copying.Wait())
@@ -142,9 +154,7 @@ func (l *lostKeeper) complete(ctx context.Context, f sought, here replica.Site, 
 			return errs.Unavailable.Errorf("there is no node for another copy of %s", f.Name)
 		}
 		o.To = to.Segment
-		if err := l.peers.Call(ctx, to.Node, takeLostPath, o, nil); errors.Is(err, errs.Corrupt) {
-			return nil
-		} else if err != nil {
+		if err := l.peers.Call(ctx, to.Node, takeLostPath, o, nil); err != nil {
 			return err
 		}
 		holders = append(holders, to.Node)

@@ -40,7 +40,11 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again", old.Ref())
 		}
 		return k.rewriting(ctx, old, func(w *version.Mover) error {
-			if changed, err := k.salvageAll(ctx, w, old); err != nil || !changed {
+			lostPage, err := s.LostPage(ctx, old.All(), w.Groups) // this node may have it in memory, and can then write it again
+			if err != nil {
+				return err
+			}
+			if changed, err := k.salvageAll(ctx, w, old); err != nil || !changed && lostPage == nil {
 				return err
 			}
 			v, in := old.Record, *old.Ingest

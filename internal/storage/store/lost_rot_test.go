@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -75,4 +76,26 @@ func TestLostAndFoundCountsAsStoredUntilItIsDeleted(t *testing.T) {
 	awaitStored(samples, 4*samples) // small files are much parity
 	c.deleteLost()
 	awaitStored(0, 0)
+}
+
+func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.paired("x", small(1))
+	copies := c.pieces("x")[0].Copies
+	rotten, sound := copies[0], copies[1]
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	c.stop(sound.Node)
+	c.disks[rotten.Segment].Edit("lost+found/"+rotten.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
+	c.drain(sound.Node)
+	for began := time.Now(); time.Since(began) < 100*testPace; {
+		if drained, _ := c.stores[0].Drained(c.ctx, sound.Node); drained {
+			t.Fatalf("node %d may be removed", sound.Node)
+		}
+	}
+	c.start(sound.Node)
+	c.run(sound.Node).drainAndRemove(sound.Node)
+	c.comesBack("x", small(1))
 }

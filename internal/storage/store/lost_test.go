@@ -305,8 +305,8 @@ func TestHealthIsNotClearWhileLostAndFoundLacksACopy(t *testing.T) {
 	c.must(c.lostTwice())
 }
 
-func TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance(t *testing.T) {
-	t.Parallel()
+// drainBesideFullLostAndFound returns a cluster whose disks are too full for lost+found to leave node 1, which is draining.
+func drainBesideFullLostAndFound(t *testing.T) (*cluster, *atomic.Bool) {
 	c, full := newCluster(t, 4), new(atomic.Bool)
 	c.open = func(id int) segment.Disk { return filling{c.disks[id], full} }
 	backup := c.backup()
@@ -318,6 +318,20 @@ func TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance(t *testing.T) {
 		return errIf(slices.ContainsFunc(c.stores, func(s *Store) bool { return len(s.Files.Roster().Full) < len(c.disks) }))
 	})
 	c.drain(1)
+	return c, full
+}
+
+func TestACancelledDrainLeavesNoDoubtOfLostAndFound(t *testing.T) {
+	t.Parallel()
+	c, _ := drainBesideFullLostAndFound(t)
+	c.eventually(func() error { return errIf(c.healthy() == nil) })
+	c.must(c.members.Views[0].Activate(c.ctx, 1))
+	c.eventually(c.healthy)
+}
+
+func TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance(t *testing.T) {
+	t.Parallel()
+	c, full := drainBesideFullLostAndFound(t)
 	c.commit(maintain.AskAudit(3)...)
 	c.awaitAudits()
 	c.must(c.stores[0].Spare(c.ctx, 2, nil))

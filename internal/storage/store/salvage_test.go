@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestNoLossIsAcceptedUntilEveryHolderHasAnsweredOrBeenRemoved(t *testing.T) {
@@ -50,4 +51,21 @@ func TestAcceptingALossLeavesInheritedGapsAsTheyAre(t *testing.T) {
 	if !slices.Contains(info.Gaps, inherited) {
 		t.Errorf("the gaps are %+v", info.Gaps)
 	}
+}
+
+func TestAcceptingALossWritesAManifestThatIsLeftOnlyInMemory(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	c.ingest("x", src, api.Distribution{})
+	c.must(c.reads("x", src))
+	for file := range c.onDisk() {
+		if file.File.Serial&version.TopBit != 0 {
+			c.remove(file)
+		}
+	}
+	c.must(second(c.stores[0].AcceptLoss(c.ctx, ann, "x")))
+	for node := range c.stores {
+		c.boot(node)
+	}
+	c.must(c.reads("x", src))
 }
