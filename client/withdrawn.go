@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 const (
@@ -93,12 +92,12 @@ func (p *vettedPeers) learn(ctx context.Context, first int) error {
 	id := p.credential.Identity
 	known := id.Withdrawn()
 	if !agreed {
-		delete(withdrawn, trust.LastRestore) // one node can't undo a removal
+		delete(withdrawn, rpc.LastRestore) // one node can't undo a removal
 	} else if !maps.Equal(known, known.With(withdrawn)) {
 		text, _ := json.Marshal(withdrawn) // a map of numbers
 		_ = disk.WriteFile(p.file(), text) // the directory may be read-only
 	}
-	if withdrawn[trust.LastRestore] > known[trust.LastRestore] {
+	if withdrawn[rpc.LastRestore] > known[rpc.LastRestore] {
 		id.Follow(withdrawn.With(p.credential.Withdrawn)) // the user's directory may be newer than both
 	} else {
 		id.Withdraw(withdrawn)

@@ -29,6 +29,9 @@ const (
 // Withdrawn is the reply at WithdrawnPath.
 type Withdrawn = trust.Withdrawn
 
+// LastRestore is trust.LastRestore, for clients.
+const LastRestore = trust.LastRestore
+
 type connKey struct{}
 
 // serverLog takes what net/http reports, which is the only word of a handler's
