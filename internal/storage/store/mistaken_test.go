@@ -113,3 +113,34 @@ func TestADumpOfAResultStaysWithAnOlderCopyThatHasLeftNoTrace(t *testing.T) {
 	c.expectReaders(eve, map[string]bool{"loaded": false})
 	knownbug.Expect(t, mistaken, broken)
 }
+
+func TestWhoeverWasGivenAnOlderCopyCanReadItsResults(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "copy")
+	c.must(c.lockedOut(bob, "of-copy"))
+	c.must(c.setProject(ann, "of-raw", "ann")) // the first set of any signal
+	knownbug.Expect(t, mistaken, c.lockedOut(bob, "of-copy"))
+}
+
+func TestAResultThatIsMadeAgainDoesNotFollowAnOlderCopy(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	c.must(c.set(ann, api.SetRequest{Signal: "copy", Owner: "bob", Project: new("bob")}))
+	c.derive("of-copy", "raw")
+	knownbug.Expect(t, mistaken, c.lockedOut(ann, "of-copy"))
+}
+
+func TestALoadedResultOfAnOlderCopyCanBePublished(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	c.must(c.setProject(ann, "copy", "bob"))
+	further := c.peek("further")
+	head, pieces := c.dump("further")
+	head.Lineages, head.Cluster = []string{"further@1", "of-copy@1", "raw@1"}, "here"
+	c.must(second(c.stores[0].Purge(c.ctx, ann, further.Name, 0)))
+	id := c.beginLoad(head, "further")
+	c.loadPieces(id, 0, pieces)
+	c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+	c.must(errors.Join(c.setProject(ann, "copy", api.NoProject), c.lockedOut(eve, "of-copy")))
+	knownbug.Expect(t, mistaken, c.lockedOut(eve, "further"))
+}

@@ -50,7 +50,7 @@ func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
 	return lineage, nil
 }
 
-// lineagesUpTo reads every record, for the lineages that began under a version's name and no later than it, oldest first.
+// lineagesUpTo reads every record, and the log's families, for the lineages that began under a version's name and no later than it, oldest first.
 // taken is the version's own, if a result that was made from it shows that.
 func (s *Store) lineagesUpTo(ctx context.Context, ref signal.Ref) (named []string, taken string, _ error) {
 	began := map[string]int64{}
@@ -68,6 +68,12 @@ func (s *Store) lineagesUpTo(ctx context.Context, ref signal.Ref) (named []strin
 			if began[lineage] = first.Version; isInput && i > 0 && (taken == "" || first.Version > began[taken]) {
 				taken = lineage
 			}
+		}
+	}
+	for _, logged := range s.embargoes.byLineage.Range { // a copy does not name its original's
+		e := logged.(loggedEmbargo)
+		if first, err := signal.ParseRef(e.Signal); err == nil && e.Family != "" && first.Name == ref.Name && first.Version <= ref.Version {
+			began[e.Signal] = first.Version
 		}
 	}
 	return slices.SortedFunc(maps.Keys(began), func(a, b string) int { return cmp.Compare(began[a], began[b]) }), taken, nil

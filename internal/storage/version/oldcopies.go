@@ -82,6 +82,13 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 			return err
 		}
 		e.Owner = cmp.Or(copies[lineage].owner, e.Owner, original)
+		// A gift of the copy took the embargo that the two shared. If the original has gone, only the copy's records say whose that was.
+		written := copies[lineage].embargoes
+		i := slices.IndexFunc(written, func(e api.Embargo) bool { return e.Signal == sharedBy(lineage) })
+		if kin := edit.entry(sharedBy(lineage)); original == "" && kin.Owner == e.Owner && kin.Family == "" && i >= 0 {
+			kin.Owner = written[i].Owner
+			edit.put(kin)
+		}
 		return s.joinFamily(ctx, edit, loggedEmbargo{Embargo: e}, sharedBy(lineage))
 	})
 	if err != nil {
