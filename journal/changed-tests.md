@@ -119,3 +119,23 @@ One of them also fails if the running nodes are not asked, and the other if user
 
 The README's eight known issues and the eight tests that are expected to fail match one to one. Each was run, and failed for its bug's reason.
 Three second cases have no test: an observation that was used as a response, a `ca.pem` from an old copy of the cluster's directory, and a result of a copy from `lost+found`.
+
+## Changes since 0e5f7ae
+
+A model that had written none of them read every change to an existing test or helper, as far as a78a6d4. Two are **weaker**, each narrowly. Nothing in `faults/` changed. The verdicts come from reading, unless a run is named.
+
+| Tests | Verdict |
+|---|---|
+| `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead` | **Weaker** in one way: it takes an answer at any time, so it would pass if the call never waited. It should require that the call outlasts twice `QUIET`. The old test was wrong, since a recovery rightly answered 1 call of 6. Without the fix it failed 6 runs of 6. |
+| `TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept`, in place of two | **Weaker**: three checks have gone. The giver's `set`, if it comes first, leaves the gift private; the receiver can't read what was kept; a later result follows the gift. All three passed when run again. It adds checks of earlier results. |
+| `TestGUPPISeriesWithLostRepeatedAndCutOffBlocks` | As strict. It asserted a guess where two blocks fit two readings. Those trials must be refused, and give the same samples and gaps with the option. The seeds are the same. |
+| The generations in two restores of `host` | As strict. They compare exactly, and more certificates are withdrawn. |
+| `test_slices_are_stored_in_turn_whatever_the_first_was_not_given` | As strict. Its old case is refused, as it must be: it can't be told from appending another kind or rate, whose refusal has a test. `all_left_out` fails if defaults are compared. |
+| The three that the last check found weaker | **Mended**, and they pass: 8 s, a purge, and a wait for status alone. |
+| `TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt` | Stricter. An expected failure is a plain check, with four cases. |
+| `test_an_array_is_public_until_the_program_reads_private_samples` | Stricter. It asserted the leak of weights, which two new cases forbid. |
+| `TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom` | Stricter. It requires the same ten sections, and none on small disks. |
+| The rest | As strict: moved tests, shared helpers, new paths and arguments, and added cases. |
+
+The README's ten known issues each have a test that is expected to fail, and no such test lacks an entry. Each was run, and failed as expected.
+Three second cases have no test of their own: an observation that was used as a response, a `ca.pem` from an old copy of the cluster's directory, and a machine that replaced one which an earlier restore gave up.
