@@ -122,7 +122,7 @@ Three second cases have no test: an observation that was used as a response, a `
 
 ## Changes since 0e5f7ae
 
-A model that had written none of them read every change to an existing test or helper, as far as a78a6d4. Two are **weaker**, each narrowly. Nothing in `faults/` changed. The verdicts come from reading, unless a run is named.
+A model that had written none of them read every change to an existing test or helper, as far as 9f2bfde. Two are **weaker**, each narrowly. Nothing in `faults/` changed. The verdicts come from reading, unless a run is named.
 
 | Tests | Verdict |
 |---|---|
@@ -137,5 +137,5 @@ A model that had written none of them read every change to an existing test or h
 | `TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom` | Stricter. It requires the same ten sections, and none on small disks. |
 | The rest | As strict: moved tests, shared helpers, new paths and arguments, and added cases. |
 
-The README's ten known issues each have a test that is expected to fail, and no such test lacks an entry. Each was run, and failed as expected.
+The README's twelve known issues each have a test that is expected to fail, and no such test lacks an entry. Each was run, and failed as expected.
 Three second cases have no test of their own: an observation that was used as a response, a `ca.pem` from an old copy of the cluster's directory, and a machine that replaced one which an earlier restore gave up.
