@@ -65,9 +65,14 @@ func losingAs(t *testing.T, c *clustertest.Cluster, userDir, method string, lost
 	})
 	go rpc.Serve(t.Context(), listener, node.Identity, routes) //nolint:errcheck // the client's calls would fail
 
+	credential.Nodes = []string{listener.Addr().String()}
+	return openChanged(t, credential)
+}
+
+// openChanged returns a client with a credential's settings as they are in memory.
+func openChanged(t *testing.T, credential *config.Credential) *client.Client {
 	dir := t.TempDir()
 	expect(t, os.CopyFS(dir, os.DirFS(credential.Dir)), nil)
-	credential.Nodes = []string{listener.Addr().String()}
 	settings, err := json.Marshal(credential)
 	expect(t, err, nil)
 	expect(t, os.WriteFile(filepath.Join(dir, "client.json"), settings, 0o600), nil)
