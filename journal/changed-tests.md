@@ -126,8 +126,8 @@ A model that had written none of them read every change to an existing test or h
 
 | Tests | Verdict |
 |---|---|
-| `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead` | **Weaker** in one way: it takes an answer at any time, so it would pass if the call never waited. It should require that the call outlasts twice `QUIET`. The old test was wrong, since a recovery rightly answered 1 call of 6. Without the fix it failed 6 runs of 6. |
-| `TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept`, in place of two | **Weaker**: three checks have gone. The giver's `set`, if it comes first, leaves the gift private; the receiver can't read what was kept; a later result follows the gift. All three passed when run again. It adds checks of earlier results. |
+| `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead` | **Weaker** in one way: it takes an answer at any time, so it would pass if the call never waited. It should require that the call outlasts twice `QUIET`. The old test was wrong, since a recovery rightly answered 1 call of 6. Without the fix it failed 6 runs of 6. That requirement is **added**. |
+| `TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept`, in place of two | **Weaker**: three checks have gone. The giver's `set`, if it comes first, leaves the gift private; the receiver can't read what was kept; a later result follows the gift. All three passed when run again. It adds checks of earlier results. They are **put back**. |
 | `TestGUPPISeriesWithLostRepeatedAndCutOffBlocks` | As strict. It asserted a guess where two blocks fit two readings. Those trials must be refused, and give the same samples and gaps with the option. The seeds are the same. |
 | The generations in two restores of `host` | As strict. They compare exactly, and more certificates are withdrawn. |
 | `test_slices_are_stored_in_turn_whatever_the_first_was_not_given` | As strict. Its old case is refused, as it must be: it can't be told from appending another kind or rate, whose refusal has a test. `all_left_out` fails if defaults are compared. |

@@ -15,5 +15,5 @@
   and a dumped result of a result of a copy, if all three were deleted before that pass, and the copy's name was used again. These are a known issue, with tests in `mistaken_test.go` that are expected to fail.
   While the copy is known, loading that release's dump of a result whose input has gone binds it by every older copy, as the pass would have. Before that, the original's new owner could publish it (`TestADumpOfAResultTwoJobsFromAnOlderCopyStaysWithIt`).
 - **Tests.** `TestCopiesFollowAModel` makes random copies, appends, jobs, dumps, loads, drops, gifts and sets, and `oldcopies_test.go` has an earlier release's data, both in `internal/storage/store`. A cluster written by that release's own program was tried too.
-  The two tests of an earlier release's gifts used a field that has gone. `TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept` replaces them, which needs an independent check.
+  The two tests of an earlier release's gifts used a field that has gone. `TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept` replaces them, which has had [an independent check](../changed-tests.md).
 - **Wrong guess.** The first fix turned down a lineage from birth, since `set` on a copy must reach the original's results. That needs only a wider `set`.

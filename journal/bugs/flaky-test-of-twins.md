@@ -4,4 +4,4 @@ Found by repeating the tests of `job/service` on a loaded machine: "the job made
 
 **Cause.** The test's own. `TestTwinsCommitOnTwoNodes` runs another job if one node has relieved the other, and its check requires each job to make the only version of the result.
 
-**Fix.** Each job has a new cluster. No check or limit has changed. It needs an independent check.
+**Fix.** Each job has a new cluster. No check or limit has changed. It has had [an independent check](../changed-tests.md).

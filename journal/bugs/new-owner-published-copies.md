@@ -8,4 +8,4 @@
 - **Cost.** A key for each copy, and two more reads in each `set`. The first `set` of a cluster reads every record, to note older copies. A gift is refused while an append to one of the copies is open. A gift that fails later may leave them parted.
 - **What remained.** Loaded copies, and results that an earlier release made from a copy. [A lineage from birth](copies-shared-a-lineage.md) has replaced this fix.
 - **Tests.** `copies_test.go` in `internal/storage/store`. `TestEmbargoesOutliveNamesAndVersions` expected the copy's owner to be denied, against the manual. It now shows that her `set` leaves the original's result private,
-  and that she is denied the original. That change needs an independent check.
+  and that she is denied the original. That change has had [an independent check](../changed-tests.md).

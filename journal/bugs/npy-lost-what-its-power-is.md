@@ -6,3 +6,5 @@
 - **Fix.** The file keeps the few keys that say what its numbers are. That spectrum is refused before anything is stored, by Python too, and the error and the export's note point to a dump.
 - **Rejected.** Storing it without its weights would give its inverse transform wrong ones. So the tester's script, which wants it stored, still fails on that half; that needs an independent check.
 - **Tests.** `test_exported_power_keeps_what_its_numbers_mean` and the one after it.
+
+**Cost.** Such a spectrum is copied by `dump` and `load`.

@@ -9,4 +9,4 @@
 - **What did not show it.** Fifteen busy processes on the cluster's one core, and a stop of all its processes for 14 s at 20 moments. Beside forty, the cluster does not start in time.
 - **The Go test.** `TestWorkGoesOnPastAFailedNode` had also failed once, in a stall of 14 s. It passed beside twelve busy processes on one core, and in 28 runs with such a stop. With frozen disks it failed once, when
   the freeze began just before the ingest's first call. That call gives up after 10 s of a catalog that can't commit, as it should, so nothing was changed.
-- **Test.** `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead`. It at first failed in about one run of three, when the nodes replaced their stopped members in time to answer. It allows that answer, and still fails without the fix. That change needs an independent check.
+- **Test.** `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead`. It at first failed in about one run of three, when the nodes replaced their stopped members in time to answer. It allows that answer, and still fails without the fix. That change has had [an independent check](../changed-tests.md).

@@ -10,4 +10,4 @@
 - **Limit.** Without `--cluster`, a machine 16 generations on is missed until `cluster remove`, or `cluster replace` from a current directory. That takes 16 replacements, or a second restore of one backup that gives up the same node.
   It is a known issue, and `TestGivingUpANodeWithdrawsAMachineManyGenerationsOn` is expected to fail. A larger number would only move the limit.
 - **Tests.** `TestGivingUpANodeWithdrawsTheMachinesThatReplacedIt`, `TestANumberThatIsGivenAgainHasANewCertificate`.
-  `TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator` and `TestARestorePrefersALaterBackupAndGivesUpNodes` expect generations 18 and 16 where they expected 3 and 1, which needs an independent check.
+  `TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator` and `TestARestorePrefersALaterBackupAndGivesUpNodes` expect generations 18 and 16 where they expected 3 and 1, which has had [an independent check](../changed-tests.md).

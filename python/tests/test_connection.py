@@ -11,6 +11,7 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 
 import pytest
 from numpy.testing import assert_array_equal
@@ -163,16 +164,19 @@ def test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead(cluster):
         db.list()
         for pid in members:
             os.kill(pid, signal.SIGSTOP)
+        began = time.monotonic()
         try:
             # The nodes replace their members after about as long as the call waits, so it may be answered too.
             db._cluster.send(db._cluster._addresses[0], "GET", "/v1/signals")
         except chirpdb.Unavailable as error:
             assert not isinstance(error, connection.Unreachable) and "catalog" in str(error)
         finally:
+            waited = time.monotonic() - began
             for pid in members:
                 with contextlib.suppress(ProcessLookupError):  # its node may have replaced it
                     os.kill(pid, signal.SIGCONT)
             cluster.start()
+    assert waited > 2 * connection.QUIET
 
 
 def test_a_client_in_use_outlives_the_nodes_that_it_began_with(cluster, tmp_path, monkeypatch):

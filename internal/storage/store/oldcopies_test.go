@@ -71,6 +71,26 @@ func TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept(t *testing.T) {
 	}
 }
 
+func TestWhatWasKeptHasNoHoldOnAnEarlierReleasesGift(t *testing.T) {
+	t.Parallel()
+	for given, kept := range map[string]string{"raw": "copy", "copy": "raw"} {
+		c := withOlderCopy(t, given)
+		c.expectReaders(bob, map[string]bool{given: true, kept: false})
+		c.must(c.setProject(ann, kept, api.NoProject))
+		c.expectReaders(eve, map[string]bool{kept: true, given: false})
+	}
+}
+
+func TestALaterResultFollowsAnEarlierReleasesGift(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "copy")
+	c.must(c.setProject(bob, "copy", api.NoProject))
+	c.must(c.setProject(ann, "raw", "eve"))
+	c.must(c.setProject(bob, "copy", "bob"))
+	c.derive("result", "copy")
+	c.expectReaders(eve, map[string]bool{"copy": false, "result": false, "raw": true})
+}
+
 func TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt(t *testing.T) {
 	t.Parallel()
 	for _, gone := range []string{"nothing", "copy", "copy and its name", "of-copy"} {
