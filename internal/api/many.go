@@ -95,6 +95,9 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 				q.Waiting(len(jobs))
 			}
 			sleep.For(ctx, time.Duration(errs.From(err).RetryAfter*float64(time.Second)))
+			if err := q.checkOldest(ctx, &unfinished); err != nil { // a short job could end before it was cancelled
+				return jobs, refused, cmp.Or(context.Cause(ctx), err)
+			}
 			continue
 		default:
 			refused = append(refused, fmt.Errorf("%s: %w", requests[0].Input, err))

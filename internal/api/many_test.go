@@ -132,3 +132,21 @@ func TestASetThatWaitsForRoomIsCancelledThoughAllItsJobsHaveEnded(t *testing.T) 
 		}
 	}
 }
+
+func TestASetThatIsCancelledAsItWaitsForRoomSubmitsNoMore(t *testing.T) {
+	tries, cancelled := 0, false
+	_, _, err := Queue{
+		Submit: func(context.Context, JobRequest) (Job, error) {
+			if tries++; tries == 2 {
+				return Job{}, errs.Retry(time.Millisecond, "full")
+			}
+			return Job{}, nil
+		},
+		Waiting: func(int) { cancelled = true },
+		Get:     func(context.Context, string) (Job, error) { return Job{State: Done, CancelledLate: cancelled}, nil },
+		Cancel:  func(context.Context, string) (Job, error) { return Job{}, nil },
+	}.SubmitAll(t.Context(), []JobRequest{{Input: "a"}, {Input: "b"}})
+	if tries != 2 || !errors.Is(err, errs.Cancelled) {
+		t.Errorf("it tried %d submissions, and ended with %v", tries, err)
+	}
+}

@@ -8,6 +8,8 @@ Found by a model tester that had written none of the code.
 
 **Fix.** It keeps watching its last job. SQL shares the Go code, and Python has the same change. A submitter that has not yet got one job in has no label to cancel.
 
-**Cost.** At most one more question for each job submitted.
+**What the first fix missed.** The script later failed once on a busy machine. The submitter looked only after its next submission, and that job had ended before it could be cancelled. It also looks after each wait.
 
-**Test.** `TestASetThatWaitsForRoomIsCancelledThoughAllItsJobsHaveEnded` in `api`, and its like in `python/tests/test_daily.py`.
+**Cost.** At most one more question for each job submitted, and one for each wait.
+
+**Test.** `TestASetThatWaitsForRoomIsCancelledThoughAllItsJobsHaveEnded` and `TestASetThatIsCancelledAsItWaitsForRoomSubmitsNoMore` in `api`, and their like in `python/tests/test_daily.py`.

@@ -1,6 +1,7 @@
 """Finding observations, a night's jobs together, and the cluster's status."""
 
 from datetime import date, datetime
+from types import SimpleNamespace
 
 import pytest
 
@@ -104,6 +105,22 @@ def test_a_submission_that_waits_for_room_is_cancelled_though_its_jobs_have_ende
     monkeypatch.setattr(db, "_submit", full_for_a_while)
     with pytest.raises(chirpdb.Cancelled, match="no more are submitted"):
         db.submit_all("fft", [scan] * 3, label=name)
+    assert len(db.jobs(label=name)) == 1
+
+
+def test_a_submission_that_is_cancelled_as_it_waits_submits_no_more(db, noise, name, monkeypatch):
+    scan, submit, calls = db.ingest(name, noise(64), **BAND), db._submit, []
+
+    def full_once(request):
+        calls.append(request)
+        if len(calls) == 2:
+            raise chirpdb.errors.from_reply({"kind": "overloaded", "error": "full", "retry_after": 1})
+        return submit(request).wait()
+
+    monkeypatch.setattr(db, "_submit", full_once)
+    monkeypatch.setattr("chirpdb.many.time", SimpleNamespace(sleep=lambda _: db.jobs(label=name).cancel()))
+    with pytest.raises(chirpdb.Cancelled, match="no more are submitted"):
+        db.submit_all("fft", [scan] * 2, label=name)
     assert len(db.jobs(label=name)) == 1
 
 

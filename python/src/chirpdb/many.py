@@ -110,6 +110,7 @@ def _submit_one(
             if not isinstance(error, errors.Overloaded) or not error.retry_after:
                 return jobs.refused.append((request["input"], error))
             time.sleep(error.retry_after)
+            _check_oldest(unfinished)  # a short job could end before it was cancelled
             continue
         # The check follows the submission, so either it sees a cancellation or the canceller's last look sees the job.
         try:
