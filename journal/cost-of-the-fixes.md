@@ -46,3 +46,14 @@ were caused by a fix, and four of the eleven lost data or gave a wrong answer. S
 
 `make sim` ran in full at 05458a3, in about six processor-hours on a busy machine. One case failed, by a race in the simulator: it closed a killed node's sockets a moment before
 it marked the node as killed, and the node was taken to have ended by itself. The two steps are under one lock, which the check now takes.
+
+## The later testers
+
+Nine more model testers read the code and aimed, four of them at batches of fixes. Their finds are in [bugs/](bugs). The repairs that had to be repaired were mostly in three places:
+embargoes of copies, Python's rule for private arrays, and the upkeep of `lost+found`.
+
+One checked five records of 75,309 entries, the last 12,683 at 60897ae, and found no loss or wrong sample in them. Of 162 promises it checked 132 from a record, often only in part,
+16 another way, and 14 not at all. Falsified replies were rejected for 111 of 113.
+
+At 60897ae, 142 of the 146 scripts said that the promise was kept. Those of bugs 1 and 97 can't tell, as above. That of the checkpoints ran out of time on the busy machine, and passed alone.
+That of a cancelled label found a race, which is fixed.
