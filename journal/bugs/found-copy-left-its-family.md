@@ -4,7 +4,9 @@
 
 **Cause.** It joined the family of the copy that it was made from, which the restored catalog had never heard of.
 
-**Fix.** It joins that of the first original, which its record names.
+**Fix.** The forgotten copy first rejoins the family of its original, which its record names.
+
+**What failed.** At first the new copy joined the original in place of the forgotten one. Another model tester showed that `set` then missed the forgotten copy's results.
 
 **Cost.** None.
 

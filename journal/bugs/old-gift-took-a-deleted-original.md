@@ -6,8 +6,10 @@
 
 **Cause.** That gift had named Bob in the embargo that the two shared. With the original gone, he was taken for its owner.
 
-**Fix.** The owner with which the copy's records were written is put back.
+**Fix.** If the copy's records were written with another owner, the deleted original's embargo goes to the administrator.
 
-**Cost.** If both were given to Bob, and the original has gone, its results stay Ann's to change.
+**What failed.** At first it went back to that earlier owner. Another model tester gave Bob both, and Ann could then publish his results.
+
+**Cost.** Only an administrator can change that embargo. Neither user can read its results unless they are in its project.
 
 **Test.** `TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal`.

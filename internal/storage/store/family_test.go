@@ -16,11 +16,14 @@ func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
 	backup := c.backup()
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw", "copy")))
+	c.derive("result", "copy")
 	c.acceptLoss(backup)
 	c.comesBack("copy", tiny(1))
+	c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: c.found()["result"].ID, Into: "result.back"})))
+	c.must(c.setProject(ann, "result.back", api.NoProject))
 	for _, project := range []string{api.NoProject, "ann"} {
 		c.must(c.setProject(ann, "raw", project))
-		c.expectReaders(eve, map[string]bool{"copy.back": project == api.NoProject})
+		c.expectReaders(eve, map[string]bool{"copy.back": project == api.NoProject, "result.back": project == api.NoProject})
 	}
 }
 
@@ -29,9 +32,11 @@ func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T)
 	c := withOlderCopy(t, "copy")
 	c.reuse("raw")
 	c.must(c.setProject(bob, "copy", api.NoProject))
-	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
+	for _, who := range []api.Caller{ann, bob} { // either may have had it last
+		c.refused(errs.Denied, c.setProject(who, "raw@1", api.NoProject))
+	}
 	c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": false})
-	c.must(c.setProject(ann, "raw@1", api.NoProject))
+	c.must(c.setProject(root, "raw@1", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"of-raw": true})
 }
 

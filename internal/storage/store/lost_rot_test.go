@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
@@ -98,4 +100,28 @@ func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T
 	c.start(sound.Node)
 	c.run(sound.Node).drainAndRemove(sound.Node)
 	c.comesBack("x", small(1))
+}
+
+func TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.paired("x", small(1))
+	copies := c.pieces("x")[0].Copies
+	c.acceptLoss(backup)
+	for _, file := range copies {
+		c.disks[file.Segment].Edit("lost+found/"+file.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
+	}
+	c.eventually(func() error {
+		return errIf(!c.stores[copies[0].Node].Files.Local()[copies[0].Segment].IsRotten(copies[0].File))
+	})
+	c.stop(2)
+	c.drain(2)
+	broken := errors.New("node 2, which never had the file, is not drained")
+	for began := time.Now(); broken != nil && time.Since(began) < 200*testPace; {
+		if drained, _ := c.stores[0].Drained(c.ctx, 2); drained {
+			broken = nil
+		}
+	}
+	knownbug.Expect(t, "A damaged file in lost+found holds up the removal of any dead node", broken)
 }

@@ -28,11 +28,13 @@ func (s *Store) CopyAs(ctx context.Context, r *Record, h Head) ([]catalog.Cond, 
 	source := edit.entry(r.lineage())
 	own := loggedEmbargo{Embargo: s.embargoes.present(r.lineage(), r.Embargoes), Copies: source.Copies}
 	own.Signal, own.Owner, own.Changed = h.Lineage, r.Owner, s.after(own.Changed)
-	kin := source.Signal
-	if source.number == 0 { // it is no copy, or one that a restore has forgotten
-		kin = cmp.Or(r.Original, kin)
+	if source.number == 0 && r.Original != "" { // a restore has forgotten this copy, whose results still name it
+		source.Owner = r.Owner
+		if err := s.joinFamily(ctx, edit, source, r.Original); err != nil {
+			return nil, nil, err
+		}
 	}
-	if err := s.joinFamily(ctx, edit, own, kin); err != nil {
+	if err := s.joinFamily(ctx, edit, own, source.Signal); err != nil {
 		return nil, nil, err
 	}
 	if own = edit.entry(own.Signal); own.Family == "" { // it is from lost+found, and its original has been given away

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // An earlier release stored a copy in its original's lineage, and the copy's results name that one alone. Nothing of theirs is rewritten.
@@ -82,11 +83,11 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 			return err
 		}
 		e.Owner = cmp.Or(copies[lineage].owner, e.Owner, original)
-		// A gift of the copy took the embargo that the two shared. If the original has gone, only the copy's records say whose that was.
+		// A gift of the copy took the embargo that the two shared. If the original has gone, nothing says whether it was given too, so neither user gets it.
 		written := copies[lineage].embargoes
 		i := slices.IndexFunc(written, func(e api.Embargo) bool { return e.Signal == sharedBy(lineage) })
-		if kin := edit.entry(sharedBy(lineage)); original == "" && kin.Owner == e.Owner && kin.Family == "" && i >= 0 {
-			kin.Owner = written[i].Owner
+		if kin := edit.entry(sharedBy(lineage)); original == "" && kin.Owner == e.Owner && kin.Family == "" && i >= 0 && written[i].Owner != e.Owner {
+			kin.Owner = config.Admin
 			edit.put(kin)
 		}
 		return s.joinFamily(ctx, edit, loggedEmbargo{Embargo: e}, sharedBy(lineage))
