@@ -91,6 +91,9 @@ func (k *Keeper) lostEveryone(ctx context.Context, nodes []int) (all lostStates,
 func (all lostStates) needed(d *doubts) (segments, nodes []int) {
 	d.down = union(d.down, all.silent)
 	for _, node := range d.out() {
+		if node >= len(d.roster.Nodes) {
+			continue // it was added while the others were being asked
+		}
 		for _, id := range without(d.roster.Nodes[node].Segments, all.spared.Segments...) {
 			if slices.Contains(d.down, node) || slices.Contains(d.failed, id) {
 				segments, nodes = append(segments, id), union(nodes, []int{node})

@@ -29,8 +29,9 @@ func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
 
 func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "copy")
-	c.reuse("raw")
+	c := withCopy(t, "ann")
+	c.chores() // which ends the copy's pin, so that no record of raw@1 will be left
+	c.asEarlierRelease("copy").reuse("raw")
 	c.must(c.setProject(bob, "copy", api.NoProject))
 	for _, who := range []api.Caller{ann, bob} { // either may have had it last
 		c.refused(errs.Denied, c.setProject(who, "raw@1", api.NoProject))
