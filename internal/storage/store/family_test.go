@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
@@ -29,9 +30,9 @@ func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
 
 func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T) {
 	t.Parallel()
-	c := withCopy(t, "ann")
-	c.chores() // which ends the copy's pin, so that no record of raw@1 will be left
-	c.asEarlierRelease("copy").reuse("raw")
+	c := withOlderCopy(t, "copy")
+	c.commit(catalog.DeletePrefix("table/pin/")) // as the restart would, or the copy's pin keeps the record of raw@1
+	c.reuse("raw")
 	c.must(c.setProject(bob, "copy", api.NoProject))
 	for _, who := range []api.Caller{ann, bob} { // either may have had it last
 		c.refused(errs.Denied, c.setProject(who, "raw@1", api.NoProject))
