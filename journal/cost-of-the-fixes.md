@@ -49,7 +49,7 @@ it marked the node as killed, and the node was taken to have ended by itself. Th
 
 ## The later testers
 
-Nine more model testers read the code and aimed, four of them at batches of fixes. Their finds are in [bugs/](bugs). The repairs that had to be repaired were mostly in three places:
+Ten more model testers read the code and aimed, five of them at batches of fixes. Their finds are in [bugs/](bugs). The repairs that had to be repaired were mostly in three places:
 embargoes of copies, Python's rule for private arrays, and the upkeep of `lost+found`.
 
 One checked five records of 75,309 entries, the last 12,683 at 60897ae, and found no loss or wrong sample in them. Of 162 promises it checked 132 from a record, often only in part,
