@@ -128,7 +128,10 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 			return err
 		}
 		req.Joined = nodes[0].HasJoined()
-		consultCluster(nodes[0].NodeDir, &req)
+		whole := clusterOf(nodes[0].NodeDir)
+		if whole != nil {
+			consultCluster(whole, nodes[0].NodeDir, &req)
+		}
 		if len(args) > 0 {
 			backup, err := os.Open(args[0])
 			if err != nil {
@@ -147,7 +150,7 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 			}
 			fmt.Fprintln(w, "Now start the cluster. If enough logs survive, the catalog recovers from them and loses nothing.")
 			if req.AcceptLoss {
-				fmt.Fprintln(w, "If not, it starts from the latest log or backup, and forgets later commits. Users can then read only their own signals, until `chirpdb catalog reopen`.")
+				fmt.Fprintln(w, "If not, it waits for every node that is neither removed nor named by --without, starts from the latest log or backup, and forgets later commits. Users can then read only their own signals, until `chirpdb catalog reopen`.")
 			} else {
 				fmt.Fprintln(w, "If not, it waits until this command is given --accept-loss.")
 			}
@@ -156,15 +159,25 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 	return cmd
 }
 
-// consultCluster tells a node's settings and a request of the later nodes and certificates in the cluster's directory, if --dir or --cluster names that.
-func consultCluster(dir *config.NodeDir, req *host.RestoreRequest) {
+// clusterOf returns the directory of a node's cluster, or nil if neither --dir nor --cluster names that.
+func clusterOf(dir *config.NodeDir) *config.Cluster {
 	for _, path := range []string{global.dir, global.cluster} {
 		if whole, err := config.Open(path); path != "" && err == nil && whole.ID == dir.Cluster && len(whole.Nodes) >= len(dir.Nodes) {
-			dir.Nodes = append(dir.Nodes, whole.Nodes[len(dir.Nodes):]...)
-			req.LastNode, req.Issued = max(req.LastNode, len(dir.Nodes)-1), whole.Issued()
-			return
+			return whole
 		}
 	}
+	return nil
+}
+
+// consultCluster tells a node's settings and a request of the later nodes, addresses and certificates in the cluster's directory.
+func consultCluster(whole *config.Cluster, dir *config.NodeDir, req *host.RestoreRequest) {
+	for id, n := range dir.Nodes {
+		if later := whole.Nodes[id]; later.Generation > n.Generation && id != dir.ID {
+			dir.Nodes[id].Address, dir.Nodes[id].Generation = later.Address, later.Generation
+		}
+	}
+	dir.Nodes = append(dir.Nodes, whole.Nodes[len(dir.Nodes):]...)
+	req.LastNode, req.Issued = max(req.LastNode, len(dir.Nodes)-1), whole.Issued()
 }
 
 // nodesToRestore returns the node that --dir names, or all those of the local cluster that it names, but for some.

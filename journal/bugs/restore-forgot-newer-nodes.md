@@ -9,14 +9,13 @@ They started from the backup, though the three logs on the newer nodes would hav
 
 **Fix.** A restore takes later nodes from the cluster's directory whenever `--cluster` names it. On a node that has no roster, no list of added nodes, and has never run with its settings,
 `--accept-loss` is refused without that directory or `--last-node`. It waits for nodes that it knows only by number until they call.
-The same mistake was in the wait itself: with no roster it waited for the six lowest nodes, though seats can move to any. Until some node gives it a roster, it asks them all, and also waits while three or more are silent, since their logs could be enough.
 
-**Cost.** One more option in that case. A cluster of over six nodes that has lost every roster must start all but two of its nodes for a restore, or name those that are gone with `--without`.
+**Cost.** One more option in that case.
 
 **Limit.** A node can't tell that its whole disk is an old copy. If every node that starts has one from before the cluster grew, or none, only `--cluster` or `--last-node` tells it of the others.
 
-**What failed.** It first waited for every node. That held up a restore of seven nodes for one that had no seat, which the manual allows. So one or two silent nodes beyond the lowest six may have a log that is later than the backup, and is not used. That is a known issue, and `TestARestoreWithNoRosterWaitsForEveryNodeThatMayHaveALog` is expected to fail.
+The wait itself [left out some nodes that it knew of](restore-passed-over-silent-nodes.md).
 
-**Tests.** `TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten`, `TestARestoreOnANodeThatHasLostItsRecordsMustBeToldOfLaterNodes`, `TestARestoreWithNoRosterWaitsWhileTheSilentNodesCouldRecover`.
+**Tests.** `TestARestoreWaitsForAddedNodesThatItsNodeHasForgotten`, `TestARestoreOnANodeThatHasLostItsRecordsMustBeToldOfLaterNodes`.
 
 **Tests that changed.** The first of those expected a wait for nodes that nothing had named, which no program could do. It expects the refusal, then the wait, and then every commit. The host's other tests of restores give the last node's number.

@@ -135,15 +135,12 @@ type Restore struct {
 	Without map[int]int `json:"without,omitempty"`
 	// Revision is that of the backup, or 0 if there is none.
 	Revision int64 `json:"revision,omitempty"`
-	// Seats lists every node that may have one, in order. The nodes may all have lost the roster.
+	// Seats lists every node that is not known to be removed, in order. Any may have had a seat.
 	Seats []Seat `json:"seats,omitempty"`
 	// Users names the accounts to keep.
 	Users []string `json:"users"`
 	// Admins has the backup's records of the administrators among them, by key, for a log that has none of those.
 	Admins map[string][]byte `json:"admins,omitempty"`
 }
-
-// lowest returns the seats that the nodes would have had if none had ever moved.
-func (r Restore) lowest() []Seat { return r.Seats[:min(len(r.Seats), MaxSeats)] }
 
 func (r Restore) givesUp(node int) bool { return r.Without[node] > 0 }

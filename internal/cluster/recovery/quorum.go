@@ -160,21 +160,18 @@ func (a answers) sufficeToConvert(r Roster) error {
 	return errs.Unavailable.Errorf("the catalog of release 0.2.0 cannot be converted yet, because %s. %s", problem, acceptLoss)
 }
 
-// sufficeToRestore returns nil once every node that may have a seat has answered, but for those that a restore gives up.
+// sufficeToRestore returns nil once every node has answered, but for those that have been removed or that a restore gives up.
+//
+// Any of them may have the latest log. Seats can move to any node, and with too few logs
+// for a recovery nothing shows that a roster is the last: it may be from a disk that missed the move.
 func (a answers) sufficeToRestore(r Roster, restore Restore) error {
-	gone := func(s Seat) bool { return restore.givesUp(s.Node) || r.Withdrawn[s.Node] == trust.Forever }
-	seats := slices.DeleteFunc(slices.Clone(r.All()), gone)
-	// A roster that is only a guess, or is from before the cluster grew, may leave out the nodes whose logs would do for a recovery.
-	if likely := slices.DeleteFunc(slices.Clone(restore.lowest()), gone); r.Version == 0 || len(seats) < len(likely) {
-		seats = append(seats, slices.DeleteFunc(likely, func(s Seat) bool { return r.Holds(s.Node) })...)
-	}
-	_, missing := a.split(seats, anyStatus)
-	// Seats may have moved to any nodes. While none has given the roster, those that are silent must be too few for a recovery.
-	if _, silent := a.split(slices.DeleteFunc(slices.Clone(restore.Seats), gone), anyStatus); missing == nil && r.Version == 0 && len(silent) >= logQuorum(MaxSeats) {
-		missing = silent
-	}
-	if missing != nil {
-		return errs.Unavailable.Errorf("the restore waits for nodes %v: start them with this release, even with empty disks, or give them up with --without", missing)
+	seats := slices.DeleteFunc(slices.Concat(r.All(), restore.Seats), func(s Seat) bool {
+		return restore.givesUp(s.Node) || r.Withdrawn[s.Node] == trust.Forever
+	})
+	if _, missing := a.split(seats, anyStatus); missing != nil {
+		slices.Sort(missing)
+		return errs.Unavailable.Errorf("the restore waits for nodes %v, since any node may have the latest log: start them with this release, even with empty disks, or give them up with --without",
+			slices.Compact(missing))
 	}
 	return nil
 }

@@ -387,21 +387,6 @@ func TestARestoreWaitsForTheNodesThatTheBackupWouldSeat(t *testing.T) {
 	}
 }
 
-func TestARestoreWithNoRosterWaitsWhileTheSilentNodesCouldRecover(t *testing.T) {
-	got, restore := answers{0: {}, 1: {}, 2: {}, 3: {}, 4: {}, 5: {}}, Restore{Seats: seats(upTo(9)...)}
-	r := Roster{Seats: seats(upTo(MaxSeats)...)}
-	if err := got.sufficeToRestore(r, restore); !strings.Contains(fmt.Sprint(err), "waits for nodes [6 7 8]") {
-		t.Errorf("with a guess: %v", err)
-	}
-	if err := got.sufficeToRestore(Roster{Seats: r.Seats, Version: 1}, restore); err != nil {
-		t.Errorf("with the roster: %v", err)
-	}
-	got[6] = Status{}
-	if err := got.sufficeToRestore(r, restore); err != nil {
-		t.Errorf("with two nodes silent: %v", err)
-	}
-}
-
 func TestARestoreIsNotDatedByOneWrongClock(t *testing.T) {
 	for _, wrong := range []time.Duration{-1e6 * time.Hour, 1e6 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {

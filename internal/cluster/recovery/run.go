@@ -132,10 +132,7 @@ func (l *loop) poll(ctx context.Context, enough func(Status) bool) answers {
 	r := l.guess()
 	nodes := slices.Concat(r.Nodes(), l.Roster().Nodes(), []int{l.cfg.Self.Node})
 	if l.restore != nil {
-		nodes = slices.Concat(nodes, l.cfg.Others, nodesOf(l.restore.lowest()))
-		if r.Version == 0 { // any node may have the roster
-			nodes = append(nodes, nodesOf(l.restore.Seats)...)
-		}
+		nodes = slices.Concat(nodes, l.cfg.Others, nodesOf(l.restore.Seats))
 	}
 	slices.Sort(nodes)
 	return gather(slices.Compact(nodes), enough, func(node int) (Status, error) { return l.Call(ctx, node) })

@@ -1,21 +1,63 @@
 package recovery
 
 import (
-	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"testing/synctest"
+	"time"
 )
 
-func TestARestoreWithNoRosterWaitsForEveryNodeThatMayHaveALog(t *testing.T) {
-	got, guess := answers{0: {}, 1: {}, 2: {}, 3: {}, 4: {}, 5: {}}, Roster{Seats: seats(upTo(MaxSeats)...)}
-	var broken error
-	if got.sufficeToRestore(guess, Restore{Seats: seats(upTo(8)...)}) == nil {
-		broken = errors.New("it goes ahead without nodes 6 and 7, whose logs may be later than the backup")
+func TestARestoreWaitsForEveryNodeThatMayHaveALog(t *testing.T) {
+	for _, version := range []int{0, 1} { // a guess, and a roster that may be old
+		got, r := answers{0: {}, 1: {}, 2: {}, 3: {}, 4: {}, 5: {}}, Roster{Seats: seats(upTo(MaxSeats)...), Version: version}
+		restore := Restore{Seats: seats(upTo(9)...)}
+		waitsFor := func(nodes ...int) {
+			t.Helper()
+			if err := got.sufficeToRestore(r, restore); !strings.Contains(fmt.Sprint(err), fmt.Sprint("waits for nodes ", nodes)) {
+				t.Errorf("with a roster of version %d it should wait for %v: %v", version, nodes, err)
+			}
+		}
+		waitsFor(6, 7, 8)
+		got[6] = Status{}
+		waitsFor(7, 8)
+		restore.Without = map[int]int{7: 1}
+		waitsFor(8)
+		got[8] = Status{}
+		if err := got.sufficeToRestore(r, restore); err != nil {
+			t.Errorf("with a roster of version %d, and no node left to wait for: %v", version, err)
+		}
 	}
-	got[6], got[7] = Status{}, Status{Stored: Stored{Log: &Position{Incarnation: 1, Term: 1, Index: 9}}} // the remedy
-	if node, ok := got.latest(guess); !ok || node != 7 {
-		t.Errorf("the latest log is taken to be node %d's", node)
-	}
-	knownbug.Expect(t, "A restore with loss may overlook what no node remembers", broken)
+}
+
+// Node 5's seat moves to node 6 while it is down. Then nodes 0 to 4 lose their disks.
+func TestARestoreUsesTheLogOfANodeThatNoRosterNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, early := whole(t, MaxSeats)
+		w.do(func() { w.crash(5); w.start(6) })
+		w.await(seats(0, 1, 2, 3, 4))
+		w.await(seats(0, 1, 2, 3, 4, 6))
+		var latest simLog
+		w.do(func() {
+			w.crash(upTo(7)...)
+			latest, _ = w.machines[6].latest()
+			for node := range 5 {
+				w.machines[node].files = files{kept: map[uint64]simLog{}, roster: Roster{Format: Format, Seats: early.roster.Seats}}
+			}
+			w.machines[0].restore = &Restore{Seats: seats(upTo(7)...)}
+			w.start(upTo(6)...)
+		})
+		time.Sleep(time.Minute)
+		if err := w.machines[0].process.node.Trouble(); !strings.Contains(fmt.Sprint(err), "waits for nodes [6]") {
+			t.Errorf("it should wait for node 6: %v", err)
+		}
+		w.do(func() { w.start(6) })
+		w.await(seats(upTo(MaxSeats)...))
+		w.do(func() {
+			if kept := w.serving().log.commits; !slices.Contains(kept, latest.commits[len(latest.commits)-1]) {
+				t.Errorf("node 6 had commits %v, and the catalog has %v", latest.commits, kept)
+			}
+		})
+	})
 }
