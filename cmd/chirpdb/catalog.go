@@ -144,6 +144,9 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 		if err != nil {
 			return err
 		}
+		if len(req.Without) > 0 {
+			warnUnlessNoted(cmd.Context(), whole, req.Without, info)
+		}
 		return report(map[string]any{"node": nodes[0].ID, "taken": info.Taken, "revision": info.Revision, "accept_loss": req.AcceptLoss}, func(w io.Writer) {
 			if info.Revision > 0 {
 				fmt.Fprintf(w, "Node %d has the backup of %s. ", nodes[0].ID, timeText(info.Taken))
@@ -178,6 +181,17 @@ func consultCluster(whole *config.Cluster, dir *config.NodeDir, req *host.Restor
 	}
 	dir.Nodes = append(dir.Nodes, whole.Nodes[len(dir.Nodes):]...)
 	req.LastNode, req.Issued = max(req.LastNode, len(dir.Nodes)-1), whole.Issued()
+}
+
+// warnUnlessNoted tells the cluster's directory which certificates a restore withdraws. The restore stands even if that fails.
+func warnUnlessNoted(ctx context.Context, whole *config.Cluster, givenUp []int, left host.LeftRestore) {
+	err := errors.New("--cluster does not name it")
+	if whole != nil {
+		err = whole.NoteGivenUp(ctx, left.GoodFrom)
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "Replace nodes %v only once the cluster serves. Until then its directory does not know which certificates are withdrawn: %v\n", givenUp, err)
+	}
 }
 
 // nodesToRestore returns the node that --dir names, or all those of the local cluster that it names, but for some.

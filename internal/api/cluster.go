@@ -17,7 +17,7 @@ type Node struct {
 	Segments []int  `json:"segments"`
 	State    string `json:"state"` // active, draining or removed
 	Up       bool   `json:"up"`
-	// Generation is how often the node has been replaced.
+	// Generation rises each time the node is replaced, and leaps if a restore gives it up.
 	Generation int `json:"generation,omitempty"`
 	// MaintainedUntil is set while it is under maintenance.
 	MaintainedUntil time.Time `json:"maintained_until,omitzero"`

@@ -4,10 +4,15 @@
 - **How it showed.** A node was replaced after the backup, every roster was lost, and a restore gave the node up. The new machine's certificate stayed good.
   If the restore had no record of the node at all, `cluster add` gave its number again with a certificate that was already withdrawn.
 - **Cause.** The restore withdrew only the generation that it knew of. A new node always began at generation 0.
-- **Fix.** It withdraws 16 generations, from the latest in the backup, the roster or the cluster's directory. A node that is added or replaced gets a generation that the roster accepts.
-- **Not chosen.** A leap by the clock, which would need no directory. Users' `ca.pem` lists each withdrawn generation.
-- **Cost.** About 2 kB of `ca.pem` for each node given up.
-- **Limit.** Without `--cluster`, a machine 16 generations on is missed until `cluster remove`, or `cluster replace` from a current directory. That takes 16 replacements, or a second restore of one backup that gives up the same node.
-  It is a known issue, and `TestGivingUpANodeWithdrawsAMachineManyGenerationsOn` is expected to fail. A larger number would only move the limit.
-- **Tests.** `TestGivingUpANodeWithdrawsTheMachinesThatReplacedIt`, `TestANumberThatIsGivenAgainHasANewCertificate`.
-  `TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator` and `TestARestorePrefersALaterBackupAndGivesUpNodes` expect generations 18 and 16 where they expected 3 and 1, which has had [an independent check](../changed-tests.md).
+- **First fix.** It withdrew 16 generations, from the latest in the backup, the roster or the cluster's directory. A node that is added or replaced gets a generation that the roster accepts.
+  That missed a machine 16 generations on. A second restore of one backup reached that at once, since the machine that followed the first had generation 17.
+- **Fix.** The restore leaps to a generation that it takes from the time of the order, one for each second, as it does for incarnations and segments' numbers. No record is needed to be beyond every earlier certificate.
+  If the ordering node's clock is over a minute from the median, or the order is dated in the future, the median dates it. The 16 remain for a known generation that is ahead of the clocks.
+- **Why it was not chosen at first.** Users' `ca.pem` listed each withdrawn generation. A certificate's name now has a label for each bit of its generation, so at most 31 domains exclude all that are earlier.
+  A dated generation also shows that the node has given up its first name, so pgx refuses a machine that was given up even before it is replaced.
+- **Cost.** A node that was given up has a generation of tens of millions. About 1.5 kB of `ca.pem` for each.
+- **Limit.** An order that was given under a slow clock, which was put right before the start, looks like an old order. It withdraws the first million generations, and may miss a machine that followed an earlier restore.
+- **Tests.** `TestGivingUpANodeWithdrawsTheMachinesThatReplacedIt`, `TestANumberThatIsGivenAgainHasANewCertificate`, `TestGivingUpANodeWithdrawsAMachineManyGenerationsOn`, `TestGivingUpANodeAgainWithdrawsTheMachineThatReplacedIt`,
+  `TestARestoreWithdrawsCertificatesByItsDateUnlessItsClockIsWrong`, `TestAFewExclusionsCoverEveryEarlierGeneration`.
+- **Tests that changed.** `TestARestorePrefersALaterBackupAndGivesUpNodes` expects the order's date where it expected 16.
+  `TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator` has a generation that is ahead of the clock, so that the backup still decides.

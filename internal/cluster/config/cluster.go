@@ -271,11 +271,26 @@ func (c *Cluster) RemakeNode(ctx context.Context, node int, host string) error {
 	if probe.Call(ctx, node, StatusPath, struct{}{}, nil) == nil {
 		return errs.Conflict.Errorf("node %d is running: stop it before replacing it", node)
 	}
-	generation := max(n.lastIssued(), c.generationAtNodes(ctx, probe, node))
+	generation := max(n.lastTaken(), c.generationAtNodes(ctx, probe, node))
 	if generation == trust.Forever {
 		return errs.Conflict.Errorf("node %d has been removed from the cluster: add it as a new node", node)
 	}
 	return c.remake(node, generation+1)
+}
+
+// NoteGivenUp records the generations that a restore is to leave good, so that a node which is remade before that runs gets a later one.
+func (c *Cluster) NoteGivenUp(ctx context.Context, goodFrom trust.Withdrawn) error {
+	unlock, err := c.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock.Close()
+	for id, n := range c.Nodes {
+		if good := goodFrom[id]; good < trust.Forever {
+			c.Nodes[id].GivenUp = max(n.GivenUp, good)
+		}
+	}
+	return writeSettings(filepath.Join(c.Dir, clusterFile), c)
 }
 
 // remake writes a node's directory for a generation that the catalog has yet to hear of.

@@ -98,15 +98,20 @@ type Node struct {
 	Address  Address `json:"address"`
 	Segments []int   `json:"segments"`
 	Removed  bool    `json:"removed,omitempty"`
-	// Generation is how often it has been replaced. Certificates of earlier ones are refused.
+	// Generation rises each time it is replaced or given up. Certificates of earlier ones are refused.
 	Generation int `json:"generation,omitempty"`
 	// Remade is the generation of its last directory that was made while the catalog was down. Users refuse earlier
 	// certificates at once. Other nodes do so only when it is Generation, since the new machine may never be started.
 	Remade int `json:"remade,omitempty"`
+	// GivenUp is the generation that a restore will raise it to, if that loses commits. By itself it withdraws nothing.
+	GivenUp int `json:"given_up,omitempty"`
 }
 
 // lastIssued returns the generation of the node's newest certificate.
 func (n Node) lastIssued() int { return max(n.Generation, n.Remade) }
+
+// lastTaken returns the generation that a certificate must exceed, if it is made while the catalog is down.
+func (n Node) lastTaken() int { return max(n.lastIssued(), n.GivenUp) }
 
 // header starts every settings file.
 type header struct {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
@@ -77,6 +78,16 @@ func TestSQLClientsRefuseWithdrawnNodes(t *testing.T) {
 	replace(3)
 	note(3, false)
 	c.Nodes[3].Removed = true
+
+	note(4, false)
+	replace(4)
+	note(4, false)
+	note(5, false)
+	for _, node := range []int{4, 5} { // a restore gives them up, and only the first is replaced
+		c.Nodes[node].Generation = trust.GenerationAt(time.Now())
+	}
+	replace(4)
+	note(4, true)
 
 	replacedEarlier := note(2, false)
 	replace(2)

@@ -197,7 +197,7 @@ func (d *disks) Found(f recovery.Founding) (recovery.Member, error) {
 	spec := etcd.Spec{Founding: f, Founder: true, Source: d.latest}
 	if f.Restore != nil {
 		spec.Backup, spec.Known = filepath.Join(d.host.cfg.Dir, backupFile), d.host.cfg.known()
-		for node, generation := range f.Restore.Without {
+		for node, generation := range f.Restore.GoodFrom() {
 			if node < len(spec.Known) {
 				spec.Known[node].Generation = max(spec.Known[node].Generation, generation)
 			}

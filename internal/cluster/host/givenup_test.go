@@ -1,31 +1,25 @@
 package host
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
 func TestGivingUpANodeWithdrawsAMachineManyGenerationsOn(t *testing.T) {
-	const generation = 16
-	withdraws := func(issued map[int]int) bool {
-		t.Helper()
-		order := recovery.Restore{Without: map[int]int{}}
-		req := RestoreRequest{AcceptLoss: true, LastNode: 2, Without: []int{2}, Issued: issued}
-		if err := chooseAwaited(Config{Dir: t.TempDir()}, []member.Node{{ID: 0}, {ID: 1}, {ID: 2}}, req, &order); err != nil {
+	const many, aheadOfTheClock = 1000, 2e9
+	for generation, issued := range map[int]map[int]int{many: nil, aheadOfTheClock: {2: aheadOfTheClock}} {
+		cfg := Config{Dir: t.TempDir(), Nodes: []member.Node{{ID: 0}, {ID: 1}, {ID: 2}}}
+		left, err := Restore(cfg, "ours", RestoreRequest{Users: []string{"admin"}, AcceptLoss: true, LastNode: 2, Without: []int{2}, Issued: issued})
+		if err != nil {
 			t.Fatal(err)
 		}
-		return generation < order.Without[2]
+		_, order, err := readRestore(cfg.Dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if good := order.GoodFrom(); good[2] <= generation || good[1] != 0 || left.GoodFrom[2] != good[2] {
+			t.Errorf("node 2 has reached generation %d, and the restore leaves good %v, and says %v", generation, good, left.GoodFrom)
+		}
 	}
-	if !withdraws(map[int]int{2: generation}) {
-		t.Error("its certificate stays good, though the cluster's directory names it")
-	}
-	var broken error
-	if !withdraws(nil) {
-		broken = errors.New("its certificate stays good")
-	}
-	knownbug.Expect(t, "A restore with loss may overlook what no node remembers", broken)
 }

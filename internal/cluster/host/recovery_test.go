@@ -10,10 +10,12 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 func (c *cluster) incarnation() uint64 { return must(c.Raft().Cluster(c.t.Context())).Incarnation }
@@ -223,11 +225,13 @@ func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	c.kill(0, 1, 2)
 	forget()
 	check(errors.Join(os.RemoveAll(c.segment(1, 0)), os.RemoveAll(c.segment(3, 0))))
+	least := trust.GenerationAt(time.Now())
 	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{2}}))
+	most := trust.GenerationAt(time.Now())
 	c.start(0, 1)
 	c.verify()
 	c.awaitMembers(0, 1, 3)
-	if c.Roster().Withdrawn[2] != 16 {
+	if good := c.Roster().Withdrawn[2]; good < least || good > most {
 		t.Errorf("node 2 keeps its certificate: %+v", c.Roster())
 	}
 	c.await("the node that only node 1 knew of", func() bool {

@@ -96,7 +96,8 @@ func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) 
 	t.Parallel()
 	c, ctx := newCluster(t, 3), t.Context()
 	replaced := must(c.view.Add(ctx, freeAddrs(), 1))
-	must(c.view.Replace(ctx, replaced.ID, freeAddrs(), 2))
+	const aheadOfTheClock = 2e9
+	must(c.view.Replace(ctx, replaced.ID, freeAddrs(), aheadOfTheClock))
 	backup := c.backUp()
 	must(c.Catalog().Commit(ctx, nil, catalog.Delete("user/admin"), catalog.PutJSON("user/chief", api.Caller{Name: "chief", Admin: true})))
 	c.write(5)
@@ -110,7 +111,7 @@ func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) 
 	if users := must(c.Catalog().GetMany(ctx, "user/admin", "user/chief")); users[0].Rev == 0 || users[1].Rev != 0 {
 		t.Errorf("the users are %+v", users)
 	}
-	if got := must(c.Raft().Roster(ctx)).Withdrawn[3]; got != 2+16 {
+	if got := must(c.Raft().Roster(ctx)).Withdrawn[3]; got != aheadOfTheClock+16 {
 		t.Errorf("node 3's certificates are good from generation %d", got)
 	}
 }

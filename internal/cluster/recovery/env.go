@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Disk is a node's files, and the members that it runs on them. It gets one call at a time.
@@ -131,8 +132,10 @@ type Founding struct {
 
 // Restore is an administrator's leave to lose commits, if the catalog cannot recover otherwise.
 type Restore struct {
-	// Without gives, for each node that is given up, the first generation of its certificates that stays good.
+	// Without gives, for each node that is given up, a generation beyond those of its certificates that the restore knows of.
 	Without map[int]int `json:"without,omitempty"`
+	// Ordered is when the leave was given, by its node's clock. An order from an earlier release has none.
+	Ordered time.Time `json:"ordered,omitzero"`
 	// Revision is that of the backup, or 0 if there is none.
 	Revision int64 `json:"revision,omitempty"`
 	// Seats lists every node that is not known to be removed, in order. Any may have had a seat.
@@ -141,6 +144,18 @@ type Restore struct {
 	Users []string `json:"users"`
 	// Admins has the backup's records of the administrators among them, by key, for a log that has none of those.
 	Admins map[string][]byte `json:"admins,omitempty"`
+}
+
+// GoodFrom returns, for each node that is given up, the first generation of its certificates that stays good.
+// Every record of the latest may have been lost, so it is beyond any that was issued before the order.
+func (r Restore) GoodFrom() trust.Withdrawn {
+	good := trust.Withdrawn{}.With(r.Without)
+	if !r.Ordered.IsZero() {
+		for node := range good {
+			good.Note(node, trust.GenerationAt(r.Ordered), false)
+		}
+	}
+	return good
 }
 
 func (r Restore) givesUp(node int) bool { return r.Without[node] > 0 }

@@ -101,6 +101,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	if restore != nil {
 		// It must exceed even the incarnations and revisions that every disk has forgotten: hence the clocks.
 		incarnation = max(incarnation, uint64(max(up.now().UnixMicro(), 0)), uint64(restore.Revision)+1)
+		restore = up.dated(*restore, l.cfg.Self.Node)
 		maps.DeleteFunc(up, func(node int, _ Status) bool { return restore.givesUp(node) })
 	}
 	asking, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
@@ -118,7 +119,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	if err := promises.sufficeToRestore(r, *restore); err != nil {
 		return err
 	}
-	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: r.Withdrawn.With(restore.Without)}
+	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: r.Withdrawn.With(restore.GoodFrom())}
 	for node := range restore.Without { // it may have been replaced since the backup
 		f.Roster.Withdrawn.Note(node, min(r.Withdrawn[node], trust.Forever-1)+1, false)
 	}

@@ -27,18 +27,6 @@ const AnyNode = "node.chirpdb"
 // NodeName is the subject of one node's certificates.
 func NodeName(node int) string { return fmt.Sprintf("%d.%s", node, AnyNode) }
 
-// generationName is the DNS name that only one generation of a node's certificates has, so that Excluding can single it out.
-// Releases up to 0.3.0.dev0 gave every generation the name of the first.
-func generationName(node, generation int) string {
-	if generation == 0 {
-		return NodeName(node)
-	}
-	return fmt.Sprintf("%d.%s", generation, successorsDomain(node))
-}
-
-// successorsDomain has the names of all of a node's generations but the first.
-func successorsDomain(node int) string { return fmt.Sprintf("%d.successor.chirpdb", node) }
-
 // Pair is a certificate and its private key, both in PEM.
 type Pair struct{ Cert, Key []byte }
 
@@ -53,7 +41,7 @@ func NewAuthority(name string) (Authority, error) {
 	return Authority(pair), err
 }
 
-// IssueNode makes a node's pair. Its generation is how often the node has been replaced.
+// IssueNode makes a node's pair. Its generation rises each time the node is replaced.
 // The hosts are for tools that check the name they dialled, such as psql.
 func (a Authority) IssueNode(node, generation int, hosts ...string) (Pair, error) {
 	cert := &x509.Certificate{

@@ -31,27 +31,22 @@ var nameConstraintsOID = asn1.ObjectIdentifier{2, 5, 29, 30}
 // know nothing else of ChirpDB. OpenSSL obeys its exclusions of subjects and of domains, and Go only those of domains.
 //
 // A replaced node may still have the name of its first generation: see generationName. So that name is excluded
-// only if issued has a certificate, in PEM, which shows that the node has given it up.
+// only if the node has given it up, as is shown by a dated generation or by its certificate in issued, in PEM.
 func (a Authority) Excluding(withdrawn Withdrawn, issued map[int][]byte) ([]byte, error) {
 	var constraints nameConstraints
-	exclude := func(node int, generation string, domains ...string) {
-		subject := pkix.Name{CommonName: NodeName(node), SerialNumber: generation}
-		constraints.Excluded = append(constraints.Excluded, subtree{Subject: subject.ToRDNSequence()})
+	for _, node := range slices.Sorted(maps.Keys(withdrawn)) {
+		good := withdrawn[node]
+		domains := domainsBefore(node, good)
+		if good >= firstDated || hasOwnName(issued[node], node, good) {
+			domains = append(domains, NodeName(node))
+		} else {
+			for generation := range good {
+				subject := pkix.Name{CommonName: NodeName(node), SerialNumber: strconv.Itoa(generation)}
+				constraints.Excluded = append(constraints.Excluded, subtree{Subject: subject.ToRDNSequence()})
+			}
+		}
 		for _, domain := range domains {
 			constraints.Excluded = append(constraints.Excluded, subtree{Domain: domain})
-		}
-	}
-	for _, node := range slices.Sorted(maps.Keys(withdrawn)) {
-		if withdrawn[node] == Forever {
-			exclude(node, "", NodeName(node), successorsDomain(node))
-			continue
-		}
-		for generation := range withdrawn[node] {
-			if generation > 0 || hasOwnName(issued[node], node, withdrawn[node]) {
-				exclude(node, strconv.Itoa(generation), generationName(node, generation))
-			} else {
-				exclude(node, "0")
-			}
 		}
 	}
 	if constraints.Excluded == nil {

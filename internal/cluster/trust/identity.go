@@ -80,7 +80,7 @@ type Peer struct {
 	node, generation int
 }
 
-// Generation returns how often a node had been replaced when its certificate was made.
+// Generation returns that of a node's certificate.
 func (p Peer) Generation() int { return p.generation }
 
 // PeerOf returns who is on a connection accepted with the Server settings.

@@ -73,5 +73,6 @@ func (id *Identity) Admit(p Peer) error {
 	case good == Forever:
 		return errs.Denied.Errorf("node %d has been removed from the cluster: its directories may be deleted", p.node)
 	}
-	return errs.Denied.Errorf("node %d has been replaced, and this credential for it is withdrawn: copy its directory from the cluster's again", p.node)
+	return errs.Denied.Errorf("node %d has been replaced or given up, and this credential for it is withdrawn: copy its directory from the cluster's again, "+
+		"and if that has nothing newer, first run `chirpdb cluster replace %[1]d` while the other nodes serve", p.node)
 }
