@@ -78,16 +78,23 @@ func (s *site) restoreWithoutNode3() {
 	succeed(s.t, dir.Start(s.t.Context(), clustertest.Binary(s.t), dir.Nodes[:3]...))
 }
 
+// backUpWithList writes backup.gz, and returns a function that puts the cluster's list of nodes back as it was then.
+func (s *site) backUpWithList() (revertList func()) {
+	s.run(true, "catalog", "backup", "backup.gz")
+	path := filepath.Join(s.Dir, "cluster.json")
+	list, err := os.ReadFile(path)
+	succeed(s.t, err)
+	return func() { succeed(s.t, os.WriteFile(path, list, 0o600)) }
+}
+
 func TestANumberThatIsGivenAgainHasANewCertificate(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
-	s.run(true, "catalog", "backup", "backup.gz")
-	before, err := os.ReadFile(filepath.Join(s.Dir, "cluster.json"))
-	succeed(t, err)
+	revertList := s.backUpWithList()
 	s.run(true, "cluster", "add")
 	givenUp := s.copySettings(3)
 	s.restoreWithoutNode3()
-	succeed(t, os.WriteFile(filepath.Join(s.Dir, "cluster.json"), before, 0o600))
+	revertList()
 	succeed(t, os.RemoveAll(s.NodeDir(3)))
 	s.run(true, "cluster", "add")
 	s.run(true, "list", "--via", "3")
@@ -134,9 +141,7 @@ func TestAClientAcceptsARemovedNodeThatARestorePutBack(t *testing.T) {
 	t.Parallel()
 	s, user := newSite(t, 4), t.TempDir()
 	succeed(t, os.CopyFS(user, os.DirFS(s.UserDir("admin"))))
-	s.run(true, "catalog", "backup", "backup.gz")
-	before, err := os.ReadFile(filepath.Join(s.Dir, "cluster.json"))
-	succeed(t, err)
+	revertList := s.backUpWithList()
 	s.run(true, "cluster", "remove", "3")
 	s.eventually(func() error {
 		execute(t, clustertest.Binary(t), "list", "--cluster", user)
@@ -145,7 +150,7 @@ func TestAClientAcceptsARemovedNodeThatARestorePutBack(t *testing.T) {
 	})
 	s.forgetAddedNodes(3)
 	succeed(t, os.RemoveAll(s.NodeDir(3)))
-	succeed(t, os.WriteFile(filepath.Join(s.Dir, "cluster.json"), before, 0o600))
+	revertList()
 	s.acceptLoss("backup.gz")
 	execute(t, clustertest.Binary(t), "list", "--cluster", user, "--via", "3")
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -127,15 +126,14 @@ func TestANodeCanBeAddedAfterOneThatOnlyTheDirectoryKnows(t *testing.T) {
 func TestAMachineThatARestoreNeverHeardOfComesBackAsANewNode(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
-	s.run(true, "catalog", "backup", "backup.gz")
-	kept, err := os.ReadFile(filepath.Join(s.Dir, "cluster.json"))
-	succeed(t, err)
+	revertList := s.backUpWithList()
 	s.run(true, "cluster", "add")
 	s.reopen()
 	s.ingest("x", 1, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{3}}})
 	s.forgetAddedNodes(4)
 	old := filepath.Join(t.TempDir(), "old")
-	succeed(t, errors.Join(os.Rename(s.NodeDir(3), old), os.WriteFile(filepath.Join(s.Dir, "cluster.json"), kept, 0o600)))
+	succeed(t, os.Rename(s.NodeDir(3), old))
+	revertList()
 	s.reopen()
 	s.acceptLoss("backup.gz")
 	s.run(true, "cluster", "add")
