@@ -15,8 +15,6 @@ etcd's public `Restore` can put a checking backend under the store, but it rebui
 **Cost.** etcd has no hook for this, so two unexported fields are set by reflection, in `unexported.go`. A version of etcd that changes them fails every test that starts a member.
 Followers make one more look-up in the index for each condition, and the member that is asked reads the conditions once instead of twice. Not timed. No format or protocol changes.
 
-**Open.** A watch that has fallen behind reads its changes past the store, and only their seals are checked. With rot in a deletion's key it is told of another deletion, and with rot in a key's prefix it misses the change.
-`TestAWatchThatIsBehindIsNotMisledByRot` shows both, and is expected to fail. By reading, the hourly scrub ends the member if the change has not been compacted by then, and its watchers then read afresh.
-No fix was built. Checking each event against the index can't see one that is left out. Checking the history as a watch begins misses one that falls behind later, which etcd does not signal. Ending every slow watch would make all nodes reload just when the catalog is busiest.
+**Left over.** A watch that had fallen behind read its changes past the store. That is [another bug](late-watch-misled-by-rot.md), since fixed.
 
 **Test.** `TestAMemberThatRotHasMisledDoesNotAnswer`. Its member now has a process of its own, since the right outcome is that it ends.

@@ -104,6 +104,8 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		}
 	}
 	c.server.Store(server)
+	// A member that is removed stops. etcd waits for this before it closes the database, under calls that are still reading.
+	server.GoAttach(func() { select {} })
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
 	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
@@ -130,7 +132,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	select {
 	case err := <-failed:
 		return exitInnocent, err
-	case <-server.StopNotify():
+	case <-server.StoppingNotify():
 		return exitInnocent, errors.New("it is no longer one of the catalog's replicas")
 	}
 }

@@ -52,7 +52,9 @@ func newDraft(dir, database string) (*draft, error) {
 		return nil, err
 	}
 	// On a disk that is nearly full, the database needs the room that the log would set aside.
-	wal.SegmentSizeBytes = min(wal.SegmentSizeBytes, max(free/32, 64<<10))
+	if room := max(free/32, 64<<10); room < wal.SegmentSizeBytes {
+		wal.SegmentSizeBytes = room
+	}
 	path := datadir.ToBackendFileName(dir)
 	if database != "" {
 		if err := copyDatabase(database, path); err != nil {

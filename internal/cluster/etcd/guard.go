@@ -3,12 +3,12 @@ package etcd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -28,6 +28,7 @@ const (
 // that database with a copy of the leader's when it joins or falls behind, and checks nothing.
 type guard struct {
 	server *etcdserver.EtcdServer
+	store  *checkedStore
 	state  atomic.Pointer[verified]
 	doubts chan struct{}
 }
@@ -42,7 +43,8 @@ func (v *verified) latest() tally { return v.tallies[len(v.tallies)-1] }
 
 // newGuard returns once the member's database has been verified.
 func newGuard(s *etcdserver.EtcdServer) *guard {
-	g := &guard{server: s, doubts: make(chan struct{}, 1)}
+	g := &guard{server: s, store: s.KV().(*checkedStore), doubts: make(chan struct{}, 1)}
+	g.state.Store(&verified{tallies: []tally{{}}}) // of no database, in case the member has stopped
 	g.adopt()
 	return g
 }
@@ -57,12 +59,21 @@ func (g *guard) current() *verified {
 
 func (g *guard) adopt() {
 	db := g.server.Backend()
-	c, err := verify(db)
-	if err != nil {
+	mustBeSound(g.store.whileOpen(db, func() error {
+		c, err := verify(db)
+		if err == nil {
+			c.save(db)
+			g.state.Store(&verified{db, []tally{c.tally}})
+		}
+		return err
+	}))
+}
+
+// mustBeSound ends the member for a check's error. A database that was closed before its check no longer matters.
+func mustBeSound(err error) {
+	if err != nil && !errors.Is(err, errClosed) {
 		dieOfRot(err)
 	}
-	c.save(db)
-	g.state.Store(&verified{db, []tally{c.tally}})
 }
 
 // keepTally verifies each new database, and keeps its tally within a tick of its records.
@@ -79,13 +90,17 @@ func (g *guard) keepTally() {
 }
 
 func (g *guard) advance(v *verified, rev int64) {
-	t, err := v.latest().at(rev, g.server.KV(), v.db)
-	if err != nil { // the process was paused for longer than history lasts, or has met rot
+	err := g.store.whileOpen(v.db, func() error {
+		t, err := v.latest().at(rev, g.store, v.db)
+		if err == nil {
+			t.save(v.db)
+			g.state.Store(&verified{v.db, slices.Concat(v.tallies[max(0, len(v.tallies)+1-recentTallies):], []tally{t})})
+		}
+		return err
+	})
+	if err != nil { // the process was paused for longer than history lasts, has been sent a snapshot, or has met rot
 		g.adopt()
-		return
 	}
-	t.save(v.db)
-	g.state.Store(&verified{v.db, slices.Concat(v.tallies[max(0, len(v.tallies)+1-recentTallies):], []tally{t})})
 }
 
 // tallyAt reports false unless the member has verified history of that revision.
@@ -95,8 +110,11 @@ func (g *guard) tallyAt(rev int64) (tally, bool) {
 		return tally{}, false
 	}
 	distance := func(t tally) int64 { return max(t.Rev-rev, rev-t.Rev) }
-	nearest := slices.MinFunc(v.tallies, func(a, b tally) int { return cmp.Compare(distance(a), distance(b)) })
-	t, err := nearest.at(rev, g.server.KV(), v.db)
+	t := slices.MinFunc(v.tallies, func(a, b tally) int { return cmp.Compare(distance(a), distance(b)) })
+	err := g.store.whileOpen(v.db, func() (err error) {
+		t, err = t.at(rev, g.store, v.db)
+		return err
+	})
 	return t, err == nil
 }
 
@@ -110,10 +128,13 @@ func (g *guard) doubt() {
 
 // scrub checks all that this member reads of its database, and if it leads, all that others read of the copies that it sends.
 func (g *guard) scrub() error {
-	if _, err := verify(g.server.Backend()); err != nil || !leads(g.server) {
-		return err
-	}
-	return verifyMembership(g.server)
+	db := g.server.Backend()
+	return g.store.whileOpen(db, func() error {
+		if _, err := verify(db); err != nil || !leads(g.server) {
+			return err
+		}
+		return verifyMembership(g.server, db)
+	})
 }
 
 // keepScrubbing verifies the database now and then, and when there is a doubt. A leader also does so for each
@@ -134,9 +155,7 @@ func (g *guard) keepScrubbing() {
 		case <-g.doubts:
 		}
 		began := monotonic.Now()
-		if err := g.scrub(); err != nil {
-			dieOfRot(err)
-		}
+		mustBeSound(g.scrub())
 		time.Sleep(3 * time.Since(began)) // doubts that never end must not take a whole core
 	}
 }
@@ -170,14 +189,9 @@ type screenedStream struct {
 }
 
 func (s screenedStream) SendMsg(m any) error {
-	if changes, ok := m.(*pb.WatchResponse); ok {
+	if _, ok := m.(*pb.WatchResponse); ok {
 		if err := s.guard.awaitVerified(s.Context()); err != nil {
 			return err
-		}
-		for _, e := range changes.Events {
-			if e.Type == mvccpb.Event_PUT {
-				mustBeSealed(e.Kv)
-			}
 		}
 	}
 	return s.ServerStream.SendMsg(m)

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -44,11 +42,9 @@ var misleadings = map[string]misleading{
 // which applies it but is not asked for the outcome. The member is alone, so it compares no tallies.
 func (m misleading) run(dir string) {
 	const key = "condition"
-	s, path, ctx := foundAlone(dir, ""), datadir.ToBackendFileName(dir), context.Background()
-	<-s.ReadyNotify()
-	port := must(net.Listen("tcp", "127.0.0.1:0"))
-	go Clients(s, quota, newGuard(s).screen()...).Serve(port) //nolint:errcheck // it ends with the process
-	cat := must(catalog.New(catalog.Config{Members: []catalog.Member{{Addr: port.Addr().String()}}}))
+	s, addr := serveAlone(dir)
+	path, ctx := datadir.ToBackendFileName(dir), context.Background()
+	cat := must(catalog.New(catalog.Config{Members: []catalog.Member{{Addr: addr}}}))
 
 	must(s.Put(ctx, sealedPut(key, 0)))
 	s.Backend().ForceCommit()
@@ -68,14 +64,11 @@ func TestAMemberThatRotHasMisledDoesNotAnswer(t *testing.T) {
 	for name, m := range misleadings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var log strings.Builder
-			member := exec.CommandContext(t.Context(), must(os.Executable()), t.TempDir())
-			member.Env, member.Stderr = append(os.Environ(), misleadEnv+"="+name), &log
-			answer, err := member.Output()
-			if m.bits == 0 && string(answer) != "committed: true" {
-				t.Errorf("it answered %q, and ended with %v: %s", answer, err, &log)
-			} else if m.bits != 0 && (len(answer) > 0 || !strings.Contains(log.String(), "database is corrupt")) {
-				t.Errorf("it answered %q, and did not end for its rot: %s", answer, &log)
+			answer, log, err := inChild(t, misleadEnv, name)
+			if m.bits == 0 && answer != "committed: true" {
+				t.Errorf("it answered %q, and ended with %v: %s", answer, err, log)
+			} else if m.bits != 0 && (len(answer) > 0 || !strings.Contains(log, "database is corrupt")) {
+				t.Errorf("it answered %q, and did not end for its rot: %s", answer, log)
 			}
 		})
 	}

@@ -4,32 +4,39 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
+	"os"
+	"sync"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // dieOfRot ends the member's process. Callers move to another member, and the node rebuilds this one from the others.
-func dieOfRot(why any) { panic(fmt.Sprint("catalog: this member's database is corrupt: ", why)) }
-
-func mustBeSealed(kv *mvccpb.KeyValue) {
-	if !catalog.Intact(kv.Key, kv.Value) {
-		dieOfRot(fmt.Sprintf("record %q does not match its seal", kv.Key))
-	}
+// A panic would first run etcd's deferred calls, and some of those never return.
+func dieOfRot(why any) {
+	slog.Error(fmt.Sprint("catalog: this member's database is corrupt: ", why))
+	os.Exit(exitDamaged)
 }
 
 // A checkedStore checks each record that etcd reads, whether for an answer or for a commit's conditions.
 // So a member ends before rot can make it apply a commit that the others refuse, or the reverse.
-type checkedStore struct{ mvcc.WatchableKV }
+type checkedStore struct {
+	mvcc.WatchableKV
 
-func (s checkedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
+	// mu is held to change open, the store's database, and read-held by those who use that behind the store's back.
+	mu   sync.RWMutex
+	open backend.Backend
+}
+
+func (s *checkedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
 	return checkedRead{s.WatchableKV.Read(mode, trace)}
 }
 
-func (s checkedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+func (s *checkedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
 	return checkedWrite{s.WatchableKV.Write(trace)}
 }
 
@@ -61,7 +68,9 @@ func checkedRange(ctx context.Context, view mvcc.ReadView, key, end []byte, o mv
 		if !bytes.Equal(kv.Key, want.Key) || kv.ModRevision != want.ModRevision || kv.CreateRevision == 0 || kv.Version == 0 {
 			dieOfRot(fmt.Sprintf("record %q has the wrong key or revision", want.Key))
 		}
-		mustBeSealed(kv)
+		if !catalog.Intact(kv.Key, kv.Value) {
+			dieOfRot(fmt.Sprintf("record %q does not match its seal", kv.Key))
+		}
 	}
 	return read, nil
 }

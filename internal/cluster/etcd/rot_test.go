@@ -46,7 +46,12 @@ func TestMain(m *testing.M) {
 		return
 	}
 	if what := os.Getenv(lateWatchEnv); what != "" {
-		watchLate(os.Args[1], what)
+		history, rotten, _ := strings.Cut(what, "/")
+		watchLate(os.Args[1], history, rotten)
+		return
+	}
+	if os.Getenv(swapEnv) != "" {
+		tallyAfterSwap(os.Args[1])
 		return
 	}
 	m.Run()

@@ -42,6 +42,16 @@ func flip(path string, at int, bits byte) {
 	must(file.WriteAt([]byte{old[0] ^ bits}, int64(at)))
 }
 
+// flipAll changes one byte of a text wherever a file has it, since some pages are old copies of others.
+func flipAll(path, text string, offset int, bits byte) {
+	file := must(os.ReadFile(path))
+	for at := range file {
+		if bytes.HasPrefix(file[at:], []byte(text)) {
+			flip(path, at+offset, bits)
+		}
+	}
+}
+
 // A leader verifies its database for each new member, and must end if that member can't use the copy.
 func TestALeaderNoticesRotInAPagesLength(t *testing.T) {
 	s, path := runAlone(t)
@@ -74,7 +84,8 @@ func TestALeaderNoticesRotInAPagesLength(t *testing.T) {
 		return hasRecords(at) && hasRecords(at+size)
 	})
 	flip(path, pages[i]+12, 1)
-	if out, _ := send(); !bytes.Contains(out, []byte("multiple references")) {
+	// bbolt panics, and its check runs on meanwhile, which may then be the first to crash.
+	if out, err := send(); err == nil || !bytes.Contains(out, []byte("bbolt.(*DB).freepages")) {
 		t.Fatalf("a member that is sent the rotten copy says: %s", out)
 	}
 	if _, err := verify(s.Backend()); err == nil {
@@ -116,12 +127,7 @@ func TestALeaderNoticesRotInItsStoredMembership(t *testing.T) {
 			g := newGuard(s)
 			s.Backend().ForceCommit()
 			check(g.scrub())
-			file := must(os.ReadFile(path))
-			for at := range file {
-				if bytes.HasPrefix(file[at:], []byte(text)) { // the lowest bit of its last byte
-					flip(path, at+len(text)-1, 1)
-				}
-			}
+			flipAll(path, text, len(text)-1, 1)
 			// A read may have kept a copy of a small bucket, until the next commit.
 			must(s.Put(t.Context(), sealedPut("later", 0)))
 			s.Backend().ForceCommit()

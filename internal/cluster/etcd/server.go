@@ -80,13 +80,15 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 	}
 }
 
-// NewServer returns a member that has yet to start, and that panics if it reads a rotten record.
+// NewServer returns a member that has yet to start, and that ends its process if it reads a rotten record.
 func NewServer(cfg config.ServerConfig) (*etcdserver.EtcdServer, error) {
 	s, err := etcdserver.NewServer(cfg)
-	if err == nil {
-		replaceStore(s, checkedStore{s.KV()})
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	store := &checkedStore{WatchableKV: s.KV()}
+	replaceStore(s, store)
+	return s, store.Restore(s.Backend()) // nothing else puts a checkedHistory under it
 }
 
 // Clients returns the server for a member's clients. The catalog is full past quota bytes.

@@ -51,9 +51,7 @@ func verify(db backend.Backend) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
-	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
-	compacted := max(scheduled, finished, 1) // an empty store is at revision 1
+	compacted := lastCompaction(tx)
 
 	c := &contents{written: map[xxh3.Uint128]int64{}, leased: map[xxh3.Uint128]int64{}, leases: map[int64]bool{}}
 	var last mvcc.Revision
@@ -98,6 +96,13 @@ func verify(db backend.Backend) (*contents, error) {
 	return c, nil
 }
 
+// lastCompaction returns the revision after which a database has every change.
+func lastCompaction(tx backend.UnsafeReader) int64 {
+	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	return max(scheduled, finished, 1) // an empty store is at revision 1
+}
+
 // apply checks one stored change, and makes it. whole says that no compaction has thinned the history before it.
 func (c *contents) apply(rev int64, change []byte, deletes, whole bool) error {
 	var kv mvccpb.KeyValue
@@ -124,7 +129,7 @@ func (c *contents) apply(rev int64, change []byte, deletes, whole bool) error {
 
 // verifyMembership checks the members and the version in a leader's database against those in its memory. It goes
 // by its memory, but a member that is sent a copy goes by that.
-func verifyMembership(s *etcdserver.EtcdServer) error {
+func verifyMembership(s *etcdserver.EtcdServer, db backend.Backend) error {
 	describe := func(members []*membership.Member, version fmt.Stringer) string {
 		slices.SortFunc(members, func(a, b *membership.Member) int { return cmp.Compare(a.ID, b.ID) })
 		text := fmt.Sprint(version)
@@ -135,11 +140,11 @@ func verifyMembership(s *etcdserver.EtcdServer) error {
 	}
 	inMemory := func() string { return describe(s.Cluster().Members(), s.ClusterVersion()) }
 
-	want, db := inMemory(), schema.NewMembershipBackend(s.Logger(), s.Backend())
-	members, removed := db.MustReadMembersFromBackend()
+	want, stored := inMemory(), schema.NewMembershipBackend(s.Logger(), db)
+	members, removed := stored.MustReadMembersFromBackend()
 	maps.DeleteFunc(members, func(id types.ID, m *membership.Member) bool { return m.ID != id || removed[id] })
 	// If it has changed meanwhile, the database may have had either.
-	if got := describe(slices.Collect(maps.Values(members)), db.ClusterVersionFromBackend()); got != want && inMemory() == want {
+	if got := describe(slices.Collect(maps.Values(members)), stored.ClusterVersionFromBackend()); got != want && inMemory() == want {
 		return errs.Corrupt.Errorf("its membership is %s, and should be %s", got, want)
 	}
 	return nil
