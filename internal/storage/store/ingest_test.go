@@ -24,6 +24,7 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 		signal.ComplexInt8, signal.Float32, {Bits: 16, Complex: true}, {Bits: 4, Complex: true},
 		{Bits: 2, Levels: []float32{-3.3, -1, 1, 3.3}}, {Bits: 1, Levels: []float32{-1, 1}},
 	}
+	stalled := false
 	for i, coding := range codings {
 		name, streams := fmt.Sprint("s", i), 1+i%3
 		src := newSource(uint64(i), coding, streams, 300_000*8/coding.Bytes(8)/int64(streams)+3)
@@ -34,6 +35,7 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 			src.gaps = []signal.Gap{{Stream: streams - 1, Streams: 1, From: n / 2, To: n - 5}, {Streams: streams, From: 3, To: 4}}
 			c.ingest(name, src, api.Distribution{Key: []string{api.ByBlock, api.ByStream, api.ByScan}[(i+2)%3]})
 		}
+		stalled = stalled || c.aWriteStalled()
 		snap, err := c.stores[1].Attach(c.ctx, c.peek(name).Handle())
 		c.must(err)
 		c.must(matches(c.ctx, snap, src, snap.Range(0, snap.Samples)))
@@ -49,7 +51,21 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 		}
 		c.refused(errs.Invalid, snap.Read(c.ctx, snap.Range(0, snap.Samples+1), nil))
 	}
+	if stalled { // it was made on another disk too, and the spare copy is left for collection
+		c.commit(version.Release("s1"))
+		c.chores()
+	}
 	c.must(c.settledButForNotes())
+}
+
+// aWriteStalled reports whether any node has lately given up waiting for a disk.
+func (c *cluster) aWriteStalled() bool {
+	for id := range c.disks {
+		if slices.ContainsFunc(c.stores, func(s *Store) bool { return s.Files.Shunned(id) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func TestOpenIngestShowsItsPrefixAndResumes(t *testing.T) {

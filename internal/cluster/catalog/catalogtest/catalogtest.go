@@ -2,11 +2,13 @@
 package catalogtest
 
 import (
+	"context"
 	"net"
 	"net/url"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -19,10 +21,25 @@ import (
 func New(t testing.TB) *catalog.Catalog { return Client(t, 0, Start(t)) }
 
 // Start starts an empty catalog that lasts until the test ends.
-func Start(t testing.TB) catalog.Member { return StartSmall(t, 1<<40) }
+func Start(t testing.TB) catalog.Member { return start(t, ample) }
+
+const ample = 1 << 40 // bytes
+
+// StartPatient starts one whose leases last for 20 s at least, for tests in which a node ends its own session.
+// The race detector can stop the test's process for longer than a claim lasts, which would end every node's at once.
+func StartPatient(t testing.TB) catalog.Member {
+	return start(t, ample, grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if grant, ok := req.(*pb.LeaseGrantRequest); ok {
+			grant.TTL = max(grant.TTL, 20)
+		}
+		return handle(ctx, req)
+	}))
+}
 
 // StartSmall starts one that is full past quota bytes.
-func StartSmall(t testing.TB, quota int64) catalog.Member {
+func StartSmall(t testing.TB, quota int64) catalog.Member { return start(t, quota) }
+
+func start(t testing.TB, quota int64, options ...grpc.ServerOption) catalog.Member {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -39,7 +56,7 @@ func StartSmall(t testing.TB, quota int64) catalog.Member {
 	server.Start()
 	<-server.ReadyNotify()
 	// A call that outlived the database would panic.
-	clients := etcd.Clients(server, quota, grpc.WaitForHandlers(true))
+	clients := etcd.Clients(server, quota, append(options, grpc.WaitForHandlers(true))...)
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

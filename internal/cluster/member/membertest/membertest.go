@@ -27,7 +27,7 @@ func New(t testing.TB, nodes, segmentsPerNode int) *Cluster {
 	t.Helper()
 	c := &Cluster{
 		Catalogs: make([]*catalog.Catalog, nodes), Views: make([]*member.View, nodes),
-		t: t, server: catalogtest.Start(t), stops: make([]func(), nodes),
+		t: t, server: catalogtest.StartPatient(t), stops: make([]func(), nodes),
 	}
 	addrs := make([]member.Addrs, nodes)
 	for id := range addrs {
