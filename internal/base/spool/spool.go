@@ -22,7 +22,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -31,8 +30,6 @@ const (
 	// A transfer is slow if, at its rate over the last period, it needs more than slowAfter to finish.
 	period    = 25 * time.Millisecond
 	slowAfter = 500 * time.Millisecond
-	// shunTime is how long a directory that has spoiled a transfer gets no others.
-	shunTime = 10 * time.Minute
 )
 
 // Budget is memory that transfers share.
@@ -42,7 +39,7 @@ type Budget struct {
 	scratch disk.Scratch
 	room    *semaphore.Weighted
 	demand  atomic.Int64 // bytes held or waited for
-	spoiled sync.Map     // of directory to when it last spoiled a transfer
+	spoiled disk.Spoilers
 }
 
 // NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
@@ -208,10 +205,7 @@ func (t *transfer) watch(ended <-chan struct{}) {
 }
 
 func (t *transfer) spill() error {
-	dirs := slices.DeleteFunc(slices.Clone(t.budget.dirs), func(dir string) bool {
-		at, ok := t.budget.spoiled.Load(dir)
-		return ok && time.Since(at.(time.Time)) < shunTime
-	})
+	dirs := slices.DeleteFunc(slices.Clone(t.budget.dirs), t.budget.spoiled.Has)
 	if len(dirs) == 0 {
 		return errors.New("every directory has spoiled a transfer")
 	}
@@ -252,7 +246,7 @@ func (t *transfer) readBack(data []byte, at int64) error {
 	}
 	if err != nil {
 		slog.Warn("a disk has spoiled a slow transfer, which must be repeated", "directory", t.dir, "error", err)
-		t.budget.spoiled.Store(t.dir, monotonic.Now())
+		t.budget.spoiled.Add(t.dir)
 	}
 	return fileFailed(err)
 }

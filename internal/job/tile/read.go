@@ -1,9 +1,10 @@
 package tile
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -32,7 +33,7 @@ func (t *Tiles) Release() {
 // its buffer if that is nil.
 type pinned struct {
 	set      *Set
-	file     disk.ScratchFile
+	file     *spillFile
 	from, to int
 }
 
@@ -41,6 +42,15 @@ func (p pinned) readers() *int {
 		return &p.set.readers
 	}
 	return &p.set.fileReaders
+}
+
+// writeTo returns the file's error, if any, or else w's.
+func (p pinned) writeTo(w io.Writer) error {
+	if p.file != nil {
+		return p.file.copy(w, p.from, p.to)
+	}
+	_, err := w.Write(p.set.buffer.Bytes[p.from:p.to])
+	return err
 }
 
 func (s *Store) pin(run string, parts []flow.Part) ([]pinned, error) {
@@ -110,11 +120,10 @@ func (s *Store) get(run string, parts []flow.Part) (*Tiles, error) {
 	rest := buffer.Bytes
 	for _, i := range copied {
 		p, n := pins[i], pins[i].to-pins[i].from
-		if tiles.Data[i], rest = rest[:n:n], rest[aligned(n):]; p.file == nil {
-			copy(tiles.Data[i], p.set.buffer.Bytes[p.from:])
-		} else if _, err := p.file.ReadAt(tiles.Data[i], int64(p.from)); err != nil {
+		tiles.Data[i], rest = rest[:n:n], rest[aligned(n):]
+		if err := p.writeTo(bytes.NewBuffer(tiles.Data[i][:0])); err != nil {
 			tiles.Release()
-			return nil, errs.NotFound.Errorf("a spilled tile is lost: %w", err)
+			return nil, err
 		}
 	}
 	return tiles, nil

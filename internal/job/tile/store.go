@@ -8,7 +8,6 @@ package tile
 
 import (
 	"container/list"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +41,7 @@ type Set struct {
 
 	// The rest is guarded by the store's lock.
 	buffer *memory.Buffer
-	file   disk.ScratchFile
+	file   *spillFile
 	// Readers of the buffer and of the file are counted apart. A stage's tasks
 	// overlap and each reads every set, so a set is never without readers.
 	readers, fileReaders int
@@ -87,8 +86,9 @@ type Store struct {
 	// Scratch makes the files of spilled sets. Set it before any use, or leave it nil.
 	Scratch disk.Scratch
 
-	dirs    []string
-	monitor *load.Monitor
+	dirs     []string
+	monitor  *load.Monitor
+	spoilers disk.Spoilers
 
 	mu struct {
 		sync.Mutex
@@ -160,16 +160,6 @@ func (s *Store) Forget(run string) {
 	delete(s.mu.runs, run)
 }
 
-// lose removes a set whose file can't be read, so that the next to ask is told why.
-func (s *Store) lose(run string, task flow.Task, set *Set) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.mu.runs[run][task] == set {
-		s.remove(set)
-		delete(s.mu.runs[run], task)
-	}
-}
-
 // Has reports whether a task's tiles are here.
 func (s *Store) Has(run string, task flow.Task) bool {
 	s.mu.Lock()
@@ -222,28 +212,6 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 	return spilled, nil
 }
 
-// spill writes to the first directory that works. The file has no name, so a
-// crash leaves nothing behind.
-func (s *Store) spill(first int, data []byte) (disk.ScratchFile, error) {
-	failures := errs.Unavailable.Errorf("no disk can take spilled tiles")
-	for i := range s.dirs {
-		dir := s.dirs[(first+i)%len(s.dirs)]
-		if s.monitor.Stalled(dir) {
-			failures = errors.Join(failures, errs.Unavailable.Errorf("%s does not answer", dir))
-			continue
-		}
-		file, err := s.Scratch.Create(dir)
-		if err == nil {
-			if _, err = file.Write(data); err == nil {
-				return file, nil
-			}
-			file.Close()
-		}
-		failures = errors.Join(failures, err)
-	}
-	return nil, failures
-}
-
 func (s *Store) unlist(set *Set) {
 	if set.resident != nil {
 		s.mu.resident.Remove(set.resident)
@@ -267,6 +235,6 @@ func (s *Store) tidy(set *Set) {
 		set.buffer.Release()
 	}
 	if set.removed && set.file != nil && set.fileReaders == 0 {
-		go set.file.Close() // freeing a large file's blocks is slow
+		go set.file.file.Close() // freeing a large file's blocks is slow
 	}
 }

@@ -72,9 +72,8 @@ func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serv
 
 // section is a want that is being served. Its pins are nil if it cannot be met.
 type section struct {
-	parts []flow.Part
-	pins  []pinned
-	size  uint64
+	pins []pinned
+	size uint64
 }
 
 func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
@@ -90,9 +89,10 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	for i, text := range q.Wants {
-		section, err := &sections[i], error(nil)
-		if section.parts, err = decodeParts(text); err == nil {
-			section.pins, err = s.pin(q.Run, section.parts)
+		section := &sections[i]
+		parts, err := decodeParts(text)
+		if err == nil {
+			section.pins, err = s.pin(q.Run, parts)
 		}
 		if errors.Is(err, errs.NotFound) {
 			section.size = absent
@@ -110,7 +110,7 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	defer writers.Put(out)
 	out.Reset(priority.Sender(r.Context(), w))
 	for _, section := range sections {
-		if !s.write(out, q.Run, section) {
+		if !section.write(out) {
 			return
 		}
 	}
@@ -119,19 +119,15 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 
 // write sends a section, and reports whether to go on. The writer's first error
 // sticks, and means that the caller has gone.
-func (s *Store) write(out *bufio.Writer, run string, section section) bool {
+func (section section) write(out *bufio.Writer) bool {
 	writeSize := func(size uint64) { _, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), size)) }
 	var padding [word]byte
 	writeSize(section.size)
-	for i, p := range section.pins {
+	for _, p := range section.pins {
 		size := p.to - p.from
 		writeSize(uint64(size))
-		if p.file == nil {
-			_, _ = out.Write(p.set.buffer.Bytes[p.from:p.to])
-		} else if _, err := io.CopyN(out, io.NewSectionReader(p.file, int64(p.from), int64(size)), int64(size)); err != nil {
-			if out.Flush() == nil { // the caller is there, so it was the file
-				s.lose(run, section.parts[i].Task, p.set)
-			}
+		if p.writeTo(out) != nil {
+			_ = out.Flush() // the sections before this one are whole
 			return false
 		}
 		_, _ = out.Write(padding[:framed(size)-word-size])
