@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +27,27 @@ func (s *sizeFlag) Set(text string) error {
 	}
 	*s = sizeFlag(n)
 	return nil
+}
+
+// decimalFlag is an integer whose leading zeros mean nothing. pflag's own would take it for octal.
+type decimalFlag struct{ pflag.Value }
+
+var leadingZeros = regexp.MustCompile(`^([+-]?)0[0_]*([0-9])`)
+
+func (d decimalFlag) Set(text string) error {
+	return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2"))
+}
+
+// readDecimals makes decimalFlags of the integers of a command, and of all those under it.
+func readDecimals(cmd *cobra.Command) {
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		if slices.Contains([]string{"int", "int64", "uint64"}, f.Value.Type()) {
+			f.Value = decimalFlag{f.Value}
+		}
+	})
+	for _, sub := range cmd.Commands() {
+		readDecimals(sub)
+	}
 }
 
 // listFlag is items with commas between. Each use of the flag adds some.
