@@ -41,6 +41,22 @@ func TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestNodesThatARestoreHasGivenOneAddressCanBeChanged(t *testing.T) {
+	t.Parallel()
+	c, ctx := restored(t, 4, "5"), t.Context()
+	view, settings := c.Views[0], slices.Clone(c.Views[0].Nodes())
+	c.Stop(3)
+	again := member.Node{ID: 4, Addrs: settings[3].Addrs, State: member.Active, Segments: []int{4}}
+	settings[3].State = member.Removed
+	want(t, member.Recall(ctx, c.Catalogs[0], append(settings, again)), nil)
+
+	want(t, view.Drain(ctx, 4), nil)
+	want(t, view.Activate(ctx, 4), nil)
+	want(t, view.Remove(ctx, 3), nil)
+	_, err := view.Add(ctx, again.Addrs, 1)
+	want(t, err, errs.Exists)
+}
+
 // An earlier restore of the same backup may have put it back in use.
 func TestARestoreRetiresNoNodeThatItsBackupLists(t *testing.T) {
 	t.Parallel()

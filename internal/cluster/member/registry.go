@@ -295,8 +295,10 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 		if err != nil {
 			return Node{}, err
 		}
+		// Two may share one already: a restore brings back a removed node, whose machine may have been added again.
+		moved := n.Addr != at(was, n.ID).Addr
 		for _, other := range nodes {
-			if other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
+			if moved && other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
 				return Node{}, errs.Exists.Errorf("node %d already has the address %s", other.ID, n.Addr)
 			}
 		}
