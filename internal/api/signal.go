@@ -65,6 +65,8 @@ type SignalInfo struct {
 	HasGaps bool `json:"has_gaps,omitempty"`
 	// Weighted is set unless every sample's weight is 1.
 	Weighted bool `json:"weighted,omitempty"`
+	// KeepsWeights is set for the spectrum of power with weights. Its own samples have none, but its inverse gets those.
+	KeepsWeights bool `json:"keeps_weights,omitempty"`
 }
 
 // GapsInInfo and GapsInPage are the most gaps in a SignalInfo and in a GapList.

@@ -28,6 +28,8 @@ type description struct {
 	Dedispersed *signal.Dedispersion `json:"dedispersed,omitempty"`
 	Bins        int                  `json:"bins,omitempty"`
 	Folded      float64              `json:"folded_seconds,omitempty"`
+	// LacksWeights marks a spectrum whose inverse would be wrong without the weights that it kept.
+	LacksWeights bool `json:"lacks_weights,omitempty"`
 	// Project and PublicFrom are as in api.Signal's ExportedHeader.
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
@@ -38,10 +40,10 @@ type description struct {
 // meaningKeys are the keys of a header that say what the numbers are.
 var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", signal.SkySignKey, signal.DetectedKey}
 
-func describeNPY(m signal.Meta) (string, error) {
+func describeNPY(m signal.Meta, lacksWeights bool) (string, error) {
 	meaning := maps.Clone(m.Header)
 	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, lacksWeights, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -60,19 +62,25 @@ func exportedNPY(path string) bool {
 }
 
 // readDescription takes what describeNPY put in a header, if anything.
-func readDescription(header []byte, m *signal.Meta) error {
+func (n *npyReader) readDescription(header []byte) error {
 	_, text, found := bytes.Cut(header, []byte(npyComment))
 	if !found {
 		return nil
 	}
 	var d description
-	err := json.Unmarshal(text, &d)
+	if err := json.Unmarshal(text, &d); err != nil {
+		return n.errorf("the description in the .npy header is damaged (%v); export the signal again", err)
+	}
+	if d.LacksWeights {
+		return n.errorf("this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`")
+	}
+	m := n.meta
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
 	if m.Folded, m.Header = d.Folded, d.Header; d.Project != "" {
 		m.Header = map[string]string{api.ProjectKey: d.Project, api.PublicFromKey: d.PublicFrom}
 		maps.Copy(m.Header, d.Header)
 	}
-	return err
+	return nil
 }
 
 // npyGaps begins the list of gaps that follows an exported array, if it has any. NumPy does not read so far.
@@ -99,15 +107,7 @@ func (n *npyReader) readGaps() error {
 	if err := json.NewDecoder(io.NewSectionReader(n.file, end, n.input.size-end)).Decode(&n.gaps); err != nil {
 		return n.errorf("the list of gaps after the array is damaged (%v); export the signal again", err)
 	}
-	if needWeights(n.gaps) {
-		return n.errorf("this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`")
-	}
 	return nil
-}
-
-// needWeights reports whether some gaps mean nothing without their signal's stored weights.
-func needWeights(gaps []signal.Gap) bool {
-	return slices.ContainsFunc(gaps, func(g signal.Gap) bool { return g.Weighed })
 }
 
 // TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.

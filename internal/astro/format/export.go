@@ -38,6 +38,8 @@ type Export struct {
 	// Gaps and Weights are nil if all samples are valid.
 	Gaps    signal.GapReader
 	Weights weight.Reader
+	// KeepsWeights is as in api.SignalInfo.
+	KeepsWeights bool
 	// Timing is called for a format that ties a profile's phases to times.
 	Timing func(context.Context) (*recipe.Timing, error)
 
@@ -131,7 +133,7 @@ func (x Export) Write(ctx context.Context, path string) (note string, err error)
 	}
 	e := &exporting{Export: x, path: path, whole: x.Meta, unfilled: x.Read, filled: filling{first: x.From}}
 	m := &e.Meta
-	if m.Folded > 0 {
+	if m.Folded > 0 && m.Kind != signal.Spectrum {
 		m.Folded = m.SecondsBefore(x.To) - m.SecondsBefore(x.From)
 	}
 	m.Samples, m.Coding = x.To-x.From, m.Coding.Plain()

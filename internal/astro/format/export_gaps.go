@@ -35,11 +35,12 @@ func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
 	if e.filled.gaps, err = weight.GapsOfCopy(ctx, e.whole, e.From, e.To, e.Gaps, e.Weights); err != nil {
 		return err
 	}
+	e.KeepsWeights = e.KeepsWeights || slices.ContainsFunc(e.filled.gaps, func(g signal.Gap) bool { return g.Weighed })
 	if err := e.write(ctx, w); err != nil {
 		return err
 	}
 	e.path = strings.TrimSuffix(e.path, filepath.Ext(e.path)) + ".weights" + filepath.Ext(e.path)
-	if needWeights(e.filled.gaps) {
+	if e.KeepsWeights {
 		e.note("the signal is the spectrum of power with weights, which the array lacks, so it can't be ingested again; `chirpdb dump` keeps them")
 	} else if !e.Meta.Kind.Detected() && len(e.filled.gaps) > 0 {
 		e.note("the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them")

@@ -120,8 +120,8 @@ func (n *npyReader) parse() error {
 	if descr == nil || order == nil || shape == nil || int64(len(head)) != n.headerSize {
 		return n.errorf("the .npy header is damaged or describes records; save a plain array with numpy.save")
 	}
-	if err := readDescription(head, n.meta); err != nil {
-		return n.errorf("the description in the .npy header is damaged (%v); export the signal again", err)
+	if err := n.readDescription(head); err != nil {
+		return err
 	}
 	var known bool
 	if n.npyType, known = npyTypes[string(descr[2])]; !known {
@@ -131,7 +131,7 @@ func (n *npyReader) parse() error {
 
 	axes := strings.FieldsFunc(string(shape[1]), func(r rune) bool { return r == ',' || r == ' ' })
 	sizes, limits := []int64{0, 1, 1}, []int64{maxSamples, maxChannels, 2}
-	if n.meta.Kind == signal.Filterbank || n.meta.Kind == signal.Profile {
+	if n.meta.FromDetected() {
 		limits[2] = 4 // products
 	}
 	for i, axis := range axes {
@@ -225,7 +225,7 @@ func npyOutput(_ context.Context, e *exporting) (output, error) {
 		descr = "<c8"
 	}
 	text := fmt.Sprintf("{'descr': '%s', 'fortran_order': False, 'shape': (%d, %d, %d), }", descr, m.Samples, m.NChan, m.NPol)
-	comment, err := describeNPY(m)
+	comment, err := describeNPY(m, e.KeepsWeights)
 	if err != nil {
 		return output{}, err
 	}

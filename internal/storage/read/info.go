@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -58,6 +59,7 @@ func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) 
 	return api.SignalInfo{
 		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
 		Gaps: tally.Listed, GapCount: int(sum.GapCount), GapSamples: sum.GapSamples,
+		KeepsWeights: snap.Kind == signal.Spectrum && snap.StoresWeights(),
 	}
 }
 
