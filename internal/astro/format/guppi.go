@@ -232,8 +232,7 @@ func (g *guppiReader) reach(to int64) (int64, error) {
 	return min(to, g.blocks[len(g.blocks)-1].start+g.length), nil
 }
 
-// fill takes samples that two blocks hold from the earlier. A lost block is a gap
-// from its first sample on, as other readers have it.
+// fill takes samples that two blocks hold from the earlier. Only those that no block holds are a gap.
 func (g *guppiReader) fill(b *batch) error {
 	first, _ := slices.BinarySearchFunc(g.blocks, b.from+1, func(block placedBlock, at int64) int { return cmp.Compare(block.start+g.length, at) })
 	needed, blocks := g.blocks[first], g.blocks[max(first-1, 0):]
@@ -253,7 +252,7 @@ func (g *guppiReader) fill(b *batch) error {
 	}
 	b.lose(0, g.leadingGap)
 	for i := 1; i < len(blocks) && blocks[i-1].start < b.to; i++ {
-		b.lose(blocks[i-1].start+g.advance, blocks[i].start)
+		b.lose(blocks[i-1].start+g.length, blocks[i].start)
 	}
 	return nil
 }

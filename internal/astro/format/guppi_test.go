@@ -28,16 +28,20 @@ func TestGUPPISeriesWithLostRepeatedAndCutOffBlocks(t *testing.T) {
 		}
 		want, lost, files := c.streams(value), 0, [][]byte{nil}
 		var block []byte
-		kept := blocks
+		kept, reached := blocks, 0 // where the latest kept block ends
 		for i := range blocks {
 			block = c.guppiBlock(i*advance, advance+overlap, overlap, o.Layout != "dspsr" && c.dims == 2, more)
-			switch fate := r.IntN(6); {
-			case fate == 0 && i > 0 && i < blocks-1:
-				for s := range want {
-					clear(want[s][i*advance:][:advance])
-				}
-				lost += advance * len(want)
+			fate := r.IntN(6)
+			if fate == 0 && i > 0 && i < blocks-1 {
 				kept--
+				continue
+			}
+			for s := range want {
+				gap := want[s][min(reached, i*advance) : i*advance]
+				clear(gap)
+				lost += len(gap)
+			}
+			switch reached = (i+1)*advance + overlap; {
 			case fate == 1 && i > 0:
 				files = append(files, block)
 			case fate == 2:
@@ -64,6 +68,20 @@ func TestGUPPISeriesWithLostRepeatedAndCutOffBlocks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheOverlapBeforeALostGUPPIBlockIsKept(t *testing.T) {
+	const advance, overlap = 64, 16
+	c := randomCodes(1, 4*advance+overlap, 2, 2, 2, 8)
+	block := func(i int) []byte { return c.guppiBlock(i*advance, advance+overlap, overlap, false, nil) }
+	want := c.streams(c.faceValue)
+	for s := range want {
+		clear(want[s][2*advance+overlap : 3*advance])
+	}
+	got := readAll(t, save(t, slices.Concat(block(0), block(1), block(3))), Overrides{}, 64)
+	if wantStreams(t, got, want); gapSamples(got) != (advance-overlap)*len(want) {
+		t.Errorf("the gaps are %v, want only the samples that no block holds", got.gaps)
+	}
 }
 
 func TestFourBitGUPPIConventionIsToldFromTheNoise(t *testing.T) {
