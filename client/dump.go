@@ -158,7 +158,7 @@ func (c *Client) sendPieces(ctx context.Context, in *dump.Reader, load api.Load,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatches)
-	room := semaphore.NewWeighted(ingestMemory)
+	room, pace := semaphore.NewWeighted(ingestMemory), newPace(c)
 	group.Go(func() error {
 		for index, done := 0, int64(0); done < total; index++ {
 			p, line, err := in.Piece()
@@ -176,7 +176,7 @@ func (c *Client) sendPieces(ctx context.Context, in *dump.Reader, load api.Load,
 			group.Go(func() error {
 				defer room.Release(min(p.Size, ingestMemory))
 				defer samples.Release()
-				return c.retry(ctx, lasting, load.Route[index%len(load.Route)], func(node int) error {
+				return pace.deliver(ctx, load.Route[index%len(load.Route)], p.Size, func(ctx context.Context, node int) error {
 					return c.send(ctx, node, post(fmt.Sprintf("/v1/load/piece?load=%s&index=%d", load.ID, index), nil), &struct{}{}, line, samples.Bytes)
 				})
 			})

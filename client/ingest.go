@@ -163,7 +163,7 @@ func (c *Client) compare(ctx context.Context, begun api.Ingest, source Source, o
 	if err := c.learnRoute(ctx, begun.Route); err != nil {
 		return nil, err
 	}
-	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
+	in := &ingest{Client: c, Ingest: begun, source: source, pace: newPace(c), saved: o.Saved}
 	in.window = newWindow(in.bytes(in.BatchSamples))
 	if err := in.compareStored(ctx); err != nil || !begun.Closed {
 		return in, err
@@ -185,6 +185,7 @@ type ingest struct {
 	api.Ingest
 	source Source
 	window window
+	pace   *pace
 	mu     sync.Mutex // held while saved runs
 	saved  func(Batch)
 	// leftOut counts the source's samples for which the version has only blank stretches.
@@ -404,8 +405,9 @@ func (in *ingest) put(ctx context.Context, b batch) error {
 		best = in.Route[0] // each rewrites the version, and one node can take them in turn
 	}
 	err := in.window.within(ctx, func() error {
-		return in.retry(ctx, lasting, best, func(node int) error {
-			return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:in.bytes(b.Samples)])
+		size := in.bytes(b.Samples)
+		return in.pace.deliver(ctx, best, size, func(ctx context.Context, node int) error {
+			return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:size])
 		})
 	})
 	if err == nil {

@@ -1,15 +1,14 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
@@ -49,9 +48,19 @@ func TestAnIngestPassesOverANodeOnAVerySlowLink(t *testing.T) {
 	credential.Nodes[2] = trickleTo(t, credential.Nodes[2])
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	_, err = openChanged(t, credential).Ingest(ctx, "scan", newNoise(severalBatches, 1).source(), client.IngestOptions{})
-	if !errors.Is(err, context.DeadlineExceeded) {
+	n := newNoise(severalBatches, 1)
+	info, err := openChanged(t, credential).Ingest(ctx, "scan", n.source(), client.IngestOptions{})
+	expect(t, err, nil)
+	n.matches(t, cluster.Client(), info.Signal, info.Range(0, info.Samples))
+
+	t.Run("and so does a load", func(t *testing.T) {
+		var dumped bytes.Buffer
+		_, err := cluster.Client().Dump(t.Context(), "scan", &dumped, nil)
 		expect(t, err, nil)
-	}
-	knownbug.Expect(t, "A node on a very slow link holds up ingests", err)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		info, err := openChanged(t, credential).Load(ctx, &dumped, client.LoadOptions{Name: "loaded"}, nil)
+		expect(t, err, nil)
+		n.matches(t, cluster.Client(), info.Signal, info.Range(0, info.Samples))
+	})
 }

@@ -216,7 +216,7 @@ def test_a_node_that_is_too_busy_to_read_is_waited_for(cluster, monkeypatch):
         os.kill(pid, signal.SIGSTOP)
         try:
             with pytest.raises(chirpdb.Error) as answer:
-                nodes.send(nodes._addresses[2], "POST", "/v1/ingest/batch", {}, memoryview(bytes(32 << 20)))
+                nodes.connections.call(nodes._addresses[2], "POST", "/v1/ingest/batch", [b"{}\n", bytes(32 << 20)])
         finally:
             os.kill(pid, signal.SIGCONT)
             cluster.start()

@@ -5,7 +5,7 @@ import json
 import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -14,7 +14,8 @@ from urllib.parse import urlencode
 import numpy as np
 
 from . import errors
-from .connection import Connections, Unreachable
+from .connection import Body, Connections, Unreachable
+from .pace import Lagging, Pace
 from .parallel import abandonment
 from .withdrawals import Withdrawals
 
@@ -82,18 +83,39 @@ class Cluster:
         """Make a JSON call of any node. Query values of None are left out."""
         return self.retry(limits, None, lambda address: self.send(address, method, with_query(path, query), body))
 
-    def send(self, address: str, method: str, path: str, body: object = None, *samples: memoryview) -> Any:
-        """Make one attempt. Samples, if any, follow the body on the next line."""
-        return self.connections.call(address, method, path, [] if body is None else [_line(body), *samples])
+    def send(self, address: str, method: str, path: str, body: object = None) -> Any:
+        """Make one attempt."""
+        return self.connections.call(address, method, path, [] if body is None else [json_line(body)])
 
-    def retry(self, limits: RetryLimits, preferred: int | None, attempt: Callable[[str], T]) -> T:
-        """Make attempts on one node's address after another, until one gets an answer."""
+    def deliver(self, pace: Pace, best: int, path: str, body: Body) -> None:
+        """Post a batch to the best node, and through another if it lags there."""
+        moves = 0
+
+        def attempt(address: str) -> None:
+            with pace.watch(address, sum(map(len, body)), moves) as check:
+                self.connections.call(address, "POST", path, body, check)
+
+        while True:
+            try:
+                return self.retry(LASTING, best, attempt, pace.shunned())
+            except Lagging:
+                moves += 1
+
+    def answering(self) -> set[str]:
+        """Return the addresses of the nodes that have not lately failed to answer."""
+        now = time.monotonic()
+        return {address for node, address in self._addresses.items() if self._suspect_until.get(node, 0) <= now}
+
+    def retry(
+        self, limits: RetryLimits, preferred: int | None, attempt: Callable[[str], T], shunned: Set[str] = frozenset()
+    ) -> T:
+        """Make attempts on one node's address after another, until one gets an answer. Those shunned come later."""
         abandoned = abandonment()
         tried: set[int] = set()
         answer: errors.Error | None = None  # the last failure that a node reported itself
         since = busy_since = 0.0
         for attempts in itertools.count(1):
-            node, address = self._choose(self._home if preferred is None else preferred, tried)
+            node, address = self._choose(self._home if preferred is None else preferred, tried, shunned)
             try:
                 self._withdrawals.learn(self.connections, address)
                 result = attempt(address)
@@ -133,13 +155,14 @@ class Cluster:
             self._addresses = {n["node"]: n["address"] for n in nodes if n["state"] != "removed"}
             self._withdrawals.addresses = list(self._addresses.values())
 
-    def _choose(self, preferred: int, tried: set[int]) -> tuple[int, str]:
+    def _choose(self, preferred: int, tried: set[int], shunned: Set[str]) -> tuple[int, str]:
         now, addresses = time.monotonic(), self._addresses  # another thread may replace them
         node = min(
             addresses,
             key=lambda n: (
                 n in tried,
                 self._suspect_until.get(n, 0) > now,
+                addresses[n] in shunned,
                 n != preferred or n in tried,
                 random.random(),
             ),
@@ -152,7 +175,7 @@ def with_query(path: str, query: dict[str, Any]) -> str:
     return f"{path}?{urlencode(given, doseq=True)}" if given else path
 
 
-def _line(body: object) -> bytes:
+def json_line(body: object) -> bytes:
     try:
         return json.dumps(body, allow_nan=False, default=_from_numpy).encode() + b"\n"
     except ValueError as cause:

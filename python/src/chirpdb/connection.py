@@ -37,6 +37,8 @@ _TCP_INFO = struct.Struct("24x I 28x I 168x I")
 
 # For a node's number, the first generation of its certificates that is still good.
 Withdrawn = dict[str, int]
+# The parts of what a request sends.
+Body = Sequence[bytes | memoryview]
 
 
 class Unreachable(errors.Unavailable):
@@ -47,6 +49,8 @@ class _PatientSocket(ssl.SSLSocket):
     """A socket that outwaits its timeout for as long as the node lives: calls have no time limit."""
 
     lives: Callable[[], bool]
+    # Called before each try to send or to read. It may raise, to give the call up.
+    check: Callable[[], None] | None = None
 
     def _is_final(self, silence: TimeoutError) -> bool:
         """A timeout with an errno is the kernel's, whose probes of an idle connection have gone unanswered."""
@@ -62,6 +66,8 @@ class _PatientSocket(ssl.SSLSocket):
 
     def read(self, *args: Any) -> Any:
         while True:
+            if self.check:
+                self.check()
             try:
                 return super().read(*args)
             except TimeoutError as silence:
@@ -84,6 +90,8 @@ class _PatientSocket(ssl.SSLSocket):
 
     def send(self, *args: Any) -> int:
         while True:
+            if self.check:
+                self.check()
             try:
                 return super().send(*args)
             except TimeoutError as silence:
@@ -141,9 +149,9 @@ class Connections:
             for connection in list(connections):
                 connection.close()
 
-    def call(self, address: str, method: str, path: str, body: Sequence[bytes | memoryview]) -> Any:
-        """Return a reply's JSON."""
-        with self._request(address, method, path, body) as (reply, _):
+    def call(self, address: str, method: str, path: str, body: Body, check: Callable[[], None] | None = None) -> Any:
+        """Return a reply's JSON. `check` is called every few seconds at least, and may raise to give the call up."""
+        with self._request(address, method, path, body, check=check) as (reply, _):
             return json.loads(reply.read())
 
     def fetch(self, address: str, path: str, into: memoryview, turn: Semaphore) -> http.client.HTTPMessage:
@@ -174,7 +182,13 @@ class Connections:
 
     @contextmanager
     def _request(
-        self, address: str, method: str, path: str, body: Sequence[bytes | memoryview], keep: bool = True
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: Body,
+        keep: bool = True,
+        check: Callable[[], None] | None = None,
     ) -> Iterator[tuple[http.client.HTTPResponse, _PatientSocket]]:
         """Yield a successful reply, which must be read to its end, and its socket.
 
@@ -190,6 +204,7 @@ class Connections:
                 connection.connect()
             connection.admit()
             stream = cast(_PatientSocket, connection.sock)
+            stream.check = check
             # A node that refuses a batch hangs up without reading it all, but has said why.
             with suppress(ConnectionError, ssl.SSLEOFError):
                 connection.request(method, path, body, {"Content-Length": str(sum(map(len, body)))})

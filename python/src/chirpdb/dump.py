@@ -18,6 +18,7 @@ from typing import Any, BinaryIO, TypedDict
 
 from . import errors
 from .cluster import BRIEF, LASTING, READING, Cluster, with_query
+from .pace import Pace
 from .parallel import Outcomes, Workers, in_parallel
 from .progress import Report
 
@@ -198,13 +199,12 @@ def load(cluster: Cluster, file: File, name: str | None, options: LoadOptions, r
 
 
 def _send(cluster: Cluster, begun: dict[str, Any], pieces: Iterator[list[bytes]], total: int, report: Report) -> None:
-    sent = 0
+    sent, pace = 0, Pace(cluster.answering)
 
     def send(item: tuple[int, list[bytes]]) -> None:
         index, piece = item
         path = with_query("/v1/load/piece", {"load": begun["load"], "index": index})
-        node = begun["route"][index % len(begun["route"])]
-        cluster.retry(LASTING, node, lambda address: cluster.connections.call(address, "POST", path, piece))
+        cluster.deliver(pace, begun["route"][index % len(begun["route"])], path, piece)
 
     def done(item: tuple[int, list[bytes]]) -> None:
         nonlocal sent

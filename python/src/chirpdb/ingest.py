@@ -12,7 +12,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import errors, units
-from .cluster import LASTING, Cluster
+from .cluster import LASTING, Cluster, json_line
+from .pace import Pace
 from .parallel import in_parallel
 from .progress import Report
 from .signal import FAR, Signal
@@ -286,17 +287,18 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     return request | {"name": name, "meta": meta}
 
 
-def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int) -> None:
-    batch, rows = batch | {"samples": stop - start, "gaps": source.gaps_in(start, stop)}, source.rows(start, stop)
-    cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
+def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int, pace: Pace) -> None:
+    batch = batch | {"samples": stop - start, "gaps": source.gaps_in(start, stop)}
+    cluster.deliver(pace, node, "/v1/ingest/batch", [json_line(batch), source.rows(start, stop)])
 
 
 def _send_lost(cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any]) -> None:
     """Send again what the cluster asks for. The fingerprint covers every sample, so the rest needs no comparing."""
+    pace = Pace(cluster.answering)
 
     def send(stretch: dict[str, Any]) -> None:
         again = {"base": begun.get("base", 0), "from": stretch["from"]}
-        _put(cluster, begun["route"][0], version | {"again": again}, source, stretch["from"], stretch["to"])
+        _put(cluster, begun["route"][0], version | {"again": again}, source, stretch["from"], stretch["to"], pace)
 
     in_parallel(send, (stretch for stretch in begun.get("stored", ()) if stretch.get("resend")), 2)
 
@@ -312,11 +314,11 @@ def _send_missing(
     cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any], report: Report
 ) -> None:
     size, route, saved = begun["batch_samples"], begun["route"], set(begun["saved"])
-    batches = -(-source.samples // size)
+    batches, pace = -(-source.samples // size), Pace(cluster.answering)
 
     def send(index: int) -> None:
         start, stop = index * size, min((index + 1) * size, source.samples)
-        _put(cluster, route[index % len(route)], version | {"index": index}, source, start, stop)
+        _put(cluster, route[index % len(route)], version | {"index": index}, source, start, stop, pace)
 
     def done(index: int) -> None:
         saved.add(index)

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+)
+
+const (
+	// A batch lags once it has taken lagFactor times as long as is usual at other nodes, and at least leastLag.
+	// That is longer than a node waits for a slow holder of a copy, which would hold the batch up at any node.
+	lagFactor = 4
+	leastLag  = 5 * time.Second
+	lagCheck  = leastLag / 20
+	// A node at which a batch has lagged gets no more for shunFactor times as long as that batch had taken.
+	shunFactor = 10
+	// overhead is the fixed cost of a batch, as bytes.
+	overhead = 256 << 10
+)
+
+var errLagging = errors.New("other nodes take batches much sooner")
+
+// pace compares the nodes that an ingest or a load sends batches to. A batch has no time limit, since the slow link may be
+// the client's own. But then all nodes are slow alike. So a batch is taken from a node only if others are much quicker.
+// The Python client's pace.py has the same rule.
+type pace struct {
+	client *Client
+
+	mu    sync.Mutex
+	nodes map[int]*nodePace
+}
+
+type nodePace struct {
+	sending      map[*attempt]bool
+	cost         float64   // of the latest batch that it saved; infinite if there is none, or one has lagged since
+	saved        time.Time // when that was
+	shunnedUntil time.Time
+}
+
+// attempt is a batch on its way to one node.
+type attempt struct {
+	node  int
+	size  int64
+	moves int // how often the batch has lagged. Each doubles the time that it gets, so one that is slow at every node arrives.
+	began time.Time
+}
+
+// cost returns the seconds that the attempt has taken for each byte.
+func (a *attempt) cost() float64 { return time.Since(a.began).Seconds() / float64(a.size+overhead) }
+
+func newPace(c *Client) *pace { return &pace{client: c, nodes: map[int]*nodePace{}} }
+
+// deliver sends a batch to the best node, and through another if it lags there.
+func (p *pace) deliver(ctx context.Context, best int, size int64, send func(ctx context.Context, node int) error) error {
+	for moves := 0; ; moves++ {
+		err := p.client.retry(ctx, lasting, p.route(best), func(node int) error {
+			return p.watch(ctx, &attempt{node, size, moves, time.Now()}, send)
+		})
+		if !errors.Is(err, errLagging) {
+			return err
+		}
+	}
+}
+
+// route returns the best node, or another if that is shunned.
+func (p *pace) route(best int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if shunned := p.shunned(); len(shunned) > 0 {
+		return p.client.choose(best, shunned)
+	}
+	return best
+}
+
+func (p *pace) shunned() map[int]bool {
+	shunned, now := map[int]bool{}, time.Now()
+	for node, n := range p.nodes {
+		if now.Before(n.shunnedUntil) {
+			shunned[node] = true
+		}
+	}
+	return shunned
+}
+
+// watch runs send, and ends it with errLagging if it lags.
+func (p *pace) watch(ctx context.Context, a *attempt, send func(ctx context.Context, node int) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	p.begin(a)
+	go func() {
+		for wait := leastLag << a.moves; sleep.For(ctx, wait); wait = lagCheck {
+			if p.giveUp(a) {
+				cancel(errLagging)
+			}
+		}
+	}()
+	err := send(ctx, a.node)
+	if p.end(a, err == nil); err != nil && errors.Is(context.Cause(ctx), errLagging) {
+		return errLagging
+	}
+	return err
+}
+
+func (p *pace) begin(a *attempt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.nodes[a.node] == nil {
+		p.nodes[a.node] = &nodePace{sending: map[*attempt]bool{}, cost: math.Inf(1)}
+	}
+	p.nodes[a.node].sending[a] = true
+}
+
+func (p *pace) end(a *attempt, saved bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := p.nodes[a.node]
+	if delete(n.sending, a); saved {
+		n.cost, n.saved = a.cost(), time.Now()
+	}
+}
+
+// giveUp reports whether an attempt lags and has somewhere else to go, and if so shuns its node.
+func (p *pace) giveUp(a *attempt) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	avoid := p.shunned()
+	if others := p.others(a); len(others) > 0 {
+		if median := others[(len(others)-1)/2]; a.cost() < math.Ldexp(lagFactor*median, a.moves) {
+			return false
+		}
+	} else if avoid[a.node] { // no other node has been tried, and one batch has been moved to find out
+		return false
+	}
+	if avoid[a.node] = true; avoid[p.client.choose(a.node, avoid)] {
+		return false
+	}
+	n := p.nodes[a.node]
+	n.cost, n.shunnedUntil = math.Inf(1), time.Now().Add(shunFactor*time.Since(a.began))
+	return true
+}
+
+// others returns the costs at the other nodes, in order. A batch that is still on its way counts, since the first to
+// arrive over a shared link are the lucky ones. Nodes that have been idle since the attempt began count only if all have.
+func (p *pace) others(a *attempt) []float64 {
+	var active, idle []float64
+	for node, n := range p.nodes {
+		cost := n.cost
+		for other := range n.sending {
+			cost = max(cost, other.cost())
+		}
+		switch {
+		case node == a.node:
+		case len(n.sending) > 0 || n.saved.After(a.began):
+			active = append(active, cost)
+		default:
+			idle = append(idle, cost)
+		}
+	}
+	if active == nil {
+		active = idle
+	}
+	slices.Sort(active)
+	return active
+}
