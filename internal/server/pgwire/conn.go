@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -23,7 +24,7 @@ const (
 	loginLimit = 30 * time.Second
 	// stallLimit is how long a client may leave rows unread.
 	stallLimit = 2 * time.Minute
-	// farewellLimit is how long it has to take the error that ends its session.
+	// farewellLimit is how long a write may wait for it once its session has ended.
 	farewellLimit = time.Second
 	// maxMessage bounds a statement, or its parameters.
 	maxMessage = 1 << 20
@@ -69,7 +70,14 @@ func (s *Server) serve(node context.Context, socket net.Conn) {
 	defer end(nil)
 	defer context.AfterFunc(node, func() { end(pg.Shutdown.Errorf("this node is stopping: connect to another")) })()
 	// A write to a client that has stopped reading must not hold the node up.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(farewellLimit, func() { _ = socket.Close() }) })()
+	var written atomic.Bool
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(farewellLimit, func() {
+			if !written.Load() {
+				_ = socket.Close()
+			}
+		})
+	})()
 
 	c := &conn{server: s, end: end, statements: map[string]*prepared{}, portals: map[string]*portal{}}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // it has both
@@ -82,6 +90,10 @@ func (s *Server) serve(node context.Context, socket net.Conn) {
 		c.sendError("FATAL", err)
 	}
 	c.flush()
+	if tcp, ok := socket.(*net.TCPConn); ok && c.key != nil && c.socket.(*tls.Conn).CloseWrite() == nil {
+		written.Store(true)
+		linger(node, tcp)
+	}
 	_ = c.socket.Close() // TLS's own farewell, without which libpq fails a cancel request
 }
 

@@ -42,6 +42,7 @@ type ports struct {
 	catalog *catalog.Catalog
 	// setAside is the memory that both have taken from jobs.
 	setAside atomic.Int64
+	stop     context.CancelFunc
 }
 
 func start(t testing.TB) *ports {
@@ -53,7 +54,8 @@ func start(t testing.TB) *ports {
 		User: api.User{Caller: api.Caller{Name: "ann"}}, Serial: "1",
 		Verifier: api.Verifier{Salt: []byte("salt"), Iterations: 4096, StoredKey: keys.StoredKey, ServerKey: keys.ServerKey},
 	}
-	p, ctx := &ports{member: catalogtest.Start(t)}, t.Context()
+	ctx, stop := context.WithCancel(t.Context())
+	p := &ports{member: catalogtest.Start(t), stop: stop}
 	p.catalog = catalogtest.Client(t, 0, p.member)
 	var serving sync.WaitGroup
 	for i, link := range rpctest.New(t, len(p.servers)) {
