@@ -15,6 +15,11 @@ func until[T any](awake context.Context, op func() (T, error)) (none T, _ error)
 	if err := context.Cause(awake); err != nil {
 		return none, err
 	}
+	return startUntil(awake, op)
+}
+
+// startUntil is until for an op that must run even if the context has ended.
+func startUntil[T any](awake context.Context, op func() (T, error)) (none T, _ error) {
 	var result T
 	done := make(chan error, 1)
 	go func() {
@@ -52,12 +57,6 @@ func readUntil(awake context.Context, readAt func([]byte, int64) (int, error), d
 
 // closeUntil closes a file even on a hung disk, but then does not wait for that.
 func closeUntil(awake context.Context, closeFile func() error) error {
-	closed := make(chan error, 1)
-	go func() { closed <- closeFile() }()
-	select {
-	case err := <-closed:
-		return err
-	case <-awake.Done():
-		return nil
-	}
+	failure, _ := startUntil(awake, func() (error, error) { return closeFile(), nil }) // giving up is none
+	return failure
 }
