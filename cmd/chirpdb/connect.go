@@ -108,7 +108,11 @@ func exclusively(ctx context.Context, dir *config.Cluster, c *client.Client, cha
 	}
 	defer unlock.Close()
 	nodes, err := c.Nodes(ctx)
-	if err == nil && dir.Adopt(nodes) {
+	if err != nil {
+		return err
+	}
+	noted, err := dir.NoteCertificates(ctx, nodes)
+	if err == nil && (dir.Adopt(nodes) || noted) {
 		err = dir.Save()
 	}
 	if err != nil {

@@ -42,10 +42,20 @@ func (c *Cluster) Status(ctx context.Context) ([]Status, error) {
 	return statuses, ctx.Err()
 }
 
+// nobody is the number in a probe's certificate.
+const nobody = -1
+
 // newProbe returns a way to the nodes under a node's credential. A user's would
 // have to be checked in the catalog, which may be down.
 func (c *Cluster) newProbe() (*rpc.Peers, error) {
-	const nobody = -1
+	id, err := c.probeIdentity()
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewPeers(nobody, id, func(node int) string { return string(c.Nodes[node].Address) }).Over(c.Dial), nil
+}
+
+func (c *Cluster) probeIdentity() (*trust.Identity, error) {
 	nodes, _, err := c.authorities()
 	if err != nil {
 		return nil, err
@@ -54,11 +64,7 @@ func (c *Cluster) newProbe() (*rpc.Peers, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := trust.NewIdentity(own, nodes.Cert, nil)
-	if err != nil {
-		return nil, err
-	}
-	return rpc.NewPeers(nobody, id, func(node int) string { return string(c.Nodes[node].Address) }).Over(c.Dial), nil
+	return trust.NewIdentity(own, nodes.Cert, nil)
 }
 
 func (c *Cluster) ask(ctx context.Context, probe *rpc.Peers, nodes []Node) []Status {

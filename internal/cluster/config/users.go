@@ -174,12 +174,15 @@ func (c *Cluster) certForUsers() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	withdrawn, issued := withdrawnOf(c.Nodes), map[int][]byte{}
+	withdrawn, known := withdrawnOf(c.Nodes), map[int][][]byte{}
 	for node := range withdrawn {
-		issued[node], err = os.ReadFile(filepath.Join(c.NodeDir(node), nodeCertFile))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+		for _, path := range []string{c.presentedPath(node), filepath.Join(c.NodeDir(node), nodeCertFile)} {
+			cert, err := os.ReadFile(path)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			known[node] = append(known[node], cert)
 		}
 	}
-	return nodes.Excluding(withdrawn, issued)
+	return nodes.Excluding(withdrawn, known)
 }

@@ -38,7 +38,6 @@ func TestARenewalNeverEndsWithACredentialFromBefore(t *testing.T) {
 	}
 }
 
-// OpenSSL is what libpq and asyncpg check a node with.
 // nameAsEarlierReleasesDid gives a node's certificate the name of its first generation.
 func nameAsEarlierReleasesDid(c *config.Cluster, node int) {
 	authority := must(tls.LoadX509KeyPair(filepath.Join(c.Dir, "authority", "nodes.pem"), filepath.Join(c.Dir, "authority", "nodes.key")))
@@ -54,6 +53,15 @@ func readCert(path string) *x509.Certificate {
 	return must(x509.ParseCertificate(block.Bytes))
 }
 
+// byGo checks a node's certificate as pgx does.
+func byGo(ca string, cert *x509.Certificate) error {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(must(os.ReadFile(ca)))
+	_, err := cert.Verify(x509.VerifyOptions{Roots: roots})
+	return err
+}
+
+// OpenSSL is what libpq and asyncpg check a node with.
 func TestSQLClientsRefuseWithdrawnNodes(t *testing.T) {
 	c := must(config.Init(t.TempDir(), strings.Split("abcdefghijkl", ""), 1, nil))
 	replace := func(node int) { must(0, c.ReplaceNode(node, "", func(config.Node) error { return nil })) }
@@ -89,35 +97,29 @@ func TestSQLClientsRefuseWithdrawnNodes(t *testing.T) {
 	replace(4)
 	note(4, true)
 
-	replacedEarlier := note(2, false)
+	note(2, false)
 	replace(2)
 	nameAsEarlierReleasesDid(c, 2)
+	note(2, false)
+	replace(2)
+	// The file has one certificate while no node shares its name with a withdrawn machine.
+	single := filepath.Join(t.TempDir(), "ca.pem")
+	must(0, os.WriteFile(single, must(os.ReadFile(filepath.Join(c.UserDir(config.Admin), "ca.pem"))), 0o600))
 	note(2, true)
+	nameAsEarlierReleasesDid(c, 2)
+	sharing := note(2, true)
 	must(0, c.Save())
 	must(0, c.AddUser(api.Caller{Name: "ann"}, func(api.Account) error { return nil }))
 
-	byGo := func(ca, path string) error {
-		roots := x509.NewCertPool()
-		roots.AddCert(readCert(ca))
-		_, err := readCert(path).Verify(x509.VerifyOptions{Roots: roots})
-		return err
-	}
-	authorities := []string{filepath.Join(c.UserDir(config.Admin), "ca.pem"), filepath.Join(c.UserDir("ann"), "ca.pem")}
+	authorities := []string{filepath.Join(c.UserDir(config.Admin), "ca.pem"), filepath.Join(c.UserDir("ann"), "ca.pem"), single}
 	t.Run("Go", func(t *testing.T) {
 		for _, ca := range authorities {
 			for path, want := range good {
-				if err := byGo(ca, path); (err == nil) != want && path != replacedEarlier {
+				if err := byGo(ca, readCert(path)); (err == nil) != want && (ca != single || path != sharing) {
 					t.Errorf("of %v, which is good (%t), Go says %v", readCert(path).Subject, want, err)
 				}
 			}
 		}
-	})
-	t.Run("Go, of a node that an earlier release replaced", func(t *testing.T) {
-		var broken error
-		if byGo(authorities[0], replacedEarlier) == nil {
-			broken = errors.New("it has the names of its successor, and is believed")
-		}
-		knownbug.Expect(t, "pgx believes a node that an earlier release replaced", broken)
 	})
 	t.Run("OpenSSL", func(t *testing.T) {
 		if _, err := exec.LookPath("openssl"); err != nil {
@@ -126,10 +128,32 @@ func TestSQLClientsRefuseWithdrawnNodes(t *testing.T) {
 		for _, ca := range authorities {
 			for path, want := range good {
 				said, err := exec.CommandContext(t.Context(), "openssl", "verify", "-x509_strict", "-CAfile", ca, path).CombinedOutput()
-				if (err == nil) != want {
+				if (err == nil) != want && (ca != single || path != sharing) {
 					t.Errorf("of %v, which is good (%t), OpenSSL says %s", readCert(path).Subject, want, said)
 				}
 			}
 		}
 	})
+}
+
+// The copy has the certificate of the machine that was replaced, and the catalog's word that it was.
+func TestAnOldCopyOfTheDirectoryExcludesAReplacedNodeThatIsDown(t *testing.T) {
+	c := must(config.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
+	old := filepath.Join(t.TempDir(), "old")
+	must(0, os.CopyFS(old, os.DirFS(c.Dir)))
+	must(0, c.ReplaceNode(0, "", func(config.Node) error { return nil }))
+
+	copied, catalog := must(config.Open(old)), []api.Node{{Address: string(c.Nodes[0].Address), Segments: c.Nodes[0].Segments, Generation: 1}}
+	must(copied.NoteCertificates(t.Context(), catalog))
+	copied.Adopt(catalog)
+	must(0, copied.Save())
+	ca := filepath.Join(copied.UserDir(config.Admin), "ca.pem")
+	if err := byGo(ca, readCert(filepath.Join(c.NodeDir(0), "node.pem"))); err != nil {
+		t.Errorf("the sound node is refused: %v", err)
+	}
+	var broken error
+	if byGo(ca, readCert(filepath.Join(copied.NodeDir(0), "node.pem"))) == nil {
+		broken = errors.New("the machine that was replaced is believed")
+	}
+	knownbug.Expect(t, "pgx believes a replaced machine if its ca.pem came from an old copy of D", broken)
 }
