@@ -50,6 +50,9 @@ func newReading(key, text string, hz float64) reading {
 	return r
 }
 
+// irregular reports whether the number has five or more digits, and few factors of 2 and 5 in them, as nearly any rounded one does.
+func (r reading) irregular() bool { return r.oddPart > max(1e4, math.Pow10(r.digits-3)) }
+
 // mayBe reports whether the number may be a rounding of one that implies some rate.
 func (r reading) mayBe(hz float64) bool { return math.Abs(hz/r.hz-1) <= r.slack }
 
@@ -81,10 +84,13 @@ func exactOf(a, b reading) (_ reading, ok bool) {
 }
 
 // clockRate returns a rate that fits some readings, and is a number of three digits divided by a power of two; or 0.
+// So many rates have a divisor above 4096 that one of those counts only if it is rounder than the first reading.
 func clockRate(readings ...reading) float64 {
-	for divisor := 1.0; divisor <= 4096; divisor *= 2 {
-		clock, _ := strconv.ParseFloat(strconv.FormatFloat(readings[0].hz*divisor, 'e', 2, 64), 64)
-		if hz := clock / divisor; readings[0].mayBe(hz) && readings[len(readings)-1].mayBe(hz) {
+	for divisor := 1.0; divisor <= 1<<20; divisor *= 2 {
+		text := strconv.FormatFloat(readings[0].hz*divisor, 'e', 2, 64)
+		clock, _ := strconv.ParseFloat(text, 64)
+		likely := divisor <= 4096 || newReading("", text, clock).oddPart <= readings[0].oddPart
+		if hz := clock / divisor; likely && readings[0].mayBe(hz) && readings[len(readings)-1].mayBe(hz) {
 			return hz
 		}
 	}
@@ -160,9 +166,12 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 
 // unrounded returns the rate of the better of two readings. That too may be rounded: with ten digits
 // it surely is, if a clock's rate fits them, and with six it probably is. So is a shorter one, if the clock fits the other too.
+// With no clock to fit, an irregular number is taken for rounded, unless either number is long enough for that not to matter.
 func (f *fields) unrounded(better, other reading) float64 {
 	hz := clockRate(better, other)
 	switch {
+	case hz == 0 && better.irregular() && better.key != other.key && better.key != "--bw" && min(better.slack, other.slack) > 1e-9:
+		f.failf("%s %s and %s %s both look rounded, from about %.9g samples a second; give the true rate with --sample-rate HZ", better.key, better.text, other.key, other.text, better.hz)
 	case hz == 0 || math.Abs(hz/better.hz-1) <= 1e-15:
 	case better.digits < 6 && (better.key == other.key || better.key == "--bw"):
 	case better.digits >= 10:

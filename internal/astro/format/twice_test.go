@@ -20,6 +20,9 @@ func TestTheExactOneOfAnIntervalAndABandwidthGivesTheRate(t *testing.T) {
 		{"2.929688", "0.341333333333333", 2929687.5}, {"2.9296875", "0.341333", 2929687.5}, {"0.8359375", "1.196261", 835937.5},
 		{"856", "0.001168", 856e6}, {"12.34", "0.081037", 12.34e6}, {"1", "0.84375", 32e6 / 27},
 		{"2.929688", "0.341333", refused}, {"0.835938", "1.196262", refused}, // both are rounded
+		{"0.045776", "21.8453", refused}, {"0.026703", "37.4491", refused}, // from 187.5/4096 and 875/32768
+		{"1.674107", "0.59733333", refused}, // from 187.5/112
+		{"0.0457763671875", "21.8453", 45776.3671875}, {"84.4296875", "0.011844", 84429687.5}, {"12.3457", "0.0809998623002341", 12.3457e6},
 		{"16", "0.0626", refused}, {"16.01", "0.0625", refused}, {"16", "0.125", refused}, {"1", "0.8", refused}, {"0.195310", "5.12", refused},
 	} {
 		interval, _ := strconv.ParseFloat(test.microseconds, 64)
@@ -41,8 +44,8 @@ func TestTheExactOneOfAnIntervalAndABandwidthGivesTheRate(t *testing.T) {
 // Each of many clocks is written to several precisions. Whichever number is rounded, the rate is right or the file is refused.
 func TestRoundingNeverGivesAWrongRate(t *testing.T) {
 	c, accepted := randomCodes(1, 8, 1, 1, 2, 8), 0
-	for _, clock := range []float64{100, 160, 200, 400, 544, 800, 856, 875, 1500, 3000} {
-		for divisor := 1.0; divisor <= 4096; divisor *= 2 {
+	for _, clock := range []float64{100, 160, 187.5, 200, 400, 544, 800, 856, 875, 1500, 3000} {
+		for divisor := 1.0; divisor <= 65536; divisor *= 2 {
 			mhz := clock / divisor
 			for _, formats := range [][2]string{{"%f", "%v"}, {"%v", "%f"}, {"%f", "%f"}, {"%.6g", "%.6g"}, {"%.4f", "%.15g"}, {"%.10g", "%.8f"}, {"%.4f", "%.4f"}, {"%.5g", "%.5g"}} {
 				k := keys{"BW": fmt.Sprintf(formats[0], mhz), "TSAMP": fmt.Sprintf(formats[1], 1/mhz)}
