@@ -3,6 +3,8 @@
 import errno
 import io
 import os
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -38,6 +40,16 @@ def test_a_dump_goes_through_a_pipe(db, stored, name):
         written = pool.submit(write)
         assert db.load(pipe, name).info["checksum"] == stored.info["checksum"]
         written.result()
+
+
+def test_a_dump_to_standard_output_adds_to_the_file_that_is_there(cluster, db, stored, tmp_path):
+    db.dump(stored, expected := io.BytesIO())
+    (tmp_path / "archive").write_bytes(b"earlier dumps")
+    program = "import chirpdb, sys; chirpdb.connect(sys.argv[1]).dump('to_dump', '/dev/stdout')"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with (tmp_path / "archive").open("ab") as archive:
+        subprocess.run([sys.executable, "-c", program, cluster.directory], stdout=archive, env=environment, check=True)
+    assert (tmp_path / "archive").read_bytes() == b"earlier dumps" + expected.getvalue()
 
 
 def test_a_spoilt_dump_stores_nothing(db, stored, name):

@@ -31,6 +31,7 @@ MAX_PIECE = 1 << 30
 # As many parts or pieces are in flight as fit in MEMORY, but at least two.
 MEMORY = 256 << 20
 MOST_READS, MOST_WRITES = 8, 32
+STDOUT = 1
 
 
 class LoadOptions(TypedDict, total=False):
@@ -59,14 +60,22 @@ def _flush(out: BinaryIO) -> None:
         _sync(out.fileno())
 
 
+def _is_stdout(path: Path) -> bool:
+    try:
+        return os.path.samestat(path.stat(), os.fstat(STDOUT))
+    except OSError:
+        return False
+
+
 @contextmanager
 def _writing(file: File) -> Iterator[BinaryIO]:
     if not isinstance(file, str | os.PathLike):
         yield file
         return
     path = Path(file)
-    if path.exists() and not path.is_file():  # a pipe or a device
-        with path.open("wb") as device:
+    is_stdout = _is_stdout(path)  # to which a shell may be appending
+    if is_stdout or (path.exists() and not path.is_file()):  # a pipe or a device
+        with open(os.dup(STDOUT) if is_stdout else path, "wb") as device:
             yield device
         return
     path = path.resolve()
