@@ -425,10 +425,28 @@ def test_exported_power_keeps_what_its_numbers_mean(cluster, db, name, noise, tm
     assert_array_equal(again.weights, total.weights)
 
 
-def test_a_spectrum_with_weights_is_refused_before_it_is_begun(cluster, db, name, noise, tmp_path):
+def test_a_spectrum_of_four_products_is_stored_again(cluster, db, name, noise, tmp_path):
+    db.ingest(name, noise(16_000, 1, 2), **BAND)
+    four = db.dedisperse(name, 0.01, output="filterbank", channels=8, products=4).result
+    spectrum = db.fft(four).result
+    cluster.run("export", spectrum.ref, "-o", tmp_path / "spectrum.npy")
+    cluster.run("ingest", f"{name}.file", tmp_path / "spectrum.npy")
+    db.ingest(f"{name}.array", spectrum)
+    for copy in f"{name}.file", f"{name}.array":
+        assert_allclose(db.ifft(copy).result[...], four[...], atol=1e-4 * four[...].max())
+
+
+@pytest.mark.parametrize("cause", ["gap", "zap", "fold"])
+def test_a_spectrum_with_weights_is_refused_before_it_is_begun(cluster, db, name, noise, tmp_path, cause):
     db.ingest(name, noise(1600), **BAND)
-    db.ingest(name, noise(1600, seed=2), append=True, start="2025-01-01T00:00:00.0002")
-    spectrum = db.fft(db.dedisperse(name, 0.01, output="filterbank", channels=2).result).result
+    options = {"output": "filterbank", "channels": 2}
+    if cause == "gap":
+        db.ingest(name, noise(1600, seed=2), append=True, start="2025-01-01T00:00:00.0002")
+    elif cause == "zap":
+        options["zap_time"] = [(0, 3e-5)]
+    else:
+        options = {"output": "profile", "period": 1e-5, "bins": 8}
+    spectrum = db.fft(db.dedisperse(name, 0.01, **options).result).result
     cluster.run("export", spectrum.ref, "-o", tmp_path / "spectrum.npy")
     with pytest.raises(AssertionError, match="dump"):
         cluster.run("ingest", f"{name}.copy", tmp_path / "spectrum.npy")

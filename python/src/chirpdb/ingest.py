@@ -173,7 +173,7 @@ def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
     info = signal._whole_info()
     if signal.kind not in ("filterbank", "profile"):
         listed = signal.gaps() if info.get("has_gaps") else []
-        if any(gap.get("weighed") for gap in listed):
+        if info.get("keeps_weights") or any(gap.get("weighed") for gap in listed):
             raise errors.Invalid(
                 f"{signal.ref} is the spectrum of power with weights, which an array lacks: copy it with dump and "
                 "load, or store np.array(samples) with no like, which has no gaps"
@@ -277,7 +277,8 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
         request["on_segments"] = list(request["on_segments"])
     meta: dict[str, Any] = {"kind": "voltage"} | described
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
-    if source.npol > 2 and not (source.npol == 4 and meta["kind"] in ("filterbank", "profile")):
+    is_power = meta["kind"] in ("filterbank", "profile") or "FROM_DETECTED" in meta.get("header", {})
+    if source.npol > 2 and not (source.npol == 4 and is_power):
         raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
     meta.setdefault("sample_rate_hz", _default_rate(meta.get("bw_mhz", 0), source.nchan, meta["coding"]["complex"]))
     if "start" in meta:
