@@ -105,11 +105,20 @@ func (l *lostKeeper) step(ctx context.Context) error {
 }
 
 // secure passes over a file that is damaged in every copy within reach, unless some segment is out that may have a sound one.
+// None has one of a file that is ruined.
 func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment, someOut bool) error {
 	lost, err := seg.Lost()
 	var all []sought
 	for name, size := range lost {
-		if size > 0 && (seg.Has(name, size) || someOut && seg.IsRotten(name)) { // and not torn by a crash
+		if size == 0 || seg.IsRuined(name) { // a crash may leave one empty
+			continue
+		}
+		whole := seg.Has(name, size)
+		if !whole && !seg.IsRotten(name) {
+			_ = seg.ScrubLost(ctx, name, size) // which reports it, so that other copies are sought now, and not once a node has died
+			whole = seg.Has(name, size)
+		}
+		if whole || someOut && seg.IsRotten(name) {
 			all = append(all, sought{name, size})
 		}
 	}

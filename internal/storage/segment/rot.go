@@ -9,6 +9,9 @@ import (
 // still right, so after a restart it would otherwise count as a copy until it was next read.
 const rottenPrefix = "rotten-"
 
+// ruinedPrefix begins the note that SetRuined leaves.
+const ruinedPrefix = "ruined-"
+
 // noteRotten records that a file can't be read, until it is replaced or removed.
 func (s *Segment) noteRotten(name Name) {
 	s.mu.Lock()
@@ -28,18 +31,48 @@ func (s *Segment) clearRotten(name Name) {
 	delete(s.rotten, name)
 	s.mu.Unlock()
 	if known {
+		s.SetRuined(name, false)
 		_ = s.unlessHung(func() error { return s.disk.Remove(rottenPrefix + name.String()) }) // a note that stays only has the file replaced once more
 	}
 }
 
-// recallRotten takes up an entry of the directory, if it is such a note.
+// SetRuined records whether a rotten file is known to have no sound copy anywhere. That lasts until it is replaced or removed.
+func (s *Segment) SetRuined(name Name, ruined bool) {
+	s.mu.Lock()
+	was, note := s.ruined[name], ruinedPrefix+name.String()
+	if ruined = ruined && s.rotten[name]; ruined {
+		s.ruined[name] = true
+	} else {
+		delete(s.ruined, name)
+	}
+	s.mu.Unlock()
+	// Without a note the search is made again. One that stays goes when a sound copy is seen.
+	if ruined && !was {
+		_ = s.unlessHung(func() error { return touch(s.disk, note) })
+	} else if was && !ruined {
+		_ = s.unlessHung(func() error { return s.disk.Remove(note) })
+	}
+}
+
+// IsRuined returns what SetRuined has recorded.
+func (s *Segment) IsRuined(name Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ruined[name]
+}
+
+// recallRotten takes up an entry of the directory, if it is a note of either kind.
 func (s *Segment) recallRotten(entry string) {
 	var name Name
-	if text, ok := strings.CutPrefix(entry, rottenPrefix); !ok || name.UnmarshalText([]byte(text)) != nil {
+	text, ruined := strings.CutPrefix(entry, ruinedPrefix)
+	text, rotten := strings.CutPrefix(text, rottenPrefix)
+	if !rotten && !ruined || name.UnmarshalText([]byte(text)) != nil {
 		return
 	}
 	s.mu.Lock()
-	s.rotten[name] = true
+	if s.rotten[name] = true; ruined {
+		s.ruined[name] = true
+	}
 	s.mu.Unlock()
 	s.damaged(name)
 }

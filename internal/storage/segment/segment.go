@@ -83,6 +83,7 @@ type Segment struct {
 	totals    totals         // changed only with both locks held
 	changed   map[Name]int64 // what the index has yet to be told: a size, gone or doubted
 	rotten    map[Name]bool
+	ruined    map[Name]bool // some of those; see SetRuined
 	space     space
 	failure   error
 	awake     context.Context // see whileAwake
@@ -99,7 +100,7 @@ func (l ioLock) Unlock() { <-l }
 // Open mounts a disk, in a time that does not depend on what it holds. A disk that can't be
 // used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
-	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}}
+	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}, ruined: map[Name]bool{}}
 	s.names.ioLock, s.indexing.ioLock, s.renaming = make(ioLock, 1), make(ioLock, 1), make(ioLock, 1)
 	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure, s.trial.looked = errors.New("it is not mounted"), monotonic.Now()

@@ -2,15 +2,15 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
@@ -90,13 +90,9 @@ func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T
 	c.acceptLoss(backup)
 	c.eventually(c.healthy)
 	c.stop(sound.Node)
-	c.disks[rotten.Segment].Edit("lost+found/"+rotten.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
+	c.rotLost(rotten)
 	c.drain(sound.Node)
-	for began := time.Now(); time.Since(began) < 100*testPace; {
-		if drained, _ := c.stores[0].Drained(c.ctx, sound.Node); drained {
-			t.Fatalf("node %d may be removed", sound.Node)
-		}
-	}
+	c.staysUndrained(sound.Node)
 	c.start(sound.Node)
 	c.run(sound.Node).drainAndRemove(sound.Node)
 	c.comesBack("x", small(1))
@@ -104,24 +100,110 @@ func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T
 
 func TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode(t *testing.T) {
 	t.Parallel()
+	for name, damage := range map[string]func(*cluster, []replica.Copy) (damaged []replica.Copy){
+		"rotten in both copies": func(c *cluster, copies []replica.Copy) []replica.Copy {
+			c.rotLost(copies...)
+			return copies
+		},
+		"torn, with no other copy": func(c *cluster, copies []replica.Copy) []replica.Copy {
+			c.must(c.disks[copies[0].Segment].Patch("lost+found/"+copies[0].File.String(), 1000, nil, 0))
+			c.must(c.disks[copies[1].Segment].Remove("lost+found/" + copies[1].File.String()))
+			return copies[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			backup := c.backup()
+			c.paired("x", small(1))
+			copies := c.pieces("x")[0].Copies
+			c.acceptLoss(backup)
+			c.eventually(c.healthy)
+			damaged := damage(c, copies)
+			c.awaitRuined(damaged...)
+			c.stop(2) // which never had the file
+			for _, file := range damaged {
+				c.halt(file.Node)
+				c.boot(file.Node)
+				c.run(file.Node)
+			}
+			c.drainAndRemove(2)
+		})
+	}
+}
+
+func TestANodeIsNotRemovedWithASoundThirdCopyOfAFileInLostAndFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backup()
+	c.paired("x", small(1))
+	p := c.pieces("x")[0]
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	var sound bytes.Buffer
+	first, third := p.Copies[0], 2
+	c.must(c.stores[first.Node].Files.Local()[first.Segment].Reread(c.ctx, segment.Job, first.File, p.Size, &sound))
+	c.must(c.stores[third].Files.Local()[third*perNode].WriteLost(c.ctx, first.File, sound.Bytes()))
+	for node := range c.stores {
+		c.halt(node)
+	}
+	c.stop(third)
+	c.rotLost(p.Copies...)
+	for _, file := range p.Copies {
+		c.refused(errs.Corrupt, c.stores[file.Node].Files.Local()[file.Segment].ScrubLost(c.ctx, file.File, p.Size))
+	}
+	c.run(0, 1, 3, 4).drain(third)
+	c.staysUndrained(third)
+	c.start(third)
+	c.run(third).drainAndRemove(third)
+	c.comesBack("x", small(1))
+}
+
+func TestARuinedFileIsMendedFromAnOldDisk(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	backup := c.backup()
 	c.paired("x", small(1))
 	copies := c.pieces("x")[0].Copies
 	c.acceptLoss(backup)
-	for _, file := range copies {
+	c.eventually(c.healthy)
+	here, there := copies[0], copies[1]
+	old := c.disks[there.Segment].Clone()
+	c.rotLost(copies...)
+	c.awaitRuined(copies...)
+	c.halt(there.Node)
+	c.disks[there.Segment] = old
+	c.boot(there.Node)
+	c.run(there.Node).eventually(func() error {
+		return errIf(c.stores[here.Node].Files.Local()[here.Segment].IsRotten(here.File))
+	})
+	if _, err := c.disks[here.Segment].Size("ruined-" + here.File.String()); err == nil {
+		t.Error("the file is sound, and still has its note")
+	}
+	c.comesBack("x", small(1))
+}
+
+// rotLost damages some files in lost+found beyond what their parity can mend.
+func (c *cluster) rotLost(files ...replica.Copy) {
+	for _, file := range files {
 		c.disks[file.Segment].Edit("lost+found/"+file.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
 	}
-	c.eventually(func() error {
-		return errIf(!c.stores[copies[0].Node].Files.Local()[copies[0].Segment].IsRotten(copies[0].File))
-	})
-	c.stop(2)
-	c.drain(2)
-	broken := errors.New("node 2, which never had the file, is not drained")
-	for began := time.Now(); broken != nil && time.Since(began) < 200*testPace; {
-		if drained, _ := c.stores[0].Drained(c.ctx, 2); drained {
-			broken = nil
+}
+
+// awaitRuined waits until the holders of some damaged files have noted that no node has a sound copy.
+func (c *cluster) awaitRuined(files ...replica.Copy) {
+	c.t.Helper()
+	for _, file := range files {
+		c.eventually(func() error { return second(c.disks[file.Segment].Size("ruined-" + file.File.String())) })
+	}
+}
+
+// staysUndrained fails if a node may be removed within the time of a census.
+func (c *cluster) staysUndrained(node int) {
+	c.t.Helper()
+	for began := time.Now(); time.Since(began) < 100*testPace; {
+		if drained, _ := c.stores[0].Drained(c.ctx, node); drained {
+			c.t.Fatalf("node %d may be removed", node)
 		}
 	}
-	knownbug.Expect(t, "A damaged file in lost+found holds up the removal of any dead node", broken)
 }
