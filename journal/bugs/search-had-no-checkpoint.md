@@ -8,8 +8,8 @@
 
 **Fix.** If no cut fits that, it may also save 16 MiB for each second of a core's arithmetic, in up to an eighth of the free disk.
 
-**What failed.** At first the free disk was no bound. Another model tester showed that a search with 4 MiB of results then filled small disks with 0.7 GB, and hung. A third did the same beside one roomy node, so the fullest node is the measure.
+**What failed.** At first the free disk was no bound. Another model tester showed that a search with 4 MiB of results then filled small disks with 0.7 GB, and hung. A third did the same beside one roomy node, so the fullest node became the measure. But then one nearly full node took the checkpoints of every such job, though its copies would have gone to others. The measure is now the room for pairs of copies: all that is free, or twice what is free beside the roomiest node if that is less.
 
-**Cost.** Such a job writes two copies of its edge series. Other jobs are cut as before.
+**Cost.** Such a job writes two copies of its edge series. Other jobs are cut as before. On a cluster without that room it still runs whole.
 
-**Test.** `TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom`.
+**Test.** `TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom` and `TestTheRoomForCheckpointsIsWhatPairsOfCopiesCanTake`.

@@ -71,7 +71,7 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 	r, err := s.active(ctx, job.ID)
 	c.must(err)
 	r.Run++
-	r.setPlan(next.Plan, &worker.Problem{Layout: next.Plan.Shape.Layout}, 0)
+	r.setPlan(next.Plan, &worker.Problem{Layout: next.Plan.Shape.Layout}, nil)
 	c.must(s.save(ctx, r))
 	close(saved)
 

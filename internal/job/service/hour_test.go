@@ -92,6 +92,23 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 	}
 }
 
+func TestTheRoomForCheckpointsIsWhatPairsOfCopiesCanTake(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodes []load.Report
+		want  int64
+	}{
+		"even":       {[]load.Report{{DiskFree: 10}, {DiskFree: 10}, {DiskFree: 10}}, 30},
+		"one full":   {[]load.Report{{DiskFree: 10}, {DiskFree: 10}, {}}, 20},
+		"one roomy":  {[]load.Report{{DiskFree: 1000}, {DiskFree: 10}, {DiskFree: 10}}, 40},
+		"two full":   {[]load.Report{{DiskFree: 1000}, {}, {}}, 0},
+		"one shared": {[]load.Report{{DiskFree: 10, Machine: 1}, {DiskFree: 10, Machine: 1}, {DiskFree: 10, Machine: 1}}, 10},
+	} {
+		if got := pairedRoom(test.nodes); got != test.want {
+			t.Errorf("%s: the room is %d, not %d", name, got, test.want)
+		}
+	}
+}
+
 func TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom(t *testing.T) {
 	c, ctx := newCluster(t, 2, 1<<30), t.Context()
 	c.repeatRaw("short", 128)
@@ -104,17 +121,20 @@ func TestALongSearchOfAShortSignalIsCutIntoSectionsIfTheDisksHaveRoom(t *testing
 	c.must(err)
 	problem, err := worker.NewProblem(ctx, request.Args, inputs)
 	c.must(err)
-	room := func(free ...int64) int64 {
+	room := func(free ...int64) func() []load.Report {
 		nodes := make([]load.Report, len(free))
 		for i := range nodes {
 			nodes[i].Node, nodes[i].DiskFree = i, free[i]
 		}
-		return evenRoom(nodes)
+		return func() []load.Report { return nodes }
 	}
 	choice := plan.Choice{Method: method.Subbands, Shape: flow.Shape{Tasks: 16, TaskMemory: 128 << 20}}
 	choice.Seconds = 10 * plan.UsualCheckpoint
 	if passes := cutSections(choice, problem, 0, room(30<<30, 30<<30, 30<<30)); flow.Sections(passes) < 10 {
 		t.Errorf("with room, the passes are %v", passes)
+	}
+	if passes := cutSections(choice, problem, 0, room(30<<30, 30<<30, 1<<20)); flow.Sections(passes) < 10 {
+		t.Errorf("with one node full, the passes are %v", passes)
 	}
 	if passes := cutSections(choice, problem, 0, room(100<<30, 100<<20, 100<<20)); passes != nil {
 		t.Errorf("its 100 MB of edge series would take most of the small disks, in passes %v", passes)

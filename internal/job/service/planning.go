@@ -106,7 +106,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.setPlan(choice, d.problem, d.evenRoom())
+	r.setPlan(choice, d.problem, d.reports)
 	r.nextRun()
 	if err := d.save(ctx, &r); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -136,10 +137,10 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 }
 
 // setPlan adopts a plan.
-func (r *record) setPlan(c plan.Choice, problem *worker.Problem, diskFree int64) {
+func (r *record) setPlan(c plan.Choice, problem *worker.Problem, reports func() []load.Report) {
 	c.Shape.Layout, c.Shape.Widths, r.Definition = problem.Layout, problem.Widths(), r.args().Definition
 	c.Homes = homes(problem, c.Homes)
-	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint, diskFree)
+	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint, reports)
 	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0
 	r.Drivers.Reached = 0
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds

@@ -65,20 +65,22 @@ type shareProofs struct {
 	Proofs []flow.Proof `json:"proofs"`
 }
 
-// evenRoom returns the bytes that can be spread evenly over the nodes before one is full.
-func (s *Service) evenRoom() int64 { return evenRoom(s.Picture.Cached(s.up())) }
+// reports returns what the nodes that are up last said of themselves.
+func (s *Service) reports() []load.Report { return s.Picture.Cached(s.up()) }
 
-func evenRoom(nodes []load.Report) int64 {
-	room := admit.ClusterOf(nodes).Disk // nodes may share a disk
+// pairedRoom returns the bytes that pairs of copies can take. A node that is short of room passes
+// its copies on, but no node can take both of a pair.
+func pairedRoom(nodes []load.Report) int64 {
+	var all, most int64
 	for i := range nodes {
-		room = min(room, nodes[i].DiskFree*int64(len(nodes)))
+		all, most = all+nodes[i].DiskFree, max(most, nodes[i].DiskFree)
 	}
-	return room
+	return min(admit.ClusterOf(nodes).Disk, replica.Copies*(all-most)) // nodes may share a disk
 }
 
 // cutSections returns the passes of a plan that is long enough to have any. A transpose has
-// none, since it would have to save the whole signal after each stage. diskFree is as evenRoom gives.
-func cutSections(c plan.Choice, problem *worker.Problem, every float64, diskFree int64) []flow.Pass {
+// none, since it would have to save the whole signal after each stage. Only a long job asks for the nodes' reports.
+func cutSections(c plan.Choice, problem *worker.Problem, every float64, reports func() []load.Report) []flow.Pass {
 	sections, tasks := int(min((c.Seconds-c.MoveSeconds)/cmp.Or(every, plan.UsualCheckpoint), mostSections)), 0
 	for _, stage := range c.Stages {
 		tasks += stage.Tasks / stage.Copies()
@@ -91,7 +93,7 @@ func cutSections(c plan.Choice, problem *worker.Problem, every float64, diskFree
 		return nil // the driver will meet the same error
 	}
 	const share = 16 // two copies then leave room for ingests, and for other such jobs
-	return flow.Passes(program, sections, diskFree/share)
+	return flow.Passes(program, sections, pairedRoom(reports())/share)
 }
 
 // fingerprint returns a checkpoint's Program.

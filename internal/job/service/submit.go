@@ -169,7 +169,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err != nil {
 		return nil, err
 	}
-	d.setPlan(choice, problem, s.evenRoom())
+	d.setPlan(choice, problem, s.reports)
 	d.Length, d.Due, d.PlanSeconds = d.Alternatives.Length(), v.Due, s.Clock.Since(now).Seconds()
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)

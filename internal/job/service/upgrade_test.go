@@ -14,7 +14,7 @@ func TestAJobThatRanUnderTheLastReleaseIsPlannedAgainOnce(t *testing.T) {
 	if err != nil || !r.needsPlan() {
 		t.Fatalf("the old plan would be run: %+v, %v", r, err)
 	}
-	r.setPlan(plan.Choice{}, &worker.Problem{}, 0)
+	r.setPlan(plan.Choice{}, &worker.Problem{}, nil)
 	if r.needsPlan() || r.args().Definition != recipe.FirstDefinition {
 		t.Errorf("once planned, the record is %+v", r)
 	}
