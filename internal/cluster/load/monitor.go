@@ -38,6 +38,8 @@ type Config struct {
 	Machine Machine
 	// DisksBusy, if set, gives how long each segment has had reads or writes under way.
 	DisksBusy func() map[int]time.Duration
+	// DisksKept, if set, gives how much of the disks' free space results may not take.
+	DisksKept func() int64
 }
 
 // Transfer is a kind of work that moves bytes.
@@ -198,6 +200,9 @@ func (m *Monitor) refresh() {
 	}
 	m.disks.refresh(diskTimeout)
 	devices, free := m.disks.total()
+	if m.config.DisksKept != nil {
+		free = max(0, free-m.config.DisksKept())
+	}
 	now, err := m.config.Machine.readCounters(devices)
 	if err != nil {
 		m.warn.Do(func() { slog.Warn("some of this machine's load is hidden from the planner", "error", err) })

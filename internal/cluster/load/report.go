@@ -34,6 +34,7 @@ type Report struct {
 	Threads float64 `json:"threads"`
 
 	Usage
+	// DiskFree is the room that jobs may take.
 	DiskFree int64 `json:"disk_free"`
 	// Rates has 0 for each that the node has yet to learn.
 	Rates Rates `json:"rates"`

@@ -199,7 +199,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	}})
 	disks := n.disks.Paths()
 	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Scratch)
-	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy})
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,

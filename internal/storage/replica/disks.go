@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -91,6 +92,22 @@ func (s *Store) keepRoomForCatalog() {
 			s.segments[id].HostCatalog(pool == s.catalogDisk.pool || s.hostsCatalog(id), all-s.segments[id].Status().Bytes)
 		}
 	}
+}
+
+// KeptRoom returns how much of the free space on this node's disks no result may take.
+func (s *Store) KeptRoom() (bytes int64) {
+	for _, ids := range s.pools {
+		var kept []int64
+		for _, id := range ids {
+			if status := s.segments[id].Status(); status.Failure == nil {
+				kept = append(kept, status.Kept)
+			}
+		}
+		if len(kept) > 0 {
+			bytes += slices.Min(kept) // a result goes to any segment that takes it
+		}
+	}
+	return bytes
 }
 
 // WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed, and how full they are.

@@ -354,11 +354,13 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 type Status struct {
 	Files int
 	Bytes int64
-	// LostAndFoundBytes is the size of lost+found, which Files and Bytes leave out.
+	// LostAndFoundBytes is the size of the files that only lost+found has, which Files and Bytes leave out.
 	LostAndFoundBytes int64
 	Free              int64
 	Queue             int // operations under way or waiting
 	Full              bool
+	// Kept is the free bytes of the disk that no result may take: those for the catalog, for other programs and for ingest.
+	Kept int64
 	// Reserved says that what room is left is kept for ingest and repair.
 	Reserved bool
 	// Indexing says that the index is being compared with the disk, so Files and Bytes may be out of date.
@@ -374,7 +376,7 @@ func (s *Segment) Status() Status {
 	defer s.mu.Unlock()
 	status := Status{
 		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, LostAndFoundBytes: s.lostBytes.Load(), Free: s.space.free, Queue: s.queue.length(),
-		Full: s.space.full || s.space.refused, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
+		Full: s.space.full || s.space.refused, Kept: s.space.kept, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	for _, d := range directories(s.disk)[1:] {
 		if s.failure == nil && !slices.Contains(s.older, d) {

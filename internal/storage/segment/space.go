@@ -25,6 +25,7 @@ const (
 // space is what was last seen of a disk's room.
 type space struct {
 	free           int64 // but for what is left to the catalog
+	kept           int64 // see Status.Kept
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
 	refused  bool
@@ -60,9 +61,12 @@ func (s *Segment) roomFor(c Class, size int64) error {
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
 	capacity, reserve := min(free+s.totals.all.Bytes, total), min(total/reserveShare, maxReserve)
+	var forCatalog int64
 	if s.space.catalog {
-		free -= min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)
+		forCatalog = min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)
 	}
+	s.space.kept = min(free, forCatalog+reserve+capacity/ingestShare)
+	free -= forCatalog
 	room := free - reserve
 	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
 	if c != Essential && (s.space.full || size > room+reserve/2) {
