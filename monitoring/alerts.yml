@@ -82,7 +82,12 @@ groups:
           description: "`chirpdb jobs --active` shows what it waits behind."
 
       - alert: ChirpDBJobsFailing
-        expr: sum by (job) (increase(chirpdb_jobs_failed_total[15m])) > 0
+        # A count that has risen before a process is first scraped shows no increase.
+        expr: >-
+          sum by (job) (
+            increase(chirpdb_jobs_failed_total[15m]) > 0
+            or (chirpdb_jobs_failed_total and time() - process_start_time_seconds < 15 * 60)
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: "A job has failed in the last 15 minutes."

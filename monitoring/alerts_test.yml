@@ -95,6 +95,20 @@ tests:
       - {expr: *firing, eval_time: 21m, exp_samples: []}
       - {expr: *firing, eval_time: 30m, exp_samples: []}
 
+  - name: a job fails before a node that has started is scraped
+    interval: 1m
+    input_series:
+      - {series: 'chirpdb_jobs_failed_total{job="chirpdb",instance="a"}', values: '_x20 1x60'}
+      - {series: 'process_start_time_seconds{job="chirpdb",instance="a"}', values: '_x20 1190x19 2390x40'}
+      - {series: 'chirpdb_jobs_failed_total{job="chirpdb",instance="b"}', values: '0x80'}
+      - {series: 'process_start_time_seconds{job="chirpdb",instance="b"}', values: '0x80'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 21m, exp_samples: [{labels: '{alertname="ChirpDBJobsFailing"}', value: 1}]}
+      - {expr: *firing, eval_time: 37m, exp_samples: []}
+      - {expr: *firing, eval_time: 41m, exp_samples: [{labels: '{alertname="ChirpDBJobsFailing"}', value: 1}]}
+      - {expr: *firing, eval_time: 57m, exp_samples: []}
+
   - name: a backup is missed
     interval: 1m
     input_series:

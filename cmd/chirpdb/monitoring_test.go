@@ -184,7 +184,7 @@ func TestEachAlertFiresAndClears(t *testing.T) {
 	var disk syscall.Statfs_t
 	succeed(t, syscall.Statfs(s.Dir, &disk))
 	const full = 4 << 20 // bytes in a segment
-	p := startPrometheus(s, program, "[15m]", "[4s]", "> 3600", "> 0", "> 0.85", fmt.Sprint("> ", full/float64(disk.Bavail*uint64(disk.Bsize))), "> 0.8\n", "> 0.0001\n")
+	p := startPrometheus(s, program, "[15m]", "[4s]", "15 * 60", "4", "> 3600", "> 0", "> 0.85", fmt.Sprint("> ", full/float64(disk.Bavail*uint64(disk.Bsize))), "> 0.8\n", "> 0.0001\n")
 	s.run(true, "generate", "-o", "raw.dada", "--samples", "1000000", "--bw", "16", "--dm", "1")
 	s.run(true, "ingest", "raw", "raw.dada")
 	p.fire("BackupOld")
