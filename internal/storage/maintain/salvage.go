@@ -23,6 +23,7 @@ import (
 func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
 	s := k.versions
 	var made signal.Ref
+	var lostPage []replica.Copy
 	err := version.UntilSettled(ctx, func() error {
 		old, err := s.Resolve(ctx, text)
 		if err != nil {
@@ -39,9 +40,9 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 		if made = old.Ref(); old.Ingest == nil || old.Version != h.Latest {
 			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again", old.Ref())
 		}
-		return k.rewriting(ctx, old, func(w *version.Mover) error {
-			lostPage, err := s.LostPage(ctx, old.All(), w.Groups) // this node may have it in memory, and can then write it again
-			if err != nil {
+		return k.rewriting(ctx, old, func(w *version.Mover) (err error) {
+			// This node may have the page in memory, and can then write it again.
+			if lostPage, err = s.LostPage(ctx, old.All(), w.Groups); err != nil {
 				return err
 			}
 			if changed, err := k.salvageAll(ctx, w, old); err != nil || !changed && lostPage == nil {
@@ -57,7 +58,10 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))
 		})
 	})
-	if err != nil {
+	if lostPage != nil && errors.Is(err, replica.ErrNoCopy) { // no retry would help
+		return api.SignalInfo{}, errs.Conflict.Errorf("the list of the rows of %s is lost or damaged on segments %d and %d, so nothing shows which samples are left. Bring back either disk, "+
+			"ingest the original again, or repeat this with --via a node that has lately read it. Failing those, drop it with --purge", made, lostPage[0].Segment, lostPage[1].Segment)
+	} else if err != nil {
 		return api.SignalInfo{}, err
 	}
 	return k.reader.Info(ctx, made.String())

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -68,4 +69,25 @@ func TestAcceptingALossWritesAManifestThatIsLeftOnlyInMemory(t *testing.T) {
 		c.boot(node)
 	}
 	c.must(c.reads("x", src))
+}
+
+func TestALossIsNotAcceptedWithoutAManifestAndTheErrorSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	c.ingest("x", src, api.Distribution{})
+	for file := range c.onDisk() {
+		if file.File.Serial&version.TopBit != 0 {
+			c.remove(file)
+		}
+	}
+	for node := range c.stores {
+		c.boot(node)
+	}
+	_, err := c.stores[0].AcceptLoss(c.ctx, ann, "x")
+	if c.refused(errs.Conflict, err); !strings.Contains(err.Error(), "ingest the original again") {
+		t.Errorf("it says: %v", err)
+	}
+	c.purge("x")
+	c.run().eventually(c.healthy)
+	c.eventually(c.emptied)
 }
