@@ -134,11 +134,19 @@ func (s *Segment) ScrubLost(ctx context.Context, name Name, size int64) error {
 	return s.scrubAt(ctx, lostDir+name.String(), name, size)
 }
 
-// MeasureLost brings Status.LostAndFoundBytes up to date. Links to one file count once.
+// MeasureLost brings Status.LostAndFoundBytes up to date. Links to one file count once, and not at all if Status.Bytes has one.
 func (s *Segment) MeasureLost() {
 	total, err := until(s.whileAwake(), func() (total int64, _ error) {
 		names, err := s.lostNames(anyName)
-		counted := map[Name]bool{}
+		counted, looked := map[Name]bool{}, map[uint64]bool{}
+		for _, name := range names {
+			if !looked[name.Owner] {
+				looked[name.Owner] = true
+				for indexed := range s.Files(name.Owner) {
+					counted[indexed.First()] = true
+				}
+			}
+		}
 		for _, name := range names {
 			if size, err := s.disk.Size(lostDir + name.String()); err == nil && !counted[name.First()] {
 				total, counted[name.First()] = total+size, true

@@ -80,6 +80,22 @@ func TestLostAndFoundCountsAsStoredUntilItIsDeleted(t *testing.T) {
 	awaitStored(0, 0)
 }
 
+func TestAFileThatLostAndFoundSharesWithAVersionCountsOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.ingest("x", small(1), api.Distribution{})
+	file := c.pieces("x")[0].Copies[0]
+	seg := c.stores[file.Node].Files.Local()[file.Segment]
+	c.must(seg.Preserve(file.File))
+	if seg.MeasureLost(); seg.Status().LostAndFoundBytes != 0 {
+		t.Errorf("%d bytes count again", seg.Status().LostAndFoundBytes)
+	}
+	c.must(seg.Remove(c.ctx, file.File))
+	if seg.MeasureLost(); seg.Status().LostAndFoundBytes == 0 {
+		t.Error("it does not count once only lost+found has it")
+	}
+}
+
 func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
