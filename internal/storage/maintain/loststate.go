@@ -89,13 +89,13 @@ func (k *Keeper) lostEveryone(ctx context.Context, nodes []int) (all lostStates,
 
 // needed returns the segments that are out and not spared, and their nodes.
 func (all lostStates) needed(d *doubts) (segments, nodes []int) {
-	d.down = union(d.down, all.silent)
-	for _, node := range d.out() {
+	down := union(d.down, all.silent)
+	for _, node := range union(down, d.out()) {
 		if node >= len(d.roster.Nodes) {
 			continue // it was added while the others were being asked
 		}
 		for _, id := range without(d.roster.Nodes[node].Segments, all.spared.Segments...) {
-			if slices.Contains(d.down, node) || slices.Contains(d.failed, id) {
+			if slices.Contains(down, node) || slices.Contains(d.failed, id) {
 				segments, nodes = append(segments, id), union(nodes, []int{node})
 			}
 		}
@@ -108,17 +108,19 @@ func (all lostStates) hidden(nodes []int) bool {
 	return len(nodes) >= replica.Copies && (all.Any || all.spared.Restore != 0)
 }
 
-// lostSpares reports whether every file in lost+found has two copies without a node that is draining.
+// lostSpares reports whether every file in lost+found has two copies without a node that is draining. It adds the nodes that don't answer to those that are down.
 func (k *Keeper) lostSpares(ctx context.Context, d *doubts, node int) (bool, error) {
 	all, err := k.lostEveryone(ctx, []int{node})
 	if err != nil {
 		return false, err
 	}
+	d.down = union(d.down, all.silent)
 	_, out := all.needed(d)
 	return !all.Unsorted && !all.Uncopied && (!slices.Contains(out, node) || !all.hidden(out)), nil
 }
 
 // lostInDoubt reports whether lost+found may lack copies. A loss counts until it is on record as spared, so that the next is known to be a single one.
+// It too adds to the nodes that are down.
 func (k *Keeper) lostInDoubt(ctx context.Context, d *doubts) (bool, error) {
 	if d.lostStuck || len(d.out()) == 0 {
 		return d.lostStuck, nil
@@ -127,6 +129,7 @@ func (k *Keeper) lostInDoubt(ctx context.Context, d *doubts) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	d.down = union(d.down, all.silent)
 	_, out := all.needed(d)
 	return all.hidden(out) || len(out) > 0 && (all.Any || all.Unsorted), nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -107,20 +106,19 @@ func (n *noteKeeper) listUnnoted(ctx context.Context) error {
 		names = append(names, ref.String())
 	}
 	slices.Sort(names)
-	text, err := json.Marshal(names[:min(len(names), maxUnnoted)])
-	if err != nil || bytes.Equal(text, listed.Value) {
-		return err
+	put := catalog.PutJSON(unnotedKey, names[:min(len(names), maxUnnoted)])
+	if bytes.Equal(put.Value(), listed.Value) {
+		return nil
 	}
-	return n.versions.Commit(ctx, nil, catalog.Put(unnotedKey, text))
+	return n.versions.Commit(ctx, nil, put)
 }
 
 // unnoted returns what unnotedKey lists.
 func (k *Keeper) unnoted(ctx context.Context) (names []string, _ error) {
 	listed, err := k.versions.Catalog.Get(ctx, unnotedKey)
-	if err != nil || listed.Rev == 0 {
-		return nil, err
+	if err == nil {
+		err = listed.Decode(&names)
 	}
-	err = json.Unmarshal(listed.Value, &names)
 	return names, err
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io/fs"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -32,4 +33,32 @@ func TestACopyIsGoneOnlyIfAWorkingDiskLacksIt(t *testing.T) {
 	expect("no fault", Sound)
 	c.must(disk.Remove(p.Copies[0].File.String()))
 	expect("the file deleted", Gone)
+}
+
+func TestARereadEndsOnceItsDiskIsFoundHung(t *testing.T) {
+	t.Parallel()
+	c, data := newCluster(t, 2), noise(1000)
+	p, err := c.stores[0].Write(c.ctx, segment.Interactive, NewName(1), Blob(int64(len(data))), data, Target{})
+	c.must(err)
+	hanging, reading := p.Copies[0], make(chan struct{})
+	began := sync.OnceFunc(func() { close(reading) })
+	c.disks[hanging.Segment].Intercept(func(op string) error {
+		if op == "read" {
+			began()
+		}
+		select {
+		case <-reading:
+			<-c.ctx.Done()
+		default:
+		}
+		return nil
+	})
+	go func() {
+		<-reading
+		c.stores[hanging.Node].Local()[hanging.Segment].Probe()
+	}()
+	// A survey that has to give up on the node calls the copy Away.
+	if found, err := c.stores[1].Survey(c.ctx, []Piece{p}, ByReread, EveryNode); err != nil || found[0][0] != Stranded || found[0][1] != Sound {
+		t.Errorf("the copies are %v: %v", found, err)
+	}
 }

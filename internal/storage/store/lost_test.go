@@ -39,6 +39,15 @@ func (c *cluster) restoreWithLoss(backup []catalog.Entry) (nodes []int) {
 	return nodes
 }
 
+// withLostPair returns a cluster whose lost+found has x, which is small(1), on segment 2 and its partner.
+func withLostPair(t *testing.T, nodes int) *cluster {
+	c := newCluster(t, nodes)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	c.acceptLoss(backup)
+	return c
+}
+
 func (c *cluster) purge(name string) { c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0))) }
 
 // found waits until every node has been searched, and returns what lost+found has, by name.
@@ -176,10 +185,7 @@ func TestRemovedNodesLeaveLostAndFoundWhole(t *testing.T) {
 
 func TestLostAndFoundIsRebuiltAfterAnEmptyDisk(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	backup := c.backup()
-	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
-	c.acceptLoss(backup)
+	c := withLostPair(t, 4)
 	for _, node := range []int{1, 3} {
 		c.halt(node)
 		c.wipe(node)
@@ -190,10 +196,7 @@ func TestLostAndFoundIsRebuiltAfterAnEmptyDisk(t *testing.T) {
 
 func TestALostNodeIsRemovedBesideLostAndFoundAndADiskThatHasBeenRebuilt(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 5)
-	backup := c.backup()
-	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
-	c.acceptLoss(backup)
+	c := withLostPair(t, 5)
 	c.disks[2].Intercept(func(string) error { return syscall.EIO })
 	c.disks[2] = segmenttest.NewDisk() // so that lostTwice does not count the failed one
 	c.eventually(c.lostTwice)
@@ -284,10 +287,7 @@ func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
 
 func TestHealthIsNotClearWhileLostAndFoundLacksACopy(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	backup := c.backup()
-	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
-	c.acceptLoss(backup)
+	c := withLostPair(t, 4)
 	c.eventually(c.healthy)
 	for node := range c.stores {
 		c.halt(node)
