@@ -8,6 +8,6 @@
 
 **Fix.** While a segment is out that may have one, the pass fails, which status and removals wait for.
 
-**Cost.** A file that is rotten in both copies makes the removal of any dead node need `--accept-loss`, until it is deleted. Another model tester showed the same with a torn file. That is a known issue, and `TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode` is expected to fail.
+**Cost.** A file that is rotten in both copies made the removal of any dead node need `--accept-loss`. [A later fix](damaged-file-in-lost-and-found-held-up-removals.md) ended that.
 
 **Test.** `TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound`.
