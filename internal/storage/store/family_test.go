@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
@@ -33,12 +34,27 @@ func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T)
 	c := withOlderCopy(t, "copy")
 	c.commit(catalog.DeletePrefix("table/pin/")) // as the restart would, or the copy's pin keeps the record of raw@1
 	c.reuse("raw")
+	c.forgetOwners("raw")
 	c.must(c.setProject(bob, "copy", api.NoProject))
 	for _, who := range []api.Caller{ann, bob} { // either may have had it last
 		c.refused(errs.Denied, c.setProject(who, "raw@1", api.NoProject))
 	}
 	c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": false})
 	c.must(c.setProject(root, "raw@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"of-raw": true})
+}
+
+func TestAPurgedOriginalThatIsStillPinnedIsItsOwnersAlone(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "copy")
+	conds, hold := version.Hold("job", c.peek("raw").Ref())
+	c.must(c.stores[0].Commit(c.ctx, conds, hold))
+	c.reuse("raw")
+	c.forgetOwners("raw")
+	c.must(c.setProject(bob, "copy", api.NoProject))
+	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": false})
+	c.must(c.setProject(ann, "raw@1", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"of-raw": true})
 }
 

@@ -18,6 +18,14 @@ func (c *cluster) reuse(name string) {
 	c.ingest(name, tiny(9), api.Distribution{})
 }
 
+// forgetOwners leaves a name that has been used again as an earlier release would have.
+func (c *cluster) forgetOwners(name string) {
+	h, err := c.stores[0].Head(c.ctx, name)
+	c.must(err)
+	h.Former = nil
+	c.commit(h.Put())
+}
+
 func (c *cluster) setProject(who api.Caller, ref, project string) error {
 	return c.set(who, api.SetRequest{Signal: ref, Project: &project})
 }

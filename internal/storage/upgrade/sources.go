@@ -49,11 +49,10 @@ func (t *tracing) add(lineages ...string) {
 	}
 }
 
-// addVersion adds the lineage of a version that may have gone. If its name was taken again, nothing shows which version
-// its signal began with: the name's first stands for all those signals, and its own number for itself.
+// addVersion adds the lineage of a version that may have gone.
 func (t *tracing) addVersion(old oldVersions, ref signal.Ref) {
 	if old.retaken(ref) {
-		t.add(signal.Ref{Name: ref.Name, Version: 1}.String(), ref.String())
+		t.add(version.EarlierHolder(ref)...)
 	} else {
 		t.add(ref.Name)
 	}

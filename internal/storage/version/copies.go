@@ -75,11 +75,11 @@ func nameOf(lineage string) string {
 	return name
 }
 
-// ownerOf returns who has a lineage, or "" if its versions have gone and another has had its name.
+// ownerOf returns who has a lineage, or "" if its versions have gone and its name has forgotten it.
 func (s *Store) ownerOf(ctx context.Context, lineage string) (string, error) {
 	h, err := s.Head(ctx, nameOf(lineage))
-	if err != nil || cmp.Or(h.Lineage, h.name) == lineage {
-		return h.Owner, err
+	if owner := h.ownerOf(lineage); err != nil || owner != "" {
+		return owner, err
 	}
 	for r, err := range s.Records(ctx, h.name) {
 		if err != nil {

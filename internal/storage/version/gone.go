@@ -13,9 +13,22 @@ import (
 // Set works on a deleted version, for the sake of its results. Nothing records which lineage that version was in, and a wrong guess
 // would miss its results or change another signal's. So the lineage is taken from what remains, or the request is refused.
 
+// EarlierHolder returns the sources that stand for a deleted version of format 1, whose name another recording took before the upgrade.
+// Nothing shows which version its signal began with, so the name's first stands for all those signals.
+func EarlierHolder(ref signal.Ref) []string {
+	first := signal.Ref{Name: ref.Name, Version: 1}
+	if ref == first {
+		return []string{first.String()}
+	}
+	return []string{first.String(), untold(ref)}
+}
+
+// untold is a source that never has an embargo. It marks a version on which Set would reach too few results, or another signal's.
+func untold(ref signal.Ref) string { return ref.String() + " of format 1" }
+
 // lineageOfGone returns the lineage of the version that the request names, of which no record is left.
 func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
-	last := cmp.Or(t.head.Lineage, t.ref.Name)
+	last := t.head.lineage()
 	first, _ := signal.ParseRef(last) // an older copy's has no number
 	sinceFirst := t.ref.Version >= first.Version && t.ref.Version > t.head.Returned
 	if t.ref.Version == 0 || first.Version != 0 && sinceFirst {
@@ -51,12 +64,15 @@ func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
 }
 
 // lineagesUpTo reads every record, and the log's families, for the lineages that began under a version's name and no later than it, oldest first.
-// taken is the version's own, if a result that was made from it shows that.
+// taken is the version's own, if a result that was made from it shows that. It refuses a version that a result marks as untold.
 func (s *Store) lineagesUpTo(ctx context.Context, ref signal.Ref) (named []string, taken string, _ error) {
 	began := map[string]int64{}
 	for r, err := range s.Records(ctx, "") {
 		if err != nil {
 			return nil, "", err
+		}
+		if slices.Contains(r.Sources, untold(ref)) {
+			return nil, "", errs.Invalid.Errorf("%s has been deleted, and release 0.2.0 did not record which other versions were of the same signal: give %s@1, which stands for all that had the name before it was taken again, or change the results themselves", ref, ref.Name)
 		}
 		isInput := slices.Contains(r.inputs(), ref)
 		for i, lineage := range s.embargoes.binding(r) {

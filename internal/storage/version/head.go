@@ -22,6 +22,8 @@ type Head struct {
 	Lineage string `json:"lineage,omitempty"`
 	// Returned is Last as it was when an earlier lineage last came back to the name. Versions up to it may be of any.
 	Returned int64 `json:"returned,omitempty"`
+	// Former has the owners of the last few lineages before that one, the latest last.
+	Former []formerOwner `json:"former,omitempty"`
 	// Same holds while the head is as it was read.
 	Same catalog.Cond `json:"-"`
 
@@ -55,6 +57,9 @@ func (h Head) Put() catalog.Op { return catalog.PutJSON(h.Same.Key, h) }
 // Next returns the head after caller has added a version.
 func (h Head) Next(caller api.Caller) (Head, error) {
 	if h.Latest == 0 {
+		if h.Last != 0 {
+			h.noteOwner(h.lineage(), h.Owner)
+		}
 		h.Owner = caller.Name
 	}
 	if err := MustOwn(caller, h.Owner, h.name); err != nil {
@@ -73,9 +78,10 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	return h, nil
 }
 
-// returnTo gives the name the lineage of a version that it has had before.
+// returnTo gives the name the lineage of a version that it has had before. Call it before Owner is changed.
 func (h *Head) returnTo(r *Record) {
-	if r.lineage() != cmp.Or(h.Lineage, h.name) {
+	if r.lineage() != h.lineage() {
+		h.noteOwner(h.lineage(), h.Owner)
 		h.Lineage, h.Returned = r.Lineage, h.Last
 	}
 }

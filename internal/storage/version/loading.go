@@ -64,6 +64,8 @@ func endLoad(owner uint64) []catalog.Op {
 func (s *Store) RegisterLoad(ctx context.Context, l *Loading) error {
 	if _, _, _, err := s.prepareLoad(ctx, l); err != nil {
 		return err
+	} else if err := s.checkReturn(ctx, &l.Record); err != nil {
+		return err
 	}
 	l.Writer = rand.Uint64()
 	return s.Commit(ctx, nil, catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))
@@ -151,7 +153,11 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		return nil, nil, nil, errs.Exists.Errorf("signal %s exists: load the dump under another name, or drop that first", v.Name)
 	}
 	// A signal that returns to its own name and owner is the same signal, which its results go on following.
-	returns := h.Owner == v.Owner && cmp.Or(h.Lineage, v.Name) == v.Lineage
+	returns := h.ownerOf(v.Lineage) == v.Owner
+	if returns {
+		h.returnTo(&v)
+		h.Owner = v.Owner
+	}
 	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
 		return nil, nil, nil, err
 	} else if returns {

@@ -152,7 +152,7 @@ func (t *setting) choose(ctx context.Context) (err error) {
 		}
 		meant := r.Version == t.ref.Version
 		if t.ref.Version == 0 {
-			meant = !r.Dropped || t.head.Latest == 0 && r.lineage() == cmp.Or(t.head.Lineage, r.Name)
+			meant = !r.Dropped || t.head.Latest == 0 && r.lineage() == t.head.lineage()
 		}
 		if meant {
 			t.newest[r.lineage()], t.subject = r, r
@@ -176,7 +176,7 @@ func (t *setting) checkUnambiguous() error {
 		return nil
 	}
 	for _, v := range slices.Backward(t.versions) {
-		if last := cmp.Or(t.head.Lineage, v.Name); v.lineage() != last && t.caller.Owns(v.Owner) && !t.coversKin(last, v.lineage()) {
+		if last := t.head.lineage(); v.lineage() != last && t.caller.Owns(v.Owner) && !t.coversKin(last, v.lineage()) {
 			return errs.Invalid.Errorf("%s is in the trash, and the name has also been that of another signal, %s: give the one that you mean with its version", v.Ref(), last)
 		}
 	}
@@ -191,7 +191,7 @@ func (t *setting) coversKin(lineage, other string) bool {
 
 // changesName reports whether the subject's lineage has the name now, or had it last.
 func (t *setting) changesName() bool {
-	return t.head.Latest == 0 && t.subject.lineage() == cmp.Or(t.head.Lineage, t.ref.Name) ||
+	return t.head.Latest == 0 && t.subject.lineage() == t.head.lineage() ||
 		slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.lineage() == t.subject.lineage() })
 }
 
@@ -205,7 +205,7 @@ func (t *setting) chooseGone(ctx context.Context) error {
 		return err
 	}
 	logged := t.embargoes.present(lineage, nil)
-	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Name: t.ref.Name, Owner: logged.Owner}}
+	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Name: t.ref.Name, Owner: cmp.Or(t.head.ownerOf(lineage), logged.Owner)}}
 	if i := slices.IndexFunc(t.versions, func(v *Version) bool { return v.lineage() == lineage }); i >= 0 {
 		t.subject = new(t.versions[i].Record)
 	} else if logged.Changed.IsZero() && t.request.Project == nil {
@@ -321,10 +321,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	if t.unfinished {
 		return nil
 	}
-	if name && t.head.Owner != owner {
-		t.head.Owner = owner
-		t.ops = append(t.ops, t.head.Put())
-	}
+	t.ops = append(t.ops, t.changeHead(name, owner)...)
 	for lineage := range t.newest {
 		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) { return extent{owner, was.Branches}, nil })
 		if err != nil {
@@ -333,4 +330,21 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil
+}
+
+// changeHead notes the lineages' new owner in the head, and gives them the name if it goes with those.
+func (t *setting) changeHead(name bool, owner string) []catalog.Op {
+	h := t.head
+	if name {
+		h.Owner = owner
+	}
+	for _, lineage := range slices.Sorted(maps.Keys(t.newest)) {
+		if h.ownerOf(lineage) != owner {
+			h.noteOwner(lineage, owner)
+		}
+	}
+	if h.Owner == t.head.Owner && slices.Equal(h.Former, t.head.Former) {
+		return nil
+	}
+	return []catalog.Op{h.Put()}
 }

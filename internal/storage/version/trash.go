@@ -74,8 +74,8 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 			break
 		}
 		if newest {
-			h.Owner, h.Latest, h.Open, recording = v.Owner, v.Version, v.Open, true
 			h.returnTo(v)
+			h.Owner, h.Latest, h.Open, recording = v.Owner, v.Version, v.Open, true
 		}
 		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
 		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}
