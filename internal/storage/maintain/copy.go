@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -114,14 +113,13 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 		if err := k.copyRows(ctx, w, src, &v); err != nil {
 			return err
 		}
-		same, ops, err := s.CopyAs(ctx, &v, h)
-		if err != nil {
-			return err
-		}
-		if ops = append(ops, h.Put().IfRoom()); reply != nil {
-			ops = append(ops, catalog.Outcome(ctx, reply(v.Signal))...)
-		}
-		return w.Publish(ctx, &v, slices.Concat(conds, same, []catalog.Cond{h.Same}), append(ops, event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))...)
+		return w.PublishCopy(ctx, &v, h, conds, func() []catalog.Op {
+			ops := []catalog.Op{event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from))}
+			if reply != nil {
+				ops = append(ops, catalog.Outcome(ctx, reply(v.Signal))...)
+			}
+			return ops
+		})
 	})
 	return v.Signal, err
 }

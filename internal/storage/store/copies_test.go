@@ -3,16 +3,21 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestAnOriginalThatIsGivenAwayLeavesItsCopiesAsTheyWere(t *testing.T) {
@@ -86,10 +91,63 @@ func TestACopyFromLostAndFoundIsNotForTheOriginalsNewOwner(t *testing.T) {
 	c.must(err)
 	h, err = h.Next(ann)
 	c.must(err)
-	_, _, err = s.CopyAs(c.ctx, &found.Record, h)
-	if c.must(err); found.Project != "lost+found" {
-		t.Errorf("it is %s", found.Access)
+	c.must(s.AsMover(c.ctx, func(w *version.Mover) error {
+		return w.PublishCopy(c.ctx, &found.Record, h, nil, func() []catalog.Op { return nil })
+	}))
+	if made, err := s.Resolve(c.ctx, "found"); err != nil || made.Project != "lost+found" {
+		t.Errorf("it is %+v, %v", made, err)
 	}
+}
+
+// copyBeside copies raw, which is public, from the trash, and calls meanwhile just before each try to commit that.
+// It returns how many times the rows were copied.
+func copyBeside(t *testing.T, meanwhile func(c *cluster, try int)) (*cluster, int) {
+	c := newCluster(t, 2).withProjects()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	c.ingest("other", tiny(2), api.Distribution{})
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
+	tries, writers := 0, map[string]bool{}
+	ctx := event.By(c.ctx, event.Actor{Now: func() time.Time { // it notes the time for its event then
+		for e, err := range c.stores[0].Catalog.All(c.ctx, "table/live/", catalog.ListOptions{KeysOnly: true}) {
+			c.must(err)
+			writers[e.Key] = true
+		}
+		tries++
+		meanwhile(c, tries)
+		return time.Now()
+	}})
+	c.must(second(c.stores[0].Undrop(ctx, ann, "raw", "copy")))
+	return c, len(writers)
+}
+
+func TestACopyIsNotMadeAgainForASet(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"other", "raw"} {
+		c, copied := copyBeside(t, func(c *cluster, try int) {
+			if try == 1 {
+				c.must(c.setProject(ann, name, "ann"))
+			}
+		})
+		if copied != 1 {
+			t.Errorf("beside a set on %s, its rows were copied %d times", name, copied)
+		}
+		c.derive("result", "copy")
+		c.expectReaders(eve, map[string]bool{"copy": name == "other", "result": name == "other"})
+	}
+}
+
+func TestSetsGiveWayToACopyThatKeepsLosing(t *testing.T) {
+	t.Parallel()
+	copyBeside(t, func(c *cluster, try int) {
+		if try > 10 {
+			t.Fatal("the copy loses to every set")
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second) // the copy waits for this one, which may be waiting for the copy
+		defer cancel()
+		if _, err := c.stores[1].Set(ctx, ann, api.SetRequest{Signal: "other", Project: new([]string{"ann", "bob"}[try%2])}); ctx.Err() == nil {
+			c.must(err)
+		}
+	})
 }
 
 // modelRecording is a modelSignal that may be copied, and whose name may pass to a copy of another.

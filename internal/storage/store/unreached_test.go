@@ -2,15 +2,11 @@ package store
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -104,25 +100,4 @@ func TestSetOnADeletedAppendOfFormat1IsNotConfirmedWithoutTheResultsOfItsBase(t 
 	c.must(c.setProject(root, "scan@1", "ann"))
 	c.expectReaders(eve, map[string]bool{"of-base": false, "of-append": false, "scan": true})
 	c.refused(errs.Invalid, c.setProject(root, "scan@2", api.NoProject)) // or it may have been another signal
-}
-
-func TestACopyIsNotMadeAgainForASetOnAnotherSignal(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 2).withProjects()
-	c.ingest("raw", tiny(1), api.Distribution{})
-	c.ingest("other", tiny(2), api.Distribution{})
-	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
-	tries := 0
-	ctx := event.By(c.ctx, event.Actor{Now: func() time.Time { // it notes the time for its event just before each commit
-		if tries++; tries == 1 {
-			c.must(c.setProject(ann, "other", "ann"))
-		}
-		return time.Now()
-	}})
-	c.must(second(c.stores[0].Undrop(ctx, ann, "raw", "copy")))
-	var broken error
-	if tries > 1 {
-		broken = fmt.Errorf("its rows were copied %d times", tries)
-	}
-	knownbug.Expect(t, "A stream of set commands can hold up a copy", broken)
 }

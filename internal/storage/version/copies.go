@@ -3,8 +3,10 @@ package version
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -15,38 +17,74 @@ import (
 //
 // Invariant: a family's lineages have one owner. A copy joins only its owner's, and a lineage that is given away leaves.
 
-// CopyAs makes a record, which was another version's, the first of a copy under a name that h has just taken.
-// Commit it with the conditions and changes that are returned, and soon, since any Set defeats them.
-func (s *Store) CopyAs(ctx context.Context, r *Record, h Head) ([]catalog.Cond, []catalog.Op, error) {
+// setGivesWay is the longest that Set waits for a copy which keeps losing to others.
+const setGivesWay = 3 * time.Second
+
+// PublishCopy is Publish for a record that was another version's, and is to be the first of a copy under a name that h has just taken.
+// If a Set commits first, only the copy's embargo is worked out again. ops is called before each try.
+func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []catalog.Cond, ops func() []catalog.Op) error {
+	s, source := w.store, *v
 	if err := s.logOlderCopies(ctx); err != nil {
-		return nil, nil, err
+		return err
 	}
+	v.Original = cmp.Or(v.Original, v.lineage())
+	v.Name, v.Version, v.Maker, v.Lineage = h.name, h.Latest, "", h.Lineage
+	v.StandApart()
+	if _, err := s.bindCopy(ctx, v, &source); err != nil { // for its top page
+		return err
+	}
+	page, same, rest, err := w.finish(ctx, v)
+	if err != nil {
+		return err
+	}
+	return w.commitBy(ctx, page, func(own []catalog.Cond) error {
+		var outcome error
+		err := s.untilLetThrough(ctx, copyingPrefix, func() error {
+			edit, err := s.bindCopy(ctx, v, &source)
+			if err != nil {
+				return err
+			}
+			outcome = s.Commit(ctx, slices.Concat(conds, same, own, []catalog.Cond{h.Same, edit.end.Same()}), slices.Concat(ops(), rest, edit.ops(), []catalog.Op{h.Put().IfRoom(), v.Put()})...)
+			if !errors.Is(outcome, ErrRaced) {
+				return nil
+			}
+			if end, err := s.Catalog.Get(ctx, lastEmbargoKey); err != nil || end.Rev == edit.end.Rev {
+				return err // it lost to something else
+			}
+			return ErrRaced
+		})
+		return cmp.Or(err, outcome)
+	})
+}
+
+// bindCopy gives a copy the embargoes that its source has now, and returns the changes to the log that go with that.
+func (s *Store) bindCopy(ctx context.Context, copied, r *Record) (*logEdit, error) {
 	edit, err := s.editLog(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	source := edit.entry(r.lineage())
 	own := loggedEmbargo{Embargo: s.embargoes.present(r.lineage(), r.Embargoes), Copies: source.Copies}
-	own.Signal, own.Owner, own.Changed = h.Lineage, r.Owner, s.after(own.Changed)
+	if paged := s.embargoes.present(copied.Lineage, copied.Embargoes); paged.Changed.After(own.Changed) { // the log must overrule the top page
+		own.Changed = paged.Changed
+	}
+	own.Signal, own.Owner, own.Changed = copied.Lineage, r.Owner, s.after(own.Changed)
 	if source.number == 0 && r.Original != "" { // a restore has forgotten this copy, whose results still name it
 		source.Owner = r.Owner
 		if err := s.joinFamily(ctx, edit, source, r.Original); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	if err := s.joinFamily(ctx, edit, own, source.Signal); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if own = edit.entry(own.Signal); own.Family == "" { // it is from lost+found, and its original has been given away
 		own.Access = api.Access{Project: foundProject}
 		edit.put(own)
 	}
-	r.Original = cmp.Or(r.Original, r.lineage())
-	r.Name, r.Version, r.Maker, r.Lineage = h.name, h.Latest, "", h.Lineage
-	r.Embargoes = append(slices.Clip(r.Embargoes), own.Embargo)
-	r.StandApart()
-	s.embargoes.apply(r)
-	return []catalog.Cond{edit.end.Same()}, edit.ops(), nil
+	copied.Embargoes = append(slices.Clip(r.Embargoes), own.Embargo)
+	s.embargoes.apply(copied)
+	return edit, nil
 }
 
 // joinFamily logs a copy's entry, in the family of its original unless that is another user's.

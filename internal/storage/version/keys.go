@@ -42,6 +42,7 @@ const (
 	embargoPrefix  = "table/embargo/"     // NUMBER: the last change to one lineage's embargo
 	lastEmbargoKey = "table/embargo-last" // the highest such number
 	waitingPrefix  = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs
+	copyingPrefix  = "table/copying/"     // RANDOM: a copy keeps losing to changes of embargoes
 	turnPrefix     = "table/turn/"        // USER/RANDOM: a commit waits for others of that user
 	EpochKey       = "table/epoch"        // rewritten with any place, and when a disk may have lost files
 	PlacesKey      = EpochKey + "-places" // rewritten with any place, and so seen by a follower of the epoch

@@ -158,8 +158,12 @@ func (w *Mover) Add(pieces ...replica.Piece) error {
 // Commit makes a transaction that lists the files of page, while the mover is live. A new epoch alone does not
 // waste its work: it looks at its copies again, and returns ErrRaced only if one is missing or has to move.
 func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog.Cond, ops ...catalog.Op) error {
+	return w.commitBy(ctx, page, func(own []catalog.Cond) error { return w.store.Commit(ctx, slices.Concat(conds, own), ops...) })
+}
+
+// commitBy is Commit for a transaction that the caller makes, with the mover's own conditions.
+func (w *Mover) commitBy(ctx context.Context, page *manifest.Page, commit func(own []catalog.Cond) error) error {
 	s := w.store
-	conds = append(slices.Clip(conds), catalog.Cond{Key: LiveKey(w.Owner), Rev: w.registered})
 	var outcome error
 	var tried *placement.Groups
 	err := s.UntilCommitted(ctx, func() error {
@@ -175,7 +179,7 @@ func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog
 			}
 		}
 		tried = groups
-		return s.Commit(ctx, append(slices.Clip(conds), InEpoch(groups)), ops...)
+		return commit([]catalog.Cond{{Key: LiveKey(w.Owner), Rev: w.registered}, InEpoch(groups)})
 	})
 	return cmp.Or(err, outcome)
 }
@@ -211,22 +215,30 @@ func (w *Mover) Fit(p replica.Piece, found []replica.Condition) bool {
 
 // Publish commits v as a closed version of the pieces that have been added, and ends the mover.
 func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, ops ...catalog.Op) error {
-	v.Holding = HoldingID{Owner: w.Owner}
-	if err := v.Finish(w.Builder); err != nil {
-		return err
-	}
-	same, grown, err := w.store.Grow(ctx, v, v.Bytes)
+	page, same, rest, err := w.finish(ctx, v)
 	if err != nil {
 		return err
 	}
+	return w.Commit(ctx, page, slices.Concat(conds, same), append(slices.Concat(ops, rest), v.Put())...)
+}
+
+// finish writes v's top page, and returns a page that lists it, and all of Publish's transaction but the record.
+func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalog.Cond, []catalog.Op, error) {
+	v.Holding = HoldingID{Owner: w.Owner}
+	if err := v.Finish(w.Builder); err != nil {
+		return nil, nil, nil, err
+	}
+	conds, ops, err := w.store.Grow(ctx, v, v.Bytes)
+	if err != nil {
+		return nil, nil, nil, err
+	}
 	held := v.NewHolding()
 	held.OldNames = w.OldNames
-	conds, ops = append(conds, same...), append(ops, grown...)
 	if base := w.base; base != nil {
 		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true
-		conds, ops = append(slices.Clip(conds), base.Same), append(slices.Clip(ops), base.Put())
+		conds, ops = append(conds, base.Same), append(ops, base.Put())
 	}
-	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, conds, append(ops, v.Put(), held.Put(), catalog.Delete(LiveKey(w.Owner)))...)
+	return &manifest.Page{Children: held.Tree}, conds, append(ops, held.Put(), catalog.Delete(LiveKey(w.Owner))), nil
 }
 
 // AdoptAll adopts and adds the pieces of some orders, or returns the first error.

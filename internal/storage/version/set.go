@@ -41,6 +41,9 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if err := s.logOlderCopies(ctx); err != nil {
 		return terms, err
 	}
+	if err := s.giveWay(ctx, copyingPrefix, setGivesWay); err != nil {
+		return terms, err
+	}
 	// Only those who may change the signal take turns at it.
 	var first *setting
 	if err := UntilSettled(ctx, func() error {
