@@ -75,15 +75,17 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	} else if len(h.Lineages) > 0 {
 		h.Lineages[0] = version.OwnLineage(h.Signal.Name, h.Lineages[0])
 	}
+	var copies []string
+	untraced := false
 	if h.Release == sharedLineagesRelease && len(h.Lineages) > 0 {
-		copies, err := s.OlderCopiesBehind(ctx, h.Signal, h.Lineages)
-		if err != nil {
+		if copies, untraced, err = s.OlderCopiesBehind(ctx, h.Signal, h.Lineages, v.Owner); err != nil {
 			return api.Load{}, err
 		}
-		h.Lineages = append(h.Lineages, copies...)
 	}
-	if err := s.KeepPrivate(ctx, &v, h.Lineages, holder); err != nil {
+	if err := s.KeepPrivate(ctx, &v, append(h.Lineages, copies...), holder); err != nil {
 		return api.Load{}, err
+	} else if untraced {
+		v.Access = h.Signal.Access
 	}
 	l := &version.Loading{User: caller.Name, Record: v, Pieces: h.Pieces, Origin: fmt.Sprintf("from a dump of %.220s, checksum %.16s", h.Signal.Ref(), v.Checksum)}
 	if err := s.RegisterLoad(ctx, l); err != nil {

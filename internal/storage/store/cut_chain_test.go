@@ -165,3 +165,15 @@ func TestAResultOfAnEarlierReleaseFollowsADeletedRecordingBeyondADeletedResult(t
 	c.expectBound("last", map[string]bool{"last": true}) // the remedy
 	knownbug.Expect(t, "A deleted recording of 0.2.0 may have results that can't be traced to it", broken)
 }
+
+func TestAResultOfAnEarlierReleaseFollowsAnObservationThatADeletedStepUsedAsItsResponse(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t) // in which middle may have been first, filtered by crab
+	c.must(c.setProject(ann, "crab", "bob"))
+	var broken error
+	if c.mayRead(1, eve, "last") {
+		broken = errors.New("an outsider may read it")
+	}
+	c.expectBound("last", map[string]bool{"last": true}) // the remedy
+	knownbug.Expect(t, "A deleted recording of 0.2.0 may have results that can't be traced to it", broken)
+}

@@ -67,10 +67,11 @@ func TestSetReachesADeletedRecordingOfFormat1WhoseNameIsTaken(t *testing.T) {
 }
 
 // withOldSuccessor has, in format 1, a result of scan@1, which has been deleted, and scan@2, whose own ingest began at sample base.
+// The result fits in scan@2, so only that number tells whether they are one signal.
 func withOldSuccessor(t *testing.T, base int64) *cluster {
 	c := newCluster(t, 2).withProjects()
 	c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
-	w := c.oldWriter(observed("B0531", 1400, 99))
+	w := c.oldWriter(observed("B1937", 1400, 10))
 	c.commit(w.version("scan", 2, base, []replica.Piece{w.piece(0)}, false)...)
 	c.must(c.stores[0].upgrader.Step(c.ctx))
 	return c

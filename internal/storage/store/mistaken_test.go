@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -67,17 +68,57 @@ func TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName(t *testing.T) 
 
 			c.must(c.lockedOut(eve, "result"))
 			c.must(c.setProject(ann, "scan", "bob"))
-			knownbug.Expect(t, mistaken, c.lockedOut(eve, "result"))
+			if how == "that is a result" {
+				knownbug.Expect(t, mistaken, c.lockedOut(eve, "result"))
+				return
+			}
+			c.must(c.lockedOut(eve, "result"))
+			c.must(errors.Join(c.setProject(root, "scan@1", "ann"), c.setProject(ann, "scan", api.NoProject)))
+			c.expectReaders(eve, map[string]bool{"result": false, "scan": true})
 		})
 	}
 }
 
-// loadOlderDump loads an earlier release's dump of further, once that and its input have been deleted, and raw given to bob.
-func (c *cluster) loadOlderDump(meanwhile func()) {
-	head, pieces := c.dump("further")
-	v, err := c.stores[0].Resolve(c.ctx, "further")
+func TestAConvertedResultStaysWithALaterSignalThatItMayNeed(t *testing.T) {
+	t.Parallel()
+	for _, why := range []string{"nothing", "it is private", "it was the response", "the response has gone"} {
+		t.Run(why, func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
+			c.storeOldResult("result", src, "scan")
+			c.storeOldResult("heir", src, "result")
+			w := c.oldWriter(observed("B0531", 1400, 99))
+			c.commit(w.version("scan", 3, 0, []replica.Piece{w.piece(0)}, false)...)
+			for name, sources := range map[string][]string{"result": {"scan"}, "heir": {"result", "scan"}} {
+				v, err := c.stores[0].Resolve(c.ctx, name)
+				c.must(err)
+				if v.Sources = sources; name == "result" {
+					v.Made.Response = map[string]signal.Ref{"it was the response": {Name: "scan", Version: 3}, "the response has gone": {Name: "bandpass", Version: 1}}[why]
+				}
+				c.commit(v.Put())
+			}
+			if why == "it is private" {
+				c.must(c.setProject(ann, "scan", "bob"))
+			}
+			c.must(c.stores[0].upgrader.Step(c.ctx))
+			c.must(c.setProject(ann, "scan", "bob"))
+			c.expectReaders(eve, map[string]bool{"result": why == "nothing", "heir": why == "nothing"})
+		})
+	}
+}
+
+// olderDump is dump as an earlier release wrote it.
+func (c *cluster) olderDump(name string) (dump.Head, [][]byte) {
+	head, pieces := c.dump(name)
+	v, err := c.stores[0].Resolve(c.ctx, name)
 	c.must(err)
 	head.Signal.Made, head.Signal.Embargoes, head.Lineages, head.Cluster, head.Release = v.Made, v.Embargoes, v.Lineages(), "here", "0.3.0.dev0"
+	return head, pieces
+}
+
+// loadOlderDump loads an earlier release's dump of further, once that and its input have been deleted, and raw given to bob.
+func (c *cluster) loadOlderDump(meanwhile func()) {
+	head, pieces := c.olderDump("further")
 	for _, name := range []string{"further", "of-copy"} {
 		c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
 	}
@@ -105,13 +146,25 @@ func TestADumpOfAResultStaysWithAnOlderCopyThatHasLeftNoTrace(t *testing.T) {
 	c := withOlderCopy(t, "")
 	c.loadOlderDump(func() { c.reuse("copy") })
 	c.must(c.setProject(bob, "raw", api.NoProject))
-	var broken error
-	if c.mayRead(1, eve, "loaded") {
-		broken = errors.New("the original's new owner has published it")
-	}
-	c.must(c.setProject(ann, "loaded", "ann")) // the remedy
-	c.expectReaders(eve, map[string]bool{"loaded": false})
-	knownbug.Expect(t, mistaken, broken)
+	c.expectReaders(eve, map[string]bool{"raw": true, "loaded": false})
+	c.must(c.setProject(ann, "loaded", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"loaded": true})
+}
+
+func TestAnOlderDumpOfADeletedRecordingsOwnResultFollowsItAlone(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	head, pieces := c.olderDump("of-raw")
+	c.erase("copy")
+	c.erase("of-copy")
+	c.erase("further")
+	c.must(c.setProject(ann, "raw", "bob"))
+	c.reuse("raw")
+	id := c.beginLoad(head, "loaded")
+	c.loadPieces(id, 0, pieces)
+	c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+	c.must(c.setProject(ann, "raw@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"loaded": true})
 }
 
 func TestWhoeverWasGivenAnOlderCopyCanReadItsResults(t *testing.T) {
@@ -142,5 +195,7 @@ func TestALoadedResultOfAnOlderCopyCanBePublished(t *testing.T) {
 	c.loadPieces(id, 0, pieces)
 	c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
 	c.must(errors.Join(c.setProject(ann, "copy", api.NoProject), c.lockedOut(eve, "of-copy")))
-	knownbug.Expect(t, mistaken, c.lockedOut(eve, "further"))
+	c.must(c.lockedOut(eve, "further"))
+	c.must(c.set(ann, api.SetRequest{Signal: "copy", Owner: "bob", Project: new("bob")}))
+	c.expectReaders(eve, map[string]bool{"raw": true, "further": false})
 }

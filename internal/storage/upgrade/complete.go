@@ -17,7 +17,7 @@ const completedKey = "table/upgrade-completed"
 
 // completeAll does what converting each version by itself leaves undone, whichever release converted it.
 // A recording's versions each have links to all their pieces, so the janitor is asked to have them share files, as appends do.
-// And a result that has no record of its input's start is given one, and any result the sources of format 1 that it lacks.
+// And a result that has no record of its input's start is given one, and any result the sources of format 1 that it lacks, in place of any that are wrong.
 func (u *Upgrader) completeAll(ctx context.Context) error {
 	marked := "" // the janitor goes on from a name's first mark to its later versions
 	for r, err := range u.versions.Records(ctx, "") {
@@ -41,13 +41,13 @@ func (u *Upgrader) completeResult(ctx context.Context, ref signal.Ref) error {
 	if err != nil {
 		return err
 	}
-	was, sources := *v.Made, len(v.Sources)
+	was, sources := *v.Made, v.Sources
 	if was.RecordingStart == nil {
 		err = u.traceInput(ctx, &v.Record)
 	}
-	if err := cmp.Or(err, u.traceSources(ctx, &v.Record)); err != nil {
+	if err := cmp.Or(err, u.traceSources(ctx, &v.Record), u.dropSuccessors(ctx, &v.Record)); err != nil {
 		return err
-	} else if v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart && len(v.Sources) == sources {
+	} else if v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart && slices.Equal(v.Sources, sources) {
 		return nil
 	}
 	return u.versions.Commit(ctx, []catalog.Cond{v.Same}, v.Put())

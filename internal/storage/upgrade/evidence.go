@@ -51,11 +51,13 @@ type oldVersions struct {
 	// undetected and responses are some of those.
 	undetected, responses []*version.Record
 	byName                map[string][]*version.Record
+	// superseded is a name's last version that a result shows to have been another signal's than the recording which is there now.
+	superseded map[string]int64
 }
 
 func (u *Upgrader) oldVersions(ctx context.Context) (oldVersions, error) {
 	return u.evidence.old.get(ctx, func(old *oldVersions) error {
-		old.byName = map[string][]*version.Record{}
+		old.byName, old.superseded = map[string][]*version.Record{}, map[string]int64{}
 		for r, err := range u.versions.Records(ctx, "") {
 			if err != nil {
 				return err
@@ -74,14 +76,31 @@ func (u *Upgrader) oldVersions(ctx context.Context) (oldVersions, error) {
 				old.responses = append(old.responses, r)
 			}
 		}
+		for _, r := range old.all {
+			if r.Made != nil && old.isOlderThanRecording(r) {
+				old.superseded[r.Made.Input.Name] = max(old.superseded[r.Made.Input.Name], r.Made.Input.Version)
+			}
+		}
 		return nil
 	})
+}
+
+// isOlderThanRecording reports whether a result starts before the recording that now has its input's name.
+// All the versions of a recording have one start, and no result starts before its input.
+func (old oldVersions) isOlderThanRecording(result *version.Record) bool {
+	const slack = 1 // second
+	versions := old.byName[result.Made.Input.Name]
+	if len(versions) == 0 {
+		return false
+	}
+	first := versions[0]
+	return first.Lineage == "" && first.Ingest != nil && first.Version > result.Made.Input.Version && result.Start.Sub(first.Start) < -slack
 }
 
 // retaken reports whether a recording began under a name after a version, which was therefore another signal's.
 // Every signal of format 1 has its name for a lineage, so those earlier ones need others.
 func (old oldVersions) retaken(after signal.Ref) bool {
-	return slices.ContainsFunc(old.byName[after.Name], func(r *version.Record) bool {
+	return after.Version <= old.superseded[after.Name] || slices.ContainsFunc(old.byName[after.Name], func(r *version.Record) bool {
 		// A version that only accepts a loss has no source.
 		return r.Version > after.Version && r.Lineage == "" && r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != ""
 	})

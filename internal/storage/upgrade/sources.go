@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -41,6 +42,52 @@ func (u *Upgrader) traceSources(ctx context.Context, r *version.Record) (err err
 	}
 	r.Sources = slices.Sorted(maps.Keys(t.sources))
 	return err
+}
+
+// dropSuccessors frees a result from the recordings that only took the name of one of its sources, which an earlier conversion
+// did not tell apart. One that has an embargo stays, since its owner may be relying on that to keep the result private.
+func (u *Upgrader) dropSuccessors(ctx context.Context, r *version.Record) error {
+	var wrong []string
+	for _, name := range r.Sources {
+		private := slices.ContainsFunc(r.Embargoes, func(e api.Embargo) bool { return e.Signal == name })
+		if private || !version.IsOldLineage(name) || !slices.Contains(r.Sources, signal.Ref{Name: name, Version: 1}.String()) {
+			continue
+		}
+		if earlier, err := u.predates(ctx, r, name); err != nil {
+			return err
+		} else if earlier {
+			wrong = append(wrong, name)
+		}
+	}
+	r.Sources = slices.DeleteFunc(r.Sources, func(source string) bool { return slices.Contains(wrong, source) })
+	return nil
+}
+
+// predates reports whether it is certain that a version owes nothing to the recording that last took a name in format 1:
+// every chain behind it is whole, but for those that end at an earlier signal of that name.
+func (u *Upgrader) predates(ctx context.Context, r *version.Record, name string) (bool, error) {
+	if r.Lineage != "" || r.Name == name || r.Made == nil {
+		return r.Lineage == "" && r.Name != name, nil
+	}
+	old, err := u.oldVersions(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, ref := range []signal.Ref{r.Made.Input, r.Made.Response} {
+		if ref.Name == "" || ref.Name == name && old.retaken(ref) {
+			continue
+		}
+		input, err := u.versions.LoadOld(ctx, ref)
+		if errors.Is(err, errs.NotFound) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if earlier, err := u.predates(ctx, &input.Record, name); err != nil || !earlier {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (t *tracing) add(lineages ...string) {

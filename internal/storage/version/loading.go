@@ -269,10 +269,11 @@ func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, h
 			}
 		}
 	}
+	bound := s.embargoes.binding(r)
 	for _, e := range dumped {
 		var present []api.Embargo
 		known := false
-		if slices.Contains(r.Sources, e.Signal) {
+		if slices.Contains(bound, e.Signal) {
 			if present, known, err = s.embargoOf(ctx, e.Signal); err != nil {
 				return err
 			}

@@ -220,26 +220,32 @@ func (s *Store) findResultsOf(ctx context.Context, copies map[string]olderCopy) 
 
 // OlderCopiesBehind does for a result that was dumped with some lineages what findResultsOf does for a stored one.
 // It returns every older copy of those lineages if an input has been deleted, and so may have been a result of any.
-func (s *Store) OlderCopiesBehind(ctx context.Context, dumped api.Signal, lineages []string) (copies []string, _ error) {
-	r := &Record{Signal: dumped, Sources: lineages}
+//
+// untraced says that it may instead have come from a copy that has left no trace, and that no copy of its new owner's binds it.
+// Whoever has the original could then publish it, so it needs an embargo of its own.
+func (s *Store) OlderCopiesBehind(ctx context.Context, dumped api.Signal, lineages []string, owner string) (copies []string, untraced bool, _ error) {
+	r, held := &Record{Signal: dumped, Sources: lineages}, false
 	for _, input := range r.inputs() {
 		if _, err := s.Load(ctx, input); err == nil {
 			continue
 		} else if !errors.Is(err, errs.NotFound) {
-			return nil, err
+			return nil, false, err
 		}
 		if err := cmp.Or(s.logOlderCopies(ctx), s.catchUpNow(ctx)); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		originals := map[string]bool{}
 		for _, named := range r.copiesNamed(input) {
 			originals[sharedBy(named)] = s.embargoes.entry(named).number == 0 // or else the input was that very copy
 		}
-		for lineage := range s.embargoes.byLineage.Range {
-			if originals[sharedBy(lineage.(string))] {
-				copies = append(copies, lineage.(string))
+		untraced = untraced || slices.ContainsFunc(lineages[1:], func(source string) bool {
+			return originals[source] && !slices.ContainsFunc(r.inputs(), func(other signal.Ref) bool { return other.Name == nameOf(source) })
+		})
+		for _, logged := range s.embargoes.byLineage.Range {
+			if e := logged.(loggedEmbargo); originals[sharedBy(e.Signal)] {
+				copies, held = append(copies, e.Signal), held || e.Owner == owner
 			}
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(copies))), nil
+	return slices.Compact(slices.Sorted(slices.Values(copies))), untraced && !held, nil
 }
