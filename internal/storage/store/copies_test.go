@@ -87,16 +87,22 @@ func TestACopyFromLostAndFoundIsNotForTheOriginalsNewOwner(t *testing.T) {
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob", Project: new("bob")}))
 	c.must(s.Withhold(c.ctx, &found.Record))
 	c.must(c.set(bob, api.SetRequest{Signal: "raw", Project: new(api.NoProject)})) // while its rows are being copied
-	h, err := s.Head(c.ctx, "found")
-	c.must(err)
-	h, err = h.Next(ann)
-	c.must(err)
-	c.must(s.AsMover(c.ctx, func(w *version.Mover) error {
-		return w.PublishCopy(c.ctx, &found.Record, h, nil, func() []catalog.Op { return nil })
-	}))
+	c.copyFound(&found.Record, "found")
 	if made, err := s.Resolve(c.ctx, "found"); err != nil || made.Project != "lost+found" {
 		t.Errorf("it is %+v, %v", made, err)
 	}
+}
+
+// copyFound commits a copy of a record, without its rows.
+func (c *cluster) copyFound(r *version.Record, name string) {
+	s := c.stores[0]
+	h, err := s.Head(c.ctx, name)
+	c.must(err)
+	h, err = h.Next(api.Caller{Name: r.Owner})
+	c.must(err)
+	c.must(s.AsMover(c.ctx, func(w *version.Mover) error {
+		return w.PublishCopy(c.ctx, r, h, nil, func() []catalog.Op { return nil })
+	}))
 }
 
 // copyBeside copies raw, which is public, from the trash, and calls meanwhile just before each try to commit that.

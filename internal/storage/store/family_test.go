@@ -32,9 +32,7 @@ func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
 func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T) {
 	t.Parallel()
 	c := withOlderCopy(t, "copy")
-	c.commit(catalog.DeletePrefix("table/pin/")) // as the restart would, or the copy's pin keeps the record of raw@1
-	c.reuse("raw")
-	c.forgetOwners("raw")
+	c.deleteOriginal()
 	c.must(c.setProject(bob, "copy", api.NoProject))
 	for _, who := range []api.Caller{ann, bob} { // either may have had it last
 		c.refused(errs.Denied, c.setProject(who, "raw@1", api.NoProject))
@@ -42,6 +40,76 @@ func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T)
 	c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": false})
 	c.must(c.setProject(root, "raw@1", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"of-raw": true})
+}
+
+// deleteOriginal deletes raw and uses its name again, as an earlier release would have.
+func (c *cluster) deleteOriginal() {
+	c.commit(catalog.DeletePrefix("table/pin/")) // as the restart would, or the copy's pin keeps the record of raw@1
+	c.reuse("raw")
+	c.forgetOwners("raw")
+}
+
+func TestAnOlderCopyHasAHoldOnItsDeletedOriginalOnlyIfItWasNeverGiven(t *testing.T) {
+	t.Parallel()
+	for _, events := range []string{"show a gift", "have gone", "show no gift"} {
+		t.Run(events, func(t *testing.T) {
+			t.Parallel()
+			given, owner := "copy", bob
+			if events == "show no gift" {
+				given, owner = "", ann
+			}
+			c := withOlderCopy(t, given)
+			for _, name := range []string{"copy", "of-raw", "of-copy", "further"} { // a move writes a record with the present embargo
+				v, err := c.stores[0].Resolve(c.ctx, name)
+				c.must(err)
+				c.commit(v.Put())
+			}
+			if c.deleteOriginal(); events == "have gone" {
+				c.commit(catalog.DeletePrefix("event/"))
+			}
+			c.must(c.setProject(owner, "copy", api.NoProject))
+			c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
+			c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": owner == ann})
+		})
+	}
+}
+
+// bringBack copies the newest version of a name out of lost+found.
+func (c *cluster) bringBack(name, into string) {
+	c.must(second(c.stores[0].BringBack(c.ctx, root, api.BringBackRequest{ID: c.found()[name].ID, Into: into})))
+}
+
+func TestAGivenCopyFromLostAndFoundHasNoHoldOnItsDeletedOriginal(t *testing.T) {
+	t.Parallel()
+	c := withCopy(t, "ann")
+	c.derive("result", "raw")
+	c.must(c.set(ann, api.SetRequest{Signal: "copy", Owner: "bob"}))
+	found, err := c.stores[0].Resolve(c.ctx, "copy")
+	c.must(err)
+	c.deleteOriginal()
+	c.commit(catalog.DeletePrefix("table/embargo")) // as a restore would forget the copy and its gift
+	c.boot(0)
+	c.boot(1)
+	c.copyFound(&found.Record, "found")
+	c.must(c.setProject(bob, "found", api.NoProject))
+	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"found": true, "result": false})
+}
+
+func TestAnOriginalFromLostAndFoundJoinsItsCopyThatCameBackFirst(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	backup := c.backup()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw", "copy")))
+	c.acceptLoss(backup)
+	c.bringBack("copy", "copy.back")
+	c.bringBack("raw", "raw.back")
+	for _, project := range []string{api.NoProject, "ann"} {
+		c.must(c.setProject(ann, "raw.back", project))
+		c.expectReaders(eve, map[string]bool{"copy.back": project == api.NoProject})
+	}
 }
 
 func TestAPurgedOriginalThatIsStillPinnedIsItsOwnersAlone(t *testing.T) {

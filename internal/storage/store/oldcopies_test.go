@@ -1,11 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
 // withOlderCopy is withCopy as an earlier release left it, with some results: the copy is in its original's lineage, and nothing is logged.
@@ -42,7 +45,8 @@ func (c *cluster) asEarlierRelease(given string) *cluster {
 	c.commit(ops...)
 	if e := shared[0]; given != "" {
 		e.Owner, e.Changed = "bob", c.peek("raw").Created
-		c.commit(catalog.PutJSON("table/embargo/000000000001", e), catalog.PutJSON("table/embargo-last", 1))
+		c.commit(catalog.PutJSON("table/embargo/000000000001", e), catalog.PutJSON("table/embargo-last", 1),
+			event.OfSignal(c.ctx, "set", signal.Ref{Name: given}, fmt.Sprintf("owner bob, %s; was owner ann, %[1]s", e.Access)))
 	}
 	c.boot(0)
 	c.boot(1)

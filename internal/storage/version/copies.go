@@ -70,14 +70,18 @@ func (s *Store) bindCopy(ctx context.Context, copied, r *Record) (*logEdit, erro
 	}
 	own.Signal, own.Owner, own.Changed = copied.Lineage, r.Owner, s.after(own.Changed)
 	if source.number == 0 && r.Original != "" { // a restore has forgotten this copy, whose results still name it
-		source.Owner = r.Owner
-		if err := s.joinFamily(ctx, edit, source, r.Original); err != nil {
+		owner, err := s.ownerOf(ctx, r.Original)
+		if err != nil {
 			return nil, err
 		}
+		source.Owner = r.Owner
+		joinFamily(edit, source, r.Original, owner)
 	}
-	if err := s.joinFamily(ctx, edit, own, source.Signal); err != nil {
+	owner, err := s.ownerOf(ctx, source.Signal)
+	if err != nil {
 		return nil, err
 	}
+	joinFamily(edit, own, source.Signal, cmp.Or(owner, source.Owner, r.Owner))
 	if own = edit.entry(own.Signal); own.Family == "" { // it is from lost+found, and its original has been given away
 		own.Access = api.Access{Project: foundProject}
 		edit.put(own)
@@ -87,24 +91,29 @@ func (s *Store) bindCopy(ctx context.Context, copied, r *Record) (*logEdit, erro
 	return edit, nil
 }
 
-// joinFamily logs a copy's entry, in the family of its original unless that is another user's.
-func (s *Store) joinFamily(ctx context.Context, edit *logEdit, copied loggedEmbargo, original string) error {
-	kin := edit.entry(original)
-	owner, err := s.ownerOf(ctx, original)
-	if err != nil {
-		return err
-	}
+// joinFamily logs a copy's entry, in the family of its original if that is known to be the same user's. owner is whose the original is, or "" if the log alone may know.
+func joinFamily(edit *logEdit, copied loggedEmbargo, original, owner string) {
 	// The original's access stays as it is. While its entry has no time of change, its records have the last word.
-	was := kin
-	if kin.Owner = cmp.Or(owner, kin.Owner, copied.Owner); kin.Owner == copied.Owner {
-		kin.Family = cmp.Or(kin.Family, copied.Signal)
+	kin := edit.entry(original)
+	was, family := kin, copied.Signal
+	if kin.number == 0 { // so that those of one owner meet, in whatever order they come back from lost+found
+		family = original + " of " + copied.Owner
+	}
+	if owner != "" && owner != kin.Owner {
+		kin.Owner, kin.Family = owner, ""
+	}
+	switch {
+	case copied.Owner == "":
+	case kin.Owner == copied.Owner:
+		kin.Family = cmp.Or(kin.Family, family)
 		copied.Family = kin.Family
+	case kin.Owner == "":
+		copied.Family = family
 	}
 	if kin.Owner != was.Owner || kin.Family != was.Family {
 		edit.put(kin)
 	}
 	edit.put(copied)
-	return nil
 }
 
 // nameOf returns the name under which a lineage began.

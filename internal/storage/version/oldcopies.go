@@ -59,7 +59,7 @@ type olderCopy struct {
 }
 
 // logOlderCopies gives entries to the copies that an earlier release made, and to their results.
-// It reads every record, once in a cluster's life. It may be interrupted, or run on several nodes at once.
+// It reads every record, and if there are such copies every event, once in a cluster's life. It may be interrupted, or run on several nodes at once.
 func (s *Store) logOlderCopies(ctx context.Context) error {
 	done, err := s.Catalog.Get(ctx, copiesLoggedKey)
 	if err != nil || done.Rev != 0 {
@@ -73,6 +73,12 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var history *copyHistory
+	if len(copies) > 0 {
+		if history, err = s.readCopyHistory(ctx); err != nil {
+			return err
+		}
+	}
 	err = s.logEach(ctx, slices.Sorted(maps.Keys(copies)), func(edit *logEdit, lineage string) error {
 		if edit.entry(lineage).number != 0 {
 			return nil
@@ -83,14 +89,15 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 			return err
 		}
 		e.Owner = cmp.Or(copies[lineage].owner, e.Owner, original)
-		// A gift of the copy took the embargo that the two shared. If the original has gone, nothing says whether it was given too, so neither user gets it.
-		written := copies[lineage].embargoes
-		i := slices.IndexFunc(written, func(e api.Embargo) bool { return e.Signal == sharedBy(lineage) })
-		if kin := edit.entry(sharedBy(lineage)); original == "" && kin.Owner == e.Owner && kin.Family == "" && i >= 0 && written[i].Owner != e.Owner {
-			kin.Owner = config.Admin
-			edit.put(kin)
+		if original == "" && history.neverGiven(nameOf(lineage), nameOf(sharedBy(lineage))) {
+			original = copies[lineage].owner
 		}
-		return s.joinFamily(ctx, edit, loggedEmbargo{Embargo: e}, sharedBy(lineage))
+		// A gift of the copy took the embargo that the two shared. If the original has gone, nothing says whether it was given too, so neither user gets it.
+		if kin := edit.entry(sharedBy(lineage)); original == "" && kin.Owner != "" && kin.Owner == e.Owner && kin.Family == "" {
+			original = config.Admin
+		}
+		joinFamily(edit, loggedEmbargo{Embargo: e}, sharedBy(lineage), original)
+		return nil
 	})
 	if err != nil {
 		return err
