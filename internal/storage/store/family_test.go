@@ -74,6 +74,18 @@ func TestAnOlderCopyHasAHoldOnItsDeletedOriginalOnlyIfItWasNeverGiven(t *testing
 	}
 }
 
+func TestAnEarlierReleasesGiftOfACopyThatHasLeftNoTraceHasNoHoldOnItsOriginal(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "copy")
+	for _, name := range []string{"further", "of-copy", "copy"} {
+		c.erase(name)
+	}
+	c.ingest("copy", tiny(2), api.Distribution{})
+	c.deleteOriginal()
+	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
+	c.expectReaders(bob, map[string]bool{"of-raw": false})
+}
+
 // bringBack copies the newest version of a name out of lost+found.
 func (c *cluster) bringBack(name, into string) {
 	c.must(second(c.stores[0].BringBack(c.ctx, root, api.BringBackRequest{ID: c.found()[name].ID, Into: into})))

@@ -59,7 +59,7 @@ type olderCopy struct {
 }
 
 // logOlderCopies gives entries to the copies that an earlier release made, and to their results.
-// It reads every record, and if there are such copies every event, once in a cluster's life. It may be interrupted, or run on several nodes at once.
+// It reads every record, and if there are such copies or changed embargoes every event, once in a cluster's life. It may be interrupted, or run on several nodes at once.
 func (s *Store) logOlderCopies(ctx context.Context) error {
 	done, err := s.Catalog.Get(ctx, copiesLoggedKey)
 	if err != nil || done.Rev != 0 {
@@ -73,8 +73,11 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var history *copyHistory
-	if len(copies) > 0 {
+	if err := s.catchUpNow(ctx); err != nil {
+		return err
+	}
+	history := &copyHistory{}
+	if len(copies) > 0 || s.embargoes.last.Load() > 0 {
 		if history, err = s.readCopyHistory(ctx); err != nil {
 			return err
 		}
@@ -100,6 +103,9 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 		return nil
 	})
 	if err != nil {
+		return err
+	}
+	if err := s.undoGifts(ctx, history); err != nil {
 		return err
 	}
 	err = s.logEach(ctx, slices.Sorted(maps.Keys(results)), func(edit *logEdit, lineage string) error {
