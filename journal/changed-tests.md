@@ -139,3 +139,15 @@ A model that had written none of them read every change to an existing test or h
 
 The README's twelve known issues each have a test that is expected to fail, and no such test lacks an entry. Each was run, and failed as expected.
 Three second cases have no test of their own: an observation that was used as a response, a `ca.pem` from an old copy of the cluster's directory, and a machine that replaced one which an earlier restore gave up.
+
+## The tests of families, and two that were mended
+
+A model that had written none of them checked 2102d1a1, a04f9a73, 4e742e01 and 60897aed. Each fix was taken out of a copy by a small edit.
+
+| Tests | Verdict |
+|---|---|
+| `TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal` expects the administrator, not Ann | Stricter. The old test asserted a guess: the records are the same if Bob was given both. Bob is still denied, and Ann is too. It fails if the embargo stays with Bob, or goes to Ann. |
+| The same test deletes a pin | Sound, but **narrower**. The pin kept the original's record, which rightly let Ann in, so the test had never reached a deleted original. An upgrade's restart ends such a pin, though not a job's. That case is **put back**, as `TestAPurgedOriginalThatIsStillPinnedIsItsOwnersAlone`. |
+| `TestACopyFromLostAndFoundOfACopyFollowsTheOriginal` | Stricter. It checks a result too, and fails without its fix. |
+| The three checks that 60897aed put back in `oldcopies_test.go` | As strict: all three are there, and the first two for both gifts. They fail if a family ignores owners, or if a recording is read by the logged owner. |
+| `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead` | As strict, by reading. The call must outlast twice `QUIET`, timed before the members resume, whether it is answered or refused. |

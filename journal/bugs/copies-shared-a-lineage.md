@@ -9,10 +9,10 @@
   Parting, the notes of copies and the field in a job's handle are deleted. A copy from `lost+found` whose original is another's by then comes back in the project `lost+found`.
 - **Earlier releases' copies** are not rewritten. Decoding gives each the lineage `NAME@(ORIGINAL)`. Before the first `set` or copy, one pass logs them, and notes in the entry of each result's lineage which copy was its input.
   Later results, top pages and dumps name that lineage, and so are bound too. Where an input has been deleted, every copy of that release binds the result.
-- **Cost.** A log entry for each copy, its original, and each gift of a public signal. The first `set` or copy reads every record and head, and the records again if there are older copies. A copy is made again if a `set` commits in its last moment. Reads make no further call.
+- **Cost.** A log entry for each copy, its original, and each gift of a public signal. The first `set` or copy reads every record and head, and the records again if there are older copies. Reads make no further call.
   An earlier release's result of a copy stays bound by the original too, so its new owner can lock that result, though not publish it.
-- **What can't be told apart,** in an earlier release's data, and so follows the other signal: two copies of one recording that had the same name in turn, or a copy under its original's name, if their owners differed;
-  and a dumped result of a result of a copy, if all three were deleted before that pass, and the copy's name was used again. These are a known issue, with tests in `mistaken_test.go` that are expected to fail.
+- **What can't be told apart,** in an earlier release's data, and so follows the other signal: two copies of one recording that had the same name in turn, or a copy under its original's name, if their owners differed.
+  That is [a known issue](older-copies-results-are-bound-too-much.md).
   While the copy is known, loading that release's dump of a result whose input has gone binds it by every older copy, as the pass would have. Before that, the original's new owner could publish it (`TestADumpOfAResultTwoJobsFromAnOlderCopyStaysWithIt`).
 - **Tests.** `TestCopiesFollowAModel` makes random copies, appends, jobs, dumps, loads, drops, gifts and sets, and `oldcopies_test.go` has an earlier release's data, both in `internal/storage/store`. A cluster written by that release's own program was tried too.
   The two tests of an earlier release's gifts used a field that has gone. `TestAnEarlierReleasesGiftHasNoHoldOnWhatWasKept` replaces them, which has had [an independent check](../changed-tests.md).

@@ -6,7 +6,7 @@
 
 **Cause.** That gift had named Bob in the embargo that the two shared. With the original gone, he was taken for its owner.
 
-**Fix.** If the copy's records were written with another owner, the deleted original's embargo goes to the administrator.
+**Fix.** If the copy's records were written with another owner, the deleted original's embargo goes to the administrator. That sign was not enough, and [the events](rewritten-gift-took-a-deleted-original.md) have replaced it.
 
 **What failed.** At first it went back to that earlier owner. Another model tester gave Bob both, and Ann could then publish his results.
 

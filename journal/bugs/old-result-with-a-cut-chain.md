@@ -11,7 +11,7 @@
 - **Test.** `cut_chain_test.go` in `internal/storage/store`. The same chain was also made with 0.2.0's program, and upgraded both directly and through the previous release.
 - **What can't be done.** If the missing result had a chosen name and its job is forgotten, nothing describes a signal beyond the cut that has itself been deleted, so a `set` on that doesn't reach the result. Nor does one on
   a response of the missing step that was stored as an observation, with a band. Binding those would mean binding every such result by every old signal.
-  That part is a known issue, with a test that is expected to fail.
+  The stored keys are the same whichever signal it was: 0.2.0 kept a response's name only in the missing result and its job, and a head has no description. Each of the two is a known issue, with a test that is expected to fail.
 - **Two later finds,** by reading, and each then shown by a test in that file. A result of the previous release whose *response* was a cut result missed that response's recording, as did its own results.
   Each cut result among its sources is therefore traced by its own description. Sources are names, so another cut version of such a name may add a wrong one.
   And a result with over 1,000 suspects could not be a job's input, or be loaded. Lineages of 0.2.0 can't grow in number, so they don't count towards that limit.
