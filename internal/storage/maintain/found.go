@@ -57,7 +57,7 @@ func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[s
 	if err != nil {
 		return nil, nil, err
 	}
-	files = map[segment.Name]replica.Piece{}
+	bySize := map[segment.Name][]replica.Piece{}
 	roster := k.files.Roster()
 	for node := range roster.Nodes {
 		if roster.Is(node, member.Removed) {
@@ -69,15 +69,38 @@ func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[s
 		}
 		for _, file := range lost.Files {
 			name := file.Copies[0].File
-			if other := files[name]; other.Size < file.Size { // the shorter was torn
-				files[name] = file
-			} else if other.Size == file.Size && file.Size > 0 {
-				other.Copies = append(other.Copies, file.Copies...)
-				files[name] = other
+			if i := slices.IndexFunc(bySize[name], func(other replica.Piece) bool { return other.Size == file.Size }); i >= 0 {
+				bySize[name][i].Copies = append(bySize[name][i].Copies, file.Copies...)
+			} else if file.Size > 0 {
+				bySize[name] = append(bySize[name], file)
 			}
 		}
 	}
+	files = make(map[segment.Name]replica.Piece, len(bySize))
+	for name, rivals := range bySize {
+		var unread []int
+		files[name], unread = k.trueSize(ctx, rivals)
+		partial = union(partial, unread)
+	}
 	return files, partial, ctx.Err()
+}
+
+// trueSize picks among copies of a file that give different sizes. A crash makes one shorter, and rot in its footers may make it seem longer,
+// but its checksums hold only at the true size. If none can be read, it also returns the nodes of those that may be sound.
+func (k *Keeper) trueSize(ctx context.Context, rivals []replica.Piece) (_ replica.Piece, unread []int) {
+	if len(rivals) == 1 {
+		return rivals[0], nil
+	}
+	for _, file := range rivals {
+		first := make([]byte, min(file.Size, segment.PageSize))
+		err := k.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: int64(len(first))}, first)
+		if err == nil {
+			return file, nil
+		} else if !errors.Is(err, replica.ErrEveryCopyBad) {
+			unread = append(unread, file.Copies[0].Node)
+		}
+	}
+	return slices.MaxFunc(rivals, func(a, b replica.Piece) int { return cmp.Compare(a.Size, b.Size) }), unread
 }
 
 // readFound reads a top page in lost+found, or the note that has an open ingest's record.
@@ -135,15 +158,24 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		signal.Ref
 		created time.Time
 	}
-	best := map[identity]api.FoundVersion{}
+	// An ingest that a restore has opened again may have closed twice, with different samples.
+	type contents struct {
+		identity
+		checksum string
+	}
+	best, closed := map[contents]api.FoundVersion{}, map[identity][]segment.Name{}
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
 	offer := func(name segment.Name, src *source) {
-		if k.hasWhole(ctx, src.Signal) {
+		if k.hasWhole(ctx, src) {
 			return // this is a spare copy of its manifest, or one from before a repair
 		}
 		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
-		if other, ok := best[id]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
-			best[id] = v
+		key := contents{id, src.Checksum}
+		if other, ok := best[key]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
+			best[key] = v
+		}
+		if v.MissingRows == 0 && !src.Open {
+			closed[id] = append(closed[id], name)
 		}
 	}
 	openings := map[identity]map[segment.Name]*source{}
@@ -163,18 +195,21 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		}
 	}
 	for id, notes := range openings {
-		if closed, ok := best[id]; ok && closed.MissingRows == 0 {
-			continue
-		}
-		if name, src, err := k.fullestOf(ctx, notes); err != nil {
+		name, src, err := k.fullestOf(ctx, notes)
+		if err != nil {
 			return api.Found{}, err
-		} else if src != nil {
+		}
+		standsIn := func(top segment.Name) bool {
+			whole, err := k.readFound(ctx, files[top])
+			return err == nil && k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), src)
+		}
+		if src != nil && !slices.ContainsFunc(closed[id], standsIn) {
 			offer(name, src)
 		}
 	}
 	versions := slices.AppendSeq([]api.FoundVersion{}, maps.Values(best))
 	slices.SortFunc(versions, func(a, b api.FoundVersion) int {
-		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created))
+		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created), cmp.Compare(a.ID, b.ID))
 	})
 	return api.Found{Versions: versions, Unsearched: partial}, ctx.Err()
 }
@@ -214,16 +249,17 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	return k.copyAs(ctx, m, r.Into, "lost+found")
 }
 
-// hasWhole reports whether the catalog lists this very version, or as much of this open ingest, and all its rows are within reach.
-func (k *Keeper) hasWhole(ctx context.Context, sig api.Signal) bool {
-	v, err := k.versions.Load(ctx, sig.Ref())
-	if err != nil || v.Dropped || !v.Created.Equal(sig.Created) {
+// hasWhole reports whether the catalog lists this very version, or every batch of this open ingest, and all its rows are within reach.
+func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
+	v, err := k.versions.Load(ctx, src.Ref())
+	if err != nil || v.Dropped || !v.Created.Equal(src.Created) {
 		return false
 	}
-	if sig.Open && v.All().Totals().Rows < sig.Rows || !sig.Open && (v.Open || v.Checksum != sig.Checksum) {
+	listed := v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups))
+	if src.Open && !k.hasBatches(ctx, listed, src) || !src.Open && (v.Open || v.Checksum != src.Checksum) {
 		return false
 	}
-	for pieces, err := range manifest.Chunks(v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups)), version.Chunk) {
+	for pieces, err := range manifest.Chunks(listed, version.Chunk) {
 		found, unasked := k.files.Survey(ctx, v.Groups.LocateAll(pieces), replica.ByName, replica.EveryNode)
 		if err != nil || unasked != nil || slices.ContainsFunc(found, func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) == 0 }) {
 			return false

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -81,6 +83,39 @@ func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool
 		src.Checksum = "" // it has none until it is closed
 	}
 	return src, err
+}
+
+// hasBatches reports whether some pieces have the samples of every batch of an open ingest. Their rows
+// would not show that: a close fills each missing batch with a gap, and a resumed ingest may have saved others.
+func (k *Keeper) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *source) bool {
+	lacking := map[int64]int64{} // samples, by batch
+	count := func(pieces iter.Seq2[replica.Piece, error], sign int64) bool {
+		for p, err := range pieces {
+			if err != nil {
+				return false
+			}
+			open.countSamples(lacking, p.Box, sign)
+			for _, g := range disjoint(p.Gaps) {
+				if !g.Inherited && p.Box.Stream <= g.Stream && g.Stream < p.Box.Stream+p.Box.Streams {
+					open.countSamples(lacking, signal.Box{Streams: 1, From: max(g.From, p.Box.From), To: min(g.To, p.Box.To)}, -sign)
+				}
+			}
+		}
+		return true
+	}
+	return count(open.page.All(k.openAnywhere(ctx, open.groups)), 1) && count(pieces, -1) &&
+		!slices.ContainsFunc(slices.Collect(maps.Values(lacking)), func(n int64) bool { return n > 0 })
+}
+
+// countSamples adds a box's samples, times sign, to the counts of the batches that they lie in.
+func (src *source) countSamples(byBatch map[int64]int64, box signal.Box, sign int64) {
+	in := src.Ingest
+	for from := max(box.From, in.Base); from < box.To; {
+		index := (from - in.Base) / in.BatchSamples
+		to := min(box.To, in.Base+(index+1)*in.BatchSamples)
+		byBatch[index] += sign * int64(box.Streams) * (to - from)
+		from = to
+	}
 }
 
 func sameFiles(a, b replica.Piece) bool { return slices.Equal(a.Copies, b.Copies) }

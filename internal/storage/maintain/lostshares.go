@@ -60,7 +60,7 @@ func (l *lostLinker) step(ctx context.Context) error {
 // link preserves the files of other owners that a top page lists, but for those under the pages that have been entered.
 func (l *lostLinker) link(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) error {
 	src, err := l.readFound(ctx, top)
-	if err != nil || src.Ingest == nil || !src.Open && l.hasWhole(ctx, src.Signal) {
+	if err != nil || src.Ingest == nil || !src.Open && l.hasWhole(ctx, src) {
 		return err
 	}
 	owner := top.Copies[0].File.Owner

@@ -26,13 +26,16 @@ import (
 func (c *cluster) acceptLoss(backup []catalog.Entry) { c.run(c.restoreWithLoss(backup)...).found() }
 
 // restoreWithLoss is its first half, after which those nodes do no background work.
-func (c *cluster) restoreWithLoss(backup []catalog.Entry) (nodes []int) {
+func (c *cluster) restoreWithLoss(backup []catalog.Entry) []int { return c.restoreAs(5, backup) }
+
+// restoreAs takes the number that names the restore.
+func (c *cluster) restoreAs(restore int64, backup []catalog.Entry) (nodes []int) {
 	for _, s := range c.running() {
 		nodes = append(nodes, s.Node)
 		c.halt(s.Node)
 	}
 	c.setCatalog(backup)
-	c.commit(catalog.DeletePrefix("table/live/"), catalog.Put(catalog.RestoredKey, []byte("5")), version.NewEpoch())
+	c.commit(catalog.DeletePrefix("table/live/"), catalog.PutJSON(catalog.RestoredKey, restore), version.NewEpoch())
 	for _, node := range nodes {
 		c.boot(node)
 	}

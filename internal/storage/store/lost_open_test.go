@@ -1,0 +1,79 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+func TestRotInOneCopyInLostAndFoundHidesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	backup := c.backup()
+	c.ingest("closed", small(1), api.Distribution{})
+	c.paired("open", small(2))
+	c.chores()
+	files := c.onDisk()
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	for node := range c.stores { // so that nothing is mended
+		c.halt(node)
+	}
+	rotten := map[segment.Name]bool{}
+	for file := range files {
+		if !rotten[file.File] {
+			rotten[file.File] = true // with its footers gone, it seems longer than the sound one
+			c.disks[file.Segment].Edit("lost+found/"+file.File.String(), func(data []byte) { clear(data) })
+		}
+	}
+	c.comesBack("closed", small(1))
+	c.comesBack("open", small(2))
+}
+
+func TestAFullerIngestInLostAndFoundIsListedWhateverBecomesOfTheRestoredOne(t *testing.T) {
+	t.Parallel()
+	src := small(1)
+	closeWithGaps := func(c *cluster, in api.Ingest) {
+		c.must(second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})))
+	}
+	for name, then := range map[string]func(c *cluster, in api.Ingest, before []catalog.Entry){
+		"closed with gaps": func(c *cluster, in api.Ingest, _ []catalog.Entry) { closeWithGaps(c, in) },
+		"given another batch": func(c *cluster, _ api.Ingest, _ []catalog.Entry) {
+			in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", api.Distribution{}))
+			c.must(err)
+			c.must(src.put(c.ctx, c.stores[0], in, 2))
+		},
+		"closed with gaps, and lost in turn": func(c *cluster, in api.Ingest, before []catalog.Entry) {
+			closeWithGaps(c, in)
+			c.run(c.restoreAs(6, before)...).eventually(c.emptied)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			before := c.backup()
+			in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", api.Distribution{}))
+			c.must(err)
+			c.must(src.put(c.ctx, c.stores[0], in, 0))
+			c.must(src.put(c.ctx, c.stores[0], in, 3))
+			backup := c.backup()
+			c.must(src.put(c.ctx, c.stores[0], in, 1))
+			c.acceptLoss(backup)
+			then(c, in, before)
+			c.found()
+			found, err := c.stores[0].Found(c.ctx)
+			c.must(err)
+			for i, v := range found.Versions {
+				name := fmt.Sprint("back", i)
+				c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: v.ID, Into: name})))
+				if snap := c.peek(name); matches(c.ctx, snap, src, snap.Range(0, 2*in.BatchSamples)) == nil {
+					return
+				}
+			}
+			t.Errorf("batch 1 is in none of the %d versions that are listed", len(found.Versions))
+		})
+	}
+}
