@@ -2,6 +2,7 @@
 //
 // A transfer begins in memory. If it proves slow while the budget is in demand, its
 // bytes move to a nameless file, and its share of the budget is free for others. Their checksums stay in memory.
+// If no disk takes bytes that are being sent, they are dropped, and made again when the client is ready for more.
 package spool
 
 import (
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -92,14 +94,18 @@ func (b *Budget) Receive(ctx context.Context, what string, size int64, r io.Read
 	return use(t.buffer.Bytes)
 }
 
-// Send has fill make size bytes, and writes them to w.
+// Send has fill make size bytes, and writes them to w. It may call fill again, for the same bytes.
 func (b *Budget) Send(ctx context.Context, size int64, fill func([]byte) error, w io.Writer) (sent int64, err error) {
 	t := &transfer{budget: b, size: size}
 	defer t.close()
-	if err := t.acquire(ctx); err != nil {
-		return 0, err
+	t.fill = func() error {
+		if err := t.acquire(ctx); err != nil {
+			return err
+		}
+		defer func() { t.filled = monotonic.Now() }()
+		return fill(t.buffer.Bytes)
 	}
-	if err := fill(t.buffer.Bytes); err != nil {
+	if err := t.fill(); err != nil {
 		return 0, err
 	}
 	err = t.run(func(chunk []byte) error {
@@ -113,11 +119,12 @@ func (b *Budget) Send(ctx context.Context, size int64, fill func([]byte) error, 
 	return sent, err
 }
 
-// transfer has its bytes in its buffer, or if that is nil in its file.
+// transfer has its bytes in its buffer, or if that is nil in its file. With neither, they have been dropped.
 type transfer struct {
 	budget    *Budget
 	size      int64
 	receiving bool
+	fill      func() error // gets a buffer, and makes the bytes that are being sent
 
 	mu     sync.Mutex // guards the rest while run runs
 	buffer *memory.Buffer
@@ -125,6 +132,7 @@ type transfer struct {
 	dir    string   // of the file
 	sums   []uint64 // of each step in the file
 	done   int64    // bytes moved
+	filled time.Time
 }
 
 func (t *transfer) acquire(ctx context.Context) error {
@@ -171,6 +179,11 @@ func (t *transfer) run(next func(chunk []byte) error) (err error) {
 func (t *transfer) move(chunk []byte) (err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.buffer == nil && t.file == nil {
+		if err := t.fill(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case t.buffer != nil && t.receiving:
 		copy(t.buffer.Bytes[t.done:], chunk)
@@ -194,13 +207,22 @@ func (t *transfer) watch(ended <-chan struct{}) {
 		case <-time.After(wait):
 		}
 		t.mu.Lock()
-		if (t.done-before)*int64(slowAfter/period) <= t.size-t.done && t.budget.demand.Load() > t.budget.size/2 {
+		slow := (t.done-before)*int64(slowAfter/period) <= t.size-t.done
+		if slow && t.buffer != nil && t.budget.demand.Load() > t.budget.size/2 {
 			if wait = 0; t.spill() != nil {
 				wait = slowAfter // and then another disk, perhaps
+				t.dropIfWanted()
 			}
 		}
 		before = t.done
 		t.mu.Unlock()
+	}
+}
+
+// dropIfWanted frees the buffer of a transfer that is being sent, if it has had its turn and another is waiting.
+func (t *transfer) dropIfWanted() {
+	if !t.receiving && time.Since(t.filled) > slowAfter && t.budget.demand.Load() > t.budget.size {
+		t.release()
 	}
 }
 

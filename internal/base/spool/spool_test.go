@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -59,6 +60,39 @@ func TestStalledClientsHoldNoBudgetAndLoseNothing(t *testing.T) {
 	all.Wait()
 	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 || b.demand.Load() != 0 {
 		t.Errorf("%v, with files %v and %d bytes in demand", err, left, b.demand.Load())
+	}
+}
+
+func TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom(t *testing.T) {
+	const size, clients = 3*step + 5, 4
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	b := NewBudget(size, nil, func(string) (disk.ScratchFile, error) { return nil, errs.Overloaded.Errorf("full") })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	resume := make(chan struct{})
+	var begun, all sync.WaitGroup
+	begun.Add(clients)
+	for range clients {
+		r, w := io.Pipe()
+		all.Go(func() {
+			_, err := b.Send(ctx, size, func(room []byte) error { copy(room, data); return nil }, w)
+			w.CloseWithError(err)
+		})
+		all.Go(func() {
+			first, _ := io.ReadAll(io.LimitReader(r, step+1))
+			begun.Done()
+			<-resume
+			if rest, err := io.ReadAll(r); err != nil || !bytes.Equal(append(first, rest...), data) {
+				t.Errorf("a download that stalled is wrong, or %v", err)
+			}
+		})
+	}
+	begun.Wait()
+	err := b.With(ctx, size, func(room []byte) error { clear(room); return nil })
+	close(resume)
+	if all.Wait(); err != nil || b.demand.Load() != 0 {
+		t.Errorf("another client got %v, and %d bytes are in demand", err, b.demand.Load())
 	}
 }
 

@@ -198,12 +198,12 @@ func (n *node) work(ctx context.Context) (err error) {
 		Spared: func() []int { return s.jobs.Spared() },
 	}})
 	disks := n.disks.Paths()
-	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Scratch)
+	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Spill)
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
-		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Scratch,
+		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
 	})
 	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
 		return err

@@ -1,13 +1,31 @@
 package replica
 
-import "github.com/kestrel-ridge/chirpdb/internal/base/disk"
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
 
 // Scratch is the node's disk.Scratch. Its files fail, and don't wait, on a segment's disk that is found hung.
 func (s *Store) Scratch(dir string) (disk.ScratchFile, error) {
-	for id, home := range s.dirs {
-		if dir != "" && home == dir {
-			return s.segments[id].Scratch(s.scratch, dir)
-		}
+	if seg := s.segmentIn(dir); seg != nil {
+		return seg.Scratch(s.scratch, dir)
 	}
 	return s.scratch.Create(dir)
+}
+
+// Spill is Scratch for jobs' tiles and slow readers' samples, which have only the room that results have.
+func (s *Store) Spill(dir string) (disk.ScratchFile, error) {
+	if seg := s.segmentIn(dir); seg != nil {
+		return seg.Spill(s.scratch, dir)
+	}
+	return s.scratch.Create(dir)
+}
+
+func (s *Store) segmentIn(dir string) *segment.Segment {
+	for id, home := range s.dirs {
+		if dir != "" && home == dir {
+			return s.segments[id]
+		}
+	}
+	return nil
 }

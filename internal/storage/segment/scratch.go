@@ -30,3 +30,11 @@ func (f scratchFile) ReadAt(data []byte, at int64) (int, error) {
 
 // Close may return before the file is closed, since freeing its room is a write.
 func (f scratchFile) Close() error { return closeUntil(f.segment.whileAwake(), f.file.Close) }
+
+// Spill is Scratch for what can be made again, which like a job's results gets none of the room that is kept for other things.
+func (s *Segment) Spill(scratch disk.Scratch, dir string) (disk.ScratchFile, error) {
+	if _, err := until(s.whileAwake(), func() (any, error) { return nil, s.roomFor(Job, 0) }); err != nil {
+		return nil, err
+	}
+	return s.Scratch(scratch, dir)
+}

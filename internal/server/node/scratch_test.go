@@ -24,14 +24,28 @@ type stuckDisk struct {
 
 func (d stuckDisk) Size(name string) (int64, error) { <-d.until; return d.Disk.Size(name) }
 
-// Node 0 has a sound disk and a hung one. Each kind of work goes on until it has made so many files that it must have picked both.
+// crampedDisk has only the room that is kept for ingest.
+type crampedDisk struct{ segment.Disk }
+
+func (d crampedDisk) Space() (free, total int64, err error) { return 1<<30 + 16<<20, 1 << 40, nil }
+
 func TestNoScratchFileIsMadeOnAHungDisk(t *testing.T) {
 	t.Parallel()
+	expectNoScratchFileOn(t, func(d segment.Disk) segment.Disk { return stuckDisk{d, t.Context().Done()} })
+}
+
+func TestSpillsAndSlowReadersLeaveTheRoomThatIsKeptForIngest(t *testing.T) {
+	t.Parallel()
+	expectNoScratchFileOn(t, func(d segment.Disk) segment.Disk { return crampedDisk{d} })
+}
+
+// Node 0 has a sound disk and a bad one. Each kind of work goes on until it has made so many files that it must have picked both.
+func expectNoScratchFileOn(t *testing.T, spoil func(segment.Disk) segment.Disk) {
 	cluster := must(config.InitLocal(t.TempDir(), 3, 2, clustertest.ReservePorts(t, 3*config.PortsPerNode), config.Local{}))
-	hung := func(dir string) bool {
+	isBad := func(dir string) bool {
 		return filepath.Base(dir) == fmt.Sprint("segment-", cluster.Nodes[0].Segments[1])
 	}
-	var onSound, onHung atomic.Int64
+	var onSound, onBad atomic.Int64
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for id := range cluster.Nodes {
@@ -39,14 +53,14 @@ func TestNoScratchFileIsMadeOnAHungDisk(t *testing.T) {
 		c := node.Config{NodeDir: dir, Listen: dir.Self().Address, Memory: 4 << 20, Cores: 1, RepairAfter: time.Minute}
 		if id == 0 {
 			c.Env.Disk = func(dir string) segment.Disk {
-				if hung(dir) {
-					return stuckDisk{segment.Dir(dir), t.Context().Done()}
+				if isBad(dir) {
+					return spoil(segment.Dir(dir))
 				}
 				return segment.Dir(dir)
 			}
 			c.Env.Scratch = func(dir string) (disk.ScratchFile, error) {
-				if hung(dir) {
-					onHung.Add(1)
+				if isBad(dir) {
+					onBad.Add(1)
 				} else {
 					onSound.Add(1)
 				}
@@ -76,14 +90,14 @@ func TestNoScratchFileIsMadeOnAHungDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onSound.Store(0)
-			onHung.Store(0)
-			for began := time.Now(); onSound.Load()+onHung.Load() < 12; time.Sleep(100 * time.Millisecond) {
+			onBad.Store(0)
+			for began := time.Now(); onSound.Load()+onBad.Load() < 12; time.Sleep(100 * time.Millisecond) {
 				if work(t); time.Since(began) > 2*time.Minute {
 					t.Fatalf("it has made only %d files", onSound.Load())
 				}
 			}
-			if onHung.Load() > 0 {
-				t.Errorf("%d files were made on the hung disk", onHung.Load())
+			if onBad.Load() > 0 {
+				t.Errorf("%d files were made on the bad disk", onBad.Load())
 			}
 		})
 	}
