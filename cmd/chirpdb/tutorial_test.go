@@ -63,7 +63,7 @@ func TestTheTutorial(t *testing.T) {
 		s.run(t, "chirpdb project add p; chirpdb generate -o own.dada --samples 4096 --dm 0; chirpdb ingest own own.dada --project p")
 		for _, line := range []string{
 			`set own --project ""`, `ingest copy own.dada --project ""`, `list --label ""`, `fft --prefix own --source ""`,
-			`sql "ALTER SIGNAL own SET (project = '')"`,
+			`dedisperse --dm 0 --header ""`, `sql "ALTER SIGNAL own SET (project = '')"`,
 		} {
 			if said := s.run(t, "chirpdb "+line+" 2>&1 || true"); !strings.Contains(said, "is empty") {
 				t.Errorf("%s: %s", line, said)

@@ -87,6 +87,9 @@ func (w Where) Compile() (func(*Signal) bool, error) {
 	add(w.Source, func(pattern string) (condition, error) { return hasHeader("SOURCE=" + pattern) })
 	add(w.Observer, func(pattern string) (condition, error) { return hasHeader("OBSERVER=" + pattern) })
 	for _, entry := range w.Header {
+		if entry == "" { // as from a shell's unset variable
+			return nil, errs.Invalid.Errorf("a header's condition is empty: write KEY=PATTERN or KEY, or leave it out")
+		}
 		add(entry, hasHeader)
 	}
 	add(w.Project, equals(func(s *Signal) string { return s.Project }))
