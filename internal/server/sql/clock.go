@@ -22,18 +22,21 @@ func (r *reader) timed(text string) (*timed, error) {
 	return &timed{snap, snap.RecordingStart()}, nil
 }
 
-// clockColumns give the time of a row's sample in ways that trimming does not change.
-func clockColumns[T any](prefix string, at func(T) (*timed, int64)) columns[T] {
+// at returns the version and a sample's time. A profile's bins are evenly spaced, even in a short last sub-integration.
+func (t *timed) at(sample int64) (*timed, float64) { return t, float64(sample) / t.Rate }
+
+// clockColumns give a row's time, in seconds from the signal's start, in ways that trimming does not change.
+func clockColumns[T any](prefix string, at func(T) (*timed, float64)) columns[T] {
 	return columns[T]{
 		newColumn(prefix+"utc", pg.Timestamp, func(item T) any {
-			if t, sample := at(item); t.Kind != signal.Spectrum {
-				return t.Start.AddSeconds(t.SecondsBefore(sample)).UTC().UnixMicro()
+			if t, seconds := at(item); t.Kind != signal.Spectrum {
+				return t.Start.AddSeconds(seconds).UTC().UnixMicro()
 			}
 			return nil
 		}),
 		newColumn(prefix+"recording_time", pg.Float8, func(item T) any {
-			if t, sample := at(item); t.Kind != signal.Spectrum && t.recorded != nil {
-				return t.Start.Sub(*t.recorded) + t.SecondsBefore(sample)
+			if t, seconds := at(item); t.Kind != signal.Spectrum && t.recorded != nil {
+				return t.Start.Sub(*t.recorded) + seconds
 			}
 			return nil
 		}),

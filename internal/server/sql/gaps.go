@@ -20,7 +20,7 @@ func gapsFunction() *view {
 		float("time", func(g gap) float64 { return g.snap.SecondsBefore(g.From) }),
 		float("seconds", func(g gap) float64 { return g.snap.SecondsBefore(g.To) - g.snap.SecondsBefore(g.From) }),
 		boolean("swept", func(g gap) bool { return g.Swept }),
-	).and(clockColumns("", func(g gap) (*timed, int64) { return g.snap, g.From })...), func(r *reader, e extent, _ []any, each func(gap) bool) error {
+	).and(clockColumns("", func(g gap) (*timed, float64) { return g.snap, g.snap.SecondsBefore(g.From) })...), func(r *reader, e extent, _ []any, each func(gap) bool) error {
 		gaps, err := e.Gaps(r.live, e.Range(e.from, e.to))
 		for _, g := range gaps {
 			for i := range g.Streams {
@@ -43,7 +43,7 @@ func subintsFunction() *view {
 		integer("sample", func(s subint) int64 { return s.first }),
 		float("time", func(s subint) float64 { return s.SecondsBefore(s.first) }),
 		float("seconds", func(s subint) float64 { return s.SecondsBefore(s.first+int64(s.Bins)) - s.SecondsBefore(s.first) }),
-	}.and(clockColumns("", func(s subint) (*timed, int64) { return s.timed, s.first })...), func(r *reader, request query.Request, each func(subint) bool) error {
+	}.and(clockColumns("", func(s subint) (*timed, float64) { return s.timed, s.SecondsBefore(s.first) })...), func(r *reader, request query.Request, each func(subint) bool) error {
 		snap, err := r.timed(request.Args[0].(string))
 		if err != nil {
 			return err

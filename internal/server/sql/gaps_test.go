@@ -34,5 +34,9 @@ func (s site) gaps(t *testing.T) {
 	db.expect("8 1000] [<nil> 0] [8 500] [8 1000", "SELECT round(power), weight FROM samples('lossy.p', 0, 4) WHERE channel = 0")
 	db.expect("8 1000] [8 900] [<nil> 0] [<nil> 0", "SELECT round(power), weight FROM samples('lossy.p', 8) WHERE channel = 1")
 	db.expect("4000] [4000] [2000", "SELECT round(seconds * 1e6) FROM subints('lossy.p')")
+	for _, rows := range []string{"samples('lossy.p')", "power('lossy.p', 0.001)", "gaps('lossy.p')", "subints('lossy.p')"} {
+		db.expect("0", "SELECT count(*) FROM "+rows+" WHERE abs(recording_time - time) > 1e-9")
+	}
+	db.expect("12", "SELECT count(DISTINCT utc) FROM samples('lossy.p')")
 	db.expect("0.01", "SELECT seconds FROM signals WHERE name = 'lossy.p'")
 }
