@@ -52,6 +52,15 @@ def test_a_dump_to_standard_output_adds_to_the_file_that_is_there(cluster, db, s
     assert (tmp_path / "archive").read_bytes() == b"earlier dumps" + expected.getvalue()
 
 
+def test_a_dump_to_an_open_descriptor_adds_to_its_file(db, stored, tmp_path):
+    db.dump(stored, expected := io.BytesIO())
+    with (tmp_path / "archive").open("ab") as archive:
+        (tmp_path / "link").symlink_to(f"/dev/fd/{archive.fileno()}")
+        db.dump(stored, f"/dev/fd/{archive.fileno()}")
+        db.dump(stored, tmp_path / "link")
+    assert (tmp_path / "archive").read_bytes() == 2 * expected.getvalue()
+
+
 def test_a_spoilt_dump_stores_nothing(db, stored, name):
     out = io.BytesIO()
     db.dump(stored, out)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync"
@@ -42,22 +43,31 @@ func newPendingWith(path string, perm fs.FileMode) (*pending, error) {
 // followLinks returns the file that writing to path would write, which need not
 // exist yet. Renaming onto a symbolic link would replace the link instead.
 func followLinks(path string) string {
-	const maxLinks = 40 // as in Linux
-	for range maxLinks {
-		dir, name := filepath.Split(path)
-		if resolved, err := filepath.EvalSymlinks(cmp.Or(dir, ".")); err == nil {
-			path = filepath.Join(resolved, name)
-		}
-		next, err := os.Readlink(path)
-		if err != nil {
-			break
-		}
-		if !filepath.IsAbs(next) {
-			next = filepath.Dir(path) + string(filepath.Separator) + next
-		}
-		path = next
+	for step := range linksFrom(path) {
+		path = step
 	}
 	return path
+}
+
+// linksFrom yields path and each name that it leads to, with the links in their directories followed.
+func linksFrom(path string) iter.Seq[string] {
+	const maxLinks = 40 // as in Linux
+	return func(yield func(string) bool) {
+		for range maxLinks + 1 {
+			dir, name := filepath.Split(path)
+			if resolved, err := filepath.EvalSymlinks(cmp.Or(dir, ".")); err == nil {
+				path = filepath.Join(resolved, name)
+			}
+			next, err := os.Readlink(path)
+			if !yield(path) || err != nil {
+				return
+			}
+			if !filepath.IsAbs(next) {
+				next = filepath.Dir(path) + string(filepath.Separator) + next
+			}
+			path = next
+		}
+	}
 }
 
 func (p *pending) explain(err error) error {

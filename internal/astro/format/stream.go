@@ -5,19 +5,20 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"syscall"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
 // WriteStream has write fill a file from start to end. The file appears whole or not at all,
-// unless it is a pipe or a device, which is written as it is. Either way it is synced.
+// unless it is a pipe, a device or an open descriptor, which is written as it is. Either way it is synced.
 func WriteStream(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() && !old.IsDir() {
-		device, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
+	if device, err := openInPlace(path); err != nil {
+		return err
+	} else if device != nil {
 		return errors.Join(write(device), syncDevice(device), device.Close())
 	}
 	file, err := newPendingWith(path, perm)
@@ -29,6 +30,35 @@ func WriteStream(path string, perm fs.FileMode, write func(io.Writer) error) err
 		return err
 	}
 	return file.finish()
+}
+
+// openInPlace returns nil if path is that of a file to make or replace.
+func openInPlace(path string) (*os.File, error) {
+	if old, _ := os.Stat(path); old == nil || old.IsDir() {
+		return nil, nil
+	} else if !old.Mode().IsRegular() {
+		return os.OpenFile(path, os.O_WRONLY, 0)
+	}
+	given, named := descriptorAt(path)
+	if !named {
+		return nil, nil
+	}
+	own, err := syscall.Dup(given) // which shares its place in the file, as when a shell appends
+	if err != nil {
+		return nil, &fs.PathError{Op: "dup", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(own), path), nil
+}
+
+// descriptorAt returns the number of the descriptor that a path such as /dev/fd/3 or /dev/stderr leads to.
+func descriptorAt(path string) (int, bool) {
+	descriptors, _ := filepath.EvalSymlinks("/dev/fd")
+	for step := range linksFrom(path) {
+		if n, err := strconv.Atoi(filepath.Base(step)); err == nil && filepath.Dir(step) == descriptors {
+			return n, true
+		}
+	}
+	return 0, false
 }
 
 // syncDevice is replaced in a test.

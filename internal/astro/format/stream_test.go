@@ -2,8 +2,10 @@ package format
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -21,4 +23,22 @@ func TestAStreamToADeviceFailsIfItCannotBeSynced(t *testing.T) {
 	if err := WriteStream(os.DevNull, 0o666, write); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a failed sync gave %v", err)
 	}
+}
+
+func TestAStreamToAnOpenDescriptorAddsToItsFile(t *testing.T) {
+	archive, err := os.Create(filepath.Join(t.TempDir(), "archive"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	descriptor, link := fmt.Sprint("/dev/fd/", archive.Fd()), archive.Name()+".link"
+	if err := os.Symlink(descriptor, link); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{descriptor, link} {
+		if err := WriteStream(path, 0o666, func(w io.Writer) error { _, err := io.WriteString(w, "a dump;"); return err }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantInFile(t, archive.Name(), "a dump;a dump;")
 }

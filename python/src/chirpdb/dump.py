@@ -60,11 +60,17 @@ def _flush(out: BinaryIO) -> None:
         _sync(out.fileno())
 
 
-def _is_stdout(path: Path) -> bool:
-    try:
-        return os.path.samestat(path.stat(), os.fstat(STDOUT))
-    except OSError:
-        return False
+def _descriptor(path: Path) -> int | None:
+    """Return standard output if the path names its file, or the descriptor that one such as /dev/fd/3 leads to."""
+    with suppress(OSError):
+        if os.path.samestat(path.stat(), os.fstat(STDOUT)):
+            return STDOUT
+    with suppress(OSError):  # which ends the links
+        while path.exists():
+            if path.parent.resolve() == Path("/dev/fd").resolve():
+                return int(path.name)
+            path = path.parent / path.readlink()
+    return None
 
 
 @contextmanager
@@ -73,9 +79,9 @@ def _writing(file: File) -> Iterator[BinaryIO]:
         yield file
         return
     path = Path(file)
-    is_stdout = _is_stdout(path)  # to which a shell may be appending
-    if is_stdout or (path.exists() and not path.is_file()):  # a pipe or a device
-        with open(os.dup(STDOUT) if is_stdout else path, "wb") as device:
+    descriptor = _descriptor(path)  # to which a shell may be appending
+    if descriptor is not None or (path.exists() and not path.is_file()):  # a pipe or a device
+        with open(path if descriptor is None else os.dup(descriptor), "wb") as device:
             yield device
         return
     path = path.resolve()
