@@ -46,6 +46,8 @@ type Source struct {
 	hash string
 	// empty says that FromBytes was given no samples, so a length of 0 is not an unknown one.
 	empty bool
+	// mostBatchSamples is as in api.IngestRequest.
+	mostBatchSamples int64
 }
 
 // OpenRecording reads the headers of one observation's files.
@@ -53,7 +55,7 @@ func OpenRecording(paths []string, o Overrides) (*Recording, error) { return for
 
 // FromRecording returns the samples of a recording.
 func FromRecording(r *Recording) Source {
-	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read}
+	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, mostBatchSamples: r.MostBatchSamples}
 }
 
 // FromBytes returns samples that lie in memory, stream by stream. Equal samples
@@ -76,7 +78,7 @@ func FromBytes(meta Meta, data []byte) Source {
 	if meta.Start != (Time{}) {
 		fingerprint += " " + meta.Start.String()
 	}
-	return Source{meta, fingerprint, read, fingerprint, meta.Samples == 0}
+	return Source{Meta: meta, Fingerprint: fingerprint, Read: read, hash: fingerprint, empty: meta.Samples == 0}
 }
 
 // IngestOptions may be left zero.
@@ -117,6 +119,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		source.Fingerprint, remedy = rand.Text(), "this source can't be resumed: close it to keep them, or drop it"
 	}
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
+	r.MostBatchSamples = source.mostBatchSamples
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
 		r.PublicFrom = &o.PublicFrom
 	}

@@ -66,7 +66,14 @@ func bandOf(c *client.Client, info client.SignalInfo, band string) (plot.Signal,
 	}
 	s := plot.Signal{Meta: v.Meta, Name: info.Ref().String(), To: v.Meta.Samples, Read: view.NewReader(v, c.Reader(info.Signal))}
 	if info.HasGaps {
-		s.Gaps = v.Gaps(c.GapReader(info.Signal))
+		viewed := v.Gaps(c.GapReader(info.Signal))
+		s.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
+			gaps, err := viewed(ctx, box)
+			for i := range gaps { // a part of a channel is computed, and has values in its gaps as a job's result does
+				gaps[i].Inherited = gaps[i].Inherited || v.Narrowing != nil
+			}
+			return signal.MergeGaps(gaps), err
+		}
 	}
 	if stored := c.WeightReader(info); stored != nil {
 		s.Weights = func(ctx context.Context, box signal.Box, dst []float32) error {

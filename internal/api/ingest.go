@@ -4,6 +4,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
+// MaxBatchGaps is the most gaps in a batch, whose record goes in the catalog.
+const MaxBatchGaps = 1 << 14
+
 // IngestRequest begins an ingest, or resumes the one with the same Source.
 type IngestRequest struct {
 	Name string `json:"name"`
@@ -17,6 +20,8 @@ type IngestRequest struct {
 	// name has ever had. So a request that is acted on late opens nothing. Start with 0.
 	Last *int64 `json:"last,omitempty"`
 	Distribution
+	// MostBatchSamples, a power of two, asks for batches short enough that none has over MaxBatchGaps gaps.
+	MostBatchSamples int64 `json:"most_batch_samples,omitempty"`
 	// RestoreFrom, if set, begins nothing. It asks to restore the next scan like the source that has lost rows and
 	// starts at or after that sample. A source with no start time may be like several, and differ from the first.
 	RestoreFrom int64 `json:"restore_from,omitempty"`

@@ -74,6 +74,47 @@ def test_a_copied_profile_keeps_its_length(db, name, noise):
         db.ingest(copy.name, 2 * profile[...], append=True)
 
 
+def test_an_appended_profile_keeps_its_length(cluster, db, name, noise, tmp_path):
+    def folded(samples, start):
+        raw = db.ingest(f"{name}.{samples}", noise(samples), **BAND | {"start": f"2025-01-01T00:00:00.{start}"})
+        return db.dedisperse(raw, 0.01, output="profile", period=1e-3, bins=8, subint=0.01, edges="pad").result
+
+    first, second = folded(160_000, "00"), folded(200_000, "02")  # a sub-integration is lost between them
+    array, file = (db.ingest(f"{name}.{way}", first).name for way in ("array", "file"))
+    db.ingest(array, second, append=True)
+    cluster.run("export", second.ref, "-o", tmp_path / "second.npy")
+    cluster.run("ingest", file, tmp_path / "second.npy", "--append")
+    for joined in array, file:
+        assert_allclose(db[joined].subint_seconds, [0.01, 0.01, 0.01, 0.0025])
+        with pytest.raises(chirpdb.Invalid, match="short sub-integration"):
+            db.ingest(joined, 2 * second[...], append=True)
+
+
+def test_a_copy_keeps_more_gaps_than_a_batch_has_room_for(cluster, db, name, noise, tmp_path):
+    db.ingest(name, noise(1 << 10, 256), freq_mhz=400, bw_mhz=25.6)  # 10 microseconds a sample
+    zapped = [(t * 1e-5, (t + 3) * 1e-5) for t in range(0, 1 << 10, 6)]
+    original = db.dedisperse(name, 0.4, output="filterbank", average=1, zap_time=zapped, edges="pad").result
+    cluster.run("export", original.ref, "-o", tmp_path / "zapped.npy")
+    cluster.run("ingest", f"{name}.file", tmp_path / "zapped.npy")
+    for copy in db[f"{name}.file"], db.ingest(f"{name}.array", original):
+        assert copy.info["gap_count"] > chirpdb.ingest.BATCH_GAPS
+        assert_array_equal(copy[...], original[...])
+        assert_array_equal(copy.weights[...] == 0, original.weights[...] == 0)
+
+
+def test_an_exported_part_of_a_channel_keeps_the_values_in_its_gaps(cluster, db, name, noise, tmp_path):
+    db.ingest(name, noise(1600), **BAND)
+    db.ingest(name, noise(1600, seed=2), append=True, start="2025-01-01T00:00:00.0002")
+    cluster.run("export", name, "--band", "1396:1400", "-o", tmp_path / "part.npy")
+    cluster.run("ingest", f"{name}.part", tmp_path / "part.npy")
+    part = db[f"{name}.part"]
+    assert np.count_nonzero(part.weights[...] == 0) == 400
+    assert_array_equal(part[...], np.load(tmp_path / "part.npy"))
+    # A job on the copy takes those values, as one on the same band of the recording does.
+    on_copy, on_band = db.fft(part).result[...], db.fft(name, band=(1396, 1400)).result[...]
+    assert_allclose(on_copy, on_band, atol=1e-5 * abs(on_band).max())
+
+
 COPIES = {
     "copy": lambda s: s[...].copy(),
     "scaled": lambda s: 2 * s[:32],

@@ -71,6 +71,13 @@ func dadaKeys(m signal.Meta) map[string]string {
 	set("INSTRUMENT", map[int]string{8: "chirpdb", 32: "dspsr"}[m.Coding.Bits])
 	set("STATE", map[bool]string{false: "Nyquist", true: "Analytic"}[m.Coding.Complex])
 	set("NBIT", m.Coding.Bits)
+	// Without these, ingest would judge the coding by the samples' look, and take a beam's NANT for several antennas.
+	if m.Coding.Bits == 8 {
+		set("ENCODING", "TWOSCOMPLEMENT")
+	} else {
+		set("ENDIAN", "LITTLE")
+	}
+	set("BYTES_PER_SECOND", m.Rate*float64(m.Coding.Bytes(int64(m.Streams()))))
 	set("NDIM", m.Coding.Values())
 	set("NPOL", m.NPol)
 	set("NCHAN", m.NChan)

@@ -155,7 +155,7 @@ func dadaMeta(f *fields, o Overrides) signal.Meta {
 		}
 	}
 	if f.has(keyDM) {
-		m.Dedispersed = &signal.Dedispersion{DM: f.number(keyDM), ReferenceMHz: f.number(keyReference), Constant: f.number(keyConstant)}
+		m.Dedispersed = f.dedispersion(m)
 	}
 	return m
 }

@@ -40,10 +40,12 @@ type description struct {
 // meaningKeys are the keys of a header that say what the numbers are.
 var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", signal.SkySignKey, signal.DetectedKey}
 
-func describeNPY(m signal.Meta, lacksWeights bool) (string, error) {
+const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
+
+func describeNPY(m signal.Meta, keepsWeights bool) (string, error) {
 	meaning := maps.Clone(m.Header)
 	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, lacksWeights, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, keepsWeights, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -72,7 +74,7 @@ func (n *npyReader) readDescription(header []byte) error {
 		return n.errorf("the description in the .npy header is damaged (%v); export the signal again", err)
 	}
 	if d.LacksWeights {
-		return n.errorf("this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`")
+		return n.errorf(lacksWeights)
 	}
 	m := n.meta
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
@@ -107,26 +109,67 @@ func (n *npyReader) readGaps() error {
 	if err := json.NewDecoder(io.NewSectionReader(n.file, end, n.input.size-end)).Decode(&n.gaps); err != nil {
 		return n.errorf("the list of gaps after the array is damaged (%v); export the signal again", err)
 	}
+	if needWeights(n.gaps) { // an earlier release's file has no LacksWeights
+		return n.errorf(lacksWeights)
+	}
 	return nil
 }
 
+// mostBatchSamples returns the longest batches that have room for their gaps, or 0 if any have.
+// The Python client's ingest.py has the same rule.
+func mostBatchSamples(gaps []signal.Gap, samples int64) int64 {
+	if len(gaps) <= api.MaxBatchGaps {
+		return 0
+	}
+	var firsts, lasts []int64
+	for _, g := range gaps { // the batches at the ends take those that lie beyond
+		firsts, lasts = append(firsts, min(max(g.From, 0), samples-1)), append(lasts, min(max(g.To-1, 0), samples-1))
+	}
+	slices.Sort(firsts)
+	slices.Sort(lasts)
+	// A batch is too full if over MaxBatchGaps more gaps have begun by its end than had ended before it.
+	fits := func(size int64) bool {
+		for i, first := range firsts[api.MaxBatchGaps:] {
+			if first/size <= lasts[i]/size {
+				return false
+			}
+		}
+		return true
+	}
+	size := int64(1)
+	for fits(2 * size) {
+		size *= 2
+	}
+	return size
+}
+
+// needWeights reports whether some gaps mean nothing without their signal's stored weights.
+func needWeights(gaps []signal.Gap) bool {
+	return slices.ContainsFunc(gaps, func(g signal.Gap) bool { return g.Weighed })
+}
+
 // TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.
-// What they leave out stays as m has it, or else is what a job would have used.
 func TakeDedispersion(m *signal.Meta) error {
 	f := &fields{values: m.Header}
 	if !f.has(keyDM) {
 		return nil
 	}
+	d := f.dedispersion(*m)
+	if f.err != nil {
+		return errs.Invalid.Errorf("%w", f.err)
+	}
+	m.Dedispersed, m.Header = d, maps.Clone(m.Header)
+	maps.DeleteFunc(m.Header, func(key, _ string) bool { return key == keyDM || key == keyReference || key == keyConstant })
+	return nil
+}
+
+// dedispersion reads the keys that record one. What they leave out stays as m has it, or else is what a job would have used.
+func (f *fields) dedispersion(m signal.Meta) *signal.Dedispersion {
 	d := *cmp.Or(m.Dedispersed, &signal.Dedispersion{ReferenceMHz: m.FreqMHz, Constant: recipe.DispersionConstant})
 	for key, value := range map[string]*float64{keyDM: &d.DM, keyReference: &d.ReferenceMHz, keyConstant: &d.Constant} {
 		if f.has(key) {
 			*value = f.number(key)
 		}
 	}
-	if f.err != nil {
-		return errs.Invalid.Errorf("%w", f.err)
-	}
-	m.Dedispersed, m.Header = &d, maps.Clone(m.Header)
-	maps.DeleteFunc(m.Header, func(key, _ string) bool { return key == keyDM || key == keyReference || key == keyConstant })
-	return nil
+	return &d
 }

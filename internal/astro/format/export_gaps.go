@@ -35,7 +35,7 @@ func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
 	if e.filled.gaps, err = weight.GapsOfCopy(ctx, e.whole, e.From, e.To, e.Gaps, e.Weights); err != nil {
 		return err
 	}
-	e.KeepsWeights = e.KeepsWeights || slices.ContainsFunc(e.filled.gaps, func(g signal.Gap) bool { return g.Weighed })
+	e.KeepsWeights = e.KeepsWeights || needWeights(e.filled.gaps)
 	if err := e.write(ctx, w); err != nil {
 		return err
 	}

@@ -86,7 +86,13 @@ func openNPY(r *Recording) (sampleReader, error) {
 	}
 	header := map[string]string{}
 	maps.Copy(header, m.Header) // from an export
-	maps.Copy(header, o.header())
+	for key, value := range o.header() {
+		if value != "" {
+			header[key] = value
+		} else if delete(header, key); key == keyDM {
+			m.Dedispersed = nil
+		}
+	}
 	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding, header
 	if o.Kind != "" && m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
@@ -97,6 +103,7 @@ func openNPY(r *Recording) (sampleReader, error) {
 	if err := n.readGaps(); err != nil {
 		return nil, err
 	}
+	r.MostBatchSamples = mostBatchSamples(n.gaps, n.length)
 	m.Rate = cmp.Or(m.Rate, criticalRate(*m), 1)
 	if m.FreqMHz != 0 && m.Kind != signal.Filterbank && m.Kind != signal.Profile {
 		return n, r.requireBand()

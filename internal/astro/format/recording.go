@@ -29,6 +29,8 @@ type Recording struct {
 	// Fingerprint is the same for the same unchanged and unmoved files, opened in
 	// any order with the same overrides. It is empty for a pipe.
 	Fingerprint string
+	// MostBatchSamples is as in api.IngestRequest.
+	MostBatchSamples int64
 
 	inputs    []*input
 	overrides Overrides

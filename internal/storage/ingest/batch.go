@@ -12,11 +12,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// A batch's record goes in the catalog, and repeats a gap for each piece that it touches.
-const (
-	maxGaps      = 1 << 14
-	maxSplitGaps = 2 * maxGaps
-)
+// A batch's record repeats a gap for each piece that it touches.
+const maxSplitGaps = 2 * api.MaxBatchGaps
 
 // describe checks a batch, and returns it as one piece in the signal's numbering.
 func describe(v *version.Record, b api.Batch) (replica.Piece, error) {
@@ -39,8 +36,8 @@ func describe(v *version.Record, b api.Batch) (replica.Piece, error) {
 
 // pieceOf places a batch that starts at sample from of a source, which starts at sample base of the signal.
 func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, error) {
-	if len(b.Gaps) > maxGaps {
-		return replica.Piece{}, errs.Invalid.Errorf("batch %d has %d gaps, and at most %d can be kept", b.Index, len(b.Gaps), maxGaps)
+	if len(b.Gaps) > api.MaxBatchGaps {
+		return replica.Piece{}, errs.Invalid.Errorf("batch %d has %d gaps, and at most %d can be kept, so the ingest can't be completed: drop %s", b.Index, len(b.Gaps), api.MaxBatchGaps, b.Ref)
 	}
 	p := replica.Piece{Box: v.Range(base+from, base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: v.Ingest.Scan}
 	for _, g := range b.Gaps {

@@ -97,6 +97,19 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 	return cmp.Or(signal.CheckName(r.Name), r.Access().Check())
 }
 
+// checkShortBatches refuses batches that would not start on a byte, or would be too many.
+func checkShortBatches(r api.IngestRequest) error {
+	const shortening, fewBatches = 16, 4096
+	switch most := r.MostBatchSamples; {
+	case most == 0:
+	case most < 0 || most&(most-1) != 0:
+		return errs.Invalid.Errorf("most_batch_samples is %d, but must be a power of two", most)
+	case most < 8 || most < batchSamples(r.Meta)/shortening && (r.Meta.Samples == 0 || r.Meta.Samples/most > fewBatches):
+		return errs.Invalid.Errorf("the samples have over %d gaps within %d samples, too many for an ingest: copy the signal with `chirpdb dump` and `load`", api.MaxBatchGaps, 2*most)
+	}
+	return nil
+}
+
 // checkProcessing refuses a fold or a dedispersion that no job could have made.
 // Dumps are not held to it, since earlier releases stored such signals.
 func checkProcessing(m signal.Meta) error {
@@ -131,7 +144,7 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if err := cmp.Or(checkIngest(r, maxHeaderBytes), format.TakeDedispersion(&r.Meta)); err != nil {
 		return api.Ingest{}, err
 	}
-	if err := checkProcessing(r.Meta); err != nil {
+	if err := cmp.Or(checkProcessing(r.Meta), checkShortBatches(r)); err != nil {
 		return api.Ingest{}, err
 	}
 	if r.Owner != "" && !caller.Owns(r.Owner) {
@@ -201,6 +214,9 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	v.Meta, v.Distribution = r.Meta, r.Distribution
 	v.Samples = 0
 	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Noted: true}
+	if r.MostBatchSamples > 0 {
+		v.Ingest.BatchSamples = min(v.Ingest.BatchSamples, r.MostBatchSamples)
+	}
 	var base *version.Version
 	if h.Latest != 0 {
 		base, err = s.Load(ctx, signal.Ref{Name: r.Name, Version: h.Latest})
@@ -234,11 +250,14 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 			return nil, err
 		}
 	}
-	if base != nil && base.Folded != 0 {
-		if whole := float64(base.Samples) / base.Rate; base.Folded < whole*(1-1e-9) {
+	if base != nil {
+		if whole := float64(base.Samples) / base.Rate; base.Folded != 0 && base.Folded < whole*(1-1e-9) {
 			return nil, errs.Invalid.Errorf("%s ends in a short sub-integration, which nothing can follow: choose another name", base.Ref())
 		}
 		v.Folded = 0
+		if r.Meta.Folded > 0 {
+			v.Folded = float64(v.Ingest.Base)/v.Rate + r.Meta.Folded
+		}
 	}
 	if r.Last != nil && *r.Last != h.Last {
 		return nil, otherLast(h.Last)

@@ -331,7 +331,7 @@ class Client:
         if model is None and whole:
             model = fetched_from
         if model is not None and model.shape == (source.samples, source.nchan, source.npol):
-            if "folded_seconds" in model.info and "bins" in described and not append:
+            if "folded_seconds" in model.info and "bins" in described:
                 described["folded_seconds"] = model.info["folded_seconds"]
             try:
                 source.gaps = gaps_of_copy(model)

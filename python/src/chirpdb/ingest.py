@@ -22,6 +22,8 @@ from .signal import FAR, Signal
 PARALLEL, MEMORY = 12, 256 << 20
 # The array is hashed in chunks of this size, and transposed in tiles that fit a core's cache.
 CHUNK_BYTES, TILE_BYTES = 8 << 20, 512 << 10
+# A node takes no more gaps with one batch.
+BATCH_GAPS = 1 << 14
 
 
 class IngestOptions(TypedDict, total=False):
@@ -77,6 +79,16 @@ class Source:
         low, high = start or -FAR, stop if stop < self.samples else FAR
         clipped = (gap | {"from": max(gap["from"], low), "to": min(gap["to"], high)} for gap in self.gaps)
         return [gap for gap in clipped if gap["from"] < gap["to"]]
+
+    def most_batch_samples(self) -> int:
+        """Return the longest batches that have room for their gaps, which must be too many for one."""
+        ends = np.clip([(gap["from"], gap["to"] - 1) for gap in self.gaps], 0, self.samples - 1)
+        firsts, lasts = np.sort(ends, axis=0).T
+        # A batch is too full if over BATCH_GAPS more gaps have begun by its end than had ended before it.
+        size = 1
+        while (firsts[BATCH_GAPS:] // (2 * size) > lasts[:-BATCH_GAPS] // (2 * size)).all():
+            size *= 2
+        return size
 
     def _convert(self, start: int, stop: int) -> NDArray[Any]:
         try:
@@ -197,6 +209,8 @@ def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
 def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
     """Return the request that stores a source. Equal samples are the same source unless their starts differ."""
     request = _request(name, source, described, options)
+    if len(source.gaps) > BATCH_GAPS:
+        request["most_batch_samples"] = source.most_batch_samples()
     identity = [request["meta"].get(key) for key in ("coding", "nchan", "npol", "start")]
     return request | {"source": source.fingerprint(identity + source.gaps)}
 

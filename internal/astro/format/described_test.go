@@ -1,0 +1,72 @@
+package format
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+func TestAnEarlierReleasesWeightedSpectrumIsRefusedWhenOpened(t *testing.T) {
+	samples := append(make([]byte, 64), npyGaps+`[{"stream":0,"streams":1,"from":2,"to":4,"inherited":true,"weighed":true}]`...)
+	wantRefusal(t, save(t, npyBytes("<c8", "8,", false, samples)), Overrides{}, "`chirpdb dump`")
+}
+
+func TestAnEmptyValueRemovesAKeyOfAnArray(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 32)
+	m := c.meta(signal.Voltage, 16)
+	m.Header["BASIS"] = "Circular"
+	got := readAll(t, []string{export(t, "x.npy", m, 0, 8, c.source)}, Overrides{Header: map[string]string{"basis": "", "OTHER": "", keyDM: ""}}, 8)
+	if len(got.Header) != 0 || got.Dedispersed != nil {
+		t.Errorf("the header is %q, and the dedispersion %+v", got.Header, got.Dedispersed)
+	}
+}
+
+func TestDADAWithOnlyADMTakesAJobsDefaults(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 32)
+	got := readAll(t, save(t, dadaBytes(c.dadaKeys().with(keys{keyDM: "3"}), make([]byte, 64))), Overrides{}, 8)
+	if want := (signal.Dedispersion{DM: 3, ReferenceMHz: got.FreqMHz, Constant: recipe.DispersionConstant}); *got.Dedispersed != want {
+		t.Errorf("got %+v, want %+v", got.Dedispersed, want)
+	}
+}
+
+func TestAnExportedDADALeavesNothingInDoubt(t *testing.T) {
+	const samples = 1 << 14
+	m := randomCodes(1, samples, 1, 1, 2, 8).meta(signal.Voltage, 16)
+	saturated := func(_ context.Context, _ signal.Box, dst []byte) error {
+		random := rand.New(rand.NewPCG(1, 2))
+		for i := range dst {
+			dst[i] = byte(125 + random.IntN(6))
+		}
+		return nil
+	}
+	for _, antennas := range []string{"1", "64"} {
+		m.Header["NANT"] = antennas
+		if got, err := read([]string{export(t, "x.dada", m, 0, samples, saturated)}, Overrides{}, samples); err != nil || got.Header["NANT"] != antennas {
+			t.Errorf("with NANT %s: %v", antennas, err)
+		}
+	}
+}
+
+func TestBatchesAreTheLongestThatHaveRoomForTheirGaps(t *testing.T) {
+	trials(t, 10, func(t *testing.T, r *rand.Rand) {
+		m := signal.Meta{NChan: 1, NPol: 1, Samples: 500 + r.Int64N(500)}
+		gaps := make([]signal.Gap, api.MaxBatchGaps+1+r.IntN(3*api.MaxBatchGaps))
+		for i := range gaps {
+			from := r.Int64N(m.Samples+20) - 10
+			gaps[i] = signal.Gap{Streams: 1, From: from, To: from + 1 + r.Int64N(40)}
+		}
+		fullest := func(size int64) (most int) {
+			for from := int64(0); from < m.Samples; from += size {
+				most = max(most, len(signal.ClipGaps(nil, gaps, m.GapBounds(from, min(from+size, m.Samples)))))
+			}
+			return most
+		}
+		if size := mostBatchSamples(gaps, m.Samples); fullest(size) > api.MaxBatchGaps || fullest(2*size) <= api.MaxBatchGaps {
+			t.Errorf("batches of %d have up to %d gaps, and of twice that %d", size, fullest(size), fullest(2*size))
+		}
+	})
+}
