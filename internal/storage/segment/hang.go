@@ -3,6 +3,7 @@ package segment
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -13,16 +14,43 @@ import (
 const (
 	// trialGap is the time between trial writes.
 	trialGap = 5 * time.Second
-	// writeHangLimit is how long a disk may sync nothing at all, with a trial under way, before it counts as hung.
-	writeHangLimit = 20 * time.Second
+	// stallLimit is how long a disk may sync nothing at all with a trial under way, or end no read with one under way, before it counts as hung.
+	stallLimit = 20 * time.Second
 )
+
+// stall measures how long some count of a disk's work has stood still.
+type stall struct {
+	looked time.Time
+	count  int64
+	waited time.Duration
+}
+
+func (s *stall) note(count int64) {
+	s.waited += min(time.Since(s.looked), disk.HangLimit) // a longer step is a pause of this process
+	if count != s.count {
+		s.waited = 0
+	}
+	s.looked, s.count = monotonic.Now(), count
+}
+
+// reads finds a disk that takes writes, but gives nothing back.
+type reads struct {
+	begun, ended atomic.Int64
+	stall        // used only by overdue
+}
+
+func (r *reads) overdue() bool {
+	ended := r.ended.Load()
+	if r.note(ended); r.begun.Load() == ended {
+		r.waited = 0
+	}
+	return r.waited > stallLimit
+}
 
 // trial is a small synced write. It finds a disk that takes no writes, while the kernel still answers for it from memory.
 type trial struct {
-	ended  chan struct{} // nil if none is under way
-	looked time.Time     // when it began, or was last looked at
-	syncs  int64         // those of the directory that had begun by then
-	waited time.Duration
+	ended chan struct{} // nil if none is under way
+	stall               // of the directory's syncs, since it began
 }
 
 // Probe notices a disk that has vanished, filled, emptied, hung or come back. It reports whether a
@@ -33,7 +61,7 @@ func (s *Segment) Probe() (returned bool) {
 			older.watch(s.marker(), slices.Contains(s.olderDirs(), d))
 		}
 	}
-	if s.trial.overdue(s.names.begun.Load(), s.tryWrite) {
+	if s.trial.overdue(s.names.begun.Load(), s.tryWrite) || s.readsHang() {
 		s.setHung(true)
 		return false
 	}
@@ -58,6 +86,15 @@ func (s *Segment) Probe() (returned bool) {
 	}
 }
 
+// readsHang reports whether reads are overdue, and no older directory is left that could be to blame.
+func (s *Segment) readsHang() bool {
+	overdue := s.reads.overdue()
+	if overdue && s.giveUpBusyOlder() {
+		s.reads.waited, overdue = 0, false
+	}
+	return overdue
+}
+
 // giveUpBusyOlder does without the older directories that an overdue probe may be waiting for. It reports whether there were any.
 func (s *Segment) giveUpBusyOlder() (some bool) {
 	for _, d := range directories(s.disk) {
@@ -77,19 +114,15 @@ func (t *trial) overdue(syncs int64, write func()) bool {
 	}
 	switch {
 	case t.ended == nil && time.Since(t.looked) > trialGap:
-		*t = trial{ended: make(chan struct{}), looked: monotonic.Now(), syncs: syncs}
+		*t = trial{ended: make(chan struct{}), stall: stall{looked: monotonic.Now(), count: syncs}}
 		go func(ended chan struct{}) {
 			defer close(ended)
 			write()
 		}(t.ended)
-	case t.ended != nil && t.waited <= writeHangLimit:
-		t.waited += min(time.Since(t.looked), disk.HangLimit) // a longer step is a pause of this process
-		if syncs != t.syncs {
-			t.waited = 0
-		}
-		t.looked, t.syncs = monotonic.Now(), syncs
+	case t.ended != nil && t.waited <= stallLimit:
+		t.note(syncs)
 	}
-	return t.ended != nil && t.waited > writeHangLimit
+	return t.ended != nil && t.waited > stallLimit
 }
 
 // rewrite writes a small file in place, so that it needs no room.

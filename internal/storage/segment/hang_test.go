@@ -102,31 +102,83 @@ func (d frozenDisk) Patch(name string, size int64, data []byte, at int64) error 
 	return d.Disk.Patch(name, size, data, at)
 }
 
+// failsWithin probes a segment every two seconds, after each, and reports whether it fails.
+func failsWithin(s *segment.Segment, ticks int, each func(tick int)) bool {
+	for tick := range ticks {
+		time.Sleep(2 * time.Second)
+		if each(tick); s.Probe() || s.Status().Failure != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func TestADiskWhoseWritesHangFailsButABusyOneDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &hangingDisk{wake: make(chan struct{})}
 		s := open(frozenDisk{segment.Dir(t.TempDir()), gate})
-		failsWithin := func(ticks int, each func(tick int)) bool {
-			for tick := range ticks {
-				time.Sleep(2 * time.Second)
-				if each(tick); s.Probe() || s.Status().Failure != nil {
-					return true
-				}
-			}
-			return false
-		}
 		gate.hung.Store(true)
-		if failsWithin(30, func(tick int) { _ = write(t, s, segment.Name{Serial: uint64(tick)}, noise(10)) }) {
+		if failsWithin(s, 30, func(tick int) { _ = write(t, s, segment.Name{Serial: uint64(tick)}, noise(10)) }) {
 			t.Fatalf("while it ends other writes, it is %+v", s.Status())
 		}
 		repairing, cancel := s.Awake(t.Context())
 		defer cancel()
-		if !failsWithin(15, func(int) {}) {
+		if !failsWithin(s, 15, func(int) {}) {
 			t.Fatal("it has not failed")
 		}
 		<-repairing.Done()
 		close(gate.wake)
 		if synctest.Wait(); !s.Probe() || !s.Has(segment.Name{}, 10) {
+			t.Errorf("awake, it is %+v", s.Status())
+		}
+	})
+}
+
+// muteDisk blocks the reads of one file.
+type muteDisk struct {
+	segment.Disk
+	mute segment.Name
+	gate *hangingDisk
+}
+
+type muteFile struct {
+	segment.File
+	gate *hangingDisk
+}
+
+func (d muteDisk) Open(name string) (segment.File, error) {
+	f, err := d.Disk.Open(name)
+	if err == nil && name == d.mute.String() {
+		f = muteFile{f, d.gate}
+	}
+	return f, err
+}
+
+func (f muteFile) ReadAt(p []byte, at int64) (int, error) { f.gate.wait(); return f.File.ReadAt(p, at) }
+
+func TestADiskWhoseReadsHangFailsButOneThatEndsOthersDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, mute, sound := &hangingDisk{wake: make(chan struct{})}, segment.Name{Serial: 1}, segment.Name{Serial: 2}
+		s := open(muteDisk{segment.Dir(t.TempDir()), mute, gate})
+		if err := errors.Join(write(t, s, mute, noise(10)), write(t, s, sound, noise(10))); err != nil {
+			t.Fatal(err)
+		}
+		read := func(name segment.Name) error {
+			return s.Read(t.Context(), segment.Interactive, name, 10, []segment.Span{{To: 10}}, io.Discard)
+		}
+		if failsWithin(s, 30, func(int) {}) {
+			t.Fatalf("idle, it is %+v", s.Status())
+		}
+		gate.hung.Store(true)
+		go read(mute) //nolint:errcheck // its caller gives it up
+		if failsWithin(s, 30, func(int) { _ = read(sound) }) {
+			t.Errorf("while it ends other reads, it is %+v", s.Status())
+		}
+		if !failsWithin(s, 15, func(int) {}) {
+			t.Error("it has not failed")
+		}
+		close(gate.wake)
+		if synctest.Wait(); !s.Probe() || read(mute) != nil {
 			t.Errorf("awake, it is %+v", s.Status())
 		}
 	})

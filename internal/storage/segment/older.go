@@ -31,7 +31,7 @@ type olderDir struct {
 }
 
 func newOlderDir(d Disk) *olderDir {
-	o := &olderDir{Disk: d, trial: trial{looked: monotonic.Now()}}
+	o := &olderDir{Disk: d, trial: trial{stall: stall{looked: monotonic.Now()}}}
 	o.awake, o.hang = context.WithCancelCause(context.Background())
 	return o
 }

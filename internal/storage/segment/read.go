@@ -107,6 +107,8 @@ var errChecksum = errors.New("a page does not match its checksum")
 // load reads whole pages, from an offset on, that are sure to be right.
 func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at int64) error {
 	return s.queue.do(ctx, c, func() error {
+		s.reads.begun.Add(1)
+		defer s.reads.ended.Add(1)
 		err := r.verified(data, at)
 		if err != nil && !shortage(err) && r.salvage(data, at) {
 			r.damaged = true

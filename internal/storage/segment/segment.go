@@ -54,6 +54,7 @@ type Segment struct {
 	probing  chan bool
 	probeDue time.Time
 	trial    trial
+	reads    reads
 
 	mending    sync.Map     // the names that mendSoon has in hand
 	unfinished sync.Map     // of path to *claim: the files that are being written
