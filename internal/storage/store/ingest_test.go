@@ -53,7 +53,10 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 	}
 	if stalled { // it was made on another disk too, and the spare copy is left for collection
 		c.commit(version.Release("s1"))
-		c.chores()
+		c.must(c.stores[0].Tidy(c.ctx))
+		for _, s := range c.stores {
+			c.must(s.Collect(c.ctx))
+		}
 	}
 	c.must(c.settledButForNotes())
 }
