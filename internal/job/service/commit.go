@@ -32,7 +32,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}
-	_, err := d.Store.Publish(ctx, r.ID, results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
+	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
 		for i, version := range versions {
 			job.Results[i].Version = version
 		}

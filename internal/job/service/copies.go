@@ -28,10 +28,10 @@ func (r *run) watchCopies() {
 	if r.copying || len(r.reports.lone) == 0 {
 		return
 	}
-	lone := r.reports.takeLone()
+	lone, writer := r.reports.takeLone(), r.record.writer()
 	r.copying = true
 	go func() {
-		copied, err := r.copyPieces(lone)
+		copied, err := r.copyPieces(writer, lone)
 		r.post(func() error {
 			r.copying = false
 			if err == nil {
@@ -44,12 +44,12 @@ func (r *run) watchCopies() {
 }
 
 // copyPieces gives each piece a second copy, and returns the bytes that it moved.
-func (r *run) copyPieces(lone []lonePiece) (copied int64, _ error) {
+func (r *run) copyPieces(writer string, lone []lonePiece) (copied int64, _ error) {
 	pieces := make([]replica.Piece, len(lone))
 	for i := range lone {
 		pieces[i] = lone[i].Piece
 	}
-	pieces, copied, err := r.Store.Files.AddSecondCopies(r.ctx, r.id, pieces)
+	pieces, copied, err := r.Store.Files.AddSecondCopies(r.ctx, writer, pieces)
 	for i, p := range pieces {
 		lone[i].Piece = p
 	}

@@ -74,6 +74,8 @@ type driver struct {
 	problem *worker.Problem
 	// takingOver is set until a driver that is not the job's first has been counted.
 	takingOver bool
+	// littered says that a driver or a worker has been lost, so the disks may have rows of the job's that nobody will use.
+	littered bool
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
@@ -133,6 +135,7 @@ func (s *Service) driverFor(r *record) *driver {
 		d.enter(running)
 	}
 	d.takingOver = r.Epoch > 1 || d.in(running)
+	d.littered = d.takingOver
 	d.tracker.open(r.Job)
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
@@ -240,7 +243,7 @@ func (d *driver) finish(ctx context.Context) {
 			return
 		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled):
 			sleep.For(ctx, min(retryPause+waited/10, longestPause))
-		case r.Run > 0 && r.Run-r.Repeats < maxRuns && (kind == errs.Corrupt || kind == errs.Unavailable && d.progressOutOfReach(ctx, r)):
+		case r.Run > 0 && r.Run-r.Repeats < maxRuns && d.freshStartMayHelp(ctx, err):
 			d.dismiss()
 			d.enter(unplanned)
 			stalled = stall{}
@@ -252,6 +255,13 @@ func (d *driver) finish(ctx context.Context) {
 			sleep.For(ctx, retryPause)
 		}
 	}
+}
+
+// freshStartMayHelp reports whether a job that would otherwise fail with an error may succeed from its beginning.
+func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {
+	kind := errs.From(err).Kind
+	crowdedByItself := errors.Is(err, errs.Overloaded) && d.littered && d.record.Checkpoint == nil // a section's rows are too few for that
+	return crowdedByItself || kind == errs.Corrupt || kind == errs.Unavailable && d.progressOutOfReach(ctx, d.record)
 }
 
 // reread waits for the catalog, and returns the record if the job is still ours.

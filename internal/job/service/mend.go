@@ -77,12 +77,12 @@ func (m *mends) locateAll(listed []replica.Piece) []replica.Piece {
 }
 
 // writeSaved stores a value as a file of a job's.
-func (s *Service) writeSaved(ctx context.Context, id string, value any) (replica.Piece, error) {
+func (s *Service) writeSaved(ctx context.Context, r *record, value any) (replica.Piece, error) {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return replica.Piece{}, err
 	}
-	return s.Store.Files.Write(ctx, segment.Job, replica.NewName(replica.OwnerID(id)), replica.Blob(int64(len(data))), data, replica.Target{})
+	return s.Store.Files.Write(ctx, segment.Job, replica.NewName(replica.OwnerID(r.writer())), replica.Blob(int64(len(data))), data, replica.Target{})
 }
 
 func (s *Service) readSaved(ctx context.Context, file replica.Piece, value any) error {
@@ -227,7 +227,7 @@ func (s *Service) mendSaved(ctx context.Context, r *record, after replica.Copy) 
 			break
 		} else if err == nil {
 			var some bool
-			some, err = s.mendFiles(ctx, r.ID, m, c.files())
+			some, err = s.mendFiles(ctx, r, m, c.files())
 			changed = changed || some
 		}
 		failure = cmp.Or(failure, err)
@@ -239,7 +239,7 @@ func (s *Service) mendSaved(ctx context.Context, r *record, after replica.Copy) 
 }
 
 // mendFiles gives new copies to those of some listed files that need them, and reports whether it entered any in m.
-func (s *Service) mendFiles(ctx context.Context, id string, m *mends, listed []replica.Piece) (bool, error) {
+func (s *Service) mendFiles(ctx context.Context, r *record, m *mends, listed []replica.Piece) (bool, error) {
 	found, err := s.Store.Files.Survey(ctx, m.locateAll(listed), replica.ByName, replica.EveryNode)
 	var short []replica.Piece
 	for i, p := range listed {
@@ -250,7 +250,7 @@ func (s *Service) mendFiles(ctx context.Context, id string, m *mends, listed []r
 	if err != nil || len(short) == 0 {
 		return false, err
 	}
-	secured, err := s.Store.Files.Secure(ctx, segment.Job, replica.OwnerID(id), m.locateAll(short), true)
+	secured, err := s.Store.Files.Secure(ctx, segment.Job, replica.OwnerID(r.writer()), m.locateAll(short), true)
 	for i, p := range secured {
 		m.copies[short[i].Copies[0]] = p.Copies
 	}
@@ -262,7 +262,7 @@ func (s *Service) saveMends(ctx context.Context, r *record, m *mends) error {
 	for listed, copies := range m.copies {
 		all = append(all, mend{listed, copies})
 	}
-	file, err := s.writeSaved(ctx, r.ID, all)
+	file, err := s.writeSaved(ctx, r, all)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -106,12 +107,16 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var ops []catalog.Op
+	if r.Run > 0 {
+		ops = r.abandonFiles()
+	}
 	r.setPlan(choice, d.problem, d.reports)
 	r.nextRun()
-	if err := d.save(ctx, &r); err != nil {
+	if err := d.saveWith(ctx, &r, nil, ops); err != nil {
 		return err
 	}
-	*d.record = r
+	*d.record, d.littered = r, false
 	return nil
 }
 

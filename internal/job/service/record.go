@@ -71,6 +71,8 @@ type record struct {
 	// only an estimate.
 	Run  int         `json:"run"`
 	Plan plan.Choice `json:"plan"`
+	// Writer owns the job's files once it has started afresh, so that the earlier ones could go. Until then its ID does.
+	Writer string `json:"writer,omitempty"`
 	// Section counts those of the run that have ended, and Checkpoint is the last one's.
 	Section    int            `json:"section,omitempty"`
 	Checkpoint *replica.Piece `json:"checkpoint,omitempty"`
@@ -127,9 +129,22 @@ func (r *record) run() worker.Run {
 	return worker.Run{Job: r.ID, Number: r.Run, Section: r.Section}
 }
 
+func (r *record) writer() string { return cmp.Or(r.Writer, r.ID) }
+
+// abandonFiles returns the changes that give up all that the job has stored. They must be saved with a new run.
+func (r *record) abandonFiles() []catalog.Op {
+	release := version.Release(r.writer())
+	r.Writer = r.ID + "/" + rand.Text()
+	return []catalog.Op{release, version.Register(r.Writer)}
+}
+
 // save writes the record if nobody else has.
 func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) error {
-	rev, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), catalog.PutJSON(activePrefix+r.ID, r))
+	return s.saveWith(ctx, r, conds, nil)
+}
+
+func (s *Service) saveWith(ctx context.Context, r *record, conds []catalog.Cond, ops []catalog.Op) error {
+	rev, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), append(ops, catalog.PutJSON(activePrefix+r.ID, r))...)
 	if err == nil {
 		r.rev = rev
 	}
@@ -178,7 +193,7 @@ func (r *record) held() []signal.Ref {
 // abort ends a job without a result.
 func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.JobState, cause error, conds ...catalog.Cond) error {
 	job.State, job.Error, job.Seconds = state, errs.From(cause), s.Clock.Since(r.Submitted).Seconds()
-	ops := append(r.ending(job), version.Release(r.ID))
+	ops := append(r.ending(job), version.Release(r.writer()))
 	if state == api.Cancelled {
 		ops = append(ops, event.Of(ctx, "cancel", event.Job, r.ID, "owner "+r.User))
 	}

@@ -213,7 +213,7 @@ func newCheckpoint(section *flow.Section, reports *reports) *checkpoint {
 
 // saveCheckpoint ends the present section.
 func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
-	file, err := d.writeSaved(ctx, d.id, c)
+	file, err := d.writeSaved(ctx, d.record, c)
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
 	request := worker.Join{
 		Run: record.run(), Epoch: r.epoch, Driver: r.Peers.Self(), IfKnown: ifKnown,
 		Args: record.args(), Inputs: record.Inputs, Method: record.Plan.Method, Shape: record.Plan.Shape, Homes: record.Plan.Homes,
-		Saved: r.work.saved,
+		Saved: r.work.saved, Writer: record.writer(),
 	}
 	r.joining[node] = true
 	r.enlist.Store(node, true)
@@ -156,6 +156,7 @@ func (r *run) lost(node int, err error) error {
 func (r *run) drop(node int, cause error) {
 	if r.schedule.Has(node) {
 		slog.Warn("a job lost a worker", "job", r.id, "worker", node, "cause", cause)
+		r.littered = true
 	}
 	r.dropped[node] = true
 	for _, a := range r.schedule.Drop(node) {

@@ -44,6 +44,8 @@ type Join struct {
 	Method string        `json:"method"`
 	Shape  flow.Shape    `json:"shape"`
 	Homes  []int         `json:"homes,omitempty"` // see Problem
+	// Writer owns the files that the run stores.
+	Writer string `json:"writer"`
 	// Saved has the files of earlier sections that this one reads, in order.
 	Saved []replica.Piece `json:"saved,omitempty"`
 }

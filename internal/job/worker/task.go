@@ -116,7 +116,7 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ e
 // Stream implements flow.Env.
 func (t *task) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
 	size := packed.BoxBytes(box)
-	w, err := t.worker.Store.Files.StreamPiece(ctx, t.run.Job, box, size, t.hints())
+	w, err := t.worker.Store.Files.StreamPiece(ctx, t.run.writer, box, size, t.hints())
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (t *task) callDriver(ctx context.Context, path string, in, out any) error {
 // Store implements flow.Env.
 func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
 	return t.store(ctx, result, box, int64(len(data)), func() (replica.Piece, error) {
-		return t.worker.Store.Files.WritePiece(ctx, t.run.Job, box, data, t.hints())
+		return t.worker.Store.Files.WritePiece(ctx, t.run.writer, box, data, t.hints())
 	})
 }
 

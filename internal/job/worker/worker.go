@@ -63,6 +63,7 @@ type Worker struct {
 
 type run struct {
 	Run
+	writer    string       // see Join
 	whole     flow.Program // of all the job's sections
 	problem   *Problem
 	program   flow.Program
@@ -182,7 +183,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		saved = newSavedFiles(w.Store.Files, j.Saved)
 		work.Section.Read = saved.reader()
 	}
-	r := &run{Run: j.Run, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}
+	r := &run{Run: j.Run, writer: j.Writer, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()

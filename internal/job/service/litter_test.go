@@ -1,0 +1,44 @@
+package service
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+// A worker stores some rows and restarts, so nobody knows of them. The disks are then full for as long as they have any of that run's.
+func TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, smallMemory)
+	var restarted atomic.Bool
+	c.on("/run", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		var order worker.Order
+		_ = json.Unmarshal(body, &order)
+		if c.filesOf(order.Run.Job) > 0 && !restarted.Swap(true) {
+			c.disksFull.Store(true)
+			httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	})
+	job := c.submit(c.request())
+	for ; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), job.ID, 100*time.Millisecond) {
+		if c.disksFull.Load() && c.filesOf(job.ID) == 0 {
+			c.disksFull.Store(false)
+		}
+	}
+	if !restarted.Load() {
+		t.Fatal("every task began before any had stored its rows")
+	}
+	c.verify(0, job)
+}
