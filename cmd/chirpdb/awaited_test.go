@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,7 +38,35 @@ func TestARestoreOfSevenNodesWaitsForTheSeventh(t *testing.T) {
 	s.read("x")
 }
 
-// A node calls only those with seats, so one that restores may never hear from it.
+// Only the cluster's directory knows of the removal: the backup and the nodes' settings are older.
+func TestARestoreDoesNotWaitForANodeThatWasRemovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.run(true, "cluster", "remove", "3")
+	s.run(true, "cluster", "stop")
+	for node := range s.Nodes {
+		succeed(t, os.RemoveAll(filepath.Join(s.NodeDir(node), "catalog")))
+	}
+	s.run(true, "catalog", "restore", "backup.gz", "--dir", s.NodeDir(0), "--users", "*", "--accept-loss")
+	s.run(true, "cluster", "start")
+}
+
+// Node 7 is newer than the backup and than node 6's settings. Neither has a seat, so it never calls node 6.
+func TestARestoreOnANodeWithNoSeatFindsAnotherThroughTheSeats(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 7)
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.run(true, "cluster", "add")
+	s.reopen()
+	s.loseEveryLog()
+	execute(t, clustertest.Binary(t), "catalog", "restore", filepath.Join(s.dir, "backup.gz"), "--dir", s.NodeDir(6), "--cluster=",
+		"--users", "*", "--accept-loss", "--last-node", "7")
+	s.Restart()
+	s.run(true, "list", "--via", "7")
+}
+
+// A node calls only those with seats, and they may all have been given up.
 func TestARestoreTakesTheAddressOfAMovedNodeFromTheClustersDirectory(t *testing.T) {
 	whole, err := config.Init(t.TempDir(), []string{"a", "b", "c"}, 1, nil)
 	succeed(t, err)

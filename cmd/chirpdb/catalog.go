@@ -172,7 +172,7 @@ func clusterOf(dir *config.NodeDir) *config.Cluster {
 	return nil
 }
 
-// consultCluster tells a node's settings and a request of the later nodes, addresses and certificates in the cluster's directory.
+// consultCluster tells a node's settings and a request of the later nodes, addresses, certificates and removals in the cluster's directory.
 func consultCluster(whole *config.Cluster, dir *config.NodeDir, req *host.RestoreRequest) {
 	for id, n := range dir.Nodes {
 		if later := whole.Nodes[id]; later.Generation > n.Generation && id != dir.ID {
@@ -180,7 +180,7 @@ func consultCluster(whole *config.Cluster, dir *config.NodeDir, req *host.Restor
 		}
 	}
 	dir.Nodes = append(dir.Nodes, whole.Nodes[len(dir.Nodes):]...)
-	req.LastNode, req.Issued = max(req.LastNode, len(dir.Nodes)-1), whole.Issued()
+	req.LastNode, req.Issued, req.Removed = max(req.LastNode, len(dir.Nodes)-1), whole.Issued(), whole.Removals()
 }
 
 // warnUnlessNoted tells the cluster's directory which certificates a restore withdraws. The restore stands even if that fails.

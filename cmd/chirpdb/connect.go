@@ -111,8 +111,8 @@ func exclusively(ctx context.Context, dir *config.Cluster, c *client.Client, cha
 	if err != nil {
 		return err
 	}
-	noted, err := dir.NoteCertificates(ctx, nodes)
-	if err == nil && (dir.Adopt(nodes) || noted) {
+	err = dir.NoteCertificates(ctx, nodes)
+	if err == nil && (dir.Adopt(nodes) || dir.UsersAreBehind()) {
 		err = dir.Save()
 	}
 	if err != nil {

@@ -56,6 +56,17 @@ func TestANodeIsReplacedBetweenARestoreAndTheStart(t *testing.T) {
 	s.run(true, "list", "--via", "3")
 }
 
+func TestReplacingANodeOfAStoppedLocalClusterLeavesItForTheStart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.loseEveryLog()
+	s.run(true, "catalog", "restore", "backup.gz", "--users", "*", "--accept-loss", "--without", "3")
+	s.run(true, "cluster", "replace", "3")
+	s.run(true, "cluster", "start")
+	s.run(true, "list", "--via", "3")
+}
+
 func TestANodeIsReplacedBeforeTheStartOfARestoreThatWasNotShownTheDirectory(t *testing.T) {
 	t.Parallel()
 	s, refusal := replaceBeforeTheStart(t, false)

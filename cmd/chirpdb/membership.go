@@ -143,7 +143,18 @@ func replaceWithoutCatalog(ctx context.Context, dir *config.Cluster, node, host 
 		return fmt.Errorf("%w (%v)", err, cause) //nolint:errorlint // its kind is not this error's
 	}
 	fmt.Fprintf(os.Stderr, "The catalog is out of reach, so node %d's old credential is withdrawn only once the new machine has joined.\n", n.ID)
+	if dir.Local != nil && !anyRuns(dir) { // it could not serve alone
+		fmt.Fprintln(os.Stderr, "No node is running: `chirpdb cluster start` starts this one with the others.")
+		return reportPlaces(dir, dir.Nodes[n.ID])
+	}
 	return launch(ctx, dir, n.ID)
+}
+
+func anyRuns(dir *config.Cluster) bool {
+	return slices.ContainsFunc(dir.Members(), func(n config.Node) bool {
+		pid, err := dir.PID(n.ID)
+		return pid != 0 || err != nil
+	})
 }
 
 func drainCommand() *cobra.Command {
@@ -210,7 +221,7 @@ func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args
 			return err
 		}
 	}
-	dir.Nodes[n.ID].Removed = true
+	dir.Nodes[n.ID].Removed, dir.Nodes[n.ID].RemovedAt = true, time.Now().UTC()
 	if err := dir.Save(); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -13,11 +14,30 @@ import (
 // pgx has only ca.pem to go by.
 func TestAnOldCopyOfTheDirectoryHandsOutAFileThatExcludesAReplacedMachine(t *testing.T) {
 	t.Parallel()
+	checkOldCopyExcludesAReplacedMachine(t, func(string) {})
+}
+
+// An unreadable file stops a command where a crash might: the directory has learnt of the replacement, and no user has.
+func TestTheNextCommandFinishesRewritingUsersFiles(t *testing.T) {
+	t.Parallel()
+	checkOldCopyExcludesAReplacedMachine(t, func(old string) {
+		obstacle := filepath.Join(old, "users", "aaron")
+		succeed(t, os.MkdirAll(filepath.Join(obstacle, "client.json"), 0o700))
+		if out, err := exec.Command(clustertest.Binary(t), "user", "add", "ann", "--dir", old, "--cluster", old).CombinedOutput(); err == nil {
+			t.Fatalf("the command was not cut short: %s", out)
+		}
+		succeed(t, os.RemoveAll(obstacle))
+	})
+}
+
+// checkOldCopyExcludesAReplacedMachine replaces a node, calls meanwhile, and then adds a user from an old copy of the cluster's directory.
+func checkOldCopyExcludesAReplacedMachine(t *testing.T, meanwhile func(old string)) {
 	s, old := newSite(t, 3), t.TempDir()
 	execute(t, "cp", "-R", filepath.Join(s.Dir, "cluster.json"), filepath.Join(s.Dir, "authority"), filepath.Join(s.Dir, "users"), old)
 	replaced := s.copySettings(2)
 	s.Kill(2)
 	s.run(true, "cluster", "replace", "2")
+	meanwhile(old)
 	execute(t, clustertest.Binary(t), "user", "add", "ann", "--dir", old, "--cluster", old)
 	for _, user := range []string{"admin", "ann"} {
 		ca, err := os.ReadFile(filepath.Join(old, "users", user, "ca.pem"))

@@ -11,8 +11,10 @@
 - **Why it was not chosen at first.** Users' `ca.pem` listed each withdrawn generation. A certificate's name now has a label for each bit of its generation, so at most 31 domains exclude all that are earlier.
   A dated generation also shows that the node has given up its first name, so pgx refuses a machine that was given up even before it is replaced.
 - **Cost.** A node that was given up has a generation of tens of millions. About 1.5 kB of `ca.pem` for each.
-- **Limit.** An order that was given under a slow clock, which was put right before the start, looks like an old order. It withdraws the first million generations, and may miss a machine that followed an earlier restore.
+- **A slow clock that is put right before the start** makes an order look old, so it missed a machine that followed an earlier restore. An order that was not shown the cluster's directory is now dated by the start.
+  One that was keeps its date, since a node may have been replaced on the strength of it, and the directory has that machine's generation. `TestAnOrderThatTheDirectoryWasNotToldOfIsDatedByTheStart` shows the first.
+- **Still open: such a clock, and an old copy of the directory.** Withdrawals are a threshold, so no later date can spare a replacement that was made before the start. `TestAnOrderFromASlowClockAndAnOldDirectoryWithdrawsEveryCertificate` is expected to fail.
 - **Tests.** `TestGivingUpANodeWithdrawsTheMachinesThatReplacedIt`, `TestANumberThatIsGivenAgainHasANewCertificate`, `TestGivingUpANodeWithdrawsAMachineManyGenerationsOn`, `TestGivingUpANodeAgainWithdrawsTheMachineThatReplacedIt`,
   `TestARestoreWithdrawsCertificatesByItsDateUnlessItsClockIsWrong`, `TestAFewExclusionsCoverEveryEarlierGeneration`.
-- **Tests that changed.** `TestARestorePrefersALaterBackupAndGivesUpNodes` expects the order's date where it expected 16.
+- **Tests that changed.** `TestARestorePrefersALaterBackupAndGivesUpNodes` expects the order's date where it expected 16, and so gives the order the directory's generations.
   `TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator` has a generation that is ahead of the clock, so that the backup still decides.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -191,6 +192,17 @@ func (c *Cluster) Issued() map[int]int {
 	return issued
 }
 
+// Removals returns the RemovedAt of each node that has been removed.
+func (c *Cluster) Removals() map[int]time.Time {
+	removals := map[int]time.Time{}
+	for _, n := range c.Nodes {
+		if n.Removed {
+			removals[n.ID] = n.RemovedAt
+		}
+	}
+	return removals
+}
+
 // AddNode has register enter one more node in the catalog, and makes its
 // directory. A local cluster needs no host. Call Adopt first, and FinishAdding
 // at the end: until then, adding the same host again takes up the same node.
@@ -297,7 +309,7 @@ func (c *Cluster) NoteGivenUp(ctx context.Context, goodFrom trust.Withdrawn) err
 func (c *Cluster) remake(node, generation int) error {
 	// The generation is saved before its certificate exists, so that no other is given it.
 	c.Nodes[node].Remade = generation
-	if err := writeSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
+	if err := c.saveAheadOfUsers(); err != nil {
 		return err
 	}
 	remade := *c
@@ -345,10 +357,18 @@ func (c *Cluster) settle(n Node, register func(Node) error) error {
 
 // Save writes the settings, and the nodes' addresses into users' directories.
 func (c *Cluster) Save() error {
-	if err := writeSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
+	if err := c.saveAheadOfUsers(); err != nil {
 		return err
 	}
 	return c.tellUsers()
+}
+
+// saveAheadOfUsers writes settings that tellUsers must then pass on.
+func (c *Cluster) saveAheadOfUsers() error {
+	if err := c.markUsersBehind(); err != nil {
+		return err
+	}
+	return writeSettings(filepath.Join(c.Dir, clusterFile), c)
 }
 
 func authorityFiles(nodes, users *trust.Authority) map[string]*[]byte {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,14 +21,13 @@ func (c *Cluster) presentedPath(node int) string {
 	return filepath.Join(c.Dir, "authority", fmt.Sprintf("presented-%d.pem", node))
 }
 
-// NoteCertificates keeps the certificate of each replaced node that is up, and reports whether any is new, in which case call Save.
+// NoteCertificates keeps the certificate of each replaced node that is up. Call Save if UsersAreBehind.
 // Users' ca.pem is made with their help, since another copy of this directory, or an earlier release, may have issued them.
-func (c *Cluster) NoteCertificates(ctx context.Context, catalog []api.Node) (changed bool, err error) {
+func (c *Cluster) NoteCertificates(ctx context.Context, catalog []api.Node) error {
 	id, err := c.probeIdentity()
 	if err != nil {
-		return false, err
+		return err
 	}
-	var noted atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(256)
 	for _, n := range catalog {
@@ -44,12 +42,13 @@ func (c *Cluster) NoteCertificates(ctx context.Context, catalog []api.Node) (cha
 			if trust.GenerationOf(cert) != n.Generation {
 				return nil // the next command asks again
 			}
-			noted.Store(true)
+			if err := c.markUsersBehind(); err != nil {
+				return err
+			}
 			return disk.WriteFile(c.presentedPath(n.ID), cert)
 		})
 	}
-	err = group.Wait()
-	return noted.Load(), err
+	return group.Wait()
 }
 
 // presented returns the certificate that a node shows, in PEM, or nil if it does not answer.

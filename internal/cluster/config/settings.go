@@ -6,6 +6,7 @@
 //	nodes/N/       all that node N needs, to be copied to its machine
 //	users/NAME/    all that a user needs, to be handed to them
 //	drafts/        credentials that an interrupted command was making
+//	users-behind   marks a change that an interrupted command has not passed on to users/
 package config
 
 import (
@@ -17,6 +18,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -98,6 +100,8 @@ type Node struct {
 	Address  Address `json:"address"`
 	Segments []int   `json:"segments"`
 	Removed  bool    `json:"removed,omitempty"`
+	// RemovedAt is when this directory last saw its removal through. It is zero if that was another copy, or an earlier release.
+	RemovedAt time.Time `json:"removed_at,omitzero"`
 	// Generation rises each time it is replaced or given up. Certificates of earlier ones are refused.
 	Generation int `json:"generation,omitempty"`
 	// Remade is the generation of its last directory that was made while the catalog was down. Users refuse earlier

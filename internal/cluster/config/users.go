@@ -139,6 +139,19 @@ func newVerifier(user, password string) (api.Verifier, error) {
 	return api.Verifier{Salt: []byte(salt), Iterations: scramIterations, StoredKey: keys.StoredKey, ServerKey: keys.ServerKey}, err
 }
 
+// behindFile is there from before a change that users' directories must follow, until they all have.
+const behindFile = "users-behind"
+
+func (c *Cluster) markUsersBehind() error {
+	return disk.WriteFile(filepath.Join(c.Dir, behindFile), nil)
+}
+
+// UsersAreBehind reports whether a change has yet to reach users' directories, as after a crash. Save brings them up to date.
+func (c *Cluster) UsersAreBehind() bool {
+	_, err := os.Stat(filepath.Join(c.Dir, behindFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // tellUsers writes the present addresses and withdrawals into every user's directory.
 func (c *Cluster) tellUsers() error {
 	users, err := os.ReadDir(filepath.Join(c.Dir, "users"))
@@ -165,7 +178,7 @@ func (c *Cluster) tellUsers() error {
 			return err
 		}
 	}
-	return nil
+	return os.RemoveAll(filepath.Join(c.Dir, behindFile))
 }
 
 // certForUsers returns the certificate by which users know the nodes, and by which SQL clients refuse withdrawn ones.

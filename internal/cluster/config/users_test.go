@@ -144,7 +144,7 @@ func TestAnOldCopyOfTheDirectoryExcludesAReplacedNodeThatIsDown(t *testing.T) {
 	must(0, c.ReplaceNode(0, "", func(config.Node) error { return nil }))
 
 	copied, catalog := must(config.Open(old)), []api.Node{{Address: string(c.Nodes[0].Address), Segments: c.Nodes[0].Segments, Generation: 1}}
-	must(copied.NoteCertificates(t.Context(), catalog))
+	must(0, copied.NoteCertificates(t.Context(), catalog))
 	copied.Adopt(catalog)
 	must(0, copied.Save())
 	ca := filepath.Join(copied.UserDir(config.Admin), "ca.pem")

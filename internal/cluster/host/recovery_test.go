@@ -226,7 +226,7 @@ func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	forget()
 	check(errors.Join(os.RemoveAll(c.segment(1, 0)), os.RemoveAll(c.segment(3, 0))))
 	least := trust.GenerationAt(time.Now())
-	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{2}}))
+	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{2}, Issued: map[int]int{2: 0}}))
 	most := trust.GenerationAt(time.Now())
 	c.start(0, 1)
 	c.verify()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -44,6 +45,8 @@ type RestoreRequest struct {
 	Without []int
 	// Issued has the generation of each node's newest certificate, if the cluster's directory is at hand.
 	Issued map[int]int
+	// Removed has the nodes that the cluster's directory knows to be removed, each with the time if it has that.
+	Removed map[int]time.Time
 	// LastNode is the highest number that a node has had, or 0 if the administrator has not said.
 	LastNode int
 	// Joined says that the node has run with its present settings, and so has noted the nodes added since.
@@ -65,7 +68,7 @@ type reached struct {
 // Restore leaves a backup on a stopped node, and with AcceptLoss the leave to use it. That is used only
 // if the catalog cannot recover from logs as late as the backup. Nothing changes unless the whole request is sound.
 func Restore(cfg Config, cluster string, req RestoreRequest) (info LeftRestore, err error) {
-	order := recovery.Restore{Users: req.Users, Without: map[int]int{}, Ordered: monotonic.Now()}
+	order := recovery.Restore{Users: req.Users, Without: map[int]int{}, Removed: req.Removed, Ordered: monotonic.Now(), Untold: req.Issued == nil}
 	if err := disk.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return info, err
 	}

@@ -136,10 +136,14 @@ type Restore struct {
 	Without map[int]int `json:"without,omitempty"`
 	// Ordered is when the leave was given, by its node's clock. An order from an earlier release has none.
 	Ordered time.Time `json:"ordered,omitzero"`
+	// Untold is set if the cluster's directory was not at hand. No certificate then counts on Ordered, and so the start dates the order.
+	Untold bool `json:"untold,omitempty"`
 	// Revision is that of the backup, or 0 if there is none.
 	Revision int64 `json:"revision,omitempty"`
 	// Seats lists every node that is not known to be removed, in order. Any may have had a seat.
 	Seats []Seat `json:"seats,omitempty"`
+	// Removed has nodes that are said to have been removed, each with the time or else zero. They are still called.
+	Removed map[int]time.Time `json:"removed,omitempty"`
 	// Users names the accounts to keep.
 	Users []string `json:"users"`
 	// Admins has the backup's records of the administrators among them, by key, for a log that has none of those.
@@ -156,6 +160,15 @@ func (r Restore) GoodFrom() trust.Withdrawn {
 		}
 	}
 	return good
+}
+
+// stillRemoved reports whether a node has been removed since the last restore that the backup or a roster shows.
+// Any restore may have put it back in use, and it may then have taken a seat.
+func (r Restore) stillRemoved(node int, roster Roster) bool {
+	// A restore leaps to the time in microseconds, in both its incarnation and its revisions. Without one, no revision gets this far.
+	const beforeAnyRestore = 1 << 40
+	at, ok := r.Removed[node]
+	return ok && max(at.UnixMicro(), beforeAnyRestore) > max(r.Revision, int64(roster.Restored))
 }
 
 func (r Restore) givesUp(node int) bool { return r.Without[node] > 0 }

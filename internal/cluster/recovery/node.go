@@ -64,6 +64,8 @@ type Node struct {
 		sync.Mutex
 		roster Roster
 		moved  map[int]Addrs
+		// callers has the nodes that have greeted this process.
+		callers map[int]Seat
 		// overruled is a roster that the node had, and that the catalog has shown to be false.
 		overruled Roster
 		// backups has each node's Greeting.Backup, until the catalog runs.
@@ -104,6 +106,7 @@ func New(cfg Config) *Node {
 	n.mu.roster, n.mu.moved = cfg.Roster, map[int]Addrs{cfg.Self.Node: cfg.Self.Addrs}
 	maps.Insert(n.mu.moved, maps.All(cfg.Moved))
 	n.mu.backups = map[int]int64{cfg.Self.Node: cfg.Backup}
+	n.mu.callers = map[int]Seat{}
 	n.mu.unused = newID(cfg.Self.Node)
 	return n
 }

@@ -108,9 +108,12 @@ func (a answers) now() time.Time {
 }
 
 // dated returns a restore that one node has, with the present time for its date if that node's clock is wrong, or was.
+// An order from a slow clock that has been put right looks like an old one, so an old date is kept only if something counts on it.
 func (a answers) dated(r Restore, node int) *Restore {
 	const tolerance = time.Minute
 	if own := a[node].Clock; !r.Ordered.IsZero() && (a.now().Sub(own).Abs() > tolerance || r.Ordered.Sub(own) > tolerance) {
+		r.Ordered = a.now()
+	} else if r.Untold && r.Ordered.Before(a.now()) {
 		r.Ordered = a.now()
 	}
 	return &r
@@ -175,7 +178,7 @@ func (a answers) sufficeToConvert(r Roster) error {
 // for a recovery nothing shows that a roster is the last: it may be from a disk that missed the move.
 func (a answers) sufficeToRestore(r Roster, restore Restore) error {
 	seats := slices.DeleteFunc(slices.Concat(r.All(), restore.Seats), func(s Seat) bool {
-		return restore.givesUp(s.Node) || r.Withdrawn[s.Node] == trust.Forever
+		return restore.givesUp(s.Node) || restore.stillRemoved(s.Node, r) || r.Withdrawn[s.Node] == trust.Forever
 	})
 	if _, missing := a.split(seats, anyStatus); missing != nil {
 		slices.Sort(missing)

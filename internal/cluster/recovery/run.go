@@ -15,6 +15,8 @@ type loop struct {
 	// restoring is set if the node has been left a backup or a restore.
 	restoring bool
 	restore   *Restore
+	// unreached lists the restore's nodes that did not answer the last poll.
+	unreached []int
 	// older is the end of a log that proved to lack the revision olderThan, which a backup has.
 	older     Position
 	olderThan int64
@@ -135,7 +137,25 @@ func (l *loop) poll(ctx context.Context, enough func(Status) bool) answers {
 		nodes = slices.Concat(nodes, l.cfg.Others, nodesOf(l.restore.Seats))
 	}
 	slices.Sort(nodes)
-	return gather(slices.Compact(nodes), enough, func(node int) (Status, error) { return l.Call(ctx, node) })
+	seeks := l.unreached
+	got := gather(slices.Compact(nodes), enough, func(node int) (Status, error) { return l.ask(ctx, node, seeks) })
+	if l.restore != nil && !got.any(enough) {
+		l.seek(got)
+	}
+	return got
+}
+
+// seek takes from a poll's answers the addresses of the restore's nodes that gave none.
+// A node greets only those with seats, so one that restores without a seat has no other way to find an added or moved node.
+func (l *loop) seek(got answers) {
+	_, l.unreached = got.split(l.restore.Seats, anyStatus)
+	for _, s := range got {
+		for _, seat := range s.Sought {
+			if slices.Contains(l.unreached, seat.Node) {
+				l.learn(seat, Roster{}, Roster.Before)
+			}
+		}
+	}
 }
 
 // gather calls the nodes at once, and returns when all have answered or failed, or one answer is enough.

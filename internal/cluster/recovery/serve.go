@@ -18,6 +18,8 @@ type Greeting struct {
 	Roster Roster `json:"roster"`
 	// Backup is the revision of a backup that has been left on the node since the catalog last ran, or 0.
 	Backup int64 `json:"backup,omitempty"`
+	// Seeks lists the nodes that the caller's restore could not reach.
+	Seeks []int `json:"seeks,omitempty"`
 }
 
 // Status is a node's answer to a greeting, or its promise. Stored.Log is exact only in a promise.
@@ -29,6 +31,8 @@ type Status struct {
 	// Reached is the latest Backup that the node has heard of.
 	Reached int64     `json:"reached,omitempty"`
 	Clock   time.Time `json:"clock,omitzero"`
+	// Sought has those of the greeting's Seeks that have greeted this process, each with the address that it gave.
+	Sought []Seat `json:"sought,omitempty"`
 	// Coordinating is set while the node leads a recovery.
 	Coordinating bool `json:"coordinating,omitempty"`
 	// Unfit is set if it has lately failed to found an incarnation.
@@ -42,13 +46,18 @@ type Status struct {
 	Leaderless time.Duration `json:"leaderless,omitempty"`
 }
 
+// greeting is called with mu held.
+func (n *Node) greeting() Greeting {
+	return Greeting{From: n.cfg.Self, Roster: n.mu.roster, Backup: n.mu.backups[n.cfg.Self.Node]}
+}
+
 func (n *Node) status() (Status, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !n.mu.ready {
 		return Status{}, n.notReady()
 	}
-	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster, n.mu.backups[n.cfg.Self.Node]}, Stored: n.mu.stored, Coordinating: n.mu.coordinating, Clock: monotonic.Now()}
+	s := Status{Greeting: n.greeting(), Stored: n.mu.stored, Coordinating: n.mu.coordinating, Clock: monotonic.Now()}
 	s.Reached = slices.Max(slices.Collect(maps.Values(n.mu.backups)))
 	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
@@ -76,13 +85,26 @@ func (n *Node) status() (Status, error) {
 // Greet answers a greeting, without touching the member's disk.
 func (n *Node) Greet(_ context.Context, in Greeting) (Status, error) {
 	n.hear(in)
-	return n.status()
+	s, err := n.status()
+	n.locked(func() {
+		n.mu.callers[in.From.Node] = in.From
+		for _, node := range in.Seeks {
+			if caller, ok := n.mu.callers[node]; ok {
+				s.Sought = append(s.Sought, caller)
+			}
+		}
+	})
+	return s, err
 }
 
 // Call greets another node.
-func (n *Node) Call(ctx context.Context, node int) (Status, error) {
+func (n *Node) Call(ctx context.Context, node int) (Status, error) { return n.ask(ctx, node, nil) }
+
+// ask greets another node, and asks where some others are.
+func (n *Node) ask(ctx context.Context, node int, seeks []int) (Status, error) {
 	var own Greeting
-	n.locked(func() { own = Greeting{n.cfg.Self, n.mu.roster, n.mu.backups[n.cfg.Self.Node]} })
+	n.locked(func() { own = n.greeting() })
+	own.Seeks = seeks
 	s, err := n.cfg.Network.Greet(ctx, node, own)
 	if err == nil {
 		n.hear(s.Greeting)

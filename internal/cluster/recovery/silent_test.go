@@ -61,3 +61,26 @@ func TestARestoreUsesTheLogOfANodeThatNoRosterNames(t *testing.T) {
 		})
 	})
 }
+
+func TestARestoreWaitsForARemovedNodeOnlyIfAnEarlierOneMayHavePutItBack(t *testing.T) {
+	removed := time.Date(2026, time.June, 1, 0, 0, 0, 0, time.UTC)
+	before, after := removed.Add(-time.Hour).UnixMicro(), removed.Add(time.Hour).UnixMicro()
+	for name, test := range map[string]struct {
+		removed          time.Time
+		backup, restored int64
+		waits            bool
+	}{
+		"no restore":                   {removed, 1e6, 0, false},
+		"a restore before the removal": {removed, before + 1e6, before, false},
+		"a later one in the roster":    {removed, 1e6, after, true},
+		"a later one in the backup":    {removed, after + 1e6, 0, true},
+		"no date, and no restore":      {time.Time{}, 1e6, 0, false},
+		"no date, and a restore":       {time.Time{}, 1e6, before, true},
+	} {
+		r := Roster{Seats: seats(upTo(4)...), Restored: uint64(test.restored)}
+		restore := Restore{Seats: r.Seats, Revision: test.backup, Removed: map[int]time.Time{3: test.removed}}
+		if err := (answers{0: {}, 1: {}, 2: {}}).sufficeToRestore(r, restore); (err != nil) != test.waits {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
