@@ -6,7 +6,7 @@
 A stop of 3 s ends every node's session, so a drop loses its claim and is rightly refused. One of 0.5 s has a write made on a second disk too, and the spare copy rightly waits for collection. SIGSTOP reproduced both.
 
 **Fix.** The system is unchanged. The catalog of `membertest` grants leases of 20 s, since its nodes end their sessions themselves and none is ever cut off from it. Sessions that run out are tested in `catalog`, `member`, the simulation and the fault harness.
-The test of layouts collects before it counts files, but only if a node reports a write that stalled. Both passed 51 runs with a stop of 4.5 s at different moments.
+The test of layouts does the chores before it counts files, but only if a node reports a write that stalled, and once it has found two copies of everything. Collection alone left the spare, which has a listed name. Both passed 51 runs with a stop of 4.5 s at different moments.
 
 **Not shown.** At a load of 90, `TestFromEightNodesToTenLittleMoreThanTheLeastMoves` once moved more in its second rebalance. Sessions that ran out would explain that, but a stop did not reproduce it.
 

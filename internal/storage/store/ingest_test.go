@@ -51,12 +51,10 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 		}
 		c.refused(errs.Invalid, snap.Read(c.ctx, snap.Range(0, snap.Samples+1), nil))
 	}
-	if stalled { // it was made on another disk too, and the spare copy is left for collection
+	if stalled { // it was made on another disk too, and the spare copy is left for a repair to delete
+		c.must(second(c.safe())) // before a repair could make it so
 		c.commit(version.Release("s1"))
-		c.must(c.stores[0].Tidy(c.ctx))
-		for _, s := range c.stores {
-			c.must(s.Collect(c.ctx))
-		}
+		c.chores()
 	}
 	c.must(c.settledButForNotes())
 }
