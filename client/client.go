@@ -57,6 +57,7 @@ type Client struct {
 	credential *config.Credential
 	only       []int
 	peers      *vettedPeers
+	reads      *pace
 	addresses  atomic.Pointer[[]string]  // by node; "" for one that was removed
 	home       atomic.Int64              // the node to try first
 	refreshed  atomic.Pointer[time.Time] // when addresses was last asked for
@@ -91,6 +92,7 @@ func OpenOver(dial func(ctx context.Context, hostPort string) (net.Conn, error),
 	c.home.Store(int64(nodes[rand.IntN(len(nodes))]))
 	c.peers = newVettedPeers(credential, func() []string { return *c.addresses.Load() })
 	c.peers.Over(dial)
+	c.reads = newPace(c)
 	return c, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // Progress is told how many bytes of samples are done, and of how many. It may be nil.
@@ -70,10 +70,10 @@ func (c *Client) Dump(ctx context.Context, name string, w io.Writer, progress Pr
 				if err := room.Acquire(ctx, p.room); err != nil {
 					return err
 				}
-				query, node := fmt.Sprintf("%s&to=%d", path("/v1/dump/part", from), end), nodes[turn%len(nodes)]
+				query, node, size := fmt.Sprintf("%s&to=%d", path("/v1/dump/part", from), end), nodes[turn%len(nodes)], end-from
 				coming <- arrival
 				group.Go(func() (err error) {
-					p.buffer, err = c.fetchWhole(ctx, node, query)
+					p.buffer, err = c.fetchWhole(ctx, node, size, query)
 					arrival <- p
 					return err
 				})
@@ -101,19 +101,14 @@ func (c *Client) Dump(ctx context.Context, name string, w io.Writer, progress Pr
 	return info.Ref(), group.Wait()
 }
 
-// fetchWhole returns a reply's body, which must be released.
-func (c *Client) fetchWhole(ctx context.Context, preferred int, path string) (body *memory.Buffer, _ error) {
-	err := c.retry(ctx, reading, preferred, func(node int) error {
-		reply, err := c.peers.Do(ctx, node, http.MethodGet, path)
-		if err != nil {
-			return err
-		}
-		defer reply.Close()
+// fetchWhole returns a reply's body of about some size, which must be released.
+func (c *Client) fetchWhole(ctx context.Context, preferred int, size int64, path string) (body *memory.Buffer, _ error) {
+	err := c.reads.receive(ctx, preferred, size, path, func(reply *rpc.Reply) error {
 		if reply.Size < 1 {
-			return errs.Unavailable.Errorf("node %d sent a part of no known length", node)
+			return errs.Unavailable.Errorf("a node sent a part of no known length")
 		}
 		buffer := memory.Get(int(reply.Size))
-		if _, err = io.ReadFull(reply, buffer.Bytes); err != nil {
+		if _, err := io.ReadFull(reply, buffer.Bytes); err != nil {
 			buffer.Release()
 			return err
 		}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 const (
@@ -27,7 +29,7 @@ var errLagging = errors.New("other nodes take batches much sooner")
 
 // pace compares the nodes that an ingest or a load sends batches to. A batch has no time limit, since the slow link may be
 // the client's own. But then all nodes are slow alike. So a batch is taken from a node only if others are much quicker.
-// The Python client's pace.py has the same rule.
+// The parts of reads and dumps are compared in the same way. The Python client's pace.py has the same rule.
 type pace struct {
 	client *Client
 
@@ -57,8 +59,30 @@ func newPace(c *Client) *pace { return &pace{client: c, nodes: map[int]*nodePace
 
 // deliver sends a batch to the best node, and through another if it lags there.
 func (p *pace) deliver(ctx context.Context, best int, size int64, send func(ctx context.Context, node int) error) error {
+	return p.retry(ctx, lasting, best, size, send)
+}
+
+// receive has take read a reply of about some size from the best node, and from another if it lags there. The wait
+// before the reply counts, since a node may first fetch rows over its slow link. A small reply says nothing of a link's speed.
+func (p *pace) receive(ctx context.Context, best int, size int64, path string, take func(*rpc.Reply) error) error {
+	fetch := func(ctx context.Context, node int) error {
+		reply, err := p.client.peers.Do(ctx, node, http.MethodGet, path)
+		if err != nil {
+			return err
+		}
+		defer reply.Close()
+		return take(reply)
+	}
+	if size <= overhead {
+		return p.client.retry(ctx, reading, p.route(best), func(node int) error { return fetch(ctx, node) })
+	}
+	return p.retry(ctx, reading, best, size, fetch)
+}
+
+// retry is the client's, but begins again at another node each time that an attempt lags.
+func (p *pace) retry(ctx context.Context, limits retryLimits, best int, size int64, send func(ctx context.Context, node int) error) error {
 	for moves := 0; ; moves++ {
-		err := p.client.retry(ctx, lasting, p.route(best), func(node int) error {
+		err := p.client.retry(ctx, limits, p.route(best), func(node int) error {
 			return p.watch(ctx, &attempt{node, size, moves, time.Now()}, send)
 		})
 		if !errors.Is(err, errLagging) {

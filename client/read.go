@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 const (
@@ -57,7 +58,7 @@ func (c *Client) read(ctx context.Context, path string, s Signal, box Box, dst [
 		if size > leastPart {
 			preferred = nodes[int(turn.Add(1))%len(nodes)]
 		}
-		return c.retry(ctx, reading, preferred, func(node int) error { return c.readPart(ctx, node, path, s, part, into) })
+		return c.readPart(ctx, preferred, path, s, part, into)
 	}
 	limit := max(leastPart, min(size/parallelReads, api.PartBytes))
 	if s.Stride == 0 || box.Stride != 0 || size <= limit || box.Len() < s.Stride {
@@ -126,20 +127,17 @@ func (c *Client) Reader(s Signal) func(ctx context.Context, box Box, dst []byte)
 	return func(ctx context.Context, box Box, dst []byte) error { return c.Read(ctx, s, box, dst) }
 }
 
-func (c *Client) readPart(ctx context.Context, node int, path string, s Signal, b Box, dst []byte) error {
+func (c *Client) readPart(ctx context.Context, preferred int, path string, s Signal, b Box, dst []byte) error {
 	path = named(path, s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&stride=%d&offset=%d&run=%d",
 		b.Stream, b.Streams, b.From, b.To, b.Stride, b.Offset, b.Run)
 	if ctx.Value(heldKey(s.Ref())) != nil {
 		path += "&held=true"
 	}
-	reply, err := c.peers.Do(ctx, node, http.MethodGet, path)
-	if err != nil {
+	return c.reads.receive(ctx, preferred, int64(len(dst)), path, func(reply *rpc.Reply) error {
+		if reply.Size != int64(len(dst)) {
+			return errs.Conflict.Errorf("%s has %d bytes where its description gives %d: get it again with Info", s.Ref(), reply.Size, len(dst))
+		}
+		_, err := io.ReadFull(reply, dst)
 		return err
-	}
-	defer reply.Close()
-	if reply.Size != int64(len(dst)) {
-		return errs.Conflict.Errorf("%s has %d bytes where its description gives %d: get it again with Info", s.Ref(), reply.Size, len(dst))
-	}
-	_, err = io.ReadFull(reply, dst)
-	return err
+	})
 }

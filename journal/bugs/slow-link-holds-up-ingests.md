@@ -30,6 +30,6 @@ Single runs on a busy machine: five nodes and the client as processes, each in a
 | the client's, 12 Mbit/s | 64 MiB by scan, Go | | 48 s | 1.06 |
 
 **Cost.** A goroutine and a timer for each batch in Go, and a look at the clock for each write in Python. Neither was timed. Each ingest finds the slow node anew, and a long one tries it again about once a minute.
-A client on a slow link may send the first 5 s of one batch twice. Reads and dumps do not compare their nodes.
+A client on a slow link may send the first 5 s of one batch twice. Reads and dumps had [the same fault](slow-link-holds-up-reads.md).
 
 **Tests.** `TestAnIngestPassesOverANodeOnAVerySlowLink`, `TestABatchLeavesOnlyANodeThatIsSlowerThanTheOthers` and Python's `test_slow_links.py`.

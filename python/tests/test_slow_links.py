@@ -1,4 +1,4 @@
-"""An ingest or a load leaves a node whose link is slow, but not when the slow link is the client's own."""
+"""A transfer leaves a node whose link is slow, but not when the slow link is the client's own."""
 
 import contextlib
 import io
@@ -16,10 +16,10 @@ from chirpdb import pace
 
 
 class Link:
-    """Relays whose connections share so many bytes a second towards the nodes."""
+    """Relays whose connections share so many bytes a second towards the nodes, or else in their replies."""
 
-    def __init__(self, rate):
-        self.rate, self.carried, self.listeners = rate, 0, []
+    def __init__(self, rate, replies=False):
+        self.rate, self.replies, self.carried, self.listeners = rate, replies, 0, []
         self.turn = threading.Lock()
 
     def to(self, address):
@@ -33,7 +33,7 @@ class Link:
         with contextlib.suppress(OSError), listener:
             while True:
                 near, far = listener.accept()[0], socket.create_connection((host, int(port)))
-                for ends in (near, far, True), (far, near, False):
+                for ends in (near, far, not self.replies), (far, near, self.replies):
                     threading.Thread(target=self.relay, args=ends, daemon=True).start()
 
     def relay(self, source, sink, slowly):
@@ -86,4 +86,25 @@ def test_a_client_on_a_slow_link_sends_its_samples_once(connect_over, name, nois
     monkeypatch.setattr(pace, "LEAST_LAG", 0.5)  # which every batch exceeds
     data, link = noise(1 << 20), Link(2e6)
     connect_over(link, [0, 1, 2]).ingest(name, data)
+    assert link.carried < 1.2 * data.nbytes
+
+
+@pytest.mark.parametrize("way", ["read", "dump"])
+def test_a_node_whose_replies_are_very_slow_is_passed_over(db, connect_over, name, noise, way):
+    data, link = noise(1 << 21), Link(100e3, replies=True)
+    db.dump(db.ingest(name, data), expected := io.BytesIO())
+    far = connect_over(link, [2])
+    if way == "read":
+        assert_array_equal(far[name][:, 0, 0], data)
+    else:
+        far.dump(name, dumped := io.BytesIO())
+        assert dumped.getvalue() == expected.getvalue()
+    assert link.carried < data.nbytes / 8  # its share is a quarter at least
+
+
+def test_a_client_on_a_slow_link_fetches_its_samples_once(db, connect_over, name, noise, monkeypatch):
+    monkeypatch.setattr(pace, "LEAST_LAG", 0.5)  # which every part exceeds
+    data, link = noise(1 << 20), Link(2e6, replies=True)
+    db.ingest(name, data)
+    assert_array_equal(connect_over(link, [0, 1, 2])[name][:, 0, 0], data)
     assert link.carried < 1.2 * data.nbytes

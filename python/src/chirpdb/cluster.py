@@ -14,7 +14,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from . import errors
-from .connection import Body, Connections, Unreachable
+from .connection import Body, Check, Connections, Unreachable
 from .pace import Lagging, Pace
 from .parallel import abandonment
 from .withdrawals import Withdrawals
@@ -89,15 +89,20 @@ class Cluster:
 
     def deliver(self, pace: Pace, best: int, path: str, body: Body) -> None:
         """Post a batch to the best node, and through another if it lags there."""
+        size, call = sum(map(len, body)), self.connections.call
+        self.paced(pace, LASTING, best, size, lambda address, check: call(address, "POST", path, body, check))
+
+    def paced(self, pace: Pace, limits: RetryLimits, best: int, size: int, attempt: Callable[[str, Check], T]) -> T:
+        """Retry a transfer of about `size` bytes, and begin again at another node each time that it lags."""
         moves = 0
 
-        def attempt(address: str) -> None:
-            with pace.watch(address, sum(map(len, body)), moves) as check:
-                self.connections.call(address, "POST", path, body, check)
+        def watched(address: str) -> T:
+            with pace.watch(address, size, moves) as check:
+                return attempt(address, check)
 
         while True:
             try:
-                return self.retry(LASTING, best, attempt, pace.shunned())
+                return self.retry(limits, best, watched, pace.shunned())
             except Lagging:
                 moves += 1
 

@@ -10,7 +10,7 @@ import sys
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from email.utils import parsedate_to_datetime
 from pathlib import Path
 from threading import Semaphore
@@ -23,6 +23,8 @@ QUIET = 2.0
 # A connection is dead once the node's machine has acknowledged nothing for this many seconds, as when a firewall has
 # forgotten it. TCP_USER_TIMEOUT won't do for that: it also ends one whose node is too busy to read.
 STALLED = 20
+# A reply that takes longer than this many seconds is waiting for the network, and needs no turn at the interpreter.
+LONGEST_TURN = 0.25
 # Every node's certificate has this name, whatever address it is reached by.
 SERVER_NAME = "node.chirpdb"
 
@@ -39,6 +41,8 @@ _TCP_INFO = struct.Struct("24x I 28x I 168x I")
 Withdrawn = dict[str, int]
 # The parts of what a request sends.
 Body = Sequence[bytes | memoryview]
+# Called every few seconds of a request at least. It may raise, to give the request up.
+Check = Callable[[], None] | None
 
 
 class Unreachable(errors.Unavailable):
@@ -49,8 +53,8 @@ class _PatientSocket(ssl.SSLSocket):
     """A socket that outwaits its timeout for as long as the node lives: calls have no time limit."""
 
     lives: Callable[[], bool]
-    # Called before each try to send or to read. It may raise, to give the call up.
-    check: Callable[[], None] | None = None
+    # Called before each try to send or to read.
+    check: Check = None
 
     def _is_final(self, silence: TimeoutError) -> bool:
         """A timeout with an errno is the kernel's, whose probes of an idle connection have gone unanswered."""
@@ -78,6 +82,8 @@ class _PatientSocket(ssl.SSLSocket):
         """Read straight from TLS. It gives only 16 KiB a call, so the layers of a file object would be dear."""
         read, at, size = super().read, 0, len(into)
         while at < size:
+            if self.check:
+                self.check()
             try:
                 count = read(size - at, into[at:])
             except TimeoutError as silence:
@@ -149,30 +155,26 @@ class Connections:
             for connection in list(connections):
                 connection.close()
 
-    def call(self, address: str, method: str, path: str, body: Body, check: Callable[[], None] | None = None) -> Any:
-        """Return a reply's JSON. `check` is called every few seconds at least, and may raise to give the call up."""
+    def call(self, address: str, method: str, path: str, body: Body, check: Check = None) -> Any:
+        """Return a reply's JSON."""
         with self._request(address, method, path, body, check=check) as (reply, _):
             return json.loads(reply.read())
 
-    def fetch(self, address: str, path: str, into: memoryview, turn: Semaphore) -> http.client.HTTPMessage:
+    def fetch(
+        self, address: str, path: str, into: memoryview, turn: Semaphore, check: Check
+    ) -> http.client.HTTPMessage:
         """Fill a buffer with a reply's body, and return its headers. Only the receiving waits for a turn."""
-        with self._request(address, "GET", path, ()) as (reply, stream):
+        with self._request(address, "GET", path, (), check=check) as (reply, stream):
             if reply.length != len(into):
                 raise errors.Conflict(f"{path} gives {reply.length} bytes, not {len(into)}: open the signal again")
-            head = reply.read(len(reply.peek()))  # all that was buffered with the headers
-            into[: len(head)] = head
-            with turn:
-                stream.fill(into[len(head) :])
+            _receive(reply, stream, into, turn, check)
             return reply.headers
 
-    def download(self, address: str, path: str, turn: Semaphore) -> bytearray:
+    def download(self, address: str, path: str, turn: Semaphore, check: Check) -> bytearray:
         """Return a reply's body, of whatever length it has."""
-        with self._request(address, "GET", path, ()) as (reply, stream):
+        with self._request(address, "GET", path, (), check=check) as (reply, stream):
             body = bytearray(reply.length or 0)
-            head = reply.read(len(reply.peek()))  # all that was buffered with the headers
-            body[: len(head)] = head
-            with turn:
-                stream.fill(memoryview(body)[len(head) :])
+            _receive(reply, stream, memoryview(body), turn, check)
             return body
 
     def hold(self, address: str, path: str) -> closing[socket.socket]:
@@ -188,7 +190,7 @@ class Connections:
         path: str,
         body: Body,
         keep: bool = True,
-        check: Callable[[], None] | None = None,
+        check: Check = None,
     ) -> Iterator[tuple[http.client.HTTPResponse, _PatientSocket]]:
         """Yield a successful reply, which must be read to its end, and its socket.
 
@@ -240,6 +242,26 @@ class Connections:
                 return probe.getresponse().status == http.client.OK
             except (OSError, http.client.HTTPException):
                 return False
+
+
+def _receive(
+    reply: http.client.HTTPResponse, stream: _PatientSocket, into: memoryview, turn: Semaphore, check: Check
+) -> None:
+    """Read a body. If it comes slowly it gives up its turn, so that the others go on and can be compared with it."""
+    head = reply.read(len(reply.peek()))  # all that was buffered with the headers
+    into[: len(head)] = head
+    with ExitStack() as held:
+        held.enter_context(turn)
+        turn_ends = time.monotonic() + LONGEST_TURN
+
+        def check_if_slow() -> None:
+            if time.monotonic() > turn_ends:
+                held.close()
+                if check:
+                    check()
+
+        stream.check = check_if_slow
+        stream.fill(into[len(head) :])
 
 
 def _failure(address: str, reply: http.client.HTTPResponse) -> errors.Error:

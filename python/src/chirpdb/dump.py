@@ -116,11 +116,12 @@ def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> 
     ref = f"{info['name']}@{info['version']}"
     nodes = itertools.cycle(cluster.nodes)
     turn = Semaphore()  # more receivers at once would only fight over the interpreter's lock
+    pace, download = Pace(cluster.answering), cluster.connections.download
     coming: deque[tuple[int, Outcomes[bytearray]]] = deque()
 
     def fetch(node: int, start: int, end: int) -> bytearray:
         path = with_query("/v1/dump/part", {"name": ref, "held": "true", "from": start, "to": end})
-        return cluster.retry(READING, node, lambda address: cluster.connections.download(address, path, turn))
+        return cluster.paced(pace, READING, node, end - start, lambda at, check: download(at, path, turn, check))
 
     def write_until(out: BinaryIO, left: int) -> None:
         while len(coming) > left:

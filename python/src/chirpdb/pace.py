@@ -1,7 +1,7 @@
 """Compares the nodes that an ingest or a load sends batches to, by the same rule as the Go client's pace.go.
 
 A batch has no time limit, since the slow link may be the client's own. But then all nodes are slow alike. So a batch is
-taken from a node only if others are much quicker.
+taken from a node only if others are much quicker. The parts of a read or a dump are compared in the same way.
 """
 
 import math
@@ -46,7 +46,7 @@ class _Node:
 
 
 class Pace:
-    """One ingest's view of the nodes, by address. Only workers use it, so no interrupt comes while its lock is held."""
+    """A transfer's view of the nodes, by address. Only workers use it, so no interrupt comes while its lock is held."""
 
     def __init__(self, answering: Callable[[], Set[str]]) -> None:
         self._answering = answering

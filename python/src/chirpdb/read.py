@@ -9,6 +9,7 @@ import math
 import mmap
 import random
 from collections.abc import Iterator
+from http.client import HTTPMessage
 from threading import Semaphore
 from typing import Any, NamedTuple
 
@@ -16,6 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .cluster import READING, Cluster, with_query
+from .connection import Check
+from .pace import Pace
 from .parallel import in_parallel
 
 # Nodes prepare several parts at once, but few are received at once: each TLS record takes the interpreter's lock
@@ -49,7 +52,7 @@ class Read:
         self._cluster, self._ref = cluster, f"{info['name']}@{info['version']}"
         self._streams, self._times = streams, times
         self._held = False
-        self._receiving = Semaphore(RECEIVING)
+        self._receiving, self._pace = Semaphore(RECEIVING), Pace(cluster.answering)
         self._stride: int = info.get("stride", 0)
         self._sent = np.dtype(np.int8 if coding["bits"] == 8 and not coding.get("levels") else "<f4")
         self._values = 2 if coding["complex"] else 1
@@ -122,8 +125,14 @@ class Read:
         path, into = with_query(self._path, query), samples.data.cast("B")
         # Take the page faults now, in parallel, and not during a turn at receiving.
         np.asarray(into)[:: mmap.PAGESIZE] = 0
-        fetch = self._cluster.connections.fetch
-        headers = self._cluster.retry(READING, node, lambda address: fetch(address, path, into, self._receiving))
+
+        def fetch(address: str, check: Check = None) -> HTTPMessage:
+            return self._cluster.connections.fetch(address, path, into, self._receiving, check)
+
+        if node is None:  # a lone part, which has no others to be compared with
+            headers = self._cluster.retry(READING, None, fetch)
+        else:
+            headers = self._cluster.paced(self._pace, READING, node, len(into), fetch)
         if access := headers["Chirpdb-Access"]:
             self.access = json.loads(access)
         if direct:
