@@ -8,6 +8,8 @@
 
 **Fix.** Only an edit that gives a node a new address is checked. Certificates already keep one node from answering for the other.
 
+**What failed.** That also let the old node be replaced at the address where the new one runs, as another tester saw. That is refused again.
+
 **Cost.** None.
 
 **Test.** `TestNodesThatARestoreHasGivenOneAddressCanBeChanged`.

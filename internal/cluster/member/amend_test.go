@@ -52,8 +52,12 @@ func TestNodesThatARestoreHasGivenOneAddressCanBeChanged(t *testing.T) {
 
 	want(t, view.Drain(ctx, 4), nil)
 	want(t, view.Activate(ctx, 4), nil)
+	_, err := view.Replace(ctx, 3, again.Addrs, 1)
+	want(t, err, errs.Exists)
+	_, err = view.Replace(ctx, 4, again.Addrs, 1)
+	want(t, err, nil)
 	want(t, view.Remove(ctx, 3), nil)
-	_, err := view.Add(ctx, again.Addrs, 1)
+	_, err = view.Add(ctx, again.Addrs, 1)
 	want(t, err, errs.Exists)
 }
 

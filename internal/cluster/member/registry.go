@@ -296,9 +296,10 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 			return Node{}, err
 		}
 		// Two may share one already: a restore brings back a removed node, whose machine may have been added again.
-		moved := n.Addr != at(was, n.ID).Addr
+		// Only the later of them may then be replaced there.
+		moved, replaced := n.Addr != at(was, n.ID).Addr, n.Generation != at(was, n.ID).Generation
 		for _, other := range nodes {
-			if moved && other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
+			if (moved || replaced && other.ID > n.ID) && other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
 				return Node{}, errs.Exists.Errorf("node %d already has the address %s", other.ID, n.Addr)
 			}
 		}
