@@ -42,6 +42,18 @@ func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T)
 	c.expectReaders(eve, map[string]bool{"of-raw": true})
 }
 
+func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnAnOriginalThatIsDeletedLater(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "copy")
+	c.commit(catalog.DeletePrefix("table/pin/"))
+	c.reuse("raw")
+	c.must(c.setProject(bob, "copy", api.NoProject))
+	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": false})
+	c.must(c.setProject(ann, "raw@1", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"of-raw": true})
+}
+
 // deleteOriginal deletes raw and uses its name again, as an earlier release would have.
 func (c *cluster) deleteOriginal() {
 	c.commit(catalog.DeletePrefix("table/pin/")) // as the restart would, or the copy's pin keeps the record of raw@1

@@ -110,3 +110,25 @@ func TestAJobInheritsTheSourcesThatWereTracedAfterItsInputWasWritten(t *testing.
 	c.derive("heir", "traced")
 	c.expectBound("heir", map[string]bool{"raw": true})
 }
+
+func TestALoadedResultDoesNotStandInTheWayOfSetOnASignalsFirstVersion(t *testing.T) {
+	t.Parallel()
+	for _, forgotten := range []bool{false, true} {
+		c := newCluster(t, 2).withProjects()
+		c.ingest("raw", tiny(1), api.Distribution{})
+		c.reuse("raw")
+		c.derive("result", "raw")
+		c.derive("forged")
+		c.commit(catalog.DeletePrefix("table/pin/"))
+		if c.reuse("raw"); forgotten {
+			c.forgetOwners("raw")
+		}
+		v, err := c.stores[0].Resolve(c.ctx, "forged")
+		c.must(err)
+		v.Made.Input = signal.Ref{Name: "raw", Version: 2}
+		v.Sources = version.EarlierHolder(v.Made.Input) // as a dump may say
+		c.commit(v.Put())
+		c.must(c.setProject(root, "raw@2", "ann"))
+		c.expectReaders(eve, map[string]bool{"result": false, "raw": true})
+	}
+}

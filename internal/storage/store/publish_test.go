@@ -315,3 +315,35 @@ func TestResultsKeepWhatTheyRepeatOnceAndShowItEach(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitBytesAllowsForFullHeadsAndTheLongestNames(t *testing.T) {
+	t.Parallel()
+	for _, length := range []int{2, signal.MaxName} {
+		c, who := newCluster(t, 3), api.Caller{Name: strings.Repeat("u", 32)}
+		c.commit(version.Register("job"))
+		var results []version.Result
+		for i := range 10 {
+			r := c.result("job", fmt.Sprintf("r%0*d", length-1, i), tiny(1), 0, 1, 2)
+			r.Caller, r.Keep = who, time.Hour
+			h, err := c.stores[0].Head(c.ctx, r.Name)
+			c.must(err)
+			h.Last = 900_000_000_000 // as after a restore with loss
+			for range 10 {
+				h, err = h.Next(who)
+				c.must(err)
+				h.Latest = 0
+			}
+			c.commit(h.Put())
+			results = append(results, r)
+		}
+		c.must(second(c.publish("job", results...)))
+		stored := 0
+		for _, e := range c.backup() {
+			stored += 2*len(e.Key) + len(e.Value) // a key may be in a condition too
+		}
+		most, err := version.CommitBytes(results)
+		if err != nil || stored > most {
+			t.Errorf("with names of %d bytes the catalog has %d, and at most %d were expected: %v", length, stored, most, err)
+		}
+	}
+}

@@ -101,3 +101,31 @@ func TestSetOnADeletedAppendOfFormat1IsNotConfirmedWithoutTheResultsOfItsBase(t 
 	c.expectReaders(eve, map[string]bool{"of-base": false, "of-append": false, "scan": true})
 	c.refused(errs.Invalid, c.setProject(root, "scan@2", api.NoProject)) // or it may have been another signal
 }
+
+func TestARecordingThatIsLoadedAfterItsOwnerUsedItsNameAgainKeepsItsResults(t *testing.T) {
+	t.Parallel()
+	c, load := withDumpOfReusedName(t, 0)
+	c.ingest("raw", tiny(9), api.Distribution{})
+	c.derive("of-other", "raw")
+	c.erase("raw")
+	c.must(load(ann))
+	c.must(c.setProject(ann, "raw", "ann"))
+	c.expectReaders(eve, map[string]bool{"raw": false, "result": false, "of-other": true})
+}
+
+func TestALoadIsRefusedIfItsOwnerIsForgottenWhileItRuns(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	c.derive("result", "raw")
+	head, pieces := c.dump("raw")
+	head.Lineages, head.Cluster = []string{"raw@1"}, "here"
+	c.erase("raw")
+	id := c.beginLoad(head, "raw")
+	c.loadPieces(id, 0, pieces)
+	for range 5 {
+		c.must(second(c.stores[0].BeginIngest(c.ctx, bob, tiny(9).request("raw", api.Distribution{}))))
+		c.must(second(c.stores[0].Purge(c.ctx, bob, "raw", 0)))
+	}
+	c.refused(errs.Conflict, second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+}

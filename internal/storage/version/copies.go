@@ -124,7 +124,7 @@ func nameOf(lineage string) string {
 
 // ownerOf returns who has a lineage, or "" if its versions have gone and its name has forgotten it.
 func (s *Store) ownerOf(ctx context.Context, lineage string) (string, error) {
-	h, err := s.Head(ctx, nameOf(lineage))
+	h, err := s.mendedHead(ctx, nameOf(lineage))
 	if owner := h.ownerOf(lineage); err != nil || owner != "" {
 		return owner, err
 	}

@@ -132,6 +132,7 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 		if v.Version != h.Latest {
 			continue
 		}
+		h.mend(v)
 		if isLone(doomed) && v.Version > 1 {
 			if spared, err = t.previous(ctx, v.Ref()); err != nil {
 				return err

@@ -48,14 +48,10 @@ func (h *Head) ownerOf(lineage string) string {
 
 // checkReturn refuses a load under its dump's own name if it may or may not be that signal again, and anything still follows that signal.
 // Its owner would take a Set on what they had loaded to cover those too.
-func (s *Store) checkReturn(ctx context.Context, r *Record) error {
-	if nameOf(r.Lineage) != r.Name {
-		return nil
-	}
-	h, err := s.Head(ctx, r.Name)
+func (s *Store) checkReturn(ctx context.Context, h Head, r *Record) error {
 	first, _ := signal.ParseRef(r.Lineage) // it may have no number
-	if err != nil || h.Last < max(1, first.Version) || h.ownerOf(r.Lineage) != "" {
-		return err
+	if nameOf(r.Lineage) != r.Name || h.Last < max(1, first.Version) || h.ownerOf(r.Lineage) != "" {
+		return nil
 	}
 	if err := cmp.Or(s.logOlderCopies(ctx), s.catchUpNow(ctx)); err != nil {
 		return err

@@ -28,29 +28,31 @@ func untold(ref signal.Ref) string { return ref.String() + " of format 1" }
 
 // lineageOfGone returns the lineage of the version that the request names, of which no record is left.
 func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
-	last := t.head.lineage()
-	first, _ := signal.ParseRef(last) // an older copy's has no number
-	sinceFirst := t.ref.Version >= first.Version && t.ref.Version > t.head.Returned
-	if t.ref.Version == 0 || first.Version != 0 && sinceFirst {
-		return last, nil
+	own, old := t.ref.String(), t.ref.Name // a lineage that began in format 1 is just a name
+	switch {
+	case t.ref.Version == 0, t.head.Since != 0 && t.ref.Version >= t.head.Since:
+		return t.head.lineage(), nil
+	case t.head.ownerOf(own) != "":
+		return own, nil
 	}
-	named, taken, err := t.lineagesUpTo(ctx, t.ref)
+	left, err := t.tracesOf(ctx, t.ref, t.head)
 	if err != nil {
 		return "", err
 	}
-	own, old := t.ref.String(), t.ref.Name // a lineage that began in format 1 is just a name
 	var lineage string
 	switch {
-	case taken != "":
-		lineage = taken
-	case slices.Contains(named, own):
+	case slices.Contains(left.lineages, own): // this comes first, so that no loaded result can hide a signal's first version
 		lineage = own
-	case last == old && sinceFirst, t.ref.Version == 1 && slices.Contains(named, old):
+	case left.untold && t.ref.Version > 1:
+		return "", errs.Invalid.Errorf("%s has been deleted, and release 0.2.0 did not record which other versions were of the same signal: give %s@1, which stands for all that had the name before it was taken again, or change the results themselves", t.ref, t.ref.Name)
+	case left.taken != "":
+		lineage = left.taken
+	case t.ref.Version == 1 && slices.Contains(left.lineages, old):
 		lineage = old
-	case len(named) == 0 || t.embargoes.entry(own).number != 0:
+	case len(left.lineages) == 0 || t.embargoes.entry(own).number != 0:
 		lineage = own
 	default:
-		other := named[len(named)-1]
+		other := left.lineages[len(left.lineages)-1]
 		if other == old {
 			other += "@1"
 		}
@@ -63,34 +65,65 @@ func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
 	return lineage, nil
 }
 
-// lineagesUpTo reads every record, and the log's families, for the lineages that began under a version's name and no later than it, oldest first.
-// taken is the version's own, if a result that was made from it shows that. It refuses a version that a result marks as untold.
-func (s *Store) lineagesUpTo(ctx context.Context, ref signal.Ref) (named []string, taken string, _ error) {
+// traces are what remains to show which lineage a deleted version was in.
+type traces struct {
+	// lineages are those that began under its name and no later than it, oldest first.
+	lineages []string
+	// taken is its own, if a result that was made from it shows that.
+	taken string
+	// untold is set if a result marks it so.
+	untold bool
+}
+
+// tracesOf reads every record, the log's families, and the head of the version's name.
+func (s *Store) tracesOf(ctx context.Context, ref signal.Ref, h Head) (left traces, _ error) {
 	began := map[string]int64{}
+	consider := func(lineage string) bool {
+		first, err := signal.ParseRef(lineage)
+		if nameOf(lineage) != ref.Name || first.Version > ref.Version || err != nil && sharedBy(lineage) == "" {
+			return false
+		}
+		began[lineage] = first.Version
+		return true
+	}
 	for r, err := range s.Records(ctx, "") {
 		if err != nil {
-			return nil, "", err
+			return left, err
 		}
-		if slices.Contains(r.Sources, untold(ref)) {
-			return nil, "", errs.Invalid.Errorf("%s has been deleted, and release 0.2.0 did not record which other versions were of the same signal: give %s@1, which stands for all that had the name before it was taken again, or change the results themselves", ref, ref.Name)
-		}
+		left.untold = left.untold || slices.Contains(r.Sources, untold(ref))
 		isInput := slices.Contains(r.inputs(), ref)
 		for i, lineage := range s.embargoes.binding(r) {
-			first, err := signal.ParseRef(lineage)
-			if nameOf(lineage) != ref.Name || first.Version > ref.Version || err != nil && sharedBy(lineage) == "" {
-				continue
-			}
 			// A chain of jobs may have passed through the name before. The record's own lineage comes first, and is no input's.
-			if began[lineage] = first.Version; isInput && i > 0 && (taken == "" || first.Version > began[taken]) {
-				taken = lineage
+			if consider(lineage) && isInput && i > 0 && (left.taken == "" || began[lineage] > began[left.taken]) {
+				left.taken = lineage
 			}
 		}
 	}
 	for _, logged := range s.embargoes.byLineage.Range { // a copy does not name its original's
-		e := logged.(loggedEmbargo)
-		if first, err := signal.ParseRef(e.Signal); err == nil && e.Family != "" && first.Name == ref.Name && first.Version <= ref.Version {
-			began[e.Signal] = first.Version
+		if e := logged.(loggedEmbargo); e.Family != "" && sharedBy(e.Signal) == "" {
+			consider(e.Signal)
 		}
 	}
-	return slices.SortedFunc(maps.Keys(began), func(a, b string) int { return cmp.Compare(began[a], began[b]) }), taken, nil
+	consider(h.lineage())
+	for _, f := range h.Former {
+		consider(h.name + f.Suffix)
+	}
+	left.lineages = slices.SortedFunc(maps.Keys(began), func(a, b string) int { return cmp.Compare(began[a], began[b]) })
+	return left, nil
+}
+
+// embargoHolder returns whose a deleted lineage is, if it has been private from the start and a result repeats that embargo, or else "".
+// Call it only if the log has no change to the lineage. A gift would be one, so this is surer than a head that an earlier release wrote.
+func (s *Store) embargoHolder(ctx context.Context, lineage string) (string, error) {
+	for r, err := range s.Records(ctx, "") {
+		if err != nil {
+			return "", err
+		}
+		for _, e := range r.Embargoes {
+			if e.Signal == lineage && e.Changed.IsZero() {
+				return e.Owner, nil
+			}
+		}
+	}
+	return "", nil
 }

@@ -3,6 +3,7 @@ package version
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -20,8 +21,8 @@ type Head struct {
 	Open   bool   `json:"open,omitempty"`   // Latest is an open ingest
 	// Lineage is that of the last signal to take the name.
 	Lineage string `json:"lineage,omitempty"`
-	// Returned is Last as it was when an earlier lineage last came back to the name. Versions up to it may be of any.
-	Returned int64 `json:"returned,omitempty"`
+	// Since is the number from which every version is known to be in that lineage. It is 0 if an earlier release gave the name its lineage.
+	Since int64 `json:"since,omitempty"`
 	// Former has the owners of the last few lineages before that one, the latest last.
 	Former []formerOwner `json:"former,omitempty"`
 	// Same holds while the head is as it was read.
@@ -70,9 +71,13 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	}
 	// After a restore with loss, any number below the clock may have been given in the lost
 	// history, since a version takes over a millisecond to make.
-	h.Last = max(h.Last, time.UnixMicro(h.restored).Sub(numberEpoch).Milliseconds()) + 1
+	lost := time.UnixMicro(h.restored).Sub(numberEpoch).Milliseconds()
+	if lost > h.Last && h.Since != 0 {
+		h.Since = lost + 1
+	}
+	h.Last = max(h.Last, lost) + 1
 	if h.Latest == 0 {
-		h.Lineage = signal.Ref{Name: h.name, Version: h.Last}.String()
+		h.Lineage, h.Since = signal.Ref{Name: h.name, Version: h.Last}.String(), h.Last
 	}
 	h.Latest = h.Last
 	return h, nil
@@ -82,8 +87,31 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 func (h *Head) returnTo(r *Record) {
 	if r.lineage() != h.lineage() {
 		h.noteOwner(h.lineage(), h.Owner)
-		h.Lineage, h.Returned = r.Lineage, h.Last
+		h.Lineage, h.Since = r.Lineage, h.Last+1
 	}
+}
+
+// mend gives the name the lineage of its latest version. An earlier release may have left it that of a later one, which was dropped.
+// That one's owner is forgotten, since the name may have been given away without it.
+func (h *Head) mend(latest *Record) {
+	if latest.lineage() != h.lineage() {
+		h.Lineage, h.Since = latest.Lineage, 0
+	}
+}
+
+// mendedHead is Head for a caller that goes by its lineage.
+func (s *Store) mendedHead(ctx context.Context, name string) (Head, error) {
+	h, err := s.Head(ctx, name)
+	if err != nil || h.Since != 0 || h.Latest == 0 {
+		return h, err
+	}
+	latest, err := s.record(ctx, signal.Ref{Name: name, Version: h.Latest})
+	if errors.Is(err, errs.NotFound) {
+		return h, ErrRaced
+	} else if err == nil {
+		h.mend(&latest.Record)
+	}
+	return h, err
 }
 
 // MustOwn refuses a caller who may not change a signal.

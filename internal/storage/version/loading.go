@@ -64,8 +64,6 @@ func endLoad(owner uint64) []catalog.Op {
 func (s *Store) RegisterLoad(ctx context.Context, l *Loading) error {
 	if _, _, _, err := s.prepareLoad(ctx, l); err != nil {
 		return err
-	} else if err := s.checkReturn(ctx, &l.Record); err != nil {
-		return err
 	}
 	l.Writer = rand.Uint64()
 	return s.Commit(ctx, nil, catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))
@@ -151,6 +149,8 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		return nil, nil, nil, err
 	} else if h.Latest != 0 {
 		return nil, nil, nil, errs.Exists.Errorf("signal %s exists: load the dump under another name, or drop that first", v.Name)
+	} else if err := s.checkReturn(ctx, h, &v); err != nil {
+		return nil, nil, nil, err
 	}
 	// A signal that returns to its own name and owner is the same signal, which its results go on following.
 	returns := h.ownerOf(v.Lineage) == v.Owner

@@ -135,7 +135,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 
 // choose finds the lineages that the request means, and checks that the caller may change them.
 func (t *setting) choose(ctx context.Context) (err error) {
-	if t.head, err = t.Head(ctx, t.ref.Name); err != nil {
+	if t.head, err = t.mendedHead(ctx, t.ref.Name); err != nil {
 		return err
 	}
 	t.newest = map[string]*Record{}
@@ -216,6 +216,13 @@ func (t *setting) chooseGone(ctx context.Context) error {
 	}
 	if t.newest[lineage] = t.subject; t.changesName() {
 		t.subject.Owner = t.head.Owner
+	}
+	if t.subject.Version == 0 && logged.Changed.IsZero() {
+		owner, err := t.embargoHolder(ctx, lineage)
+		if err != nil {
+			return err
+		}
+		t.subject.Owner = cmp.Or(owner, t.subject.Owner)
 	}
 	if t.subject.Owner == "" { // the name has been taken since, and its former owner is forgotten
 		t.subject.Owner = t.caller.Name

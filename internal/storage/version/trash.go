@@ -38,7 +38,7 @@ func NotInTrash(ref signal.Ref) error {
 
 // undropSome brings back as many versions as fit in a transaction, and adds them to back.
 func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Ref, back *api.Dropped) (more bool, _ error) {
-	h, err := s.Head(ctx, ref.Name)
+	h, err := s.mendedHead(ctx, ref.Name)
 	if err != nil {
 		return false, err
 	}
