@@ -87,6 +87,7 @@ type Keeper struct {
 	restored sync.Map      // of replica.Copy: the files that are being restored here
 	leaving  sync.Map      // of share: those that are being handed over
 	gifts    sync.Map      // of share to gift: those that a move has no more need of
+	booked   sync.Map      // of replica.Store.DiskOf to *bookings
 	tidying  chan struct{} // full during a round
 }
 
@@ -106,6 +107,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 // Routes adds the calls that other nodes make.
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
+	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
 	mux.Handle("POST "+givenPath, rpc.JSON(k.givenHere))
 	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
 	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
@@ -169,10 +171,10 @@ func (k *Keeper) tidy(ctx context.Context) error {
 	return k.versions.Tidy(ctx)
 }
 
-// repeat runs step again and again. An error that repeats is logged once.
+// repeat runs step again and again. An error that repeats is logged once. A step that lacks room gets that of the caches.
 func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
 	for failing := false; ctx.Err() == nil; sleep.For(ctx, gap) {
-		err := step(ctx)
+		err := k.versions.Uncache(ctx, step(ctx))
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("background work failed and will be retried", "work", what, "error", err)
 		}

@@ -160,6 +160,7 @@ func (l *lostKeeper) complete(ctx context.Context, f sought, here replica.Site, 
 	for len(holders) < replica.Copies {
 		to, ok := l.siteForLost(roster, f.Name, holders)
 		if !ok {
+			l.freeRoom(ctx)
 			return errs.Unavailable.Errorf("there is no node for another copy of %s", f.Name)
 		}
 		o.To = to.Segment

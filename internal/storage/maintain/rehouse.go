@@ -93,6 +93,9 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	// One new home can be filled while the other is away.
 	digest, roster := k.digestOf(sh), k.files.Roster()
 	roles := slices.DeleteFunc([]int{0, 1}, func(role int) bool { return !k.files.Reachable(roster, place.Next[role].Node) })
+	if err := k.book(ctx, sh.group, place, roles, digest); err != nil {
+		return err
+	}
 	result, err := k.spread(ctx, sh, place.Homes, *place.Next, roles, ignore)
 	switch {
 	case err != nil:

@@ -253,6 +253,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	goal, ok := s.Rehouse(place.Homes, place.Goal(), within)
 	switch {
 	case !ok:
+		k.freeRoom(ctx)
 		return k.stay(ctx, sh, place.Homes, digest)
 	case goal != place.Goal():
 		place.Next = &goal

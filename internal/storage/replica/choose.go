@@ -77,6 +77,9 @@ func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok 
 
 // unfit returns the drawbacks that count even against a site that was asked for.
 func (c *choice) unfit(site Site) (d drawback) {
+	if slices.Contains(c.Not, site) {
+		return barred
+	}
 	if c.essential && c.roster.Is(site.Node, member.Active) && !c.roster.Failed[site.Segment] && c.roster.Full[site.Segment] {
 		d |= crowded
 	} else if !c.roster.TakesWrites(site) || c.result && c.roster.notice(site.Segment) == reserved {

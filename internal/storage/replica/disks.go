@@ -110,6 +110,16 @@ func (s *Store) KeptRoom() (bytes int64) {
 	return bytes
 }
 
+// DiskOf returns a name that the segments on one disk of this node have in common.
+func (s *Store) DiskOf(id int) string {
+	for pool, ids := range s.pools {
+		if slices.Contains(ids, id) {
+			return pool
+		}
+	}
+	return ""
+}
+
 // WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed, and how full they are.
 // Between the two it calls probed, unless that is nil, with whether a failed disk has returned. If that fails, the cluster is told nothing.
 // Call it at each tick, one call at a time.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -105,9 +106,15 @@ const emptyCachePath = "/node/replica/empty-cache"
 // emptiedPaces is how long the room of a cache may take to be known: its disks are probed, and their notices withdrawn.
 const emptiedPaces = 3
 
+// uncachedPaces is how long caches that were all found empty are not asked again. They stay shut for much longer.
+const uncachedPaces = 15
+
 // EmptyCaches has every node that takes writes give up its cache. It reports whether room may yet come of that,
 // because one has lately done so, or has not answered.
 func (s *Store) EmptyCaches(ctx context.Context) (freeing bool) {
+	if at := s.uncached.Load(); at != nil && time.Since(*at) < uncachedPaces*s.pace {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
 	defer cancel()
 	roster := s.Roster()
@@ -124,7 +131,9 @@ func (s *Store) EmptyCaches(ctx context.Context) (freeing bool) {
 			}
 		})
 	}
-	calls.Wait()
+	if calls.Wait(); !some.Load() {
+		s.uncached.Store(new(monotonic.Now()))
+	}
 	return some.Load()
 }
 

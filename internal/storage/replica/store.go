@@ -90,6 +90,7 @@ type Store struct {
 	sharing     map[int]int64    // by segment: how many of them draw on its free space
 
 	notices    atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
+	uncached   atomic.Pointer[time.Time]        // when every cache was last found empty
 	lastRoster atomic.Pointer[Roster]
 	cutOffSeen sync.Map // of each write of a CutOffKey, as a catalog.Cond, to when it was first seen
 

@@ -62,6 +62,8 @@ type Target struct {
 	Want [Copies]*Site `json:"want"`
 	// Within lists the segments that the primary should stay on, if any.
 	Within []int `json:"within,omitempty"`
+	// Not lists the sites that are ruled out.
+	Not []Site `json:"not,omitempty"`
 	// Exact allows only the wanted sites. The write waits for one that is slow, and fails with one that fails.
 	Exact bool `json:"exact,omitempty"`
 	// Rank, between 0 and 1, lets a wanted site that is short of room pass a copy on: it takes those ranked up to its share.

@@ -26,6 +26,7 @@ const (
 type space struct {
 	free           int64 // but for what is left to the catalog
 	kept           int64 // see Status.Kept
+	room           int64 // see Room
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
 	refused  bool
@@ -68,6 +69,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	s.space.kept = min(free, forCatalog+reserve+capacity/ingestShare)
 	free -= forCatalog
 	room := free - reserve
+	s.space.room = max(0, room)
 	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
 	if c != Essential && (s.space.full || size > room+reserve/2) {
 		return s.errFull()
@@ -76,6 +78,17 @@ func (s *Segment) roomFor(c Class, size int64) error {
 		return errs.Overloaded.Errorf("the disk of segment %d is full, but for room that is kept for ingest", s.ID)
 	}
 	return nil
+}
+
+// Room returns how many more bytes the disk takes before it counts as full.
+func (s *Segment) Room() (int64, error) {
+	err := s.unlessHung(func() error { return s.roomFor(Essential, 0) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.space.refused {
+		return 0, err
+	}
+	return s.space.room, err
 }
 
 // retryRefused has a disk that refused a write count as full until it takes one.

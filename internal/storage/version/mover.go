@@ -38,7 +38,7 @@ type Mover struct {
 	base       *Holding // see Extend
 }
 
-// AsMover registers a mover for as long as work runs.
+// AsMover registers a mover for as long as work runs. Work that lacks room gets that of the caches, for its next try.
 func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error) {
 	w := &Mover{store: s, Owner: rand.Uint64()}
 	live := LiveKey(w.Owner)
@@ -50,7 +50,7 @@ func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error
 		return err
 	}
 	w.Builder = s.NewBuilder(ctx, w.Owner, w.Groups)
-	return work(w)
+	return s.Uncache(ctx, work(w))
 }
 
 // Restart empties the mover's list, so that it can try again with the files that it has. It returns ErrRaced if it is no longer live.

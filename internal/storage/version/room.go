@@ -15,14 +15,23 @@ import (
 // errUncaching has a client send its request again, as it would after any passing fault.
 var errUncaching = errs.Unavailable.Errorf("the disks are full, and cached copies are being deleted to make room: try again")
 
-// MakeRoom takes the outcome of something that needs room on the disks. If they were full, it empties the caches, and returns
-// a passing error while room may come of that. After that the refusal stands, and says what the trash holds. Only its owners may give that up.
-func (s *Store) MakeRoom(ctx context.Context, outcome error) error {
-	if !errors.Is(outcome, errs.Overloaded) || errors.Is(outcome, catalog.ErrFull) {
-		return outcome
-	}
-	if s.Files.EmptyCaches(ctx) {
+func disksFull(outcome error) bool {
+	return errors.Is(outcome, errs.Overloaded) && !errors.Is(outcome, catalog.ErrFull)
+}
+
+// Uncache takes the outcome of something that needs room on the disks. If they were full, it empties the caches, and returns
+// a passing error while room may come of that. After that the refusal stands.
+func (s *Store) Uncache(ctx context.Context, outcome error) error {
+	if disksFull(outcome) && s.Files.EmptyCaches(ctx) {
 		return errUncaching
+	}
+	return outcome
+}
+
+// MakeRoom is Uncache with a refusal that says what the trash holds. Only its owners may give that up.
+func (s *Store) MakeRoom(ctx context.Context, outcome error) error {
+	if outcome = s.Uncache(ctx, outcome); !disksFull(outcome) {
+		return outcome
 	}
 	// Many batches are refused together.
 	held, err, _ := s.sizingTrash.Do("", func() (any, error) { return s.trashBytes(ctx) })
