@@ -149,7 +149,9 @@ func TestHalfCopiesOnTwoDisksHoldUpNoRebuild(t *testing.T) {
 			_ = c.step()
 		}
 	}
-	held := func(id int) float64 { return float64(c.stores[id/perNode].Files.Local()[id].Status().Bytes) / groupBytes }
+	held := func(id int) float64 {
+		return float64(c.stores[id/perNode].Files.Local()[id].Status().Bytes) / groupBytes
+	}
 	shrunk.Store(&map[int]float64{0: held(0), 4: held(4)}) // 2 and 3.5
 	c.eventually(func() error {
 		c.watchDisks()
