@@ -8,8 +8,10 @@
 
 **Fix.** They get only the room that results have. A read that no disk takes gives up its memory to any that is waiting, after half a second, and reads its part again when the client is ready.
 
+**What failed.** Readers that were slow, and not stalled, all lined up again, and a new read waited 10 s behind 64 of them, as another tester showed. Only one that has been dropped is in line at a time.
+
 **Not chosen.** Cutting such a client off. One on a slow link could then never dump from a full cluster, which is when dumps are most wanted.
 
 **Cost.** On full disks, with more readers than memory, a slow client's part may be read up to 64 times. Uploads are unchanged: their bytes can't be made again.
 
-**Tests.** `TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom` and `TestSpillsAndSlowReadersLeaveTheRoomThatIsKeptForIngest`. The tester's read takes 0.2 s.
+**Tests.** `TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom`, `TestANewTransferDoesNotWaitBehindAllThatHaveBeenDropped` and `TestSpillsAndSlowReadersLeaveTheRoomThatIsKeptForIngest`. The tester's read takes 0.2 s.

@@ -42,6 +42,8 @@ type Budget struct {
 	room    *semaphore.Weighted
 	demand  atomic.Int64 // bytes held or waited for
 	spoiled disk.Spoilers
+	// again admits one dropped transfer at a time to the line for room, so that a new one never waits behind them all.
+	again *semaphore.Weighted
 }
 
 // NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
@@ -49,7 +51,7 @@ func NewBudget(size int64, dirs []string, scratch disk.Scratch) *Budget {
 	if len(dirs) == 0 {
 		dirs = []string{""}
 	}
-	return &Budget{size: size, dirs: dirs, scratch: scratch, room: semaphore.NewWeighted(size)}
+	return &Budget{size: size, dirs: dirs, scratch: scratch, room: semaphore.NewWeighted(size), again: semaphore.NewWeighted(1)}
 }
 
 // With runs use with size bytes, once they fit. It is for work that waits on no client.
@@ -99,7 +101,7 @@ func (b *Budget) Send(ctx context.Context, size int64, fill func([]byte) error, 
 	t := &transfer{budget: b, size: size}
 	defer t.close()
 	t.fill = func() error {
-		if err := t.acquire(ctx); err != nil {
+		if err := t.acquireInTurn(ctx); err != nil {
 			return err
 		}
 		defer func() { t.filled = monotonic.Now() }()
@@ -144,6 +146,17 @@ func (t *transfer) acquire(ctx context.Context) error {
 	}
 	t.buffer = memory.Get(int(t.size))
 	return nil
+}
+
+// acquireInTurn is acquire for a transfer that may have been dropped.
+func (t *transfer) acquireInTurn(ctx context.Context) error {
+	if !t.filled.IsZero() {
+		if err := t.budget.again.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer t.budget.again.Release(1)
+	}
+	return t.acquire(ctx)
 }
 
 func (t *transfer) release() {

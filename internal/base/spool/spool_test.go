@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,6 +95,48 @@ func TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom(t *testing.T) {
 	if all.Wait(); err != nil || b.demand.Load() != 0 {
 		t.Errorf("another client got %v, and %d bytes are in demand", err, b.demand.Load())
 	}
+}
+
+func TestANewTransferDoesNotWaitBehindAllThatHaveBeenDropped(t *testing.T) {
+	const size, clients = 2 * step, 6
+	b := NewBudget(size, nil, func(string) (disk.ScratchFile, error) { return nil, errs.Overloaded.Errorf("full") })
+	resume, refilling, proceed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	var fills atomic.Int64
+	var all sync.WaitGroup
+	for range clients {
+		all.Go(func() {
+			_, err := b.Send(t.Context(), size, func([]byte) error {
+				switch fills.Add(1) {
+				case clients:
+					close(resume) // and the others, which have been dropped, come back for their bytes
+				case clients + 1:
+					close(refilling)
+					<-proceed
+				}
+				return nil
+			}, stalled{new(bytes.Buffer), resume})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	<-refilling
+	time.Sleep(slowAfter) // for the rest to line up
+	before := b.demand.Load()
+	all.Go(func() {
+		_ = b.With(t.Context(), size, func([]byte) error {
+			if again := fills.Load() - clients; again > 2 {
+				t.Errorf("it waited for %d of them", again)
+			}
+			return nil
+		})
+	})
+	for b.demand.Load() == before {
+		time.Sleep(period)
+	}
+	time.Sleep(period) // from being counted to being in line
+	close(proceed)
+	all.Wait()
 }
 
 func TestWrongLengthsAreRefused(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -45,6 +46,7 @@ func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) it
 		}
 		nodes[self].Addrs = settings[self].Addrs
 		for _, n := range nodes {
+			n.MaintainedUntil, n.MaintainedBoot = time.Time{}, "" // it may have been ended since, and would hold up repairs
 			value, err := json.Marshal(n)
 			if !yield(catalog.Entry{Key: nodeKey(n.ID), Value: value}, err) {
 				return

@@ -78,6 +78,21 @@ func TestARestoreRetiresNoNodeThatItsBackupLists(t *testing.T) {
 	}
 }
 
+func TestARestoreEndsMaintenance(t *testing.T) {
+	t.Parallel()
+	c := membertest.New(t, 3, 1)
+	want(t, c.Views[0].Maintain(t.Context(), 2, func([]member.Node) (time.Time, error) { return time.Now().Add(time.Hour), nil }), nil)
+	var maintained []bool
+	for e, err := range member.Amend(c.Catalogs[0].All(t.Context(), "member/node/", catalog.ListOptions{}), c.Views[0].Nodes(), 0) {
+		want(t, err, nil)
+		n, _ := member.NodeIn(e)
+		maintained = append(maintained, n.Maintained(time.Now))
+	}
+	if !slices.Equal(maintained, []bool{false, false, false}) {
+		t.Errorf("the nodes under maintenance are %v", maintained)
+	}
+}
+
 func TestARestoredCatalogGivesNoSegmentTwice(t *testing.T) {
 	t.Parallel()
 	c, ctx := restored(t, 3, fmt.Sprint(time.Date(2026, time.June, 1, 0, 0, 0, 0, time.UTC).UnixMicro())), t.Context()

@@ -22,6 +22,9 @@ type source struct {
 	version.Record
 	page   *manifest.Page
 	groups *placement.Groups
+
+	// leftOut counts the rows in lost+found, of an ingest that never closed, that are too far beyond the rest to be joined to them.
+	leftOut int64
 }
 
 // wasCopiedAs reports whether a record is a copy with all that the source has now. An open ingest has no checksum, and may have gained batches.

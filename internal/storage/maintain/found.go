@@ -117,7 +117,7 @@ func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, er
 		return nil, errs.NotFound.Errorf("it lists only a part of an earlier release's ingest")
 	}
 	groups, err := k.versions.Groups(ctx)
-	return &source{*record, top, groups}, err
+	return &source{Record: *record, page: top, groups: groups}, err
 }
 
 func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error) {
@@ -169,7 +169,8 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		if k.hasWhole(ctx, src) {
 			return // this is a spare copy of its manifest, or one from before a repair
 		}
-		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
+		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src) + src.leftOut}
+		v.Signal.Rows += src.leftOut
 		key := contents{id, src.Checksum}
 		if other, ok := best[key]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
 			best[key] = v
@@ -183,6 +184,11 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		src, err := k.readFound(ctx, file)
 		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
 			return api.Found{}, cmp.Or(ctx.Err(), err)
+		} else if errors.Is(err, replica.ErrNoCopy) && !errors.Is(err, replica.ErrEveryCopyBad) { // its holders have gone since they listed it
+			for _, c := range file.Copies {
+				partial = union(partial, []int{c.Node})
+			}
+			continue
 		} else if err != nil {
 			continue // a crash tore it, or it is a batch's note
 		}
@@ -195,10 +201,11 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		}
 	}
 	for id, notes := range openings {
-		name, src, err := k.fullestOf(ctx, notes)
+		name, src, unsearched, err := k.fullestOf(ctx, notes)
 		if err != nil {
 			return api.Found{}, err
 		}
+		partial = union(partial, unsearched)
 		standsIn := func(top segment.Name) bool {
 			whole, err := k.readFound(ctx, files[top])
 			return err == nil && k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), src)
@@ -211,6 +218,12 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 	slices.SortFunc(versions, func(a, b api.FoundVersion) int {
 		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created), cmp.Compare(a.ID, b.ID))
 	})
+	roster := k.files.Roster()
+	for node := range roster.Nodes { // one that has gone meanwhile may have the rows that seem to be missing
+		if !roster.Is(node, member.Removed) && !k.files.Reachable(roster, node) {
+			partial = union(partial, []int{node})
+		}
+	}
 	return api.Found{Versions: versions, Unsearched: partial}, ctx.Err()
 }
 
@@ -220,7 +233,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if err := signal.CheckName(r.Into); err != nil {
 		return api.Signal{}, err
 	}
-	files, unsearched, err := k.lostEverywhere(ctx, nil)
+	files, _, err := k.lostEverywhere(ctx, nil)
 	if err != nil {
 		return api.Signal{}, err
 	}
@@ -233,10 +246,10 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 		return api.Signal{}, err
 	}
 	if m.Open {
-		if len(unsearched) > 0 {
+		var unsearched []int
+		if m, unsearched, err = k.gatherBatches(ctx, m, true); len(unsearched) > 0 {
 			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
-		}
-		if m, err = k.gatherBatches(ctx, m, true); err != nil {
+		} else if err != nil {
 			return api.Signal{}, err
 		}
 	}

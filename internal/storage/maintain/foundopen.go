@@ -18,32 +18,37 @@ import (
 
 // fullestOf returns an ingest that never closed, and the one of its full notes to bring it back by. That is the one whose
 // pages reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
-func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (name segment.Name, best *source, _ error) {
+func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (name segment.Name, best *source, unsearched []int, _ error) {
 	names := slices.SortedFunc(maps.Keys(notes), func(a, b segment.Name) int {
 		return cmp.Or(cmp.Compare(notes[b].pagedTo(), notes[a].pagedTo()), cmp.Compare(b.Serial, a.Serial))
 	})
 	for _, note := range slices.CompactFunc(names, func(a, b segment.Name) bool { return notes[a].pagedTo() == notes[b].pagedTo() }) {
-		src, err := k.gatherBatches(ctx, notes[note], false)
-		switch {
+		src, silent, err := k.gatherBatches(ctx, notes[note], false)
+		switch unsearched = union(unsearched, silent); {
 		case errors.Is(err, errs.NotFound):
 		case err != nil || k.missingRows(ctx, src) == 0:
-			return note, src, err
+			return note, src, unsearched, err
 		case best == nil:
 			name, best = note, src
 		}
 	}
-	return name, best, nil
+	return name, best, unsearched, nil
 }
 
 // gatherBatches returns the source that is an ingest which never closed, given one of its full notes.
-// It has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing.
-func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool) (*source, error) {
+// It has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing. It also returns the nodes that may have more.
+func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool) (*source, []int, error) {
+	files, unsearched, err := k.lostEverywhere(ctx, &opening.Ingest.Writer)
+	if err != nil {
+		return nil, nil, err
+	}
+	src, err := k.joinBatches(ctx, opening, files, summed)
+	return src, unsearched, err
+}
+
+func (k *Keeper) joinBatches(ctx context.Context, opening *source, files map[segment.Name]replica.Piece, summed bool) (*source, error) {
 	in, paged := opening.Ingest, opening.pagedTo()
 	folded := (paged - in.Base + in.BatchSamples - 1) / in.BatchSamples
-	files, _, err := k.lostEverywhere(ctx, &in.Writer)
-	if err != nil {
-		return nil, err
-	}
 	tries := map[int64][][]replica.Piece{} // by index; a batch that was sent again may have been written again
 	for name, file := range files {
 		pieces, err := k.batchesIn(ctx, &opening.Record, name, file)
@@ -64,9 +69,6 @@ func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool
 	}
 	v := &version.Version{Record: opening.Record, Groups: opening.groups, Held: &version.Holding{Tree: opening.page.Children}}
 	for _, index := range slices.Sorted(maps.Keys(tries)) {
-		if index-folded-int64(len(v.Tail)) > int64(version.MostHoles(len(v.Tail))) {
-			break
-		}
 		pieces, err := k.agreedBatch(ctx, opening, tries[index], summed)
 		if err != nil {
 			return nil, err
@@ -74,12 +76,18 @@ func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool
 			v.Tail = append(v.Tail, version.Batch{Index: index, Pieces: pieces})
 		}
 	}
+	// As for a close, far more gaps than batches mean that the last have wrong numbers.
+	var leftOut int64
+	for n := len(v.Tail); n > 0 && v.Tail[n-1].Index+1-folded-int64(n) > int64(version.MostHoles(n)); n-- {
+		v.Tail, leftOut = v.Tail[:n-1], leftOut+int64(v.Streams())
+	}
 	if folded == 0 && len(v.Tail) == 0 {
 		return nil, errs.NotFound.Errorf("lost+found has no batch of %s", v.Ref())
 	}
 	src, err := unfinished(v)
 	if err == nil {
 		version.Count(&src.Signal, src.page.Totals())
+		src.leftOut = leftOut
 		src.Checksum = "" // it has none until it is closed
 	}
 	return src, err

@@ -110,7 +110,7 @@ func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment, s
 	lost, err := seg.Lost()
 	var all []sought
 	for name, size := range lost {
-		if size == 0 || seg.IsRuined(name) { // a crash may leave one empty
+		if seg.IsRuined(name) {
 			continue
 		}
 		whole := seg.Has(name, size)
@@ -118,7 +118,9 @@ func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment, s
 			_ = seg.ScrubLost(ctx, name, size) // which reports it, so that other copies are sought now, and not once a node has died
 			whole = seg.Has(name, size)
 		}
-		if whole || someOut && seg.IsRotten(name) {
+		if size == 0 && someOut { // it has no size at which to seek another copy
+			err = cmp.Or(err, errs.Corrupt.Errorf("file %s in lost+found is empty, and a sound copy may be out of reach", name))
+		} else if whole || someOut && seg.IsRotten(name) {
 			all = append(all, sought{name, size})
 		}
 	}

@@ -114,8 +114,22 @@ func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at 
 			r.damaged = true
 			return nil
 		}
+		if err != nil && s.hasOtherSize(r) {
+			return errs.Corrupt.Errorf("file %s on segment %d does not have %d bytes", r.name, s.ID, r.layout)
+		}
 		return s.readFailed(r.name, err)
 	})
+}
+
+// hasOtherSize reports whether a file's checksums hold at another size than it is being read at. The reader is then wrong, and not the file.
+// In lost+found no catalog gives the size, and a copy whose footers have rotted suggests a wrong one.
+func (s *Segment) hasOtherSize(r *reader) bool {
+	stored, err := s.disk.Size(r.path)
+	if err != nil {
+		return false
+	}
+	other := reader{file: r.file, name: r.name, layout: layoutOf(r.file, stored)}
+	return other.layout != r.layout && other.layout > 0 && other.verified(make([]byte, min(other.layout, PageSize)), 0) == nil
 }
 
 // verified reads whole pages in one go, and checks them against their first checksums.

@@ -2,9 +2,12 @@ package store
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -31,6 +34,46 @@ func TestRotInOneCopyInLostAndFoundHidesNothing(t *testing.T) {
 	}
 	c.comesBack("closed", small(1))
 	c.comesBack("open", small(2))
+}
+
+func TestBatchesThatCameFarOutOfOrderComeBack(t *testing.T) {
+	t.Parallel()
+	const batch, stray = 16, 3000
+	c, src := newCluster(t, 3), newSource(1, signal.ComplexInt8, 1, batch*(stray+1))
+	backup, r := c.backup(), src.request("x", api.Distribution{})
+	r.MostBatchSamples = batch
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, r)
+	c.must(err)
+	for _, index := range []int64{0, 530, 531, 532, stray} { // a close would keep the first four
+		c.must(src.put(c.ctx, c.stores[0], in, index))
+	}
+	c.acceptLoss(backup)
+	if found := c.found()["x"]; found.MissingRows != 1 {
+		t.Errorf("the list says that it lacks %d rows, and not the stray one", found.MissingRows)
+	}
+	src.gaps = []signal.Gap{{Streams: 1, From: batch, To: 530 * batch}}
+	src.meta.Samples, src.raw = 533*batch, src.raw[:2*533*batch]
+	c.comesBack("x", src)
+}
+
+func TestNodesThatGoWhileLostAndFoundIsListedAreNamed(t *testing.T) {
+	t.Parallel()
+	c := withLostPair(t, 4)
+	for node := range c.stores {
+		c.halt(node)
+	}
+	for node := 1; node < len(c.stores); node++ { // each says what files it has, and no more
+		routes, once := c.routes[node].Load(), http.NewServeMux()
+		once.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			if routes.ServeHTTP(w, r); strings.HasSuffix(r.URL.Path, "/maintain/lost") {
+				c.routes[node].Store(nil)
+			}
+		})
+		c.routes[node].Store(once)
+	}
+	if found, err := c.stores[0].Found(c.ctx); err == nil && len(found.Unsearched) == 0 {
+		t.Errorf("the list names no node, and has %+v", found.Versions)
+	}
 }
 
 func TestAFullerIngestInLostAndFoundIsListedWhateverBecomesOfTheRestoredOne(t *testing.T) {

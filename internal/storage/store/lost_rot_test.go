@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -111,6 +112,50 @@ func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T
 	c.staysUndrained(sound.Node)
 	c.start(sound.Node)
 	c.run(sound.Node).drainAndRemove(sound.Node)
+	c.comesBack("x", small(1))
+}
+
+func TestANodeIsNotRemovedWithTheOnlyCopyOfAFileInLostAndFoundThatIsNotEmpty(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.paired("x", small(1))
+	copies := c.pieces("x")[0].Copies
+	cut, sound := copies[0], copies[1]
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	c.halt(cut.Node)
+	c.stop(sound.Node)
+	c.must(c.disks[cut.Segment].Patch("lost+found/"+cut.File.String(), 0, nil, 0))
+	c.run(cut.Node).drain(sound.Node)
+	c.staysUndrained(sound.Node)
+	c.start(sound.Node)
+	c.run(sound.Node).drainAndRemove(sound.Node)
+	c.comesBack("x", small(1))
+}
+
+// A copy whose footers have rotted seems to be of format 1, and longer. Its holder asks the other for that many bytes.
+func TestAReadAtTheSizeOfARottenCopyDoesNotCondemnTheSoundOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.paired("x", small(1))
+	p := c.pieces("x")[0]
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	for node := range c.stores {
+		c.halt(node)
+	}
+	rotten, sound := p.Copies[0], p.Copies[1]
+	c.disks[rotten.Segment].Edit("lost+found/"+rotten.File.String(), func(data []byte) { clear(data) })
+	wrong, err := c.stores[rotten.Node].Files.Local()[rotten.Segment].Size(rotten.File)
+	c.must(err)
+	seg := c.stores[sound.Node].Files.Local()[sound.Segment]
+	c.refused(errs.Corrupt, seg.Reread(c.ctx, segment.Background, sound.File, wrong, io.Discard))
+	if !seg.Has(sound.File, p.Size) {
+		t.Errorf("after a read of %d bytes, the sound file of %d counts as damaged", wrong, p.Size)
+	}
+	c.run().drainAndRemove(sound.Node)
 	c.comesBack("x", small(1))
 }
 
