@@ -394,6 +394,21 @@ def test_slices_are_stored_in_turn_whatever_the_first_was_not_given(db, name, no
     assert (last.kind, last.bw_mhz, last.sample_rate_hz) == (first.kind, first.bw_mhz, first.sample_rate_hz)
 
 
+@pytest.mark.parametrize("fetch", [lambda signal: signal[...], chirpdb.Signal.to_dask, chirpdb.Signal.to_xarray])
+def test_all_of_a_fetched_scan_is_appended_at_its_own_time(db, name, noise, fetch):
+    first = db.ingest(name, noise(1600), **BAND | {"start": "2025-01-01T00:00:00"})
+    second = db.ingest(f"{name}.second", noise(1600, seed=2), **BAND | {"start": "2025-01-01T00:00:00.0002"})
+    for _ in range(2):  # the repeat adds nothing
+        joined = db.ingest(name, fetch(second), append=True)
+        assert (len(joined), [(gap["from"], gap["to"]) for gap in joined.gaps()]) == (4800, [(1600, 3200)])
+    with pytest.raises(chirpdb.Invalid, match="earlier"):
+        db.ingest(name, fetch(first), append=True)
+    assert len(db.ingest(name, fetch(first), append=True, start="2025-01-01T00:00:00.0003")) == 6400
+    # A slice is stored with no start, so there is none to compare.
+    cut = db.ingest(f"{name}.cut", first[:16])
+    assert len(db.ingest(cut.name, fetch(second), append=True)) == 1616
+
+
 def test_a_stretch_that_contradicts_the_signal_is_not_appended(db, name, noise):
     ours = POWER | {"header": {"SOURCE": "B1937+21"}}
     db.ingest(name, noise(64).real, **ours)

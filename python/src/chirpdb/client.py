@@ -308,7 +308,7 @@ class Client:
         fetched_from, whole = origin.signal, origin.whole
         given_like = self[like] if isinstance(like, str) else like
         appended_to = self[name] if append else None
-        # An appended array follows the signal's end, whenever it was recorded.
+        # An appended array need agree with the signal only in what both state: see description_of_append.
         model = given_like
         if model is None and whole and (isinstance(data, Signal) or not append):
             model = fetched_from

@@ -155,11 +155,18 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
     ours, theirs = _stated(signal), _stated(origin)
     described = description(signal, whole=False) | {key: theirs[key] for key in ours.keys() & theirs.keys()}
     keys = set(signal.get("header", ()))
-    if whole:  # which never loses what its numbers mean
+    if whole:  # which never loses what its numbers mean, or when they were recorded
         described["kind"] = origin["kind"]
         keys.add("STATE")
+        if _has_start(signal) and _has_start(origin):
+            described["start"] = origin["start"]
     header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}
+
+
+def _has_start(info: dict[str, Any]) -> bool:
+    """A signal with no start reports the epoch, which a copy of its description takes along."""
+    return not re.fullmatch(r"|1970-01-01T00:00:00(\.0*)?Z", info.get("start", ""))
 
 
 def _stated(info: dict[str, Any]) -> dict[str, Any]:
@@ -223,9 +230,7 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
         begun = cluster.call("POST", "/v1/ingest", request | {"last": begun.get("last", 0)})
     if begun["closed"]:
         restored = any(stretch.get("resend") for stretch in begun.get("stored", ()))
-        # A signal with no start reports the epoch, which a copy of its description takes along.
-        started = not re.fullmatch(r"|1970-01-01T00:00:00(\.0*)?Z", request["meta"].get("start", ""))
-        if request["append"] and not started and not restored:
+        if request["append"] and not _has_start(request["meta"]) and not restored:
             raise errors.Exists(
                 f"{name} already ends with these very samples, so nothing is added: "
                 f"if they are new ones and no repeat, give start={begun['end']!r}"
