@@ -18,7 +18,7 @@ func (e *exporting) writeFilled(ctx context.Context, w writer) error {
 	switch {
 	case e.Weights == nil || e.Meta.Kind == signal.Profile:
 	case e.Meta.Kind == signal.Filterbank:
-		e.unfilled, e.Read = e.Read, weight.Filler{Meta: e.whole, Samples: e.Read, Weights: e.Weights, Filled: e.filled.add}.Read
+		e.unfilled, e.Read = e.Read, (&weight.Filler{Meta: e.whole, Samples: e.Read, Weights: e.Weights, Filled: e.filled.add}).Read
 	default:
 		e.note("the signal has gaps, which the file can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places")
 	}

@@ -43,7 +43,7 @@ func (s Signal) averageSpectrum(ctx context.Context, f *Figure) ([]float64, span
 	varying := s.Kind == signal.Filterbank && s.NChan == 1
 	points, frames := spectrumPoints, 16.0
 	if varying && s.Weights != nil {
-		s.Read, s.Gaps = weight.Filler{Meta: s.Meta, Samples: s.Read, Weights: s.Weights}.Read, nil
+		s.Read, s.Gaps = (&weight.Filler{Meta: s.Meta, Samples: s.Read, Weights: s.Weights}).Read, nil
 	}
 	if varying {
 		// A pulsar's harmonics are narrow, so resolution counts for more than averaging.

@@ -26,6 +26,11 @@ type Filler struct {
 	Weights Reader
 	// Filled, if set, is told for each time of a box in how many streams it was filled.
 	Filled func(box signal.Box, streams []int32)
+
+	// mu is held through a search beyond a box, so that the next can skip what this one found empty.
+	mu sync.Mutex
+	// empty has, by stream, merged stretches that are known to have no weight.
+	empty map[int][]signal.Gap
 }
 
 // mean is a weighted mean in the making.
@@ -37,32 +42,47 @@ func (m *mean) add(values, weights []float32) {
 	}
 }
 
-// Read fills dst with a box that has no stride.
-func (f Filler) Read(ctx context.Context, box signal.Box, dst []byte) error {
+// Read fills dst with a box that has no stride. It may be called concurrently.
+func (f *Filler) Read(ctx context.Context, box signal.Box, dst []byte) error {
 	n := int(box.Len())
 	buffer := memory.Get(4 * n * box.Streams)
 	defer buffer.Release()
 	values, weights := signal.As[float32](dst), signal.As[float32](buffer.Bytes)
-	if err := f.read(ctx, box, values, weights); err != nil {
+	if err := f.Samples(ctx, box, dst); err != nil {
 		return err
 	}
-	beyond, filled := sync.OnceValues(func() ([]mean, error) { return f.meansBeyond(ctx, box) }), make([]int32, n)
-	for stream := range box.Streams {
+	if err := f.Weights(ctx, box, weights); err != nil {
+		return err
+	}
+	filled := make([]int32, n)
+	fill := func(stream int, run weakRun) {
 		row, w := values[stream*n:][:n], weights[stream*n:][:n]
-		for _, run := range weakRuns(row, w) {
-			if run.weight < enough {
-				means, err := beyond()
-				if err != nil {
-					return err
-				}
-				run.sum, run.weight = run.sum+means[stream].sum, run.weight+means[stream].weight
+		level := run.sum / max(run.weight, 1e-3) // 0 if the stream has nothing valid
+		for i := run.from; i < run.to; i++ {
+			if row[i] = float32(level + (float64(row[i])-level)*math.Sqrt(float64(w[i])/sound)); w[i] == 0 {
+				filled[i]++
 			}
-			level := run.sum / max(run.weight, 1e-3) // 0 if the stream has nothing valid
-			for i := run.from; i < run.to; i++ {
-				if row[i] = float32(level + (float64(row[i])-level)*math.Sqrt(float64(w[i])/sound)); w[i] == 0 {
-					filled[i]++
-				}
+		}
+	}
+	// A run with too little around it waits for the mean of its stream beyond the box.
+	waiting, beyond := map[int][]weakRun{}, map[int]*mean{}
+	for stream := range box.Streams {
+		for _, run := range weakRuns(values[stream*n:][:n], weights[stream*n:][:n]) {
+			if run.weight >= enough {
+				fill(stream, run)
+			} else {
+				waiting[stream], beyond[box.Stream+stream] = append(waiting[stream], run), new(mean)
 			}
+		}
+	}
+	if err := f.addNearest(ctx, box, beyond); err != nil {
+		return err
+	}
+	for stream, runs := range waiting {
+		for _, run := range runs {
+			more := beyond[box.Stream+stream]
+			run.sum, run.weight = run.sum+more.sum, run.weight+more.weight
+			fill(stream, run)
 		}
 	}
 	if f.Filled != nil {
@@ -100,40 +120,4 @@ func weakRuns(row, weights []float32) (runs []weakRun) {
 		runs, from = append(runs, weakRun{from, to, near}), to
 	}
 	return runs
-}
-
-func (f Filler) read(ctx context.Context, box signal.Box, values, weights []float32) error {
-	if err := f.Samples(ctx, box, signal.As[byte](values)); err != nil {
-		return err
-	}
-	return f.Weights(ctx, box, weights)
-}
-
-// meansBeyond returns each stream's mean near a box and outside it. It looks twice
-// as far each time, so a long gap or a dead channel takes few reads.
-func (f Filler) meansBeyond(ctx context.Context, box signal.Box) ([]mean, error) {
-	means, all := make([]mean, box.Streams), signal.Box{Stream: box.Stream, Streams: box.Streams, To: f.Meta.Samples}
-	values, weights := make([]float32, box.Streams*neighbours), make([]float32, box.Streams*neighbours)
-	for far, more := int64(neighbours), true; more && far < 2*(f.Meta.Samples+neighbours); far *= 2 {
-		before, after := max(0, box.From-far), min(all.To, box.To+far)
-		for _, part := range []signal.Box{all.Clip(before, min(before+neighbours, box.From)), all.Clip(max(after-neighbours, box.To), after)} {
-			n := int(part.Len())
-			if n == 0 {
-				continue
-			}
-			if err := f.read(ctx, part, values[:n*box.Streams], weights[:n*box.Streams]); err != nil {
-				return nil, err
-			}
-			for i := range means {
-				if means[i].weight < enough {
-					means[i].add(values[i*n:][:n], weights[i*n:][:n])
-				}
-			}
-		}
-		more = false
-		for _, m := range means {
-			more = more || m.weight < enough
-		}
-	}
-	return means, nil
 }
