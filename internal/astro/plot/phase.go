@@ -3,6 +3,8 @@ package plot
 import (
 	"math"
 	"slices"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 // foldedPulse is the strongest pulse of a profile. Its bins may run past the last, into the next turn.
@@ -17,6 +19,19 @@ func findPulse(profile []float64) foldedPulse {
 	p.first %= p.bins
 	p.snr = p.noise(profile).series(slices.Concat(profile, profile)).snr(p.first, p.count)
 	return p
+}
+
+// evenNoise scales each bin's height above the baseline by the root of its weight, so that
+// a bin which gaps have all but emptied is no noisier than the rest. The weights are by band.
+func evenNoise(profile []float64, weights [][]float64) []float64 {
+	level, even := findPulse(profile).noise(profile).level, make([]float64, len(profile))
+	for _, row := range weights {
+		floats.Add(even, row)
+	}
+	for bin, weight := range even {
+		even[bin] = (profile[bin] - level) * math.Sqrt(weight)
+	}
+	return even
 }
 
 // noise measures a profile away from the pulse and its wings, in at least a quarter of the turn.

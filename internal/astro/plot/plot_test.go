@@ -28,7 +28,7 @@ func formula(m signal.Meta, value func(stream int, i int64) complex128) Signal {
 		values := signal.As[float32](dst)[:0]
 		for stream := range box.Streams {
 			for i := box.From; i < box.To; i++ {
-				v := value(stream, i)
+				v := value(box.Stream+stream, i)
 				values = append(values, []float32{float32(real(v)), float32(imag(v))}[:m.Coding.Values()]...)
 			}
 		}

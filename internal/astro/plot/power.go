@@ -164,22 +164,38 @@ func (s Signal) power(ctx context.Context, g grid) ([][]float64, error) {
 }
 
 func (s Signal) sums(ctx context.Context, g grid) (cells, error) {
-	sums := newCells(g.rows, g.columns)
+	oversampling := s.oversampling()
+	sums, err := s.sumsOf(ctx, g, s.Range(g.from, g.to()), g.rows, func(stream, k int) (int, bool) { return s.rowOf(g, stream/s.NPol, k, oversampling) })
+	if s.BWMHz < 0 {
+		slices.Reverse(sums.power)
+		slices.Reverse(sums.weights)
+	}
+	return sums, err
+}
+
+// rowFunc returns the row, if any, to which bin k of a stream's transform is added.
+type rowFunc func(stream, k int) (row int, inside bool)
+
+// sumsOf adds up some streams, whose box covers the grid's time, into rows.
+func (s Signal) sumsOf(ctx context.Context, g grid, box signal.Box, rows int, rowOf rowFunc) (cells, error) {
+	sums := newCells(rows, g.columns)
 	var gaps weight.Gaps
 	if !s.Kind.Detected() {
 		var err error
-		if gaps, err = weight.GapsOf(ctx, s.Meta, s.Gaps, s.Range(g.from, g.to())); err != nil {
+		if gaps, err = weight.GapsOf(ctx, s.Meta, s.Gaps, box); err != nil {
 			return cells{}, err
 		}
 	}
 	together := 1 // columns in one read
 	if g.taken == g.width {
-		together = int(max(readValues/(g.width*int64(s.Streams())), 1))
+		together = int(max(readValues/(g.width*int64(box.Streams)), 1))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
 	for first := 0; first < g.columns; first += together {
-		group.Go(func() error { return s.addColumns(ctx, sums, gaps, g, first, min(together, g.columns-first)) })
+		group.Go(func() error {
+			return s.addColumns(ctx, sums, gaps, g, box, rowOf, first, min(together, g.columns-first))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return cells{}, err
@@ -187,26 +203,23 @@ func (s Signal) sums(ctx context.Context, g grid) (cells, error) {
 	if total := floats.Sum(slices.Concat(sums.power...)); math.IsNaN(total - total) {
 		return cells{}, errs.Invalid.Errorf("%s has values too large to draw; scale it down", s.Name)
 	}
-	if s.BWMHz < 0 {
-		slices.Reverse(sums.power)
-		slices.Reverse(sums.weights)
-	}
 	return sums, nil
 }
 
 // addColumns fetches some neighbouring columns and adds up their power and weights.
 // Detected values have weights of their own, and voltages lose theirs to the gaps.
-func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g grid, first, count int) error {
+func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g grid, box signal.Box, rowOf rowFunc, first, count int) error {
 	from, n := g.from+int64(first)*g.width+(g.width-g.taken)/2, int64(count)*g.taken
+	box.From, box.To = from, from+n
 	coding := s.Coding.Plain()
-	data := make([]byte, coding.Bytes(n)*int64(s.Streams()))
-	if err := s.Read(ctx, s.Range(from, from+n), data); err != nil {
+	data := make([]byte, coding.Bytes(n)*int64(box.Streams))
+	if err := s.Read(ctx, box, data); err != nil {
 		return err
 	}
 	var weights []float32
 	if s.Kind.Detected() && s.Weights != nil {
-		weights = make([]float32, n*int64(s.Streams()))
-		if err := s.Weights(ctx, s.Range(from, from+n), weights); err != nil {
+		weights = make([]float32, n*int64(box.Streams))
+		if err := s.Weights(ctx, box, weights); err != nil {
 			return err
 		}
 	}
@@ -215,20 +228,19 @@ func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g
 	fft := fourier.NewCmplxFFT(len(frame))
 	// Products add up in the same way once they have been transformed.
 	products := signal.Meta{Kind: signal.Filterbank, NPol: s.NPol, Header: s.Header}.PowerPols()
-	oversampling := s.oversampling()
-	for stream := range s.Streams() {
+	for stream := box.Stream; stream < box.Stream+box.Streams; stream++ {
 		if stream%s.NPol >= products {
 			continue // cross terms, and their transforms, are no part of total power
 		}
-		lost := lostShares(gaps, g, stream, from, count)
+		lost, at := lostShares(gaps, g, stream, from, count), int64(stream-box.Stream)*n
 		for c := range count {
-			coding.Decode(values, data, (int64(stream)*n+int64(c)*g.taken)*coding.Values())
+			coding.Decode(values, data, (at+int64(c)*g.taken)*coding.Values())
 			clear(sums)
 			frames := float64(g.taken / s.frame(g.fine))
 			switch {
 			case weights != nil:
 				frames = 0
-				for i, w := range weights[int64(stream)*n+int64(c)*g.taken:][:g.taken] {
+				for i, w := range weights[at+int64(c)*g.taken:][:g.taken] {
 					sums[0], frames = sums[0]+float64(w)*float64(values[i]), frames+float64(w)
 				}
 			case s.Kind.Detected():
@@ -245,7 +257,7 @@ func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g
 				}
 			}
 			for k, sum := range sums {
-				row, inside := s.rowOf(g, stream/s.NPol, k, oversampling)
+				row, inside := rowOf(stream, k)
 				if share := 1 - lost[c*g.fine+k]; inside && share >= recipe.MinWeight {
 					total.power[row][first+c] += sum
 					total.weights[row][first+c] += share * frames / float64(products)

@@ -23,14 +23,13 @@ func (s Signal) subints() (firsts []int64) {
 	return firsts
 }
 
-// fold returns a profile's power against phase for each band, and for each of its subints.
-func (s Signal) fold(ctx context.Context) (byBand, byTime [][]float64, err error) {
-	var total cells
+// fold returns a profile's sums against phase for each band, and its power for each of its subints.
+func (s Signal) fold(ctx context.Context) (total cells, byTime [][]float64, err error) {
 	for i, first := range s.subints() {
 		s.From, s.To = first, first+int64(s.Bins)
 		sums, err := s.sums(ctx, s.newGrid(s.phaseColumns(), 1, imageRows))
 		if err != nil {
-			return nil, nil, err
+			return cells{}, nil, err
 		}
 		if byTime = append(byTime, columnMeans(sums.means())); i == 0 {
 			total = sums
@@ -38,7 +37,7 @@ func (s Signal) fold(ctx context.Context) (byBand, byTime [][]float64, err error
 			total.add(sums)
 		}
 	}
-	return total.means(), byTime, nil
+	return total, byTime, nil
 }
 
 // phaseColumns returns the most columns, up to 4,096, that divide a turn's bins evenly.
@@ -61,7 +60,7 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	if bins := int64(s.Bins); s.From%bins != 0 || s.To%bins != 0 && s.To != s.Samples {
 		return nil, errs.Invalid.Errorf("a profile is drawn from whole sub-integrations; make --start and --samples multiples of its %d bins", bins)
 	}
-	byBand, byTime, err := s.fold(ctx)
+	sums, byTime, err := s.fold(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -70,9 +69,11 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	if int64(len(byTime)) < subints {
 		f.Caption += fmt.Sprintf("; from %d of %d sub-integrations, evenly spread", len(byTime), subints)
 	}
+	byBand := sums.means()
 	total := flatten([][]float64{columnMeans(byBand)})[0]
-	pulse := findPulse(total)
-	first, count := pulse.window(total, !s.Unzoomed)
+	even := evenNoise(total, sums.weights)
+	pulse := findPulse(even)
+	first, count := pulse.window(even, !s.Unzoomed)
 	cut := func(values []float64) []float64 { return turned(values, first, count) }
 	turns := func(bins float64) float64 { return bins / float64(pulse.bins) }
 	if pulse.snr >= significant {

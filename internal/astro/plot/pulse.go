@@ -21,23 +21,24 @@ const searchColumns = 1 << 16
 func widestPulse(steps int) int { return steps / 16 }
 
 // brightest returns the sample at the peak of the most significant pulse in s's
-// range, and that pulse's width and signal-to-noise.
-func (s Signal) brightest(ctx context.Context) (peak, width int64, snr float64, err error) {
+// range, that pulse's width, and a description of it.
+func (s Signal) brightest(ctx context.Context) (peak, width int64, text string, err error) {
 	for {
-		g := s.newGrid(searchColumns, 1, 1)
-		rows, err := s.power(ctx, g)
+		g := s.newSearchGrid(searchColumns)
+		e, err := s.excess(ctx, g)
 		if err != nil {
-			return 0, 0, 0, err
+			return 0, 0, "", err
 		}
-		b := bestBoxcar(rows[0], widestPulse(g.columns))
+		b := bestBoxcar(e.values, widestPulse(g.columns))
 		if width == 0 {
-			width, snr = int64(b.count)*g.width, noiseOf(rows[0]).series(rows[0]).snr(b.first, b.count)
+			width = int64(b.count) * g.width
+			text = fmt.Sprintf("S/N %.1f in %s%s", noiseOf(e.values).series(e.values).snr(b.first, b.count), duration(float64(width)/s.Rate), e.loss(b))
 		}
 		// A search of a narrower range follows, down to single samples.
-		within := levelled(rows[0])[b.first:][:b.count]
+		within := levelled(e.values)[b.first:][:b.count]
 		s.From = g.from + int64(b.first+slices.Index(within, slices.Max(within)))*g.width
 		if s.To = s.From + g.width; g.width == 1 {
-			return s.From, width, snr, nil
+			return s.From, width, text, nil
 		}
 	}
 }
@@ -67,7 +68,7 @@ func Pulse(ctx context.Context, before, after Signal) (*Figure, error) {
 	}
 	searched := after
 	searched.To = min(after.To, after.From+after.allowance())
-	peak, width, snr, err := searched.brightest(ctx)
+	peak, width, found, err := searched.brightest(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -98,8 +99,8 @@ func Pulse(ctx context.Context, before, after Signal) (*Figure, error) {
 		}
 	}
 
-	f := &Figure{Title: after.title(), Caption: fmt.Sprintf("Brightest pulse in samples %d to %d: sample %d, at %v, S/N %.1f in %s%s",
-		searched.From, searched.To, peak, zero, snr, duration(float64(width)/after.Rate), sides[1].grid.coverage())}
+	f := &Figure{Title: after.title(), Caption: fmt.Sprintf("Brightest pulse in samples %d to %d: sample %d, at %v, %s%s",
+		searched.From, searched.To, peak, zero, found, sides[1].grid.coverage())}
 	// Channels of different widths put the band's edges in slightly different places.
 	if both := (span{max(sides[0].shown.low, sides[1].shown.low), min(sides[0].shown.high, sides[1].shown.high)}); both.low < both.high {
 		sides[0].shown, sides[1].shown = both, both

@@ -24,6 +24,7 @@ type trial struct {
 	dm   float64
 	sums series
 	best boxcar
+	loss string
 }
 
 // shared cuts signals down to the time that they all cover, and that may be fetched.
@@ -54,20 +55,22 @@ func shared(signals []Signal) (whole bool, _ error) {
 // search returns the trials of signals of one length, and the grid of the first.
 func search(ctx context.Context, signals []Signal) ([]trial, grid, error) {
 	trials, columns := make([]trial, len(signals)), min(searchColumns, max(1, searchSteps/len(signals)))
+	// The trials share their steps, so the grid is one that suits any with gaps.
+	g := signals[max(0, slices.IndexFunc(signals, func(s Signal) bool { return s.Gaps != nil }))].newSearchGrid(columns)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(4)
 	for i, s := range signals {
 		group.Go(func() error {
-			rows, err := s.power(ctx, s.newGrid(columns, 1, 1))
+			e, err := s.excess(ctx, s.newGrid(columns, g.fine, 1))
 			if err == nil {
-				t := trial{s.Dedispersed.DM, noiseOf(rows[0]).series(rows[0]), bestBoxcar(rows[0], widestPulse(len(rows[0])))}
-				t.best.snr = t.sums.snr(t.best.first, t.best.count)
+				t := trial{dm: s.Dedispersed.DM, sums: noiseOf(e.values).series(e.values), best: bestBoxcar(e.values, widestPulse(len(e.values)))}
+				t.best.snr, t.loss = t.sums.snr(t.best.first, t.best.count), e.loss(t.best)
 				trials[i] = t
 			}
 			return err
 		})
 	}
-	return trials, signals[0].newGrid(columns, 1, 1), group.Wait()
+	return trials, signals[0].newGrid(columns, g.fine, 1), group.Wait()
 }
 
 // snrImage has a row for each of evenly spaced DMs, taken from the nearest trial. A cell is
@@ -120,8 +123,8 @@ func Search(ctx context.Context, name string, signals []Signal) (*Figure, error)
 	s, top := signals[0], slices.MaxFunc(trials, func(a, b trial) int { return cmp.Compare(a.best.snr, b.best.snr) })
 	step, pulse := float64(g.width)/s.Rate, top.best
 	start := s.Start.AddSamples(s.From, s.Rate)
-	f := &Figure{Title: titleOf(name, s.Meta), Caption: fmt.Sprintf("Highest S/N %.1f at DM %g, %s wide, at %v; %d DMs, steps of %s",
-		pulse.snr, top.dm, duration(float64(pulse.count)*step), start.AddSeconds(pulse.middle()*step), len(trials), duration(step))}
+	f := &Figure{Title: titleOf(name, s.Meta), Caption: fmt.Sprintf("Highest S/N %.1f at DM %g, %s wide%s, at %v; %d DMs, steps of %s",
+		pulse.snr, top.dm, duration(float64(pulse.count)*step), top.loss, start.AddSeconds(pulse.middle()*step), len(trials), duration(step))}
 	if !whole {
 		f.Caption += "; only the first " + duration(float64(g.columns)*step)
 	}

@@ -2,7 +2,9 @@ package plot
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -26,7 +28,7 @@ func TestEmptyBinsDrawNoPedestal(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for bin, power := range columnMeans(byBand) {
+	for bin, power := range columnMeans(byBand.means()) {
 		if power != 2 || math.IsNaN(byTime[1][bin]) != (bin > 2) {
 			t.Errorf("bin %d has power %g in all, and %g in the last sub-integration", bin, power, byTime[1][bin])
 		}
@@ -49,6 +51,75 @@ func TestAGapInVoltagesIsNotDrawnAsADip(t *testing.T) {
 	for column, power := range rows[0] {
 		if math.IsNaN(power) != (column == 2) || math.Abs(power-4) > 1e-9 {
 			t.Errorf("column %d has power %g", column, power)
+		}
+	}
+}
+
+// weighed gives a signal the weights of a formula.
+func weighed(s Signal, weight func(stream int, i int64) float64) Signal {
+	weights := formula(s.Meta, func(stream int, i int64) complex128 { return complex(weight(stream, i), 0) })
+	s.Weights = func(ctx context.Context, box signal.Box, dst []float32) error {
+		return weights.Read(ctx, box, signal.As[byte](dst))
+	}
+	return s
+}
+
+// snrOf returns the signal-to-noise in a figure's caption.
+func snrOf(t *testing.T, f *Figure, err error) (snr float64) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, rest, _ := strings.Cut(f.Caption, "S/N ")
+	if _, err := fmt.Sscanf(rest, "%g", &snr); err != nil {
+		t.Fatalf("%q: %v", f.Caption, err)
+	}
+	return snr
+}
+
+func TestASearchFindsNoBurstAtTheEdgeOfAGap(t *testing.T) {
+	const channels, steps = 40, 1 << 15 // more than are read together
+	for name, weight := range map[string]func(int, int64) float64{
+		"little weight": func(_ int, i int64) float64 { return map[bool]float64{true: 0.05, false: 1}[i/2000 == 5] },
+		"weak channels": func(stream int, i int64) float64 {
+			return map[bool]float64{true: 0, false: 1}[i/2000 == 5 && stream < 30]
+		},
+	} {
+		for _, burst := range []float64{0, 20} {
+			m := voltages(steps, channels, 16)
+			m.Kind, m.Coding, m.Rate, m.Dedispersed = signal.Filterbank, signal.Float32, 1000, &signal.Dedispersion{DM: 1, Constant: 4149}
+			var valid float64
+			for stream := range channels {
+				valid += weight(stream, 11_000)
+			}
+			s := weighed(formula(m, func(stream int, i int64) complex128 {
+				w, height := weight(stream, i), 0.0
+				if w == 0 {
+					return 0
+				} else if i == 11_000 {
+					height = burst / math.Sqrt(valid)
+				}
+				return complex(float64(100+stream)*(1+0.01*(height+gauss(stream, i)/math.Sqrt(w))), 0)
+			}), weight)
+			other := s
+			other.Dedispersed = &signal.Dedispersion{DM: 2, Constant: 4149}
+			f, err := Search(t.Context(), "trial", []Signal{s, other})
+			if snr := snrOf(t, f, err); math.Abs(snr-max(burst, 4)) > 2+burst/10 || burst > 0 && !strings.Contains(f.Caption, "% of it in a gap, at 1970-01-01T00:00:11.0005Z") {
+				t.Errorf("with %s, and a burst of S/N %g: %s", name, burst, f.Caption)
+			}
+		}
+	}
+}
+
+func TestNearlyEmptyBinsAreNoPulse(t *testing.T) {
+	weight := func(_ int, i int64) float64 { return map[bool]float64{true: 1, false: 100}[i/50 == 3] }
+	m := signal.Meta{Kind: signal.Profile, Coding: signal.Float32, Samples: 512, Bins: 512, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 2, Rate: 512, Folded: 1}
+	for _, pulse := range []float64{0, 30} {
+		f, err := Profile(t.Context(), weighed(formula(m, func(_ int, i int64) complex128 {
+			return complex(100+map[int64]float64{400: pulse / 10}[i]+gauss(0, i)/math.Sqrt(weight(0, i)), 0)
+		}), weight))
+		if snr := snrOf(t, f, err); math.Abs(snr-max(pulse, 3)) > 2+pulse/10 {
+			t.Errorf("with a pulse of S/N %g: %s", pulse, f.Caption)
 		}
 	}
 }
