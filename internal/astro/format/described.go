@@ -30,6 +30,8 @@ type description struct {
 	Folded      float64              `json:"folded_seconds,omitempty"`
 	// LacksWeights marks a spectrum whose inverse would be wrong without the weights that it kept.
 	LacksWeights bool `json:"lacks_weights,omitempty"`
+	// LacksBins marks a part of a spectrum, whose bins would be taken to fill the band.
+	LacksBins bool `json:"lacks_bins,omitempty"`
 	// Project and PublicFrom are as in api.Signal's ExportedHeader.
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
@@ -42,10 +44,10 @@ var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", signal.SkySig
 
 const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
 
-func describeNPY(m signal.Meta, keepsWeights bool) (string, error) {
+func describeNPY(m signal.Meta, keepsWeights, lacksBins bool) (string, error) {
 	meaning := maps.Clone(m.Header)
 	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, keepsWeights, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, keepsWeights, lacksBins, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -75,6 +77,9 @@ func (n *npyReader) readDescription(header []byte) error {
 	}
 	if d.LacksWeights {
 		return n.errorf(lacksWeights)
+	}
+	if d.LacksBins {
+		return n.errorf("this is a part of a spectrum, whose bins would get the wrong frequencies; export all of it")
 	}
 	m := n.meta
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins

@@ -232,7 +232,11 @@ func npyOutput(_ context.Context, e *exporting) (output, error) {
 		descr = "<c8"
 	}
 	text := fmt.Sprintf("{'descr': '%s', 'fortran_order': False, 'shape': (%d, %d, %d), }", descr, m.Samples, m.NChan, m.NPol)
-	comment, err := describeNPY(m, e.KeepsWeights)
+	lacksBins := m.Kind == signal.Spectrum && m.Samples < e.whole.Samples
+	if lacksBins {
+		e.note("the array is a part of a spectrum, so it can't be ingested again")
+	}
+	comment, err := describeNPY(m, e.KeepsWeights, lacksBins)
 	if err != nil {
 		return output{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -190,5 +191,39 @@ func TestEightBitSIGPROCKeepsAPulseThatHasNoNoise(t *testing.T) {
 	file, note := written(t, e, "x.fil")
 	if _, data, _ := bytes.Cut(file, []byte("HEADER_END")); !bytes.HasPrefix(data, []byte{255, 255, 64, 64}) || note != "" {
 		t.Errorf("the codes begin %v, and the note is %q", data[:4], note)
+	}
+}
+
+func TestEightBitSIGPROCLevelsAChannelOfLittleWeight(t *testing.T) {
+	e := detected(signal.Filterbank, 2, 5000)
+	e.Bits, e.Products, e.Weights = 8, 1, func(_ context.Context, box signal.Box, dst []float32) error {
+		for i := range dst {
+			dst[i] = []float32{1, 0.3}[(box.Stream+i/int(box.Len()))/4]
+		}
+		return nil
+	}
+	file, _ := written(t, e, "x.fil")
+	_, data, _ := bytes.Cut(file, []byte("HEADER_END"))
+	for channel := range 2 {
+		var codes []int
+		for i := channel; i < len(data); i += 2 {
+			codes = append(codes, int(data[i]))
+		}
+		slices.Sort(codes)
+		if median, spread := codes[2500], codes[4200]-codes[800]; median < 63 || median > 65 || spread < 15 || spread > 17 {
+			t.Errorf("channel %d has the median %d, and %d codes in two deviations", channel, median, spread)
+		}
+	}
+}
+
+func TestAPartOfASpectrumIsNotIngestedAsTheWholeBand(t *testing.T) {
+	for _, c := range []struct{ from, to int64 }{{0, 100}, {0, 50}, {50, 100}} {
+		e := detected(signal.Spectrum, 1, 100)
+		e.Meta.NPol, e.From, e.To = 1, c.from, c.to
+		if file, note := written(t, e, "x.npy"); c.to-c.from == 100 {
+			readAll(t, save(t, file), Overrides{}, 100)
+		} else if wantRefusal(t, save(t, file), Overrides{}, "part of a spectrum"); note == "" {
+			t.Errorf("bins %d to %d have no note", c.from, c.to)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
 // An 8-bit SIGPROC file has no scales, so each channel keeps one gain throughout, which gives its
@@ -80,6 +81,7 @@ func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
 		stretches, n = 1, m.Samples
 	}
 	samples := make([][]float32, box.Streams/m.NPol*l.products)
+	weak := make([]weakValues, len(samples))
 	values, weights, total := make([]float32, n*int64(box.Streams)), make([]float32, n*int64(box.Streams)), make([]float32, n)
 	for i := range stretches {
 		box.From = (m.Samples - n) * (2*i + 1) / (2 * stretches)
@@ -91,10 +93,17 @@ func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
 			samples[s] = slices.Grow(samples[s], int((stretches-i)*n))
 			channel := s / l.products
 			for j, v := range (rowsOf{signal.As[byte](values), box.From, n, 4 * n}).product(m, channel, s%l.products, l.products, total) {
-				if weights[channel*m.NPol*int(n)+j] >= 0.5 {
+				if w := weights[channel*m.NPol*int(n)+j]; w >= 0.5 {
 					samples[s] = append(samples[s], v)
+				} else if w > 0 {
+					weak[s] = append(weak[s], weakValue{v, w})
 				}
 			}
+		}
+	}
+	for s := range samples {
+		if len(weak[s]) > len(samples[s]) { // as in a channel of which most is zapped
+			samples[s] = append(samples[s], weak[s].steadied()...)
 		}
 	}
 	for i := 0; i < len(samples); i += l.products {
@@ -111,6 +120,23 @@ func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
 		setGain(channel, deviation/noiseCodes)
 	}
 	return nil
+}
+
+// weakValue has some weight, but under 1/2.
+type weakValue struct{ value, weight float32 }
+
+type weakValues []weakValue
+
+// steadied returns the values much as the file will have them.
+func (weak weakValues) steadied() (values []float32) {
+	var sum, total float64
+	for _, v := range weak {
+		sum, total = sum+float64(v.weight)*float64(v.value), total+float64(v.weight)
+	}
+	for _, v := range weak {
+		values = append(values, weight.Steadied(v.value, v.weight, sum/total))
+	}
+	return values
 }
 
 func setGain(channel []level, step float32) {

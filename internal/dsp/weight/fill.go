@@ -59,7 +59,7 @@ func (f *Filler) Read(ctx context.Context, box signal.Box, dst []byte) error {
 		row, w := values[stream*n:][:n], weights[stream*n:][:n]
 		level := run.sum / max(run.weight, 1e-3) // 0 if the stream has nothing valid
 		for i := run.from; i < run.to; i++ {
-			if row[i] = float32(level + (float64(row[i])-level)*math.Sqrt(float64(w[i])/sound)); w[i] == 0 {
+			if row[i] = Steadied(row[i], w[i], level); w[i] == 0 {
 				filled[i]++
 			}
 		}
@@ -89,6 +89,11 @@ func (f *Filler) Read(ctx context.Context, box signal.Box, dst []byte) error {
 		f.Filled(box, filled)
 	}
 	return nil
+}
+
+// Steadied returns what a Filler makes of a value that is not sound, given the local mean.
+func Steadied(value, weight float32, level float64) float32 {
+	return float32(level + (float64(value)-level)*math.Sqrt(float64(weight)/sound))
 }
 
 // weakRun is samples [from, to), none of them sound, and the mean in and around them.
