@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -101,4 +102,30 @@ func TestANumberThatARestoreSkippedIsNotTakenForTheSignalThatHasTheName(t *testi
 	}
 	c.refused(errs.NotFound, c.setProject(ann, "raw@2", api.NoProject)) // which may have been another signal, in the lost history
 	c.expectReaders(eve, map[string]bool{"raw": false})
+}
+
+func TestWhoeverGaveAPublicSignalAwayUnderAnEarlierReleaseHasNoHoldOnIt(t *testing.T) {
+	t.Parallel()
+	for _, events := range []string{"show the gift", "have gone", "show no gift"} {
+		t.Run(events, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 2).withProjects()
+			c.ingest("raw", tiny(1), api.Distribution{})
+			c.derive("result", "raw")
+			published := api.Embargo{Signal: "raw@1", Owner: "bob", Changed: c.peek("raw").Created}
+			c.deleteOriginal()
+			c.commit(catalog.PutJSON("table/embargo/000000000001", published), catalog.PutJSON("table/embargo-last", 1))
+			switch events {
+			case "show the gift":
+				c.commit(event.OfSignal(c.ctx, "set", signal.Ref{Name: "raw"}, "owner ann, public; was owner bob, public"))
+			case "have gone":
+				c.commit(catalog.DeletePrefix("event/"))
+			default:
+				c.must(c.setProject(bob, "raw@1", "bob"))
+				return
+			}
+			c.refused(errs.Denied, c.setProject(bob, "raw@1", "bob"))
+			c.expectReaders(ann, map[string]bool{"result": true})
+		})
+	}
 }

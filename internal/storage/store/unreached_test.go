@@ -129,3 +129,47 @@ func TestALoadIsRefusedIfItsOwnerIsForgottenWhileItRuns(t *testing.T) {
 	}
 	c.refused(errs.Conflict, second(c.stores[0].FinishLoad(c.ctx, ann, id)))
 }
+
+func TestAResultThatIsLoadedAfterItsRecordingFollowsItThoughItsOwnerWasForgotten(t *testing.T) {
+	t.Parallel()
+	for _, loader := range []string{"its owner", "a stranger"} {
+		t.Run(loader, func(t *testing.T) {
+			t.Parallel()
+			c, load := withDumpOfReusedName(t, 5)
+			head, pieces := c.olderDump("result")
+			head.Release = api.Release
+			c.erase("result")
+			who := ann
+			if loader == "a stranger" {
+				who = bob
+			}
+			if c.must(load(who)); who == bob {
+				c.must(c.set(root, api.SetRequest{Signal: "raw@1", Owner: "ann", Project: new(api.NoProject)}))
+			}
+			id := c.beginLoad(head, "result")
+			c.loadPieces(id, 0, pieces)
+			c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+			c.must(c.setProject(who, "raw", who.Name))
+			c.expectReaders(eve, map[string]bool{"raw": false, "result": who == bob})
+
+			// What was loaded can't lift the old signal's embargo.
+			c.must(c.setProject(root, "raw@1", "ann"))
+			c.must(c.setProject(who, "raw", api.NoProject))
+			c.expectReaders(eve, map[string]bool{"raw": true, "result": false})
+		})
+	}
+}
+
+func TestADumpWhoseOwnerIsForgottenIsOneSignalHoweverOftenAUserLoadsIt(t *testing.T) {
+	t.Parallel()
+	c, load := withDumpOfReusedName(t, 5)
+	c.erase("result")
+	c.must(load(ann))
+	c.derive("result", "raw")
+	for _, who := range []api.Caller{bob, ann} {
+		c.erase("raw")
+		c.must(load(who))
+		c.must(c.setProject(who, "raw", who.Name))
+		c.expectReaders(eve, map[string]bool{"raw": false, "result": who == bob})
+	}
+}

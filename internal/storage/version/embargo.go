@@ -85,6 +85,8 @@ type loggedEmbargo struct {
 	Family string `json:"family,omitempty"`
 	// Copies are those of an earlier release from which the lineage's results were made (oldcopies.go).
 	Copies []string `json:"copies,omitempty"`
+	// HeirOf is the lineage in the dump from which this one was loaded, if nothing showed whether the two had one owner (former.go).
+	HeirOf string `json:"heir_of,omitempty"`
 
 	number int64
 }

@@ -6,12 +6,13 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
-// An earlier release logged a gift of a copy as if it were of the original, or not at all if they were public.
+// An earlier release logged a gift of a copy as if it were of the original, and no gift of a public signal at all.
 // So once the original has gone and its owner is forgotten, only the events can show that the two had one owner.
 
 // The details of that release's events.
@@ -24,14 +25,17 @@ var (
 type copyHistory struct {
 	copiedFrom map[string][]string
 	givenTo    map[string][]string
+	// oldest is the time of the first event that remains.
+	oldest time.Time
 }
 
 func (s *Store) readCopyHistory(ctx context.Context) (*copyHistory, error) {
-	h := &copyHistory{map[string][]string{}, map[string][]string{}}
+	h := &copyHistory{map[string][]string{}, map[string][]string{}, s.Clock.Now()}
 	for e, err := range (event.Log{Catalog: s.Catalog}).Latest(ctx, "") {
 		if err != nil {
 			return nil, err
 		}
+		h.oldest = e.Time
 		switch {
 		case e.Kind != event.Signal:
 		case e.Action == "undrop":
@@ -70,7 +74,7 @@ func (h *copyHistory) neverGiven(copied, original string) bool {
 }
 
 // undoGifts takes an original's embargo from whoever was given a copy of it, even one of which only events are left.
-// It goes to the original's owner, or to the administrator if that is forgotten.
+// It also takes a public signal's from one who may have given that away. It goes to the signal's owner, or to the administrator if that is forgotten.
 func (s *Store) undoGifts(ctx context.Context, h *copyHistory) error {
 	receivers := map[string][]string{} // by the original's name
 	for name, users := range h.givenTo {
@@ -80,7 +84,9 @@ func (s *Store) undoGifts(ctx context.Context, h *copyHistory) error {
 	}
 	taken := map[string]string{}
 	for _, logged := range s.embargoes.byLineage.Range {
-		if e := logged.(loggedEmbargo); sharedBy(e.Signal) == "" && slices.Contains(receivers[nameOf(e.Signal)], e.Owner) {
+		e := logged.(loggedEmbargo)
+		unlogged := e.Project == "" && !e.Changed.IsZero() && (h.givenTo[nameOf(e.Signal)] != nil || e.Changed.Before(h.oldest))
+		if sharedBy(e.Signal) == "" && (unlogged || slices.Contains(receivers[nameOf(e.Signal)], e.Owner)) {
 			taken[e.Signal] = e.Owner
 		}
 	}
