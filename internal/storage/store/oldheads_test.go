@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -87,6 +88,17 @@ func TestADeletedSignalThatWasAlwaysPrivateIsWhoseItsResultsSay(t *testing.T) {
 	c.expectReaders(eve, map[string]bool{"result": false})
 	c.must(c.setProject(ann, "raw@2", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"result": true})
+}
+
+func TestWhoeverWasGivenAndDroppedASignalUnderAnEarlierReleaseCannotLockAnothersResults(t *testing.T) {
+	t.Parallel()
+	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, Lineage: "raw@2"})
+	c.erase("raw")
+	c.commit(catalog.PutJSON("table/name/raw", version.Head{Owner: "bob", Last: 2, Lineage: "raw@2"}))
+	if err := c.setProject(bob, "raw@2", "bob"); err != nil {
+		c.refused(errs.Denied, err)
+	}
+	knownbug.Expect(t, mistaken, c.lockedOut(ann, "result"))
 }
 
 func TestANumberThatARestoreSkippedIsNotTakenForTheSignalThatHasTheName(t *testing.T) {
