@@ -86,19 +86,8 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 		}
 		return in.compare(ctx, v, b)
 	}
-	if err := in.write(ctx, v, b); err != nil {
-		return err
-	}
-	v.Groups.Enter(b.pieces)
-	if err := s.NoteBatch(ctx, &v.Record, b.pieces); err != nil {
-		return err
-	}
 	key := version.BatchKey(v.Ingest.Writer, b.Index)
-	err = s.Commit(ctx, append(writing(v), catalog.Cond{Key: key}), catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))
-	if every := max(1, s.Leaf/2/len(b.pieces)); err == nil && (b.Index+1)%int64(every) == 0 {
-		in.foldOrWarn(ctx, b.Ref)
-	}
-	if !errors.Is(err, version.ErrRaced) {
+	if err := in.add(ctx, v, b, key); !errors.Is(err, version.ErrRaced) {
 		return err
 	}
 	in.states.Remove(b.Ref)
@@ -114,6 +103,29 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 		return err
 	}
 	return b.sameAs(saved)
+}
+
+// add writes and commits a batch, unless its key is taken. It looks before it writes, since lost+found
+// could not tell the files of a batch that was refused from those of the one that was acknowledged.
+func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key string) error {
+	s, isNew := in.versions, append(writing(v), catalog.Cond{Key: key})
+	if b.pieces == nil {
+		if err := s.Commit(ctx, isNew); err != nil {
+			return err
+		}
+	}
+	if err := in.write(ctx, v, b); err != nil {
+		return err
+	}
+	v.Groups.Enter(b.pieces)
+	if err := s.NoteBatch(ctx, &v.Record, b.pieces); err != nil {
+		return err
+	}
+	err := s.Commit(ctx, isNew, catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))
+	if every := max(1, s.Leaf/2/len(b.pieces)); err == nil && (b.Index+1)%int64(every) == 0 {
+		in.foldOrWarn(ctx, b.Ref)
+	}
+	return err
 }
 
 // write gives a batch its files, unless those of an earlier try will serve.

@@ -64,8 +64,10 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 		return unread
 	}
 	// These stay in both places. An open ingest may have ended in the lost history, as a version that shares its files.
-	// And a page that is lost may or may not list the files that no other does.
-	inBoth := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(name segment.Name) bool { return !o.Open() && (unread == nil || listed[name]) })
+	// One that has changed since the restore may have been open then. And a page that is lost may or may not list the files that no other does.
+	own := o.Holdings[version.HoldingID{Owner: o.ID}]
+	wasOpen := own != nil && (own.Open || own.Same.Rev > s.restored.Rev)
+	inBoth := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(name segment.Name) bool { return !wasOpen && (unread == nil || listed[name]) })
 	if len(inBoth) > 0 && seg.AwaitsSorting(o.ID, o.Restore) {
 		if err := seg.Preserve(inBoth...); err != nil {
 			return err

@@ -3,10 +3,12 @@ package store
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -53,6 +55,45 @@ func TestBatchesThatCameFarOutOfOrderComeBack(t *testing.T) {
 	}
 	src.gaps = []signal.Gap{{Streams: 1, From: batch, To: 530 * batch}}
 	src.meta.Samples, src.raw = 533*batch, src.raw[:2*533*batch]
+	c.comesBack("x", src)
+}
+
+func TestAnIngestThatEndedInTheLostHistoryOutlastsAPartThatIsClosedBeforeAnyDiskIsSorted(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	request := src.request("x", api.Distribution{})
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+	c.must(err)
+	c.must(src.put(c.ctx, c.stores[0], in, 0))
+	backup := c.backup()
+	c.send(src, request)
+	nodes := c.restoreWithLoss(backup)
+	c.must(second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true})))
+	c.run(nodes...).found()
+	c.purge("x")
+	c.eventually(c.emptied)
+	found, err := c.stores[0].Found(c.ctx) // which has the short one too
+	c.must(err)
+	whole := slices.IndexFunc(found.Versions, func(v api.FoundVersion) bool { return !v.Signal.Open && v.Signal.Samples == src.meta.Samples })
+	if whole < 0 {
+		t.Fatalf("lost+found has only %d other versions", len(found.Versions))
+	}
+	c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: found.Versions[whole].ID, Into: "back"})))
+	c.must(c.reads("back", src))
+}
+
+func TestABatchThatWasRefusedDoesNotHideTheOneThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	c.useLeaf(0) // so that no page lists the batches
+	backup := c.backup()
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", api.Distribution{}))
+	c.must(err)
+	for index := range src.batches(in) {
+		c.must(src.put(c.ctx, c.stores[0], in, index))
+		c.refused(errs.Exists, small(2).put(c.ctx, c.stores[index%3], in, index))
+	}
+	c.acceptLoss(backup)
 	c.comesBack("x", src)
 }
 
