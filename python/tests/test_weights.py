@@ -114,3 +114,14 @@ def test_a_fil_has_the_local_mean_in_gaps(cluster, db, lossy, tmp_path):
     np.testing.assert_allclose(written[weights >= 0.5], power[weights >= 0.5], rtol=1e-6)
     assert (weights == 0).any(0).all()
     np.testing.assert_allclose(written[weights == 0], 400, rtol=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a weight is a share of the band, and not of its power")
+def test_a_gap_that_sweeps_across_a_bandpass_leaves_the_level(db, name, noise):
+    white = noise(1 << 20).ravel()
+    sloped = np.fft.ifft(np.fft.fft(white) * np.sqrt(1 + 0.4 * np.fft.fftfreq(len(white))))
+    db.ingest(name, sloped[:480_000], freq_mhz=1400, bw_mhz=16, start="2025-01-01T00:00:00")
+    scan = db.ingest(name, sloped[640_000:], append=True, start="2025-01-01T00:00:00.04")
+    result = db.dedisperse(scan, 150, output="filterbank", channels=1, average=16384).result
+    power, weights = result[:, 0, 0], result.weights[:, 0, 0]
+    np.testing.assert_allclose(power[weights > 0.5], np.median(power[weights > 0.99]), rtol=0.04)

@@ -1,6 +1,7 @@
 package plot
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,23 +22,46 @@ func findPulse(profile []float64) foldedPulse {
 	return p
 }
 
-// evenNoise scales each bin's height above the baseline by the root of its weight, so that
-// a bin which gaps have all but emptied is no noisier than the rest. The weights are by band.
-func evenNoise(profile []float64, weights [][]float64) []float64 {
-	level, even := findPulse(profile).noise(profile).level, make([]float64, len(profile))
-	for _, row := range weights {
-		floats.Add(even, row)
-	}
-	for bin, weight := range even {
-		even[bin] = (profile[bin] - level) * math.Sqrt(weight)
-	}
-	return even
+// evenNoise returns a profile in which all bins have one noise, however much of each band gaps have
+// taken from them. The baselines are measured away from the pulse, which a first pass finds.
+func evenNoise(bands cells) []float64 {
+	bins := len(bands.power[0])
+	first, count := findPulse(aboveBaselines(bands, 0, bins)).away()
+	return aboveBaselines(bands, first, count)
 }
 
-// noise measures a profile away from the pulse and its wings, in at least a quarter of the turn.
-func (p foldedPulse) noise(profile []float64) noise {
+// aboveBaselines adds up each band's power above its mean in some bins, and divides each
+// bin by its noise, which is in proportion to those means. A bin with no weight is NaN.
+func aboveBaselines(bands cells, first, count int) []float64 {
+	bins := len(bands.power[0])
+	above, weights, variances := make([]float64, bins), make([]float64, bins), make([]float64, bins)
+	for r, power := range bands.power {
+		weight := floats.Sum(turned(bands.weights[r], first, count))
+		if weight == 0 {
+			continue
+		}
+		level := floats.Sum(turned(power, first, count)) / weight
+		floats.Add(above, power)
+		floats.AddScaled(above, -level, bands.weights[r])
+		floats.AddScaled(variances, level*level, bands.weights[r])
+		floats.Add(weights, bands.weights[r])
+	}
+	for bin := range above {
+		above[bin] /= math.Sqrt(cmp.Or(variances[bin], weights[bin]))
+	}
+	return above
+}
+
+// away returns the bins that are clear of the pulse and its wings: at least a quarter of the turn.
+func (p foldedPulse) away() (first, count int) {
 	wing := min(2*p.count, max(0, (3*p.bins/4-p.count)/2))
-	return noiseOf(turned(profile, p.first+p.count+wing, p.bins-p.count-2*wing))
+	return p.first + p.count + wing, p.bins - p.count - 2*wing
+}
+
+// noise measures a profile away from the pulse.
+func (p foldedPulse) noise(profile []float64) noise {
+	first, count := p.away()
+	return noiseOf(turned(profile, first, count))
 }
 
 // window returns the bins to show. They have the pulse in their middle and, if zoomed, reach

@@ -71,7 +71,7 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	}
 	byBand := sums.means()
 	total := flatten([][]float64{columnMeans(byBand)})[0]
-	even := evenNoise(total, sums.weights)
+	even := evenNoise(sums)
 	pulse := findPulse(even)
 	first, count := pulse.window(even, !s.Unzoomed)
 	cut := func(values []float64) []float64 { return turned(values, first, count) }

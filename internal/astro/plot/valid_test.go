@@ -112,14 +112,45 @@ func TestASearchFindsNoBurstAtTheEdgeOfAGap(t *testing.T) {
 }
 
 func TestNearlyEmptyBinsAreNoPulse(t *testing.T) {
-	weight := func(_ int, i int64) float64 { return map[bool]float64{true: 1, false: 100}[i/50 == 3] }
-	m := signal.Meta{Kind: signal.Profile, Coding: signal.Float32, Samples: 512, Bins: 512, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 2, Rate: 512, Folded: 1}
+	// Some bins have little of either channel, and some little of one.
+	weight := func(stream int, i int64) float64 {
+		return map[bool]float64{true: 0.5, false: 50}[i/50 == 3 || i/50 == 5 && stream == 1]
+	}
+	m := signal.Meta{Kind: signal.Profile, Coding: signal.Float32, Samples: 512, Bins: 512, NChan: 2, NPol: 1, FreqMHz: 1400, BWMHz: 2, Rate: 512, Folded: 1}
 	for _, pulse := range []float64{0, 30} {
-		f, err := Profile(t.Context(), weighed(formula(m, func(_ int, i int64) complex128 {
-			return complex(100+map[int64]float64{400: pulse / 10}[i]+gauss(0, i)/math.Sqrt(weight(0, i)), 0)
+		f, err := Profile(t.Context(), weighed(formula(m, func(stream int, i int64) complex128 {
+			return complex(100+map[int64]float64{400: pulse / 10}[i]+gauss(stream, i)/math.Sqrt(weight(stream, i)), 0)
 		}), weight))
 		if snr := snrOf(t, f, err); math.Abs(snr-max(pulse, 3)) > 2+pulse/10 {
 			t.Errorf("with a pulse of S/N %g: %s", pulse, f.Caption)
+		}
+	}
+}
+
+func TestAGapThatSweepsAcrossABandpassIsNoBurst(t *testing.T) {
+	// The gap's edges take 900 steps to cross the one channel, whose power slopes from 0.8 to 1.2.
+	valid := func(i int64) (low, high float64) {
+		if i < 6000 {
+			return max(0, min(float64(i-4000)/900, 1)), 1
+		}
+		return 0, min(float64(i-6000)/900, 1)
+	}
+	weight := func(_ int, i int64) float64 { low, high := valid(i); return high - low }
+	for _, burst := range []float64{0, 20} {
+		m := voltages(1<<14, 1, 16)
+		m.Kind, m.Coding, m.Rate, m.Dedispersed = signal.Filterbank, signal.Float32, 62500, &signal.Dedispersion{DM: 300, Constant: 4149}
+		s := weighed(formula(m, func(_ int, i int64) complex128 {
+			low, high := valid(i)
+			if low == high {
+				return 0
+			}
+			return complex((0.8+0.2*(low+high))*(1+0.04*(map[int64]float64{4300: burst}[i]+gauss(0, i))/math.Sqrt(high-low)), 0)
+		}), weight)
+		other := s
+		other.Dedispersed = &signal.Dedispersion{DM: 301, Constant: 4149}
+		f, err := Search(t.Context(), "trial", []Signal{s, other})
+		if snr := snrOf(t, f, err); math.Abs(snr-max(burst, 4)) > 2+burst/10 {
+			t.Errorf("with a burst of S/N %g: %s", burst, f.Caption)
 		}
 	}
 }
