@@ -6,3 +6,5 @@
 - **Fix.** A path that leads through `/dev/fd` is written through that descriptor. That covers `/dev/stderr` and `catalog backup`.
 - **Cost.** None.
 - **Test.** `TestAStreamToAnOpenDescriptorAddsToItsFile` and `test_a_dump_to_an_open_descriptor_adds_to_its_file`.
+
+**What it missed.** Another tester named the descriptor through the shell, as `/proc/$$/fd/3`. Any process's descriptor is now added to. The same tests have that case.

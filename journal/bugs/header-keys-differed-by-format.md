@@ -6,3 +6,5 @@
 - **Fix.** An empty value removes an array's key, or its DM. Both formats take a job's defaults for what a dedispersion leaves out.
 - **Cost.** A handwritten DADA header that means each channel's centre must say `DEDISPERSED_REFERENCE 0`, as exports always have.
 - **Test.** `TestAnEmptyValueRemovesAKeyOfAnArray` and `TestDADAWithOnlyADMTakesAJobsDefaults`.
+
+**What it missed.** Another tester gave a `.npy` only `DEDISPERSED_REFERENCE`, which stayed in the header and changed nothing. It now changes the dedispersion that the file states. See `TestAKeyChangesOnePartOfADedispersionThatIsKnown`.

@@ -58,7 +58,8 @@ def test_a_dump_to_an_open_descriptor_adds_to_its_file(db, stored, tmp_path):
         (tmp_path / "link").symlink_to(f"/dev/fd/{archive.fileno()}")
         db.dump(stored, f"/dev/fd/{archive.fileno()}")
         db.dump(stored, tmp_path / "link")
-    assert (tmp_path / "archive").read_bytes() == 2 * expected.getvalue()
+        db.dump(stored, f"/proc/thread-self/fd/{archive.fileno()}")
+    assert (tmp_path / "archive").read_bytes() == 3 * expected.getvalue()
 
 
 def test_a_spoilt_dump_stores_nothing(db, stored, name):

@@ -156,7 +156,7 @@ func needWeights(gaps []signal.Gap) bool {
 // TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.
 func TakeDedispersion(m *signal.Meta) error {
 	f := &fields{values: m.Header}
-	if !f.has(keyDM) {
+	if !f.has(keyDM) && (m.Dedispersed == nil || !f.has(keyReference) && !f.has(keyConstant)) {
 		return nil
 	}
 	d := f.dedispersion(*m)

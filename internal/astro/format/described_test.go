@@ -70,3 +70,10 @@ func TestBatchesAreTheLongestThatHaveRoomForTheirGaps(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyChangesOnePartOfADedispersionThatIsKnown(t *testing.T) {
+	m := signal.Meta{Dedispersed: &signal.Dedispersion{DM: 3, ReferenceMHz: 1400, Constant: 4000}, Header: map[string]string{keyReference: "1300"}}
+	if err := TakeDedispersion(&m); err != nil || m.Dedispersed.DM != 3 || m.Dedispersed.ReferenceMHz != 1300 || len(m.Header) > 0 {
+		t.Errorf("it is %+v, with the header %v: %v", m.Dedispersed, m.Header, err)
+	}
+}

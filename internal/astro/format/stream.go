@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"syscall"
@@ -39,9 +40,11 @@ func openInPlace(path string) (*os.File, error) {
 	} else if !old.Mode().IsRegular() {
 		return os.OpenFile(path, os.O_WRONLY, 0)
 	}
-	given, named := descriptorAt(path)
-	if !named {
+	given, dir := descriptorAt(path)
+	if own, _ := filepath.EvalSymlinks("/dev/fd"); dir == "" {
 		return nil, nil
+	} else if dir != own {
+		return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	own, err := syscall.Dup(given) // which shares its place in the file, as when a shell appends
 	if err != nil {
@@ -50,16 +53,18 @@ func openInPlace(path string) (*os.File, error) {
 	return os.NewFile(uintptr(own), path), nil
 }
 
-// descriptorAt returns the number of the descriptor that a path such as /dev/fd/3 or /dev/stderr leads to.
-func descriptorAt(path string) (int, bool) {
-	descriptors, _ := filepath.EvalSymlinks("/dev/fd")
+// descriptorAt returns the number of the descriptor that a path such as /dev/fd/3 or /dev/stderr leads to, and the
+// directory of its process's descriptors. That is "" if it leads to none.
+func descriptorAt(path string) (n int, dir string) {
 	for step := range linksFrom(path) {
-		if n, err := strconv.Atoi(filepath.Base(step)); err == nil && filepath.Dir(step) == descriptors {
-			return n, true
+		if n, err := strconv.Atoi(filepath.Base(step)); err == nil && descriptors.MatchString(filepath.Dir(step)) {
+			return n, filepath.Dir(step)
 		}
 	}
-	return 0, false
+	return 0, ""
 }
+
+var descriptors = regexp.MustCompile(`^/(dev|proc/[0-9]+(/task/[0-9]+)?)/fd$`)
 
 // syncDevice is replaced in a test.
 var syncDevice = disk.Sync

@@ -35,10 +35,10 @@ func TestAStreamToAnOpenDescriptorAddsToItsFile(t *testing.T) {
 	if err := os.Symlink(descriptor, link); err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{descriptor, link} {
+	for _, path := range []string{descriptor, link, fmt.Sprintf("/proc/%d/task/%[1]d/fd/%d", os.Getpid(), archive.Fd())} {
 		if err := WriteStream(path, 0o666, func(w io.Writer) error { _, err := io.WriteString(w, "a dump;"); return err }); err != nil {
 			t.Fatal(err)
 		}
 	}
-	wantInFile(t, archive.Name(), "a dump;a dump;")
+	wantInFile(t, archive.Name(), "a dump;a dump;a dump;")
 }

@@ -60,16 +60,22 @@ def _flush(out: BinaryIO) -> None:
         _sync(out.fileno())
 
 
-def _descriptor(path: Path) -> int | None:
-    """Return standard output if the path names its file, or the descriptor that one such as /dev/fd/3 leads to."""
+def _in_place(path: Path) -> BinaryIO | None:
+    """Open what a dump must not replace: a pipe, a device, or a file that a path such as /dev/fd/3 leads to."""
+    if not path.exists():
+        return None
     with suppress(OSError):
         if os.path.samestat(path.stat(), os.fstat(STDOUT)):
-            return STDOUT
-    with suppress(OSError):  # which ends the links
-        while path.exists():
-            if path.parent.resolve() == Path("/dev/fd").resolve():
-                return int(path.name)
-            path = path.parent / path.readlink()
+            return open(os.dup(STDOUT), "wb")
+    if not path.is_file():
+        return path.open("wb")
+    while path.is_symlink():
+        directory = path.parent.resolve()
+        if directory == Path("/dev/fd").resolve():
+            return open(os.dup(int(path.name)), "wb")  # which shares its place in the file, as when a shell appends
+        if directory.is_relative_to("/proc") and directory.name == "fd":
+            return path.open("ab")
+        path = path.parent / path.readlink()
     return None
 
 
@@ -79,9 +85,8 @@ def _writing(file: File) -> Iterator[BinaryIO]:
         yield file
         return
     path = Path(file)
-    descriptor = _descriptor(path)  # to which a shell may be appending
-    if descriptor is not None or (path.exists() and not path.is_file()):  # a pipe or a device
-        with open(path if descriptor is None else os.dup(descriptor), "wb") as device:
+    if device := _in_place(path):
+        with device:
             yield device
         return
     path = path.resolve()
