@@ -7,12 +7,13 @@
 **Cause.** All of a job's runs wrote under one owner, whose files stay until the job ends. After a restart nobody knows which rows they hold.
 
 **Fix.** A fresh start releases that owner and registers another, in the commit that numbers the new run. The collector does the rest, and a commit refuses any piece of another owner.
-A job with no checkpoint that would fail for lack of room starts afresh instead, if it has lost a driver or a worker since it last did so.
+A job that would fail for lack of room starts afresh instead, if it has lost a driver or a worker since it last did so.
 
 **Not chosen.** Having nodes delete a live job's files. A late order could take those of the next run. Starting afresh at every takeover would throw away what the other workers hold.
 
 **What failed.** At first only an error of the kind `overloaded` counted. When every worker has stood down for full disks, the error is `unavailable`, and wraps that. The test showed it.
+Jobs with a checkpoint were left out, as having few rows to lose. Another tester showed that a section can be half of the result. And a cluster that was back within two seconds of the job's start did not count as a takeover.
 
-**Cost.** Such a job still waits its 45 s first. One that can't fit at all fails after one more run.
+**Cost.** Such a job still waits first: 45 s, or with a checkpoint as long as it had run. One that can't fit at all fails after one more run.
 
 **Test.** `TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem`. The tester's job is done after 61 s.

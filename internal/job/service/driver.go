@@ -135,7 +135,7 @@ func (s *Service) driverFor(r *record) *driver {
 		d.enter(running)
 	}
 	d.takingOver = r.Epoch > 1 || d.in(running)
-	d.littered = d.takingOver
+	d.littered = d.takingOver || d.submitted.Before(s.started) // a restart can be quicker than fenceEvery
 	d.tracker.open(r.Job)
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
@@ -241,7 +241,7 @@ func (d *driver) finish(ctx context.Context) {
 		case kind == errs.Unavailable && waited > resignAfter && d.mayResign():
 			d.resign(ctx, err)
 			return
-		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled):
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled, err):
 			sleep.For(ctx, min(retryPause+waited/10, longestPause))
 		case r.Run > 0 && r.Run-r.Repeats < maxRuns && d.freshStartMayHelp(ctx, err):
 			d.dismiss()
@@ -260,8 +260,12 @@ func (d *driver) finish(ctx context.Context) {
 // freshStartMayHelp reports whether a job that would otherwise fail with an error may succeed from its beginning.
 func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {
 	kind := errs.From(err).Kind
-	crowdedByItself := errors.Is(err, errs.Overloaded) && d.littered && d.record.Checkpoint == nil // a section's rows are too few for that
-	return crowdedByItself || kind == errs.Corrupt || kind == errs.Unavailable && d.progressOutOfReach(ctx, d.record)
+	return d.crowdedByItself(err) || kind == errs.Corrupt || kind == errs.Unavailable && d.progressOutOfReach(ctx, d.record)
+}
+
+// crowdedByItself reports whether an error may be for lack of the room that the job's own lost rows take.
+func (d *driver) crowdedByItself(err error) bool {
+	return d.littered && errors.Is(err, errs.Overloaded)
 }
 
 // reread waits for the catalog, and returns the record if the job is still ours.

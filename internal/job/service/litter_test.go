@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -17,13 +18,20 @@ import (
 // A worker stores some rows and restarts, so nobody knows of them. The disks are then full for as long as they have any of that run's.
 func TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem(t *testing.T) {
 	t.Parallel()
+	t.Run("whole", func(t *testing.T) { crowdOut(t, (*testCluster).request, 0) })
+	t.Run("with a checkpoint", func(t *testing.T) { crowdOut(t, (*testCluster).longRequest, 1) })
+}
+
+// crowdOut has the worker restart in a section, or a later one.
+func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section int) {
+	t.Parallel()
 	c := newCluster(t, 3, smallMemory)
 	var restarted atomic.Bool
 	c.on("/run", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
 		body, _ := io.ReadAll(r.Body)
 		var order worker.Order
 		_ = json.Unmarshal(body, &order)
-		if c.filesOf(order.Run.Job) > 0 && !restarted.Swap(true) {
+		if order.Run.Section >= section && c.filesOf(order.Run.Job) > 0 && !restarted.Swap(true) {
 			c.disksFull.Store(true)
 			httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
 			return
@@ -31,7 +39,7 @@ func TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem(t *testing.T) {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		next.ServeHTTP(w, r)
 	})
-	job := c.submit(c.request())
+	job := c.submit(request(c))
 	for ; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), job.ID, 100*time.Millisecond) {
 		if c.disksFull.Load() && c.filesOf(job.ID) == 0 {
 			c.disksFull.Store(false)

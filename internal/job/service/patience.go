@@ -97,11 +97,14 @@ func (s *stall) note(tasksDone int) {
 	}
 }
 
-// mayWait reports whether a job that is held up should be tried again.
-func (d *driver) mayWait(s *stall) bool {
+// mayWait reports whether a job that is held up by an error should be tried again.
+func (d *driver) mayWait(s *stall, err error) bool {
 	limit := stallLimit
 	if d.record.Checkpoint != nil {
 		limit = savedStallLimit
+	}
+	if d.crowdedByItself(err) { // it waits no longer than a fresh start would cost
+		limit = min(limit, max(stallLimit, s.since.Sub(d.Clock.Local(d.record.Started))))
 	}
 	if d.someNodeIsLate() {
 		s.excused = monotonic.Now()

@@ -39,7 +39,7 @@ func TestAJobWaitsForNodesThatStartLate(t *testing.T) {
 	long := time.Now().Add(-10 * stallLimit)
 	waits := func(started, submitted time.Time, s *stall) bool {
 		node := &Service{Config: c.nodes[0].Config, started: started}
-		return (&driver{Service: node, record: new(record), submitted: submitted}).mayWait(s)
+		return (&driver{Service: node, record: new(record), submitted: submitted}).mayWait(s, errs.Unavailable)
 	}
 	c.members.Stop(2)
 	before, stalled := long.Add(-time.Second), stall{since: long}
