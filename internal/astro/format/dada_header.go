@@ -7,7 +7,6 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -171,28 +170,17 @@ func dadaRate(f *fields, m *signal.Meta, o Overrides) {
 	instrument := f.values["INSTRUMENT"]
 	if exported := instrument == "chirpdb" || instrument == "dspsr"; exported && f.has("TSAMP") && interval != nil && interval.digits == dadaExportDigits {
 		m.Rate = 1e6 / f.number("TSAMP")
-		for _, usual := range []float64{criticalRate(*m) * oversampling(f), criticalRate(*m)} {
+		for _, usual := range []float64{criticalRate(*m) * signal.Oversampling(f.values), criticalRate(*m)} {
 			if math.Abs(usual/interval.hz-1) <= 1e-15 {
 				m.Rate = usual
 			}
 		}
 		return
 	}
-	f.settleRate(m, f.bandwidth("BW", *m, o), interval, oversampling(f))
+	f.settleRate(m, f.bandwidth("BW", *m, o), interval, signal.Oversampling(f.values))
 }
 
 // byteRate returns the sample rate that BYTES_PER_SECOND implies, or 0.
 func byteRate(f *fields, m signal.Meta) float64 {
 	return 8 * (&fields{values: f.values}).number("BYTES_PER_SECOND") / float64(m.Coding.SampleBits()*int64(m.Streams()))
-}
-
-// oversampling reads OS_FACTOR, a fraction such as 32/27.
-func oversampling(f *fields) float64 {
-	above, below, _ := strings.Cut(f.values["OS_FACTOR"], "/")
-	a, _ := strconv.Atoi(above)
-	b, _ := strconv.Atoi(below)
-	if a <= 0 || b <= 0 {
-		return 1
-	}
-	return float64(a) / float64(b)
 }

@@ -1,12 +1,29 @@
 package signal
 
-import "math"
+import (
+	"math"
+	"strconv"
+	"strings"
+)
+
+// Oversampling reads a header's OS_FACTOR, a fraction such as 32/27. It is 1 if there is none.
+func Oversampling(header map[string]string) float64 {
+	above, below, _ := strings.Cut(header["OS_FACTOR"], "/")
+	a, _ := strconv.Atoi(above)
+	b, _ := strconv.Atoi(below)
+	if a <= 0 || b <= 0 {
+		return 1
+	}
+	return float64(a) / float64(b)
+}
 
 // Mirrored reports whether a complex signal was made from real samples at their
 // own rate, which is twice a channel's width. Frequency 0 is then the edge at which
 // each channel begins, and the negative frequencies hold the channel's mirror image.
+// Channels that the header says are oversampled by 2 have that rate too.
 func (m Meta) Mirrored() bool {
-	return m.Coding.Complex && !m.FromDetected() && math.Abs(m.Rate/(2e6*math.Abs(m.ChannelBW()))-1) < 0.01
+	twice := func(ratio float64) bool { return math.Abs(ratio/2-1) < 0.01 }
+	return m.Coding.Complex && !m.FromDetected() && twice(m.Rate/(1e6*math.Abs(m.ChannelBW()))) && !twice(Oversampling(m.Header))
 }
 
 // BinHz returns the frequency of bin k of a Spectrum, as numpy.fft.fftfreq does.
