@@ -154,6 +154,7 @@ func (g *guppiReader) describe(first guppiBlock) error {
 	if err := g.requireBand(); err != nil {
 		return err
 	}
+	g.settleRA(f)
 	if width := f.number("CHAN_BW"); width != 0 && g.overrides.BWMHz == 0 && math.Abs(width/g.Meta.ChannelBW()-1) > 1e-3 {
 		g.notef("CHAN_BW is %g MHz, but OBSBW/OBSNCHAN is %g; OBSBW was used, as the sample rate bears it out, and --bw overrides it", width, g.Meta.ChannelBW())
 	}

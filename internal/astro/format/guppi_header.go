@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -174,4 +175,22 @@ func guppiEpoch(f *fields) signal.Time {
 		return whole
 	}
 	return whole.AddSamples(int64(math.Round(fraction*1e12)), 1e12)
+}
+
+// settleRA rewrites with colons an RA_STR that is a plain number, lest it be read as degrees. Hours are
+// its usual unit, unless the number is too large or the file's RA card, which is in degrees, is the same.
+func (g *guppiReader) settleRA(f *fields) {
+	hours, err := strconv.ParseFloat(f.values["RA_STR"], 64)
+	if err != nil || !(hours > 0 && hours < 24) || g.overrides.header()["RA"] != "" {
+		return
+	}
+	degrees, _ := strconv.ParseFloat(f.values["RA"], 64)
+	if degrees > 0 && math.Abs(degrees/hours-1) < 0.01 {
+		g.notef("RA_STR %g was taken for degrees, as RA is the same; if both are hours, give --header RA=hh:mm:ss", hours)
+		return
+	}
+	g.Meta.Header["RA"], _ = signal.Position{RA: 15 * hours}.Sexagesimal()
+	if !(math.Abs(degrees/(15*hours)-1) < 0.01) {
+		g.notef("RA_STR %g was taken for hours; if it is degrees, give --header RA=%[1]g", hours)
+	}
 }

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -138,6 +139,28 @@ func TestAGUPPIStartWithoutPKTIDXIsNoted(t *testing.T) {
 	for start, notes := range map[string]int{"": 1, "2020-01-02T00:01:00Z": 0} {
 		if got := readAll(t, paths, Overrides{Header: map[string]string{"PKTIDX": ""}, Start: start}, 64); len(got.notes) != notes {
 			t.Errorf("with --start %q it starts at %v, with the notes %q", start, got.Start, got.notes)
+		}
+	}
+}
+
+func TestAPlainNumberInRASTRIsHours(t *testing.T) {
+	for _, c := range []struct {
+		cards   keys
+		given   map[string]string
+		degrees float64
+		notes   int
+	}{
+		{keys{"RA_STR": 19.9}, nil, 298.5, 1},
+		{keys{"RA_STR": 19.9, "RA": 298.5}, nil, 298.5, 0},
+		{keys{"RA_STR": 19.9, "RA": 19.9}, nil, 19.9, 1},
+		{keys{"RA_STR": 19.9}, map[string]string{"RA": "19.9"}, 19.9, 0},
+		{keys{"RA_STR": 298.5}, nil, 298.5, 0},
+		{keys{"RA_STR": "19:54:00"}, nil, 298.5, 0},
+	} {
+		block := randomCodes(1, 64, 2, 2, 2, 8).guppiBlock(0, 64, 0, false, c.cards.with(keys{"DEC_STR": 21.9}))
+		got := readAll(t, save(t, block), Overrides{Header: c.given}, 64)
+		if p, _ := got.Pointing(); math.Abs(p.RA-c.degrees) > 1e-6 || len(got.notes) != c.notes {
+			t.Errorf("%v is at RA %g, with the notes %q", c.cards, p.RA, got.notes)
 		}
 	}
 }
