@@ -114,7 +114,7 @@ func (v *vdifReader) checkIndex() error {
 			return in.errorf("thread %d began after the pipe's streams were settled; record to a file and ingest that, or leave it out with --threads", thread)
 		}
 	}
-	if err := v.checkHeaderRate(); err != nil {
+	if err := cmp.Or(v.checkSetups(), v.checkHeaderRate()); err != nil {
 		return err
 	}
 	if v.end = v.last; v.complete {

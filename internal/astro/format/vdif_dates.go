@@ -54,7 +54,7 @@ func (v *vdifReader) judgeLone(c *vdifChunk, before, after stamp, otherEnds func
 		at := v.stampOf(frame.header)
 		atEnd := frame.before == noStamp || frame.after == noStamp
 		if v.believable(at, frame.before, frame.after) || atEnd && slices.ContainsFunc(otherEnds(), func(end stamp) bool { return near(at, end) }) {
-			v.count(c, at, frame.header.thread(), func() vdifHeader { return frame.header })
+			v.count(c, at, frame.header)
 		} else {
 			c.misdated = append(c.misdated, frame.index)
 			v.tally.misdated++

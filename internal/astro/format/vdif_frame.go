@@ -29,6 +29,7 @@ func (h vdifHeader) legacy() bool      { return h[0]>>30&1 != 0 }
 func (h vdifHeader) number() int64     { return int64(h[1] & 0xffffff) }
 func (h vdifHeader) frameBytes() int64 { return int64(h[2]&0xffffff) * 8 }
 func (h vdifHeader) channels() int64   { return 1 << (h[2] >> 24 & 31) }
+func (h vdifHeader) station() uint32   { return h[3] & 0xffff }
 func (h vdifHeader) thread() int       { return int(h[3] >> 16 & 0x3ff) }
 
 func (h vdifHeader) size() int64 {
@@ -61,8 +62,7 @@ func (h vdifHeader) possible() bool {
 
 // sameRecorder reports whether two headers have one length, epoch and station.
 func (h vdifHeader) sameRecorder(o vdifHeader) bool {
-	const station = 0xffff
-	return h.legacy() == o.legacy() && h[1]>>24 == o[1]>>24 && h[3]&station == o[3]&station
+	return h.legacy() == o.legacy() && h[1]>>24 == o[1]>>24 && h.station() == o.station()
 }
 
 // neighbours reports whether two headers are of different frames that one

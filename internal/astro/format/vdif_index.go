@@ -45,6 +45,7 @@ type vdifTally struct {
 	topNumber int64
 	framed    int64 // bytes
 	misdated  int64
+	setups    [maxVDIFThreads]setupWatch
 
 	invalid      [maxVDIFThreads]int64 // frames that are invalid or fill, by thread
 	invalidTimes map[int64]stampRange  // and by second
@@ -85,7 +86,7 @@ func (v *vdifReader) scan(c *vdifChunk) error {
 				lone = lone[1:]
 				continue
 			}
-			v.count(c, frame.stamp, frame.thread, func() vdifHeader { return parseVDIF(frame.header) })
+			v.count(c, frame.stamp, parseVDIF(frame.header))
 		}
 		for _, h := range found.invalid {
 			at := v.stampOf(h)
@@ -100,10 +101,12 @@ func (v *vdifReader) scan(c *vdifChunk) error {
 }
 
 // count adds a valid frame to its chunk's times, and to the tally.
-func (v *vdifReader) count(c *vdifChunk, at stamp, thread int, header func() vdifHeader) {
+func (v *vdifReader) count(c *vdifChunk, at stamp, header vdifHeader) {
+	thread := header.thread()
+	v.tally.setups[thread].see(header.setup())
 	c.first, c.last = min(c.first, at), max(c.last, at)
 	if h := &v.tally.headers[thread]; !v.tally.threads[thread] || at < v.stampOf(*h) {
-		*h = header()
+		*h = header
 	}
 	v.tally.threads[thread], v.tally.topNumber = true, max(v.tally.topNumber, at.number())
 	v.tally.frames++

@@ -175,3 +175,20 @@ func TestAVDIFThreadOnGPSTimeIsKeptOnceTheStartIsGiven(t *testing.T) {
 	o.Start = "2020-01-01T00:01:40.6Z"
 	wantStreams(t, readAll(t, paths, o, 64), c.streams(c.vdifValue))
 }
+
+func TestVDIFOfTwoSetupsIsNotJoined(t *testing.T) {
+	for cause, at := range map[string]int{"changes its sideband": 30, "changes its station": 12, "changes its tuning": 24} {
+		frames := randomCodes(1, 12*32, 1, 1, 1, 2).vdifFrames(32, 0)
+		for _, frame := range frames {
+			copy(frame[16:], []byte{16, 0, 0, 3, 0xed, 0xfe, 0xab, 0xac}) // EDV 3, 16 kHz wide
+		}
+		o := Overrides{FreqMHz: 600, BWMHz: 80e-6, Rate: 160}
+		frames[8][at] ^= 1
+		readAll(t, save(t, slices.Concat(frames...)), o, 64) // one header is damaged
+		for _, frame := range frames[9:] {
+			frame[at] ^= 1
+		}
+		wantRefusal(t, save(t, slices.Concat(frames[:8]...), slices.Concat(frames[8:]...)), o, cause)
+		wantRefusal(t, pipe(t, slices.Concat(frames...)), o, cause)
+	}
+}
