@@ -127,6 +127,11 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
 	} else if err := f.follow(blocks, *m, middle/r.rate()); err != nil {
 		return err
 	}
+	if r.Args.Definition != FirstDefinition {
+		if err := f.checkHandovers(*m); err != nil {
+			return err
+		}
+	}
 	subints := (m.Samples + f.Subint - 1) / f.Subint
 	if values := float64(subints) * float64(f.Bins) * float64(m.Streams()); values > MaxProfileValues {
 		return errs.Invalid.Errorf("%d sub-integrations of %d bins in %d channels make %.3g values, and the limit is %d: use a longer --subint, or fewer --bins or --channels", subints, f.Bins, m.NChan, values, MaxProfileValues)

@@ -23,8 +23,8 @@ func TestConstantPeriodBinsAsDecimalsWould(t *testing.T) {
 }
 
 func TestPolycoPhase(t *testing.T) {
-	// The blocks are out of order, and meet 337.5 s after midnight.
-	const text = "a b c 58244.0078125\n7.5 600 x 12 3 1440\n0.125 1 0.01\na b c 58244.0\n3.25 600 x 12 3 1440\n0.5 -2 0.02\n"
+	// The blocks are out of order, and meet 337.5 s after midnight, 0.009 of a turn apart.
+	const text = "a b c 58244.0078125\n7.5 600 x 12 3 1440\n-0.05 1 0.01\na b c 58244.0\n3.25 600 x 12 3 1440\n0.5 -2 0.02\n"
 	for reference, mhz := range map[string]float64{Band: 1400, Channel: 1400, "1407": 1407} {
 		args := Args{Op: Dedisperse, DMs: []float64{71}, Reference: reference, Output: signal.Profile, Channels: 8, Polyco: text}
 		result := mustResolve(t, args, voltages(1400, 16, 1, 1<<33)).Results[0]
@@ -36,7 +36,7 @@ func TestPolycoPhase(t *testing.T) {
 			m := seconds / 60
 			want := 3.25 + 600*seconds + 0.5 - 2*m + 0.02*m*m
 			if m -= 11.25; seconds >= 337.5 {
-				want = 7.5 + 36000*m + 0.125 + m + 0.01*m*m
+				want = 7.5 + 36000*m - 0.05 + m + 0.01*m*m
 			}
 			phase, _, end := result.Detection.Fold.Piece(frame)
 			if off := math.Remainder(float64(phase)/(1<<64)-want, 1); math.Abs(off) > 3e-9 || end <= frame {

@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -73,7 +74,7 @@ func (a Args) phaseBlocks(m signal.Meta) ([]polyco.Block, error) {
 }
 
 // AsFolded returns the arguments in a profile's record, with the pulsar and site of the blocks that its job chose.
-// They resolve as they did for that job, however strictly its release matched names.
+// They choose those blocks again, however strictly its release matched names.
 func (a Args) AsFolded(profile signal.Meta) Args {
 	if !a.predicted() || a.Definition == FirstDefinition {
 		return a
@@ -158,6 +159,37 @@ func (f *Fold) follow(blocks []polyco.Block, m signal.Meta, seconds float64) err
 		first = b.end
 	}
 	return nil
+}
+
+// checkHandovers refuses a schedule whose phase jumps from one block to the next, which would split the pulse.
+func (f *Fold) checkHandovers(m signal.Meta) error {
+	for i := 1; i < len(f.blocks); i++ {
+		a, b := &f.blocks[i-1], &f.blocks[i]
+		seconds := float64(float64(a.end) * f.seconds)
+		_, before := a.Phase(a.offset + seconds)
+		_, after := b.Phase(b.offset + seconds)
+		jump := math.Abs(math.Remainder(after-before, 1))
+		if most, remedy := allowedJump(a.Block, b.Block); jump > most {
+			return errs.Invalid.Errorf("the %s's phase jumps by %.2g of a turn between two blocks, at %s: %s", b.Kind(), jump, m.Start.AddSamples(a.end, m.Rate), remedy)
+		}
+	}
+	return nil
+}
+
+// allowedJump returns by how many turns two blocks may differ where one follows the other, and what to do if they differ by more.
+func allowedJump(a, b polyco.Block) (turns float64, remedy string) {
+	const (
+		rivals     = 1e-4 // blocks that can't be of one run must agree closely
+		neighbours = 0.02 // two fits, each out by the most that --par accepts
+	)
+	overlap := (a.Span+b.Span)/2 - b.Mid.Sub(a.Mid)
+	switch {
+	case min(a.FreqMHz, b.FreqMHz) < 0.999*max(a.FreqMHz, b.FreqMHz): // a frequency may follow the site's motion
+		return rivals, fmt.Sprintf("they are for %g and %g MHz, so keep those of one frequency", a.FreqMHz, b.FreqMHz)
+	case overlap > 0.4*max(a.Span, b.Span):
+		return rivals, "they are for much the same time, so keep those of one run"
+	}
+	return neighbours, "keep those of one run, and if they are, make shorter blocks"
 }
 
 // plainBlocks returns the blocks of a schedule.

@@ -1,6 +1,8 @@
 package recipe
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -16,5 +18,28 @@ func TestAStoredProfileResolvesThoughItsPolycoIsRefusedToNewJobs(t *testing.T) {
 	}
 	if _, err := Resolve(args.AsFolded(input), input, nil); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAFoldWhosePhaseWouldJumpIsRefused(t *testing.T) {
+	// The input lasts for a minute on each side of MJD 60370.5. The pulsar turns a whole number of times in 0.01 days.
+	input := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 120_000, NChan: 1, NPol: 1, FreqMHz: 430, BWMHz: 0.001, Rate: 1000,
+		Start: signal.FromMJD(60370, 43140)}
+	block := func(mjd, phase, mhz float64) string {
+		return fmt.Sprintf("1937+21 1-Mar-24 120000.00 %.3f 71.0 0.0 -7.0\n%g 44.0 1 60 1 %g\n0.0\n", mjd, phase, mhz)
+	}
+	for name, c := range map[string]struct{ polyco, refusal string }{
+		"two frequencies":              {block(60370.5, 0.25, 430) + block(60370.5, 0.251, 1410), "one frequency"},
+		"one frequency after another":  {block(60370.48, 0.25, 430) + block(60370.52, 0.251, 0), "one frequency"},
+		"two runs for one time":        {block(60370.5, 0.25, 430) + block(60370.5, 0.251, 430), "one run"},
+		"one run after another":        {block(60370.48, 0.25, 430) + block(60370.52, 0.35, 430), "one run"},
+		"two frequencies that agree":   {block(60370.5, 0.25, 430) + block(60370.5, 7.25, 1410), ""},
+		"neighbours with loose fits":   {block(60370.48, 0.25, 430) + block(60370.52, 0.251, 430), ""},
+		"another frequency, a day off": {block(60370.5, 0.25, 430) + block(60371.5, 0.35, 1410), ""},
+	} {
+		args := Args{Op: Dedisperse, DMs: []float64{0}, Output: signal.Profile, Definition: Definition, Polyco: c.polyco}
+		if _, err := Resolve(args, input, nil); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s gave %v, want %q", name, err, c.refusal)
+		}
 	}
 }
