@@ -75,6 +75,36 @@ func TestAnArchivesPolycoHasPhaseZeroAtEachEpoch(t *testing.T) {
 	}
 }
 
+// Channels that are not aligned were all folded by the phase at the whole band's centre.
+func TestAPartOfAnUnalignedBandHasPhaseZeroAtEachEpoch(t *testing.T) {
+	e, timing := folded(t, nil, recipe.Args{Polyco: binaryPolyco("1", 1400)})
+	e.Meta.Dedispersed.ReferenceMHz = 0
+	timing, err := recipe.NewTiming(timing.Args, e.Meta, e.Meta.Start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	block := timing.BlocksAt(425)[0]
+	for subint := range int64(6) {
+		epoch, _ := timing.Epoch(subint, 425)
+		if _, phase := block.Phase(epoch.Sub(block.Mid)); math.Abs(math.Remainder(phase, 1)) > 1e-7 {
+			t.Errorf("epoch %d has phase %g", subint, phase)
+		}
+	}
+}
+
+// PSRCHIVE takes a predictor at the middle of its range.
+func TestAnArchivesPredictorIsCentredOnTheFrequencyOfItsEpochs(t *testing.T) {
+	const predictor = "ChebyModelSet 1 segments\nChebyModel BEGIN\nPSRNAME J0900-4500\nSITENAME pks\nTIME_RANGE 60370.49 60370.51\nFREQ_RANGE 460 420\n" +
+		"DISPERSION_CONSTANT -9e6\nNCOEFF_TIME 2\nNCOEFF_FREQ 2\nCOEFFS 0 0.1\nCOEFFS 76032 0.01\nChebyModel END\n"
+	for reference, want := range map[float64]string{440: "FREQ_RANGE 445 405", 0: "FREQ_RANGE 450 410"} {
+		e, _ := folded(t, nil, recipe.Args{Predictor: predictor})
+		e.Meta.Dedispersed.ReferenceMHz, e.Meta.FreqMHz = reference, 425 // as when a part of the band is exported
+		if file, _ := written(t, e, "x.ar"); !bytes.Contains(file, []byte(want)) {
+			t.Errorf("with the reference %g MHz, the archive lacks %s", reference, want)
+		}
+	}
+}
+
 func TestAnArchiveHasThePulsarsPosition(t *testing.T) {
 	for name, c := range map[string]struct {
 		header map[string]string

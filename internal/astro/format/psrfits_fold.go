@@ -81,7 +81,7 @@ func (e *exporting) completeHeader(timing *recipe.Timing) {
 func (a *archive) header() []byte {
 	m, t, args := a.Meta, a.table, a.timing.Args
 	rows, aligned := m.Samples/t.length, int16(0)
-	if m.Dedispersed != nil && m.Dedispersed.ReferenceMHz != 0 {
+	if a.timing.Aligned() {
 		aligned = 1
 	}
 	_, period := a.timing.Epoch(a.From/t.length, m.FreqMHz)
@@ -98,7 +98,7 @@ func (a *archive) header() []byte {
 	}
 	switch {
 	case args.Predictor != "":
-		parts = append(parts, fitsTextTable("T2PREDICT", "PREDICT", polyco.Predictor(a.timing.Blocks())))
+		parts = append(parts, fitsTextTable("T2PREDICT", "PREDICT", polyco.Predictor(a.timing.BlocksAt(m.FreqMHz))))
 	case args.Polyco != "":
 		parts = append(parts, polycoTable(a.timing.BlocksAt(m.FreqMHz)))
 	}

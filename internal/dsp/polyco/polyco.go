@@ -39,6 +39,9 @@ type Block struct {
 	fraction float64
 	// coefficients multiply powers of the minutes since Mid.
 	coefficients []float64
+	// band and bandTerms are a predictor's FREQ_RANGE and NCOEFF_FREQ.
+	band      [2]float64
+	bandTerms int
 }
 
 // Phase returns the phase some seconds after Mid, as whole turns and a

@@ -80,6 +80,7 @@ func (p *parser) segment(mhz float64) (b Block) {
 	dispersion := p.number(p.keyed("DISPERSION_CONSTANT", 1)[0])
 	inTime := make([]float64, p.count(p.keyed("NCOEFF_TIME", 1)[0], maxCoefficients))
 	inFreq := p.count(p.keyed("NCOEFF_FREQ", 1)[0], maxCoefficients)
+	b.band, b.bandTerms = [2]float64{from, to}, inFreq
 	y := 2*(mhz-from)/(to-from) - 1
 	for i := 0; i < len(inTime) && p.err == nil; i++ {
 		fields := p.coefficientRow(inFreq)

@@ -36,14 +36,27 @@ func NewTiming(args Args, profile signal.Meta, inputStart signal.Time) (*Timing,
 // Blocks returns those of the polyco or predictor that folded the profile, or none for a constant period.
 func (t *Timing) Blocks() []polyco.Block { return plainBlocks(t.blocks) }
 
-// BlocksAt returns a polyco's blocks moved in time, so that they predict arrivals at a sky frequency as the job did.
+// BlocksAt returns blocks that have phase 0 at the epochs for a sky frequency. A polyco's are moved in time, to
+// predict arrivals there as the job did. A predictor's range of frequencies is centred there.
 func (t *Timing) BlocksAt(mhz float64) []polyco.Block {
+	if !t.Aligned() {
+		mhz = t.profile.FreqMHz // whose phase folded every channel
+	}
 	blocks := t.Blocks()
 	for i, b := range blocks {
+		if b.Chebyshev {
+			blocks[i].Text = b.CentredOn(mhz)
+			continue
+		}
 		later := delayTo(t.profile, mhz) - delayTo(t.profile, b.FreqMHz)/(1+b.Doppler)
 		blocks[i].Mid, blocks[i].FreqMHz = b.Mid.AddSeconds(later), mhz
 	}
 	return blocks
+}
+
+// Aligned reports whether all channels are referred to one frequency.
+func (t *Timing) Aligned() bool {
+	return t.profile.Dedispersed != nil && t.profile.Dedispersed.ReferenceMHz != 0
 }
 
 // Epoch returns the instant at which bin 0 begins, in the turn that is nearest to the middle of a
@@ -75,7 +88,7 @@ func (t *Timing) turnNear(seconds, mhz float64) (epoch signal.Time, period float
 		}
 		seconds -= b.offset
 	}
-	if d := m.Dedispersed; d != nil && d.ReferenceMHz != 0 {
+	if t.Aligned() {
 		seconds += delayTo(m, mhz)
 	}
 	return m.Start.AddSamples(int64(math.Round(seconds*1e12)), 1e12), period
