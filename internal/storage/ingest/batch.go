@@ -70,8 +70,10 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 	if err != nil {
 		return err
 	}
+	sent := whole.Gaps
+	whole.Gaps = signal.WithoutOverlaps(sent, api.MaxBatchGaps)
 	return s.Files.ReceiveBatch(ctx, fmt.Sprint("batch ", b.Index), whole.Size, body, func(data []byte) error {
-		batch := &saving{Batch: b, whole: whole, data: data}
+		batch := &saving{Batch: b, whole: whole, sentGaps: sent, data: data}
 		if b.Again != nil {
 			return s.MakeRoom(ctx, in.heal(ctx, batch))
 		}
