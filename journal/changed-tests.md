@@ -151,3 +151,22 @@ A model that had written none of them checked 2102d1a1, a04f9a73, 4e742e01 and 6
 | `TestACopyFromLostAndFoundOfACopyFollowsTheOriginal` | Stricter. It checks a result too, and fails without its fix. |
 | The three checks that 60897aed put back in `oldcopies_test.go` | As strict: all three are there, and the first two for both gifts. They fail if a family ignores owners, or if a recording is read by the logged owner. |
 | `test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead` | As strict, by reading. The call must outlast twice `QUIET`, timed before the members resume, whether it is answered or refused. |
+
+## Changes from eb6d701 to 6e6d623
+
+Four models that had written none of them read every change to an existing test or helper. The verdicts come from reading, unless a run is named.
+
+| Tests | Verdict |
+|---|---|
+| `catalogtest.StartPatient`, for `membertest` | **Looser in principle**, and accepted. Leases last 20 s, not 3, so a stall of the process no longer fails tests that are about something else. With renewal switched off, `catalog`'s own tests still fail. |
+| `TestAnyBoxReadsBackFromAnyLayout` | Looser at first: after a stalled write, a repair could have hidden a missing copy. It now checks for two sound copies before any repair, and its count of files is exact. Accepted. |
+| `TestALeaderNoticesRotInAPagesLength` | Its set-up takes any crash in `freepages`, since bbolt's checker races with the panic. The assertion is unchanged. |
+| `TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode` | **Narrower.** It asserts, but stops the node only once the damage is known. With the old steps the node was not drained in 2 runs of 3. That refusal is meant: a node that died first may have the sound copy. |
+| `TestSetOnADeletedAppendOfFormat1…` | **Another promise.** It wanted `set scan@2` to reach both results, and now wants a refusal, after which `scan@1` must cover both. |
+| `TestARestoreWithNoRosterWaitsWhileTheSilentNodesCouldRecover` | Rightly replaced, by `TestARestoreWaitsForEveryNodeThatMayHaveALog`. Two of its cases required the bug. |
+| `TestARestorePrefersALaterBackupAndGivesUpNodes` | The same assertions, but it no longer covered a restore that is not shown the cluster's directory. |
+| `TestARecordingThatIsLoadedAfterItsNameWasUsedAgain…` | Stricter, but of another case. The old one is **put back** as a test of its own. |
+| `TestGUPPISeriesWithLostRepeatedAndCutOffBlocks` | As strict. Samples and gaps are exact by the new rule, and the checker's own model agreed on the real system. |
+| The rest | As strict or stricter: expected failures that became checks, shared helpers, and added cases. |
+
+The script of [bug 51](bugs/051-segment-number-given-twice.md) can no longer tell, since it needs a restore to go on without a silent node. Its file has the independent check, and the test that takes over.

@@ -37,7 +37,7 @@ func weight(key []byte, rev int64) uint64 {
 	return xxh3.HashSeed(key, uint64(rev))
 }
 
-// readTally returns the zero tally if the database has none, as those of release 0.3.0 and before do not.
+// readTally returns the zero tally if the database has none, as those of release 0.3.0.dev0 and before do not.
 func readTally(tx backend.UnsafeReader) (t tally, err error) {
 	_, stored := tx.UnsafeRange(schema.Meta, tallyKey, nil, 0)
 	if len(stored) == 0 {

@@ -23,7 +23,7 @@ func checkedJSON(v any) ([]byte, error) {
 	return withChecksum(bytes.TrimSuffix(text, []byte("\n}"))), err
 }
 
-// readChecked decodes such a file. Those of release 0.3.0 and before have no checksum.
+// readChecked decodes such a file. Those of release 0.3.0.dev0 and before have no checksum.
 func readChecked(path string, v any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

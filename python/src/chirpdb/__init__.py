@@ -23,7 +23,7 @@ from .job import Job
 from .many import Jobs
 from .signal import Signal
 
-__version__ = "0.3.0.dev1"
+__version__ = "0.3.0"
 
 __all__ = [
     "Cancelled",
