@@ -216,6 +216,33 @@ func TestEightBitSIGPROCLevelsAChannelOfLittleWeight(t *testing.T) {
 	}
 }
 
+func TestEightBitSIGPROCLevelsAChannelThatIsValidForAMoment(t *testing.T) {
+	// The noise is first sought in a few stretches, of which one ends at sample 294,968.
+	const samples = 1 << 19
+	for _, valid := range [][2]int64{{300_000, 302_000}, {294_967, 296_967}} {
+		e := detected(signal.Filterbank, 3, samples)
+		e.Bits, e.Products, e.Weights = 8, 1, func(_ context.Context, box signal.Box, dst []float32) error {
+			for i := range dst {
+				channel, at := (box.Stream+i/int(box.Len()))/4, box.From+int64(i)%box.Len()
+				if dst[i] = 0; channel == 1 && at >= valid[0] && at < valid[1] {
+					dst[i] = 1
+				}
+			}
+			return nil
+		}
+		file, _ := written(t, e, "x.fil")
+		_, data, _ := bytes.Cut(file, []byte("HEADER_END"))
+		var codes []int
+		for i := valid[0]; i < valid[1]; i++ {
+			codes = append(codes, int(data[3*i+1]))
+		}
+		slices.Sort(codes)
+		if median, spread := codes[1000], codes[1680]-codes[320]; median < 63 || median > 65 || spread < 15 || spread > 17 {
+			t.Errorf("valid in %v, the channel has the median %d, and %d codes in two deviations", valid, median, spread)
+		}
+	}
+}
+
 func TestAPartOfASpectrumIsNotIngestedAsTheWholeBand(t *testing.T) {
 	for _, c := range []struct{ from, to int64 }{{0, 100}, {0, 50}, {50, 100}} {
 		e := detected(signal.Spectrum, 1, 100)

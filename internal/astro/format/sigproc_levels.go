@@ -1,7 +1,6 @@
 package format
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -80,30 +79,17 @@ func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
 	if m.Samples <= 4*stretches*n {
 		stretches, n = 1, m.Samples
 	}
-	samples := make([][]float32, box.Streams/m.NPol*l.products)
-	weak := make([]weakValues, len(samples))
-	values, weights, total := make([]float32, n*int64(box.Streams)), make([]float32, n*int64(box.Streams)), make([]float32, n)
+	samples := make([]noiseSample, box.Streams/m.NPol*l.products)
 	for i := range stretches {
 		box.From = (m.Samples - n) * (2*i + 1) / (2 * stretches)
 		box.To = box.From + n
-		if err := cmp.Or(l.unfilled(ctx, box.Moved(0, l.From), signal.As[byte](values)), l.weights(ctx, box, weights)); err != nil {
+		if err := l.gather(ctx, box, samples, int(stretches*n)); err != nil {
 			return err
 		}
-		for s := range samples {
-			samples[s] = slices.Grow(samples[s], int((stretches-i)*n))
-			channel := s / l.products
-			for j, v := range (rowsOf{signal.As[byte](values), box.From, n, 4 * n}).product(m, channel, s%l.products, l.products, total) {
-				if w := weights[channel*m.NPol*int(n)+j]; w >= 0.5 {
-					samples[s] = append(samples[s], v)
-				} else if w > 0 {
-					weak[s] = append(weak[s], weakValue{v, w})
-				}
-			}
-		}
 	}
-	for s := range samples {
-		if len(weak[s]) > len(samples[s]) { // as in a channel of which most is zapped
-			samples[s] = append(samples[s], weak[s].steadied()...)
+	if stretches > 1 {
+		if err := l.gatherMissed(ctx, box, samples); err != nil {
+			return err
 		}
 	}
 	for i := 0; i < len(samples); i += l.products {
@@ -112,14 +98,87 @@ func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
 			if channel[product].code = crossCode; product < m.PowerPols() {
 				channel[product].code = powerCode
 			}
-			if slices.Sort(sample); len(sample) > 0 {
-				quantile := func(percent int) float32 { return sample[len(sample)*percent/100] }
+			if values := sample.sorted(); len(values) > 0 {
+				quantile := func(percent int) float32 { return values[len(values)*percent/100] }
 				channel[product].centre, deviation = quantile(50), max(deviation, (quantile(84)-quantile(16))/2)
 			}
 		}
 		setGain(channel, deviation/noiseCodes)
 	}
 	return nil
+}
+
+// gatherMissed samples afresh those of a box's channels that were hardly valid in the stretches.
+// It goes through the whole export, since a channel may be valid for a moment only.
+func (l levelling) gatherMissed(ctx context.Context, box signal.Box, samples []noiseSample) error {
+	const wanted, boxValues = levelStretches * levelStretch, 1 << 20
+	missed := func(channel int) bool {
+		i := channel * l.products
+		return i < len(samples) && len(samples[i].sound)+len(samples[i].weak) < levelStretch
+	}
+	for first, end := 0, 0; first*l.products < len(samples); first = end + 1 {
+		for end = first; missed(end); {
+			end++
+		}
+		if end == first {
+			continue
+		}
+		run := samples[first*l.products : end*l.products]
+		clear(run)
+		streams := signal.Box{Stream: box.Stream + first*l.Meta.NPol, Streams: (end - first) * l.Meta.NPol}
+		for part := range boxesOf(streams, l.Meta.Samples, int64(max(levelStretch, boxValues/streams.Streams))) {
+			if err := l.gather(ctx, part, run, wanted); err != nil {
+				return err
+			}
+			if !slices.ContainsFunc(run, func(s noiseSample) bool { return len(s.sound) < wanted }) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// gather adds a box's valid values to the sample of each of its products, up to some number of each kind.
+func (l levelling) gather(ctx context.Context, box signal.Box, samples []noiseSample, most int) error {
+	m, n := l.Meta, box.Len()
+	buffer := memory.Get(2 * 4 * int(n) * box.Streams)
+	defer buffer.Release()
+	values, weights := buffer.Bytes[:len(buffer.Bytes)/2], signal.As[float32](buffer.Bytes[len(buffer.Bytes)/2:])
+	if err := l.weights(ctx, box, weights); err != nil || !slices.ContainsFunc(weights, func(w float32) bool { return w > 0 }) {
+		return err
+	}
+	if err := l.unfilled(ctx, box.Moved(0, l.From), values); err != nil {
+		return err
+	}
+	total := make([]float32, n)
+	for i := range samples {
+		s, channel := &samples[i], i/l.products
+		s.sound = slices.Grow(s.sound, most-len(s.sound))
+		for j, v := range (rowsOf{values, box.From, n, 4 * n}).product(m, channel, i%l.products, l.products, total) {
+			if w := weights[channel*m.NPol*int(n)+j]; w >= 0.5 && len(s.sound) < most {
+				s.sound = append(s.sound, v)
+			} else if w > 0 && w < 0.5 && len(s.weak) < most {
+				s.weak = append(s.weak, weakValue{v, w})
+			}
+		}
+	}
+	return nil
+}
+
+// noiseSample is some valid values of one product.
+type noiseSample struct {
+	sound []float32
+	weak  weakValues
+}
+
+// sorted returns the values that set the level.
+func (s noiseSample) sorted() []float32 {
+	values := s.sound
+	if len(s.weak) > len(s.sound) { // as in a channel of which most is zapped
+		values = append(values, s.weak.steadied()...)
+	}
+	slices.Sort(values)
+	return values
 }
 
 // weakValue has some weight, but under 1/2.
