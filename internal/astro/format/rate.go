@@ -65,6 +65,17 @@ func (r reading) mayBeCutFrom(hz float64) bool {
 	return r.digits >= 4 && dropped > 0 && dropped < 1.99*r.slack
 }
 
+// roundRate reports whether the rate is a number of one digit, but for factors of 2 and 5. A bandwidth's own digits
+// may hide that, by the number of channels and their oversampling.
+func (r reading) roundRate() bool {
+	return newReading("", strconv.FormatFloat(r.hz, 'e', 13, 64), r.hz).oddPart < 10
+}
+
+// agreesClosely reports whether two numbers are so long, and so near, that either will do.
+func (r reading) agreesClosely(other reading) bool {
+	return min(r.digits, other.digits) >= 10 && math.Abs(r.hz/other.hz-1) <= 1e-10
+}
+
 // exactOf returns the reading of which the other is a rounding.
 func exactOf(a, b reading) (_ reading, ok bool) {
 	switch {
@@ -80,7 +91,7 @@ func exactOf(a, b reading) (_ reading, ok bool) {
 	case !b.mayBe(a.hz) || 10*b.oddPart < a.oddPart:
 		return b, true
 	}
-	return a, 10*a.oddPart < b.oddPart
+	return a, 10*a.oddPart < b.oddPart || a.roundRate()
 }
 
 // clockRate returns a rate that fits some readings, and is a number of three digits divided by a power of two; or 0.
@@ -149,7 +160,7 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 				other = *interval
 			}
 		}
-		if ok {
+		if ok || exact.agreesClosely(other) {
 			if m.Rate = f.unrounded(exact, other); m.Rate != scaled.hz {
 				m.BWMHz = math.Copysign(m.Rate/factor*float64(m.NChan)*float64(m.Coding.Values())/2/1e6, m.BWMHz)
 			}

@@ -23,6 +23,7 @@ func TestTheExactOneOfAnIntervalAndABandwidthGivesTheRate(t *testing.T) {
 		{"0.045776", "21.8453", refused}, {"0.026703", "37.4491", refused}, // from 187.5/4096 and 875/32768
 		{"1.674107", "0.59733333", refused}, // from 187.5/112
 		{"0.0457763671875", "21.8453", 45776.3671875}, {"84.4296875", "0.011844", 84429687.5}, {"12.3457", "0.0809998623002341", 12.3457e6},
+		{"0.0267028808594", "37.4491428571", 26702.880859375}, // both are rounded, but long
 		{"16", "0.0626", refused}, {"16.01", "0.0625", refused}, {"16", "0.125", refused}, {"1", "0.8", refused}, {"0.195310", "5.12", refused},
 	} {
 		interval, _ := strconv.ParseFloat(test.microseconds, 64)
@@ -59,6 +60,14 @@ func TestRoundingNeverGivesAWrongRate(t *testing.T) {
 		}
 	}
 	t.Logf("%d headers were read", accepted)
+}
+
+func TestTheBandOfManyChannelsIsExactIfTheirRateIsRound(t *testing.T) {
+	c := randomCodes(1, 8, 185, 1, 2, 8)
+	k := c.dadaKeys().with(keys{"BW": "9.9456", "TSAMP": "16.276", "OS_FACTOR": "8/7"})
+	if got := readAll(t, save(t, dadaBytes(k, pack(c.values, 8, false))), Overrides{}, 8); math.Abs(got.Rate/61440-1) > 1e-15 || got.BWMHz != 9.9456 {
+		t.Errorf("%v Hz and %v MHz", got.Rate, got.BWMHz)
+	}
 }
 
 func TestOtherKeysThatGiveTheRate(t *testing.T) {
