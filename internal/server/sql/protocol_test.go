@@ -37,9 +37,15 @@ func (s site) values(t *testing.T) {
 		if want := "42 NaN -1.25 true <nil> true 25h0m0s 50h0m0s\n"; got != want {
 			t.Errorf("%v: got %s", mode, got)
 		}
+		db.expect("true false true true true", `SELECT 2 = ANY($1), 'a' = ANY($2), 'it''s, "b"' = ANY($2), 1.5 <> ALL($3), $4::timestamptz = ANY($5)`,
+			mode, []int32{1, 2}, []string{"a ", `it's, "b"`}, []float64{2.5}, at, []time.Time{at})
+		db.expect("<nil> false true <nil>", `SELECT 1 = ANY($1), 1 = ANY($2), 1 <> ALL($2), 1 = ANY($3)`, mode, []int32(nil), []int32{}, []*int32{nil})
 	}
 	db.expect("true true true true 0.00", `SELECT 1.5 = ANY($1), '' = ANY($2), now() <> ALL($3), true = ANY($4), $5::numeric::text`,
 		[]float64{1.5}, []*string{nil, new("")}, []time.Time{at}, []bool{true}, pgtype.Numeric{Int: new(big.Int), Exp: -2, Valid: true})
+	db.expect("22P02", "SELECT 1 = ANY('{a}')")
+	db.expect("false", "SELECT count(*) = ANY('{}') FROM generate_series(1, 3)")
+	db.expect("true", "SELECT 1.50 = ANY('{2, 1.5}')")
 	db.expect("22021", "SELECT $1::text", "\xff")
 	db.expect("22021", "SELECT 'a' = ANY($1)", []string{"\xff"})
 	db.expect("54000", "SELECT $1::text", strings.Repeat("a", 1<<20))
