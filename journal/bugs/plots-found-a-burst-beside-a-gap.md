@@ -9,6 +9,6 @@
 - **What failed.** Splitting alone left S/N 11 with long sweeps and a quarter of the data lost, probably as power leaks into the lost bands. It can't help one channel of a filterbank, which gave 83.
   Scaling a profile's bins by their total weight missed a bin in which one channel is nearly empty.
 - **Still open.** A filterbank of one channel has the drift in its values, since a weight is a share of the band and not of its power. So a `.dat` of it has a burst (S/N 42 for a bandpass of ±20%),
-  and so has its plot if the sweep is under 32 steps (17 for ±50%). No fix in detection was tried: it would need the bandpass, and a new definition. `test_a_gap_that_sweeps_across_a_bandpass_leaves_the_level` is the expected failure.
+  and so has its plot if the sweep is under 32 steps (17 for ±50%). It has [its own entry](wide-channels-drift-beside-a-gap.md).
 - **Cost.** `pulse` of 2^24 voltages of two polarisations takes up to 1.7 s with gaps, and about 1.1 s without. A real pulse within the sweep of a gap's edge is lowered as its width nears a sixteenth of the channel's sweep.
-- **Tests.** `TestASearchFindsNoBurstAtTheEdgeOfAGap`, `TestAGapThatSweepsAcrossABandpassIsNoBurst`, `TestNearlyEmptyBinsAreNoPulse`.
+- **Tests.** `TestASearchFindsNoBurstAtTheEdgeOfAGap`, `TestAGapThatSweepsAcrossABandpassIsNoBurst`, `TestAShortSweepOfVoltagesAcrossABandpassIsNoBurst`, `TestNearlyEmptyBinsAreNoPulse`.

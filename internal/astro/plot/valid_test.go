@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"gonum.org/v1/gonum/dsp/fourier"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -152,5 +154,44 @@ func TestAGapThatSweepsAcrossABandpassIsNoBurst(t *testing.T) {
 		if snr := snrOf(t, f, err); math.Abs(snr-max(burst, 4)) > 2+burst/10 {
 			t.Errorf("with a burst of S/N %g: %s", burst, f.Caption)
 		}
+	}
+}
+
+func TestAShortSweepOfVoltagesAcrossABandpassIsNoBurst(t *testing.T) {
+	// The noise's power slopes from 0.5 to 1.5 across the band, which a gap's edges cross in 16 steps.
+	const samples, columns, bands = 1 << 20, 1 << 8, 1 << 8
+	m := voltages(samples, 1, 16)
+	m.Dedispersed = &signal.Dedispersion{DM: 85, Constant: 1 / 2.41e-4}
+	gap := signal.Gap{Streams: 1, From: 400_000, To: 500_000, Inherited: true, Swept: true}
+	delay := func(mhz float64) float64 { return m.Dedispersed.Constant * m.Dedispersed.DM / (mhz * mhz) }
+	x, fft := make([]complex128, samples), fourier.NewCmplxFFT(bands)
+	for from := 0; from < samples; from += bands {
+		frame := x[from:][:bands]
+		for k := range frame {
+			u := fft.Freq(k)
+			arrived := int64(from) + bands/2 + int64(m.Rate*(delay(m.FreqMHz+u*m.BWMHz)-delay(m.FreqMHz)))
+			if arrived < gap.From || arrived >= gap.To {
+				frame[k] = complex(gauss(0, int64(from+k)), gauss(1, int64(from+k))) * complex(math.Sqrt(1+u), 0)
+			}
+		}
+		fft.Sequence(frame, frame)
+	}
+	s := formula(m, func(_ int, i int64) complex128 { return x[i] })
+	s.Gaps = func(context.Context, signal.Box) ([]signal.Gap, error) { return []signal.Gap{gap}, nil }
+	highest := func(g grid) float64 {
+		e, err := s.excess(t.Context(), g)
+		if err != nil {
+			t.Fatal(err)
+		}
+		best := bestBoxcar(e.values, widestPulse(len(e.values)))
+		return noiseOf(e.values).series(e.values).snr(best.first, best.count)
+	}
+	if split, whole := highest(s.newSearchGrid(columns)), highest(s.newGrid(columns, 1, 1)); split > 5 || whole < 15 {
+		t.Errorf("the highest S/N is %.1f in a search's bands, and %.1f in the whole band", split, whole)
+	}
+	// A long sweep is levelled instead, and without gaps there is nothing to level.
+	long := s.newSearchGrid(4 * columns)
+	if s.Gaps = nil; long.fine != 1 || s.newSearchGrid(columns).fine != 1 {
+		t.Errorf("a long sweep has %d bands, and a signal without gaps %d", long.fine, s.newSearchGrid(columns).fine)
 	}
 }
