@@ -66,6 +66,37 @@ func TestSetReachesADeletedRecordingOfFormat1WhoseNameIsTaken(t *testing.T) {
 	}
 }
 
+func TestSetOnADeletedRecordingOfFormat1ReachesAResultThatIsNotYetConverted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
+	// Another signal has taken the name since, under a release that kept no earlier owner.
+	c.commit(catalog.PutJSON("table/name/scan", version.Head{Owner: bob.Name, Last: 2, Lineage: "scan@2"}))
+	c.must(c.setProject(root, "scan@1", "ann"))
+	c.expectReaders(eve, map[string]bool{"result": false})
+}
+
+func TestAResultThatIsNotYetConvertedShowsItsInputsEmbargo(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
+	c.storeOld("scan", src, 1)
+	c.storeOldResult("result", src, "scan")
+	c.storeOldResult("further", src, "result")
+	c.must(c.setProject(ann, "scan", "ann"))
+	list, err := c.stores[1].List(c.ctx, api.ListRequest{})
+	c.must(err)
+	described, err := c.stores[1].Describe(c.ctx, signal.Ref{Name: "further"})
+	c.must(err)
+	if len(list.Signals) != 3 {
+		t.Fatalf("the list has %d signals", len(list.Signals))
+	}
+	for _, sig := range append(list.Signals, described) {
+		if sig.Project != "ann" {
+			t.Errorf("%s is shown as %s", sig.Name, sig.Access)
+		}
+	}
+}
+
 // withOldSuccessor has, in format 1, a result of scan@1, which has been deleted, and scan@2, whose own ingest began at sample base.
 // The result fits in scan@2, so only that number tells whether they are one signal.
 func withOldSuccessor(t *testing.T, base int64) *cluster {

@@ -2,11 +2,16 @@ package store
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -18,22 +23,8 @@ func withDumpOfReusedName(t *testing.T, times int) (c *cluster, load func(api.Ca
 	head, pieces := c.dump("raw")
 	head.Lineages, head.Cluster = []string{"raw@1"}, "here"
 	c.erase("raw")
-	for range times {
-		c.must(second(c.stores[0].BeginIngest(c.ctx, bob, tiny(9).request("raw", api.Distribution{}))))
-		c.erase("raw")
-	}
-	text, err := head.Encode()
-	c.must(err)
-	return c, func(who api.Caller) error {
-		l, err := c.stores[0].BeginLoad(c.ctx, who, api.LoadOptions{}, "here", bytes.NewReader(text))
-		if err != nil {
-			return err
-		}
-		for i, piece := range pieces {
-			c.must(second(c.stores[0].LoadPiece(c.ctx, who, l.ID, int64(i), bytes.NewReader(piece))))
-		}
-		return second(c.stores[0].FinishLoad(c.ctx, who, l.ID))
-	}
+	c.useName("raw", times)
+	return c, func(who api.Caller) error { return c.loadAs(who, head, pieces) }
 }
 
 func (c *cluster) erase(name string) {
@@ -75,13 +66,6 @@ func TestALoadThatMayBeOfASignalWithResultsWaitsToBeToldItsOwner(t *testing.T) {
 	c.must(load(ann))
 	c.must(c.setProject(ann, "raw", "ann"))
 	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
-}
-
-func TestALoadWhoseOwnerIsForgottenGoesAheadIfNothingFollowsIt(t *testing.T) {
-	t.Parallel()
-	c, load := withDumpOfReusedName(t, 5)
-	c.erase("result")
-	c.must(load(ann))
 }
 
 func TestSetOnADeletedAppendOfFormat1IsNotConfirmedWithoutTheResultsOfItsBase(t *testing.T) {
@@ -130,46 +114,114 @@ func TestALoadIsRefusedIfItsOwnerIsForgottenWhileItRuns(t *testing.T) {
 	c.refused(errs.Conflict, second(c.stores[0].FinishLoad(c.ctx, ann, id)))
 }
 
-func TestAResultThatIsLoadedAfterItsRecordingFollowsItThoughItsOwnerWasForgotten(t *testing.T) {
-	t.Parallel()
-	for _, loader := range []string{"its owner", "a stranger"} {
-		t.Run(loader, func(t *testing.T) {
-			t.Parallel()
-			c, load := withDumpOfReusedName(t, 5)
-			head, pieces := c.olderDump("result")
-			head.Release = api.Release
-			c.erase("result")
-			who := ann
-			if loader == "a stranger" {
-				who = bob
-			}
-			if c.must(load(who)); who == bob {
-				c.must(c.set(root, api.SetRequest{Signal: "raw@1", Owner: "ann", Project: new(api.NoProject)}))
-			}
-			id := c.beginLoad(head, "result")
-			c.loadPieces(id, 0, pieces)
-			c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
-			c.must(c.setProject(who, "raw", who.Name))
-			c.expectReaders(eve, map[string]bool{"raw": false, "result": who == bob})
+// loadAsAdvised expects ann's load to be refused, has the administrator do what the refusal says, and loads it again.
+func (c *cluster) loadAsAdvised(load func(api.Caller) error, project string) {
+	c.t.Helper()
+	err := load(ann)
+	c.refused(errs.Conflict, err)
+	_, exact, _ := strings.Cut(fmt.Sprint(err), "such as ")
+	remedy := api.SetRequest{Signal: exact, Owner: "ann", Project: &project}
+	c.refused(errs.Denied, c.set(ann, remedy))
+	c.must(c.set(root, remedy))
+	c.must(load(ann))
+}
 
-			// What was loaded can't lift the old signal's embargo.
-			c.must(c.setProject(root, "raw@1", "ann"))
-			c.must(c.setProject(who, "raw", api.NoProject))
-			c.expectReaders(eve, map[string]bool{"raw": true, "result": false})
-		})
+// loadAs loads a dump under its own name.
+func (c *cluster) loadAs(who api.Caller, head dump.Head, pieces [][]byte) error {
+	text, err := head.Encode()
+	c.must(err)
+	l, err := c.stores[0].BeginLoad(c.ctx, who, api.LoadOptions{}, "here", bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	for i, piece := range pieces {
+		c.must(second(c.stores[0].LoadPiece(c.ctx, who, l.ID, int64(i), bytes.NewReader(piece))))
+	}
+	return second(c.stores[0].FinishLoad(c.ctx, who, l.ID))
+}
+
+// archive dumps and deletes a signal. load loads it under its own name.
+func (c *cluster) archive(name string) (load func(api.Caller) error) {
+	head, pieces := c.olderDump(name)
+	head.Release = api.Release
+	c.erase(name)
+	return func(who api.Caller) error { return c.loadAs(who, head, pieces) }
+}
+
+// useName has bob store and delete so many signals under a name.
+func (c *cluster) useName(name string, times int) {
+	for range times {
+		c.must(second(c.stores[0].BeginIngest(c.ctx, bob, tiny(9).request(name, api.Distribution{}))))
+		c.erase(name)
 	}
 }
 
-func TestADumpWhoseOwnerIsForgottenIsOneSignalHoweverOftenAUserLoadsIt(t *testing.T) {
+func TestAResultThatIsLoadedAfterItsRecordingFollowsItThoughItsOwnerWasForgotten(t *testing.T) {
 	t.Parallel()
 	c, load := withDumpOfReusedName(t, 5)
-	c.erase("result")
-	c.must(load(ann))
-	c.derive("result", "raw")
-	for _, who := range []api.Caller{bob, ann} {
-		c.erase("raw")
-		c.must(load(who))
-		c.must(c.setProject(who, "raw", who.Name))
-		c.expectReaders(eve, map[string]bool{"raw": false, "result": who == bob})
+	loadResult := c.archive("result")
+	c.refused(errs.Conflict, load(bob)) // who would have a hold on her signal, or its results
+	c.loadAsAdvised(load, api.NoProject)
+	c.must(loadResult(ann))
+	c.must(c.setProject(ann, "raw", "ann"))
+	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
+
+	// Now that the owner is known, his load is a signal of its own.
+	c.erase("raw")
+	c.must(load(bob))
+	c.must(c.setProject(bob, "raw", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"raw": true, "result": false})
+}
+
+func TestAForgottenSignalCanBeLoadedThoughOnlyAnEarlierOneHasLeftATrace(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	c.derive("of-first", "raw")
+	c.reuse("raw")
+	load := c.archive("raw")
+	c.useName("raw", 5)
+	c.loadAsAdvised(load, "ann")
+	c.expectReaders(eve, map[string]bool{"raw": false, "of-first": true})
+}
+
+func TestAForgottenCopyOfAnEarlierReleaseCanBeLoaded(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "")
+	c.must(c.setProject(ann, "raw", "ann"))
+	load := c.archive("copy")
+	for _, result := range []string{"further", "of-copy"} {
+		c.erase(result)
 	}
+	c.useName("copy", 5)
+	c.loadAsAdvised(load, "ann")
+	c.must(c.setProject(ann, "copy", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"copy": true, "raw": true})
+}
+
+func TestARecordingAndItsResultThatARestoreLostBelongTogetherOnceLoaded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	c.derive("result", "raw")
+	loadResult, load := c.archive("result"), c.archive("raw")
+	c.commit(catalog.DeletePrefix("table/name/"), catalog.PutJSON(catalog.RestoredKey, time.Now().UnixMicro()))
+	c.loadAsAdvised(load, api.NoProject)
+	c.loadAsAdvised(loadResult, api.NoProject)
+	c.must(c.setProject(ann, "raw", "ann"))
+	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
+}
+
+func TestAnExactNameMustBeOfASignalThatMayHaveBeen(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	for _, name := range []string{"raw@()", "raw@(raw@0)", "raw@(raw@1", "@(raw@1)", "raw@1@(raw@1)", "raw@(a@(raw@1))"} {
+		c.refused(errs.Invalid, c.setProject(root, name, "ann"))
+	}
+	for _, name := range []string{"raw@(raw@2)", "other@(other@1)"} {
+		c.refused(errs.NotFound, c.setProject(root, name, "ann"))
+	}
+	c.must(c.setProject(root, "raw@(raw@1)", "ann"))
+	c.expectReaders(eve, map[string]bool{"raw": false})
 }

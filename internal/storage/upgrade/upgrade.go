@@ -51,7 +51,7 @@ type Upgrader struct {
 func New(versions *version.Store, listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)) *Upgrader {
 	u := &Upgrader{versions: versions, listedInLost: listedInLost}
 	u.evidence.old.reading, u.evidence.jobs.reading = make(chan struct{}, 1), make(chan struct{}, 1)
-	versions.Upgrade = u.convert
+	versions.Upgrade, versions.Trace = u.convert, u.traceSources
 	return u
 }
 

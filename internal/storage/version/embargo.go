@@ -85,8 +85,6 @@ type loggedEmbargo struct {
 	Family string `json:"family,omitempty"`
 	// Copies are those of an earlier release from which the lineage's results were made (oldcopies.go).
 	Copies []string `json:"copies,omitempty"`
-	// HeirOf is the lineage in the dump from which this one was loaded, if nothing showed whether the two had one owner (former.go).
-	HeirOf string `json:"heir_of,omitempty"`
 
 	number int64
 }
@@ -135,6 +133,16 @@ func (v *embargoView) apply(ctx context.Context, r *Record) error {
 	r.Access, r.Embargoes = api.Access{}, written
 	v.past.apply(r)
 	return nil
+}
+
+// show is apply for a record that may not have been converted. Only the log can have an embargo that binds such a one.
+func (v *embargoView) show(ctx context.Context, r *Record) error {
+	if v.last > 0 {
+		if err := v.store.traceOld(ctx, r); err != nil {
+			return err
+		}
+	}
+	return v.apply(ctx, r)
 }
 
 // entry returns a lineage's entry, whose number is 0 if the log has none.

@@ -2,14 +2,11 @@ package version
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // A deleted signal's results go on following it, so it matters whose it was after another has taken its name.
@@ -48,9 +45,16 @@ func (h *Head) ownerOf(lineage string) string {
 	return ""
 }
 
-// hasForgotten reports whether the name may have had a lineage, and does not know its owner.
-func (h *Head) hasForgotten(lineage string) bool {
-	return nameOf(lineage) == h.name && h.Last >= firstOf(lineage) && h.ownerOf(lineage) == ""
+// checkKnown refuses a dump's lineage if the name may have had it, and does not know its owner.
+//
+// Were it loaded as the old signal, anyone could take that one's results. Were it loaded as a new one, its owner would take a Set
+// on it to cover those results, which may be stored or come back from their own dumps at any time.
+func (h *Head) checkKnown(lineage string) error {
+	if nameOf(lineage) != h.name || firstOf(lineage) > h.highest() || h.ownerOf(lineage) != "" {
+		return nil
+	}
+	return errs.Conflict.Errorf("%s has forgotten whose the dumped signal was, since the name has been used again or the catalog restored: load it under another name, as a signal of its own, "+
+		"or first have an administrator `set` the --owner and --project that it had, quoting its exact name, such as %s", h.name, exactName(lineage))
 }
 
 // firstOf returns the number of a lineage's first version, or 1 if it has none.
@@ -59,86 +63,19 @@ func firstOf(lineage string) int64 {
 	return max(1, first.Version)
 }
 
-// A dump that is loaded under its own name, which has forgotten its owner, may or may not be that signal again. Its owner would take
-// a Set on it to cover that signal's results. So the load is refused while any remain. If none do, it begins a lineage that is the old one's heir,
-// and results that are loaded later are bound by both. An heir only ever adds an embargo.
-
-// heirOwnedBy returns the lineage that an earlier such load gave a user, or "".
-func (s *Store) heirOwnedBy(ctx context.Context, h Head, lineage, user string) (string, error) {
-	if err := s.catchUpNow(ctx); err != nil {
-		return "", err
-	}
-	for _, heir := range s.embargoes.heirs()[lineage] {
-		if heir.Owner == user && cmp.Or(h.ownerOf(heir.Signal), user) == user {
-			return heir.Signal, nil
-		}
-	}
-	return "", nil
+// exactName returns NAME@(FIRST), by which Set knows a lineage even if nothing is left to tie a version to it.
+func exactName(lineage string) string {
+	return nameOf(lineage) + "@(" + cmp.Or(sharedBy(lineage), lineage) + ")"
 }
 
-// heirs returns the entries of each lineage's heirs, in the order of their names.
-func (log *embargoLog) heirs() map[string][]loggedEmbargo {
-	heirs := map[string][]loggedEmbargo{}
-	for _, logged := range log.byLineage.Range {
-		if e := logged.(loggedEmbargo); e.HeirOf != "" {
-			heirs[e.HeirOf] = append(heirs[e.HeirOf], e)
-		}
+// parseSubject reads a Set's signal. For an exact name it also returns the lineage.
+func parseSubject(text string) (ref signal.Ref, lineage string, _ error) {
+	name, rest, exact := strings.Cut(text, "@(")
+	if !exact || !strings.HasSuffix(rest, ")") {
+		ref, err := signal.ParseRef(text)
+		return ref, "", err
 	}
-	for _, some := range heirs {
-		slices.SortFunc(some, func(a, b loggedEmbargo) int { return cmp.Compare(a.Signal, b.Signal) })
-	}
-	return heirs
-}
-
-// checkReturn refuses such a load if anything still follows the dump's lineage.
-func (s *Store) checkReturn(ctx context.Context, r *Record) error {
-	if err := cmp.Or(s.logOlderCopies(ctx), s.catchUpNow(ctx)); err != nil {
-		return err
-	}
-	family := s.embargoes.family(s.embargoes.entry(r.Lineage).Family)
-	for other, err := range s.Records(ctx, "") {
-		if err != nil {
-			return err
-		}
-		follows := slices.ContainsFunc(s.embargoes.binding(other), func(lineage string) bool {
-			return lineage == r.Lineage || slices.ContainsFunc(family, func(kin loggedEmbargo) bool { return kin.Signal == lineage })
-		})
-		if follows && (!other.Dropped || other.InTrash) {
-			return errs.Conflict.Errorf("%s follows the embargo of the signal that was dumped, whose name has been used again and whose owner is forgotten: load it under another name, as a signal of its own, "+
-				"or first have an administrator `set` the --owner and --project of that signal's first version, such as %s", other.Ref(), signal.Ref{Name: r.Name, Version: firstOf(r.Lineage)})
-		}
-	}
-	return nil
-}
-
-// logHeir returns the changes to the log that make a loaded record's lineage the heir of another.
-func (s *Store) logHeir(ctx context.Context, r *Record, own api.Access, of string) (catalog.Cond, []catalog.Op, error) {
-	edit, err := s.editLog(ctx)
-	if err != nil {
-		return catalog.Cond{}, nil, err
-	}
-	edit.put(loggedEmbargo{Embargo: api.Embargo{Signal: r.Lineage, Owner: r.Owner, Access: own}, HeirOf: of})
-	return edit.end.Same(), edit.ops(), nil
-}
-
-// withHeirs returns the sources of a loaded result and their heirs, but for any heir that is known by now to be another user's.
-func (s *Store) withHeirs(ctx context.Context, sources []string) ([]string, error) {
-	if len(sources) == 0 {
-		return nil, nil
-	} else if err := s.catchUpNow(ctx); err != nil {
-		return nil, err
-	}
-	heirs, sources := s.embargoes.heirs(), slices.Clone(sources)
-	for i := 0; i < len(sources); i++ { // an heir may have heirs
-		for _, heir := range heirs[sources[i]] {
-			owner, err := s.ownerOf(ctx, sources[i])
-			if err != nil {
-				return nil, err
-			}
-			if (owner == "" || owner == heir.Owner) && !slices.Contains(sources, heir.Signal) {
-				sources = append(sources, heir.Signal)
-			}
-		}
-	}
-	return sources, nil
+	first, err := signal.ParseRef(sharedBy(text))
+	lineage = OwnLineage(name, first.String())
+	return signal.Ref{Name: name, Version: firstOf(lineage)}, lineage, cmp.Or(signal.CheckName(name), err)
 }

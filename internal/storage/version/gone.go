@@ -30,6 +30,8 @@ func untold(ref signal.Ref) string { return ref.String() + " of format 1" }
 func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
 	own, old := t.ref.String(), t.ref.Name // a lineage that began in format 1 is just a name
 	switch {
+	case t.exact != "":
+		return t.exact, nil
 	case t.ref.Version == 0, t.head.Since != 0 && t.ref.Version >= t.head.Since:
 		return t.head.lineage(), nil
 	case t.head.ownerOf(own) != "":
@@ -87,6 +89,9 @@ func (s *Store) tracesOf(ctx context.Context, ref signal.Ref, h Head) (left trac
 		return true
 	}
 	for r, err := range s.Records(ctx, "") {
+		if err == nil {
+			err = s.traceOld(ctx, r)
+		}
 		if err != nil {
 			return left, err
 		}

@@ -55,6 +55,12 @@ func decodeHead(e, restored catalog.Entry) (Head, error) {
 // Put saves the head.
 func (h Head) Put() catalog.Op { return catalog.PutJSON(h.Same.Key, h) }
 
+// highest returns the highest number that may have been given. After a restore with loss, any number below
+// the clock may have been given in the lost history, since a version takes over a millisecond to make.
+func (h Head) highest() int64 {
+	return max(h.Last, time.UnixMicro(h.restored).Sub(numberEpoch).Milliseconds())
+}
+
 // Next returns the head after caller has added a version.
 func (h Head) Next(caller api.Caller) (Head, error) {
 	if h.Latest == 0 {
@@ -69,13 +75,10 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	if h.Open {
 		return h, errs.Exists.Errorf("%s is still being ingested: finish that ingest or drop %[1]s@%d, or choose another name", h.name, h.Latest)
 	}
-	// After a restore with loss, any number below the clock may have been given in the lost
-	// history, since a version takes over a millisecond to make.
-	lost := time.UnixMicro(h.restored).Sub(numberEpoch).Milliseconds()
-	if lost > h.Last && h.Since != 0 {
-		h.Since = lost + 1
+	if h.highest() > h.Last && h.Since != 0 {
+		h.Since = h.highest() + 1
 	}
-	h.Last = max(h.Last, lost) + 1
+	h.Last = h.highest() + 1
 	if h.Latest == 0 {
 		h.Lineage, h.Since = signal.Ref{Name: h.name, Version: h.Last}.String(), h.Last
 	}

@@ -95,7 +95,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 				err = s.complete(ctx, v, known)
 			}
 			if err == nil {
-				err = embargoes.apply(ctx, v)
+				err = embargoes.show(ctx, v)
 			}
 			if err != nil {
 				return list, err
@@ -217,6 +217,15 @@ func (s *Store) Describe(ctx context.Context, asked signal.Ref) (api.Signal, err
 	v, err := s.find(ctx, asked, s.record)
 	if err != nil {
 		return api.Signal{}, err
+	}
+	if v.Format != Format {
+		embargoes, err := s.embargoesNow(ctx)
+		if err == nil {
+			err = embargoes.show(ctx, &v.Record)
+		}
+		if err != nil {
+			return api.Signal{}, err
+		}
 	}
 	err = s.count(ctx, &v.Signal)
 	return v.Signal, err

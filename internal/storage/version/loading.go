@@ -149,23 +149,11 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		return nil, nil, nil, err
 	} else if h.Latest != 0 {
 		return nil, nil, nil, errs.Exists.Errorf("signal %s exists: load the dump under another name, or drop that first", v.Name)
-	}
-	// A signal that returns to its own name and owner is the same signal, which its results go on following.
-	returns, inDoubt := h.ownerOf(v.Lineage) == v.Owner, h.hasForgotten(v.Lineage)
-	if inDoubt {
-		heir, err := s.heirOwnedBy(ctx, h, v.Lineage, v.Owner)
-		if heir != "" {
-			v.Lineage, returns, inDoubt = heir, true, false
-		} else if err == nil {
-			err = s.checkReturn(ctx, &v)
-		}
-		if err != nil {
-			return nil, nil, nil, err
-		}
-	}
-	if v.Sources, err = s.withHeirs(ctx, v.Sources); err != nil {
+	} else if err := h.checkKnown(v.Lineage); err != nil {
 		return nil, nil, nil, err
 	}
+	// A signal that returns to its own name and owner is the same signal, which its results go on following.
+	returns := h.ownerOf(v.Lineage) == v.Owner
 	if returns {
 		h.returnTo(&v)
 		h.Owner = v.Owner
@@ -183,13 +171,6 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 	v.Embargoes = append(v.Embargoes, inherited...)
 	s.embargoes.apply(&v)
 	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
-	if inDoubt {
-		same, logged, err := s.logHeir(ctx, &v, l.Record.Access, l.Record.Lineage)
-		if err != nil {
-			return nil, nil, nil, err
-		}
-		conds, ops = append(conds, same), append(ops, logged...)
-	}
 	if v.Made == nil {
 		same, grown, err := s.Grow(ctx, &v, v.Bytes)
 		return &v, append(conds, same...), append(ops, grown...), err

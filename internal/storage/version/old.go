@@ -49,6 +49,14 @@ func (s *Store) upgrade(ctx context.Context, ref signal.Ref) error {
 	return errs.Unavailable.Errorf("%s: %w: %v", ref, errNotUpgraded, err) //nolint:errorlint // its kind must not show through
 }
 
+// traceOld gives a record its sources, if it is of a result that has not been converted. It needs no segment to be up.
+func (s *Store) traceOld(ctx context.Context, r *Record) error {
+	if r.Format == Format {
+		return nil
+	}
+	return s.Trace(catalog.ReadingAt(ctx, 0), r)
+}
+
 // LoadOld reads a version's record without converting it.
 func (s *Store) LoadOld(ctx context.Context, ref signal.Ref) (*Version, error) {
 	return s.record(ctx, ref)

@@ -16,13 +16,17 @@ import (
 )
 
 // Set changes the owner, project or date of a signal, in all its versions. The signal is the one that has the name, or else had
-// it last; NAME@VERSION picks out an earlier one. It may be in the trash, or have gone, since its results still follow it.
+// it last; NAME@VERSION picks out an earlier one, as does an administrator's exactName.
+// It may be in the trash, or have gone, since its results still follow it.
 // Unless it is given away, the rest of its family get the same project and date.
 //
 // A change of project or date is one transaction. A change of owner rewrites each version's record, and so may take
 // several. The name changes hands in the last, so that the same caller can finish it after an interruption.
 func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (terms api.Terms, _ error) {
-	ref, err := signal.ParseRef(r.Signal)
+	ref, exact, err := parseSubject(r.Signal)
+	if err == nil && exact != "" {
+		err = caller.MustBeAdmin()
+	}
 	if err != nil {
 		return terms, err
 	}
@@ -47,7 +51,7 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	// Only those who may change the signal take turns at it.
 	var first *setting
 	if err := UntilSettled(ctx, func() error {
-		first = &setting{Store: s, caller: caller, ref: ref, request: r}
+		first = &setting{Store: s, caller: caller, ref: ref, exact: exact, request: r}
 		return first.read(ctx)
 	}); err != nil {
 		return terms, err
@@ -60,7 +64,7 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	}
 	for more := true; more && err == nil; {
 		err = UntilSettled(ctx, func() (err error) {
-			t := &setting{Store: s, caller: caller, ref: ref, request: r}
+			t := &setting{Store: s, caller: caller, ref: ref, exact: exact, request: r}
 			if err := t.read(ctx); err != nil {
 				return err
 			}
@@ -80,6 +84,7 @@ type setting struct {
 	*Store
 	caller  api.Caller
 	ref     signal.Ref
+	exact   string // the lineage, if the request gives its exact name
 	request api.SetRequest
 
 	edit *logEdit
@@ -153,7 +158,7 @@ func (t *setting) choose(ctx context.Context) (err error) {
 		if !r.Dropped || r.InTrash {
 			t.versions = append(t.versions, &Version{Record: *r, Same: e.Same()})
 		}
-		meant := r.Version == t.ref.Version
+		meant := r.Version == t.ref.Version && t.exact == ""
 		if t.ref.Version == 0 {
 			meant = !r.Dropped || t.head.Latest == 0 && r.lineage() == t.head.lineage()
 		}
@@ -198,9 +203,13 @@ func (t *setting) changesName() bool {
 		slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.lineage() == t.subject.lineage() })
 }
 
-// chooseGone is choose when no record is left of the version that was named.
+// chooseGone is choose when no record is left of the version that was named, or a lineage was named.
 func (t *setting) chooseGone(ctx context.Context) error {
-	if t.head.Last < max(1, t.ref.Version) {
+	last := t.head.Last
+	if t.exact != "" {
+		last = t.head.highest()
+	}
+	if last < max(1, t.ref.Version) {
 		return NotFound(t.ref)
 	}
 	lineage, err := t.lineageOfGone(ctx)

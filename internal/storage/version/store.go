@@ -59,6 +59,8 @@ type Store struct {
 	Config
 	// Upgrade converts a version of format 1. It must be set before the first use.
 	Upgrade func(context.Context, signal.Ref) error
+	// Trace gives a result of format 1 the sources that Upgrade would, and stores nothing. It is set with Upgrade.
+	Trace func(context.Context, *Record) error
 
 	groups    atomic.Pointer[placement.Groups]
 	pages     pageCache
