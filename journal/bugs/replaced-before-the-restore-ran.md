@@ -9,5 +9,7 @@
   The two commands then share no file and reach no node, so only clocks could say which came first.
 - **Not chosen.** Dating every certificate that is made while the catalog is down. The machine with the cluster's directory has no other clock to check its own by. If that were fast,
   a later restore would leave the certificate good, which is worse than refusing a sound one.
+- **Nor these.** Letting in a certificate whose node says that it has never joined: the machine that was given up can say the same. Refusing `--without` unless the directory is shown: that has the cluster's keys,
+  and so belongs on no node, and the earlier release's steps would stop working. Refusing `replace` while no node answers: the command can't tell this restore from a stopped cluster of three that has lost a node, which needs it.
 - **Cost.** `restore --without` writes `cluster.json`, and waits for any other command that holds the directory.
 - **Tests.** `TestANodeIsReplacedBetweenARestoreAndTheStart`. `TestANodeIsReplacedBeforeTheStartOfARestoreThatWasNotShownTheDirectory` is expected to fail.
