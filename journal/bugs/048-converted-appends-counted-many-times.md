@@ -12,4 +12,8 @@ has converted, or the copies that a rebalance has multiplied, and this does both
 
 **Cost.** One walk of all versions, once, and a second manifest for each append. The links still grow as the square of the appends until that is done. Each shows as a `move` in `events`.
 
+It is a move like any other, so a backup of format 2 from before it lists files that have gone. A model that upgraded a cluster through both releases found this: after a restore with loss of the backup
+from just before the upgrade, the appends were unavailable, and came back whole from `lost+found`. Keeping the replaced files for a week would keep the multiplied copies too, and was not built.
+The changelog says to back up again after these moves.
+
 **Test.** `TestOldAppendsComeToShareTheirFiles`, for both kinds of cluster.
