@@ -8,7 +8,8 @@
 
 **Fix.** Only an edit that gives a node a new address is checked. Certificates already keep one node from answering for the other.
 
-**What failed.** That also let the old node be replaced at the address where the new one runs, as another tester saw. That is refused again.
+**What failed.** That also let the old node be replaced at the address where the new one runs, as another tester saw. That is refused again. The first rule for it took the higher number for the
+later node, which is untrue after `replace --host`. It now asks whether the other is active or up (`TestANodeIsReplacedAtTheAddressOfARemovedOneThatARestoreBroughtBack`).
 
 **Cost.** None.
 

@@ -61,6 +61,23 @@ func TestNodesThatARestoreHasGivenOneAddressCanBeChanged(t *testing.T) {
 	want(t, err, errs.Exists)
 }
 
+func TestANodeIsReplacedAtTheAddressOfARemovedOneThatARestoreBroughtBack(t *testing.T) {
+	t.Parallel()
+	c, ctx := restored(t, 5, "5"), t.Context()
+	view, settings := c.Views[0], slices.Clone(c.Views[0].Nodes())
+	c.Stop(1)
+	c.Stop(4)
+	settings[4].State = member.Removed
+	settings[1].Addrs, settings[1].Generation = settings[4].Addrs, 1
+	want(t, member.Recall(ctx, c.Catalogs[0], settings), nil)
+	want(t, view.Drain(ctx, 4), nil) // which waits for the view
+
+	_, err := view.Replace(ctx, 4, settings[4].Addrs, 1)
+	want(t, err, errs.Exists)
+	_, err = view.Replace(ctx, 1, settings[1].Addrs, 2)
+	want(t, err, nil)
+}
+
 // An earlier restore of the same backup may have put it back in use.
 func TestARestoreRetiresNoNodeThatItsBackupLists(t *testing.T) {
 	t.Parallel()

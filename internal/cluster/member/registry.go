@@ -296,10 +296,11 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 			return Node{}, err
 		}
 		// Two may share one already: a restore brings back a removed node, whose machine may have been added again.
-		// Only the later of them may then be replaced there.
+		// One may then be replaced there if the other is down and on its way out.
 		moved, replaced := n.Addr != at(was, n.ID).Addr, n.Generation != at(was, n.ID).Generation
 		for _, other := range nodes {
-			if (moved || replaced && other.ID > n.ID) && other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
+			inUse := other.State == Active || v.Live(other.ID)
+			if (moved || replaced && inUse) && other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
 				return Node{}, errs.Exists.Errorf("node %d already has the address %s", other.ID, n.Addr)
 			}
 		}
