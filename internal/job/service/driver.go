@@ -76,6 +76,8 @@ type driver struct {
 	takingOver bool
 	// littered says that a driver or a worker has been lost, so the disks may have rows of the job's that nobody will use.
 	littered bool
+	// gaveUpCheckpoint says that the job started afresh for lack of room, which may not have been its own doing.
+	gaveUpCheckpoint bool
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
@@ -243,7 +245,8 @@ func (d *driver) finish(ctx context.Context) {
 			return
 		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled, err):
 			sleep.For(ctx, min(retryPause+waited/10, longestPause))
-		case r.Run > 0 && r.Run-r.Repeats < maxRuns && d.freshStartMayHelp(ctx, err):
+		case r.mayStartAfresh() && d.freshStartMayHelp(ctx, err):
+			d.gaveUpCheckpoint = d.gaveUpCheckpoint || r.Checkpoint != nil && d.crowdedByItself(err)
 			d.dismiss()
 			d.enter(unplanned)
 			stalled = stall{}
@@ -256,6 +259,8 @@ func (d *driver) finish(ctx context.Context) {
 		}
 	}
 }
+
+func (r *record) mayStartAfresh() bool { return r.Run > 0 && r.Run-r.Repeats < maxRuns }
 
 // freshStartMayHelp reports whether a job that would otherwise fail with an error may succeed from its beginning.
 func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {

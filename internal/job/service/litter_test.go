@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,13 +19,23 @@ import (
 // A worker stores some rows and restarts, so nobody knows of them. The disks are then full for as long as they have any of that run's.
 func TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem(t *testing.T) {
 	t.Parallel()
-	t.Run("whole", func(t *testing.T) { crowdOut(t, (*testCluster).request, 0) })
-	t.Run("with a checkpoint", func(t *testing.T) { crowdOut(t, (*testCluster).longRequest, 1) })
+	t.Run("whole", func(t *testing.T) {
+		t.Parallel()
+		crowdOut(t, (*testCluster).request, 0, 0)
+	})
+	t.Run("with a checkpoint", func(t *testing.T) {
+		t.Parallel()
+		crowdOut(t, (*testCluster).longRequest, 1, 0)
+	})
 }
 
-// crowdOut has the worker restart in a section, or a later one.
-func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section int) {
+func TestAJobThatGaveUpItsCheckpointStillWaitsForDisksThatOthersHaveFilled(t *testing.T) {
 	t.Parallel()
+	crowdOut(t, (*testCluster).longRequest, 1, stallLimit+2*longestPause)
+}
+
+// crowdOut has the worker restart in a section, or a later one. The disks stay full for a while after the job's files have gone.
+func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section int, stayFull time.Duration) {
 	c := newCluster(t, 3, smallMemory)
 	var restarted atomic.Bool
 	c.on("/run", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
@@ -39,10 +50,11 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		next.ServeHTTP(w, r)
 	})
+	makeRoom := sync.OnceFunc(func() { time.AfterFunc(stayFull, func() { c.disksFull.Store(false) }) })
 	job := c.submit(request(c))
 	for ; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), job.ID, 100*time.Millisecond) {
 		if c.disksFull.Load() && c.filesOf(job.ID) == 0 {
-			c.disksFull.Store(false)
+			makeRoom()
 		}
 	}
 	if !restarted.Load() {

@@ -100,10 +100,10 @@ func (s *stall) note(tasksDone int) {
 // mayWait reports whether a job that is held up by an error should be tried again.
 func (d *driver) mayWait(s *stall, err error) bool {
 	limit := stallLimit
-	if d.record.Checkpoint != nil {
+	if d.record.Checkpoint != nil || d.gaveUpCheckpoint {
 		limit = savedStallLimit
 	}
-	if d.crowdedByItself(err) { // it waits no longer than a fresh start would cost
+	if d.crowdedByItself(err) && d.record.mayStartAfresh() { // it waits no longer than a fresh start would cost
 		limit = min(limit, max(stallLimit, s.since.Sub(d.Clock.Local(d.record.Started))))
 	}
 	if d.someNodeIsLate() {
