@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -34,5 +35,56 @@ func TestEverySegmentOnTheCatalogsDiskLeavesItRoom(t *testing.T) {
 				t.Errorf("with the catalog in %q, a write to segment %d gave %v", home, id, err)
 			}
 		}
+	}
+}
+
+// roomDisk always has so many bytes of 100 MB free.
+type roomDisk struct {
+	segment.Disk
+	free int64
+}
+
+func (d roomDisk) Space() (free, total int64, err error) { return d.free, 100e6, nil }
+
+func TestFullDisksAreBlamedWhileANodeIsDownUnlessItsReturnWouldDo(t *testing.T) {
+	const roomy, forIngest, filled = 100e6, 2_050_000, 0
+	for name, test := range map[string]struct {
+		free  []int64 // by node; the last is down
+		lost  bool
+		class segment.Class
+		exact bool
+		want  errs.Kind
+	}{
+		"the others are full":                {free: []int64{filled, filled, roomy}, want: errs.Overloaded},
+		"the others take no results":         {free: []int64{forIngest, forIngest, roomy}, class: segment.Job, want: errs.Overloaded},
+		"one has room":                       {free: []int64{roomy, filled, roomy}, want: errs.Unavailable},
+		"one has room, and it is lost":       {free: []int64{roomy, filled, roomy}, lost: true, want: errs.Overloaded},
+		"the only other has room for ingest": {free: []int64{forIngest, roomy}, lost: true, want: errs.Unavailable},
+		"only that node will do":             {free: []int64{roomy, filled, roomy}, lost: true, exact: true, want: errs.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, len(test.free), func(config *Config) {
+				open := config.Disk
+				config.Disk = func(dir string) segment.Disk { return roomDisk{open(dir), test.free[config.Node]} }
+				if config.RepairAfter = time.Hour; test.lost {
+					config.RepairAfter = time.Nanosecond
+				}
+			})
+			s, down := c.stores[0], len(test.free)-1
+			c.publish(func(r *Roster) bool { return len(r.free) == len(c.disks) && r.IsLive(down) })
+			c.members.Stop(down)
+			c.nets[down].Stop()
+			for changed := s.members.Changed(); s.members.Live(down); changed = s.members.Changed() {
+				<-changed
+			}
+			var to Target
+			if test.exact {
+				to = Target{Want: [Copies]*Site{{0, 0}, {down * perNode, down}}, Exact: true}
+			}
+			if _, err := s.Write(c.ctx, test.class, NewName(1), Blob(1), []byte{1}, to); !errors.Is(err, test.want) {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

@@ -154,7 +154,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			return p, nil
 		}
 		if len(p.Copies) < wanted && (complete == nil && monotonic.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
-			return Piece{}, s.cannotWrite(attempts)
+			return Piece{}, s.cannotWrite(to, attempts)
 		}
 		select {
 		case <-complete:
@@ -234,9 +234,9 @@ func finished(attempts []*attempt) (held []Copy) {
 	return held
 }
 
-func (s *Store) cannotWrite(attempts []*attempt) error {
+func (s *Store) cannotWrite(to Target, attempts []*attempt) error {
 	kind, remedy := errs.Unavailable, "start more nodes, or see `chirpdb cluster status`"
-	if s.lacksRoom(attempts) {
+	if s.lacksRoom(attempts) || s.lacksRoomWithNodesDown(to, attempts) {
 		kind, remedy = errs.Overloaded, "disks are full, so drop some signals or add nodes"
 	}
 	reasons := []string{fmt.Sprintf("%d of them succeeded", len(finished(attempts)))}
@@ -262,4 +262,20 @@ func (s *Store) lacksRoom(attempts []*attempt) bool {
 	short := slices.ContainsFunc(slices.Collect(maps.Values(roster.notices)), func(n notice) bool { return n != shared })
 	allDone := !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.done })
 	return len(roomy) < Copies && (refused || short && allDone)
+}
+
+// lacksRoomWithNodesDown is lacksRoom for a write that has failed only on nodes that are down, which are all that is left to try
+// once the others are known to be full. It is not so while the return of those that are expected back would be enough.
+func (s *Store) lacksRoomWithNodesDown(to Target, attempts []*attempt) bool {
+	roster, roomy := s.Roster(), map[int]bool{}
+	for _, a := range attempts {
+		if !a.done && roster.IsLive(a.Node) {
+			return false
+		} else if a.done || !s.Lost(roster, a.Node) {
+			roomy[a.Node] = true
+		}
+	}
+	return !to.Exact && len(roomy) < Copies && slices.ContainsFunc(roster.Sites, func(site Site) bool {
+		return roster.IsLive(site.Node) && !roomy[site.Node] && (roster.Full[site.Segment] || to.result && roster.notice(site.Segment) == reserved)
+	})
 }
