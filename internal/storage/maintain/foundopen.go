@@ -93,35 +93,79 @@ func (k *Keeper) joinBatches(ctx context.Context, opening *source, files map[seg
 	return src, err
 }
 
-// hasBatches reports whether some pieces have the samples of every batch of an open ingest. Their rows
-// would not show that: a close fills each missing batch with a gap, and a resumed ingest may have saved others.
+// hasBatches reports whether some pieces have the very samples of every batch of an open ingest. Their rows would not
+// show that: a close fills each missing batch with a gap, and a resumed ingest may have saved other batches, or other bytes in one.
 func (k *Keeper) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *source) bool {
-	lacking := map[int64]int64{} // samples, by batch
-	count := func(pieces iter.Seq2[replica.Piece, error], sign int64) bool {
-		for p, err := range pieces {
-			if err != nil {
-				return false
-			}
-			open.countSamples(lacking, p.Box, sign)
-			for _, g := range disjoint(p.Gaps) {
-				if !g.Inherited && p.Box.Stream <= g.Stream && g.Stream < p.Box.Stream+p.Box.Streams {
-					open.countSamples(lacking, signal.Box{Streams: 1, From: max(g.From, p.Box.From), To: min(g.To, p.Box.To)}, -sign)
-				}
-			}
+	found, listed := newBatchTotals(open), newBatchTotals(open)
+	unsummed := map[segment.Name]replica.Piece{} // a plain batch has no note to give its sum
+	for p, err := range open.page.All(k.openAnywhere(ctx, open.groups)) {
+		if err != nil {
+			return false
+		} else if found.add(p); p.Sum == 0 {
+			unsummed[p.Copies[0].File.First()] = p
 		}
-		return true
 	}
-	return count(open.page.All(k.openAnywhere(ctx, open.groups)), 1) && count(pieces, -1) &&
-		!slices.ContainsFunc(slices.Collect(maps.Values(lacking)), func(n int64) bool { return n > 0 })
+	for p, err := range pieces {
+		if err != nil {
+			return false
+		}
+		listed.add(p)
+		if name := p.Copies[0].File.First(); unsummed[name].Box == p.Box { // it is the same file, and so need not be read
+			found.sums[found.batchAt(p.Box.From)] += p.Sum
+			delete(unsummed, name)
+		}
+	}
+	for index, samples := range found.samples {
+		if samples > listed.samples[index] {
+			return false
+		}
+	}
+	for _, p := range unsummed {
+		sum, err := k.sumUp(ctx, open, []replica.Piece{p})
+		if err != nil {
+			return false
+		}
+		found.sums[found.batchAt(p.Box.From)] += sum
+	}
+	for index, samples := range found.samples {
+		if samples > 0 && found.sums[index] != listed.sums[index] {
+			return false
+		}
+	}
+	return true
 }
 
-// countSamples adds a box's samples, times sign, to the counts of the batches that they lie in.
-func (src *source) countSamples(byBatch map[int64]int64, box signal.Box, sign int64) {
-	in := src.Ingest
-	for from := max(box.From, in.Base); from < box.To; {
-		index := (from - in.Base) / in.BatchSamples
-		to := min(box.To, in.Base+(index+1)*in.BatchSamples)
-		byBatch[index] += sign * int64(box.Streams) * (to - from)
+// batchTotals adds up pieces by the batch of an ingest that they lie in.
+type batchTotals struct {
+	base, step int64
+	samples    map[int64]int64 // but for gaps
+	sums       map[int64]uint64
+}
+
+func newBatchTotals(open *source) batchTotals {
+	return batchTotals{open.Ingest.Base, open.Ingest.BatchSamples, map[int64]int64{}, map[int64]uint64{}}
+}
+
+func (t batchTotals) batchAt(sample int64) int64 { return (sample - t.base) / t.step }
+
+func (t batchTotals) add(p replica.Piece) {
+	if p.Box.From >= t.base {
+		t.sums[t.batchAt(p.Box.From)] += p.Sum
+	}
+	t.count(p.Box, 1)
+	for _, g := range disjoint(p.Gaps) {
+		if !g.Inherited && p.Box.Stream <= g.Stream && g.Stream < p.Box.Stream+p.Box.Streams {
+			t.count(signal.Box{Streams: 1, From: max(g.From, p.Box.From), To: min(g.To, p.Box.To)}, -1)
+		}
+	}
+}
+
+// count adds a box's samples, times sign, to the counts of the batches that they lie in.
+func (t batchTotals) count(box signal.Box, sign int64) {
+	for from := max(box.From, t.base); from < box.To; {
+		index := t.batchAt(from)
+		to := min(box.To, t.base+(index+1)*t.step)
+		t.samples[index] += sign * int64(box.Streams) * (to - from)
 		from = to
 	}
 }

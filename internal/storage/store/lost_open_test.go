@@ -161,3 +161,30 @@ func TestAFullerIngestInLostAndFoundIsListedWhateverBecomesOfTheRestoredOne(t *t
 		})
 	}
 }
+
+func TestAnIngestInLostAndFoundIsListedIfTheRestoredOneWasGivenOtherSamples(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string]uint64{"the same": 1, "others": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 3), small(1)
+			request := src.request("x", api.Distribution{})
+			in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+			c.must(err)
+			c.must(src.put(c.ctx, c.stores[0], in, 0))
+			backup := c.backup()
+			c.must(src.put(c.ctx, c.stores[0], in, 1))
+			c.acceptLoss(backup)
+			in, err = c.stores[0].BeginIngest(c.ctx, ann, request)
+			c.must(err)
+			c.must(small(again).put(c.ctx, c.stores[0], in, 1))
+			if found, listed := c.found()["x"]; listed != (again != 1) {
+				t.Fatalf("listed is %t", listed)
+			} else if listed {
+				c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: found.ID, Into: "back"})))
+				snap := c.peek("back")
+				c.must(matches(c.ctx, snap, src, snap.Range(0, 2*in.BatchSamples)))
+			}
+		})
+	}
+}
