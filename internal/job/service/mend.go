@@ -257,7 +257,12 @@ func (s *Service) mendFiles(ctx context.Context, r *record, m *mends, listed []r
 	return err == nil, err
 }
 
+// saveMends does nothing for a run whose files have been given up. A fresh start after its check does no harm:
+// the new run's first checkpoint rewrites the key, and so either undoes this commit or fails its condition.
 func (s *Service) saveMends(ctx context.Context, r *record, m *mends) error {
+	if now, err := s.active(ctx, r.ID); err != nil || now.writer() != r.writer() {
+		return err
+	}
 	var all []mend
 	for listed, copies := range m.copies {
 		all = append(all, mend{listed, copies})

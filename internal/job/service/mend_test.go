@@ -120,3 +120,22 @@ func TestACheckpointOnNodesThatAreLongDownIsNotTakenForLost(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The record that a driver mends by may be some seconds old, and so from before a fresh start and its first checkpoint.
+func TestMendingTheFilesOfAnEarlierRunCostsThePresentOneNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, smallMemory)
+	r, release, repeated := c.holdLastSection(c.longRequest())
+	s, earlier := c.nodes[r.Driver], *r
+	earlier.Writer = r.ID + "/released"
+	m, err := s.mendsOf(t.Context(), &earlier)
+	c.must(err)
+	c.must(s.saveMends(t.Context(), &earlier, m))
+	for _, node := range c.nodes {
+		c.must(node.Store.Collect(t.Context()))
+	}
+	release()
+	if c.verify(r.Driver, c.wait(r.Driver, r.ID)); repeated() {
+		t.Error("an earlier section was repeated")
+	}
+}
