@@ -39,9 +39,10 @@ type reads struct {
 	stall        // used only by overdue
 }
 
-func (r *reads) overdue() bool {
+// overdue takes a count of other work, whose growth also shows that the disk answers.
+func (r *reads) overdue(others int64) bool {
 	ended := r.ended.Load()
-	if r.note(ended); r.begun.Load() == ended {
+	if r.note(ended + others); r.begun.Load() == ended {
 		r.waited = 0
 	}
 	return r.waited > stallLimit
@@ -88,11 +89,12 @@ func (s *Segment) Probe() (returned bool) {
 
 // readsHang reports whether reads are overdue, and no older directory is left that could be to blame.
 func (s *Segment) readsHang() bool {
-	overdue := s.reads.overdue()
-	if overdue && s.giveUpBusyOlder() {
-		s.reads.waited, overdue = 0, false
+	reading, opening := s.reads.overdue(0), s.opens.overdue(s.reads.ended.Load())
+	if (reading || opening) && s.giveUpBusyOlder() {
+		s.reads.waited, s.opens.waited = 0, 0
+		return false
 	}
-	return overdue
+	return reading || opening
 }
 
 // giveUpBusyOlder does without the older directories that an overdue probe may be waiting for. It reports whether there were any.

@@ -343,3 +343,44 @@ func TestOnlyTheWorkOnAHungOlderDirectoryIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+// shutDisk blocks the opening of one file.
+type shutDisk muteDisk
+
+func (d shutDisk) Open(name string) (segment.File, error) {
+	if name == d.mute.String() {
+		d.gate.wait()
+	}
+	return d.Disk.Open(name)
+}
+
+func TestADiskWhoseOpensHangFailsAndOneThatOnlyOpensIsNotSpared(t *testing.T) {
+	for _, inOpen := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			gate, mute, sound := &hangingDisk{wake: make(chan struct{})}, segment.Name{Serial: 1}, segment.Name{Serial: 2}
+			var d segment.Disk = muteDisk{segment.Dir(t.TempDir()), mute, gate}
+			if inOpen {
+				d = shutDisk{segment.Dir(t.TempDir()), mute, gate}
+			}
+			s := open(d)
+			if err := errors.Join(write(t, s, mute, noise(10)), write(t, s, sound, noise(10))); err != nil {
+				t.Fatal(err)
+			}
+			read := func(name segment.Name) error {
+				return s.Read(t.Context(), segment.Interactive, name, 10, []segment.Span{{To: 10}}, io.Discard)
+			}
+			gate.hung.Store(true)
+			go read(mute) //nolint:errcheck // its caller gives it up
+			if failsWithin(s, 30, func(int) { _ = read(sound) }) {
+				t.Errorf("inOpen is %t: while it ends other reads, it is %+v", inOpen, s.Status())
+			}
+			if !failsWithin(s, 15, func(int) { go read(mute) }) { //nolint:errcheck // likewise
+				t.Errorf("inOpen is %t: it has not failed", inOpen)
+			}
+			close(gate.wake)
+			if synctest.Wait(); !s.Probe() || read(mute) != nil {
+				t.Errorf("inOpen is %t: awake, it is %+v", inOpen, s.Status())
+			}
+		})
+	}
+}

@@ -55,6 +55,8 @@ func (s *Segment) openAt(path string, name Name, size int64) (*reader, error) {
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return nil, err
 	}
+	s.opens.begun.Add(1)
+	defer s.opens.ended.Add(1)
 	f, err := s.disk.Open(path)
 	return &reader{file: f, path: path, name: name, layout: layout(size)}, s.readFailed(name, err)
 }

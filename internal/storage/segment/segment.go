@@ -55,6 +55,7 @@ type Segment struct {
 	probeDue time.Time
 	trial    trial
 	reads    reads
+	opens    reads // counted apart, since a disk whose reads hang may still open files from memory
 
 	mending    sync.Map     // the names that mendSoon has in hand
 	unfinished sync.Map     // of path to *claim: the files that are being written
