@@ -23,3 +23,15 @@ func TestGivingUpANodeWithdrawsAMachineManyGenerationsOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderSaysWhetherTheDirectoryWasAtHand(t *testing.T) {
+	for untold, issued := range map[bool]map[int]int{true: nil, false: {}} {
+		cfg := Config{Dir: t.TempDir(), Nodes: []member.Node{{ID: 0}, {ID: 1}, {ID: 2}}}
+		if _, err := Restore(cfg, "ours", RestoreRequest{Users: []string{"admin"}, AcceptLoss: true, LastNode: 2, Without: []int{2}, Issued: issued}); err != nil {
+			t.Fatal(err)
+		}
+		if _, order, err := readRestore(cfg.Dir); err != nil || order.Untold != untold {
+			t.Errorf("with the certificates %#v, the order is %+v: %v", issued, order, err)
+		}
+	}
+}
