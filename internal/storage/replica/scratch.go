@@ -21,6 +21,14 @@ func (s *Store) Spill(dir string) (disk.ScratchFile, error) {
 	return s.scratch.Create(dir)
 }
 
+// spool is Scratch for slow uploads, which leave the catalog its room.
+func (s *Store) spool(dir string) (disk.ScratchFile, error) {
+	if seg := s.segmentIn(dir); seg != nil {
+		return seg.Spool(s.scratch, dir)
+	}
+	return s.scratch.Create(dir)
+}
+
 func (s *Store) segmentIn(dir string) *segment.Segment {
 	for id, home := range s.dirs {
 		if dir != "" && home == dir {

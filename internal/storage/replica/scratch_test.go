@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -56,4 +57,23 @@ func TestSlowBatchesAndCachesMakeNoFileOnAHungDisk(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASlowBatchMayUseAnyRoomButTheCatalogs(t *testing.T) {
+	const buffers, neighbours = 1 << 20, 10e6 // whose bytes give the catalog a share of a little over 1 MB
+	for free, spooled := range map[int64]bool{2e6: true, 1e6: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var made atomic.Bool
+			s := New(Config{
+				Dirs: map[int]string{0: t.TempDir()}, Buffers: buffers,
+				Disk:    func(dir string) segment.Disk { return roomDisk{segment.Dir(dir), free} },
+				Scratch: func(dir string) (disk.ScratchFile, error) { made.Store(true); return disk.Scratch(nil).Create(dir) },
+			})
+			s.segments[0].HostCatalog(true, neighbours)
+			body := io.MultiReader(silence{}, bytes.NewReader(make([]byte, buffers)))
+			if err := s.ReceiveBatch(t.Context(), "it", buffers, body, func([]byte) error { return nil }); err != nil || made.Load() != spooled {
+				t.Errorf("with %d bytes free, spooled is %t, and it got %v", free, made.Load(), err)
+			}
+		})
+	}
 }

@@ -120,7 +120,7 @@ func New(c Config) *Store {
 		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
 		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
-	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.Scratch), s.Scratch
+	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch
 	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
 		s.turns.next[role] = rand.IntN(1 << 20)

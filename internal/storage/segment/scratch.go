@@ -38,3 +38,16 @@ func (s *Segment) Spill(scratch disk.Scratch, dir string) (disk.ScratchFile, err
 	}
 	return s.Scratch(scratch, dir)
 }
+
+// Spool is Scratch for a slow upload, which may use any room but the catalog's. Only the making of the file is refused,
+// since the upload then stays in memory, while a write that failed would lose it.
+func (s *Segment) Spool(scratch disk.Scratch, dir string) (disk.ScratchFile, error) {
+	_, _ = s.Room() // it measures the disk, and Scratch knows of a hang
+	s.mu.Lock()
+	onlyCatalogs := s.space.catalog && s.space.free == 0
+	s.mu.Unlock()
+	if onlyCatalogs {
+		return nil, s.errFull()
+	}
+	return s.Scratch(scratch, dir)
+}
