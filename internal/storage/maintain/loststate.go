@@ -142,7 +142,7 @@ func (j *janitor) recordSpared(ctx context.Context) error {
 		return nil
 	}
 	j.spared, j.unspared = "", troubles
-	d, err := j.recordedDoubts(ctx, j.files.Roster(), nil)
+	d, err := j.doubts(ctx) // the catalog may know of one failed disk, and not yet of a second
 	if err != nil {
 		return err
 	}

@@ -262,13 +262,22 @@ func TestDisksThatLostAndFoundDoesWithoutStaySoAfterARestart(t *testing.T) {
 }
 
 func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
+	keepsAllWithout(t, []int{2, 6})
+}
+
+func TestNothingIsDeletedAfterARestoreThoughOneOfTwoNodesIsLateToReportItsDisks(t *testing.T) {
+	keepsAllWithout(t, []int{2, 6, 7}, 3)
+}
+
+// keepsAllWithout restores a cluster while some segments have failed. Any late nodes answer, but do no background work until those are back.
+func keepsAllWithout(t *testing.T, failed []int, late ...int) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.ingest("x", small(1), api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired})
 	c.chores()
 	files, out := c.onDisk(), new(atomic.Bool)
 	out.Store(true)
-	for _, id := range []int{2, 6} { // which might have an append to x
+	for _, id := range failed { // which might have an append to x
 		c.disks[id].Intercept(func(string) error {
 			if out.Load() {
 				return syscall.EIO
@@ -276,7 +285,7 @@ func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
 			return nil
 		})
 	}
-	c.run(c.restoreWithLoss(c.backup())...)
+	c.run(slices.DeleteFunc(c.restoreWithLoss(c.backup()), func(node int) bool { return slices.Contains(late, node) })...)
 	c.purge("x")
 	time.Sleep(100 * testPace)
 	for file := range files {
@@ -285,6 +294,9 @@ func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
 		}
 	}
 	out.Store(false)
+	for _, node := range late {
+		c.run(node)
+	}
 	c.eventually(c.emptied)
 }
 
