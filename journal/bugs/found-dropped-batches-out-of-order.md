@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **Test.** `TestBatchesThatCameFarOutOfOrderComeBack`.
+
+**What that fix missed**, as another model tester showed. An ingest with only such far batches was not listed at all, nor was one whose other batches the catalog had.
+Both are listed now, since `hasBatches` also looks for the batches that are left out. Bringing back one that has no others is refused.
+The test is `TestBatchesThatAreTooFarToComeBackAreListedUnlessTheCatalogHasThem`.

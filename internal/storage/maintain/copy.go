@@ -23,9 +23,12 @@ type source struct {
 	page   *manifest.Page
 	groups *placement.Groups
 
-	// leftOut counts the rows in lost+found, of an ingest that never closed, that are too far beyond the rest to be joined to them.
-	leftOut int64
+	// leftOut has the pieces in lost+found, of an ingest that never closed, that are too far beyond the rest to be joined to them.
+	leftOut []replica.Piece
 }
+
+// allLeftOut reports whether none of an open ingest's batches can be brought back, though it has some.
+func (src *source) allLeftOut() bool { return len(src.leftOut) > 0 && src.Samples == src.Ingest.Base }
 
 // wasCopiedAs reports whether a record is a copy with all that the source has now. An open ingest has no checksum, and may have gained batches.
 func (src *source) wasCopiedAs(r *version.Record) bool {

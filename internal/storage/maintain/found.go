@@ -169,8 +169,9 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		if k.hasWhole(ctx, src) {
 			return // this is a spare copy of its manifest, or one from before a repair
 		}
-		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src) + src.leftOut}
-		v.Signal.Rows += src.leftOut
+		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
+		leftOut := (&manifest.Page{Pieces: src.leftOut}).Totals().Rows
+		v.Signal.Rows, v.MissingRows = v.Signal.Rows+leftOut, v.MissingRows+leftOut
 		key := contents{id, src.Checksum}
 		if other, ok := best[key]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
 			best[key] = v
@@ -251,6 +252,8 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
 		} else if err != nil {
 			return api.Signal{}, err
+		} else if m.allLeftOut() {
+			return api.Signal{}, errs.Invalid.Errorf("too many batches of %s are missing before its first to be stored as gaps: ingest it again from its source", r.ID)
 		}
 	}
 	if missing := k.missingRows(ctx, m); missing > 0 {

@@ -25,7 +25,7 @@ func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) 
 	for _, note := range slices.CompactFunc(names, func(a, b segment.Name) bool { return notes[a].pagedTo() == notes[b].pagedTo() }) {
 		src, silent, err := k.gatherBatches(ctx, notes[note], false)
 		switch unsearched = union(unsearched, silent); {
-		case errors.Is(err, errs.NotFound):
+		case errors.Is(err, errs.NotFound), err == nil && best != nil && src.allLeftOut():
 		case err != nil || k.missingRows(ctx, src) == 0:
 			return note, src, unsearched, err
 		case best == nil:
@@ -77,14 +77,21 @@ func (k *Keeper) joinBatches(ctx context.Context, opening *source, files map[seg
 		}
 	}
 	// As for a close, far more gaps than batches mean that the last have wrong numbers.
-	var leftOut int64
+	var leftOut []replica.Piece
 	for n := len(v.Tail); n > 0 && v.Tail[n-1].Index+1-folded-int64(n) > int64(version.MostHoles(n)); n-- {
-		v.Tail, leftOut = v.Tail[:n-1], leftOut+int64(v.Streams())
+		v.Tail, leftOut = v.Tail[:n-1], append(leftOut, v.Tail[n-1].Pieces...)
 	}
-	if folded == 0 && len(v.Tail) == 0 {
-		return nil, errs.NotFound.Errorf("lost+found has no batch of %s", v.Ref())
+	var src *source
+	var err error
+	switch {
+	case folded > 0 || len(v.Tail) > 0:
+		src, err = unfinished(v)
+	case len(leftOut) > 0:
+		src = &source{Record: v.Record, page: v.All(), groups: v.Groups}
+		src.Samples = in.Base
+	default:
+		err = errs.NotFound.Errorf("lost+found has no batch of %s", v.Ref())
 	}
-	src, err := unfinished(v)
 	if err == nil {
 		version.Count(&src.Signal, src.page.Totals())
 		src.leftOut = leftOut
@@ -98,7 +105,8 @@ func (k *Keeper) joinBatches(ctx context.Context, opening *source, files map[seg
 func (k *Keeper) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *source) bool {
 	found, listed := newBatchTotals(open), newBatchTotals(open)
 	unsummed := map[segment.Name]replica.Piece{} // a plain batch has no note to give its sum
-	for p, err := range open.page.All(k.openAnywhere(ctx, open.groups)) {
+	all := manifest.Page{Children: open.page.Children, Pieces: slices.Concat(open.page.Pieces, open.leftOut)}
+	for p, err := range all.All(k.openAnywhere(ctx, open.groups)) {
 		if err != nil {
 			return false
 		} else if found.add(p); p.Sum == 0 {

@@ -188,3 +188,41 @@ func TestAnIngestInLostAndFoundIsListedIfTheRestoredOneWasGivenOtherSamples(t *t
 		})
 	}
 }
+
+func TestBatchesThatAreTooFarToComeBackAreListedUnlessTheCatalogHasThem(t *testing.T) {
+	t.Parallel()
+	const batch, far = 16, 1000
+	for name, test := range map[string]struct {
+		known, forgotten []int64
+		lacks            int64
+	}{
+		"no other":                   {forgotten: []int64{far, far + 1}, lacks: 2},
+		"the catalog has the others": {known: []int64{0}, forgotten: []int64{far}, lacks: 1},
+		"the catalog has them":       {known: []int64{far}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 3), newSource(1, signal.ComplexInt8, 1, batch*(far+2))
+			r := src.request("x", api.Distribution{})
+			r.MostBatchSamples = batch
+			in, err := c.stores[0].BeginIngest(c.ctx, ann, r)
+			c.must(err)
+			put := func(indices []int64) {
+				for _, index := range indices {
+					c.must(src.put(c.ctx, c.stores[0], in, index))
+				}
+			}
+			put(test.known)
+			backup := c.backup()
+			put(test.forgotten)
+			c.acceptLoss(backup)
+			found, listed := c.found()["x"]
+			if listed != (test.lacks > 0) || found.MissingRows != test.lacks {
+				t.Fatalf("listed is %t, and it lacks %d rows", listed, found.MissingRows)
+			}
+			if test.known == nil {
+				c.refused(errs.Invalid, second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: found.ID, Into: "back"})))
+			}
+		})
+	}
+}
