@@ -133,13 +133,13 @@ func (p *program) run(tamper flowtest.Tamper) (*flowtest.Outcome, error) {
 	return flowtest.Run(p, []flowtest.Signal{p.input}, metas, tamper)
 }
 
-// Two blocks that meet 25 ms into the test's signal.
+// Two blocks that meet 25 ms into the test's signal, 0.015 of a turn apart.
 const polyco = `J0 25-FEB-23 113000.00 60000.47916695602 10.0 0 0
  1234567.25 31.25 1 60 3 1410.0
  0.1 2.0 3.0D-02
 J0 25-FEB-23 123000.00 60000.52083362268 10.0 0 0
  1347067.5 31.25 1 60 3 1410.0
- 0.2 2.5 -3.0D-02
+ -0.135 2.5 -3.0D-02
 `
 
 func TestMatchesReference(t *testing.T) {

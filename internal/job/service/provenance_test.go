@@ -89,10 +89,10 @@ func TestARecordMakesItsResultAgain(t *testing.T) {
 		t.Errorf("one result's record has %d bytes: %v", len(text), err)
 	}
 
-	// Blocks 0.1 ms apart are all used, so no result's record can leave any out.
+	// Blocks 0.1 ms apart are all used, and each is ahead of the last, so no result's record can leave any out.
 	polyco.Reset()
 	for i := range 600 {
-		fmt.Fprintf(&polyco, "0000+00 1-JAN-70 0 40587.%012d 10 0 0\n%.8f 100 7 60 3 1400\n%s\n", 1157*i, 0.5+100*1157e-12*86400*float64(i), strings.Repeat("  0.00000000000000000e+00", 3))
+		fmt.Fprintf(&polyco, "0000+00 1-JAN-70 0 40587.%012d 10 0 0\n%.8f 100 7 60 3 1400\n%s\n", 1157*i, 0.5+(100*1157e-12*86400+9e-5)*float64(i), strings.Repeat("  0.00000000000000000e+00", 3))
 	}
 	fold.Polyco, fold.Edges = polyco.String(), recipe.Wrap
 	c.run(api.JobRequest{Args: fold, Input: "raw", Into: "wrapped"}) // 64 copies of the polyco would not fit one commit
