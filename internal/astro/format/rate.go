@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,6 +64,13 @@ func (r reading) mayBeCutFrom(hz float64) bool {
 		dropped = r.hz/hz - 1
 	}
 	return r.digits >= 4 && dropped > 0 && dropped < 1.99*r.slack
+}
+
+// lastPlaceAllows is like mayBe for an interval of three decimals or more, however exact it looks: 0.0005 may be all that is left of 0.000482.
+func (r reading) lastPlaceAllows(hz float64) bool {
+	value, _ := strconv.ParseFloat(decimalText(r.text), 64)
+	mantissa, _, _ := strings.Cut(decimalText(r.text), "E")
+	return r.interval && precision(mantissa) < 0.01 && math.Abs(value*r.hz/hz-value) <= 0.501*precision(r.text)
 }
 
 // roundRate reports whether the rate is a number of one digit, but for factors of 2 and 5. A bandwidth's own digits
@@ -150,6 +158,10 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 	factors := []float64{oversampled, 1}
 	if m.Coding.Complex {
 		factors = append(factors, usualOversampling...)
+	}
+	ruledOut := func(factor float64) bool { return interval == nil || !interval.lastPlaceAllows(width.hz*factor) }
+	if len(slices.DeleteFunc(slices.Clone(factors), ruledOut)) > 1 {
+		factors = factors[:1] // the interval is too coarse to choose one that the header doesn't state
 	}
 	for _, factor := range factors {
 		scaled := width

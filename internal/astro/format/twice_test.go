@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // These tests are of headers that give one quantity twice.
@@ -68,6 +70,43 @@ func TestTheBandOfManyChannelsIsExactIfTheirRateIsRound(t *testing.T) {
 	if got := readAll(t, save(t, dadaBytes(k, pack(c.values, 8, false))), Overrides{}, 8); math.Abs(got.Rate/61440-1) > 1e-15 || got.BWMHz != 9.9456 {
 		t.Errorf("%v Hz and %v MHz", got.Rate, got.BWMHz)
 	}
+}
+
+func TestACoarseIntervalDoesNotChooseAnOversampling(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 8)
+	const refused = 0
+	for _, test := range []struct {
+		mhz, microseconds string
+		factor            any
+		hz                float64
+	}{
+		{"1750", "0.0005", "32/27", refused}, // 8/7 fits exactly
+		{"800", "0.0011", "32/27", refused},  // 8/7 fits better
+		{"500", "0.002", "4/3", refused},     // no oversampling fits exactly
+		{"750", "0.001", nil, refused},       // 4/3 fits exactly, and none may
+		{"800", "0.0011", nil, refused},      // 8/7 may, and so may 32/27
+		{"1750", "0.0005", "8/7", 2e9}, {"800", "0.00105", "32/27", 800e6 * 32 / 27}, {"1000", "0.001", nil, 1e9},
+		{"0.75", "1", nil, 1e6}, {"1", "1.000", "32/27", 1e6}, {"0.78125", "1.080", nil, 1e6 / 1.08}, {"1", "0.750", nil, 4e6 / 3},
+	} {
+		paths := save(t, dadaBytes(c.dadaKeys().with(keys{"BW": test.mhz, "TSAMP": test.microseconds, "OS_FACTOR": test.factor}), make([]byte, 16)))
+		if test.hz == refused {
+			wantRefusal(t, paths, Overrides{}, "--sample-rate")
+		} else if got := readAll(t, paths, Overrides{}, 8); math.Abs(got.Rate/test.hz-1) > 1e-15 {
+			t.Errorf("%+v gave %v Hz", test, got.Rate)
+		}
+	}
+}
+
+// A bandwidth of exactly 0.427 MHz would give the same header.
+func TestTwoShortNumbersThatAreBothRoundedGiveNoWrongRate(t *testing.T) {
+	const mhz = 875.0 / 2048
+	k := keys{"BW": fmt.Sprintf("%.3f", mhz), "TSAMP": fmt.Sprintf("%.3f", 0.75/mhz), "OS_FACTOR": "4/3"}
+	got, err := read(save(t, dadaBytes(randomCodes(1, 8, 1, 1, 2, 8).dadaKeys().with(k), make([]byte, 16))), Overrides{}, 8)
+	var broken error
+	if want := mhz * 1e6 / 0.75; err == nil && math.Abs(got.Rate/want-1) > 1e-9 {
+		broken = fmt.Errorf("%v gave %v Hz; want %v", k, got.Rate, want)
+	}
+	knownbug.Expect(t, "A header whose rounded numbers look exact gives a wrong sample rate", broken)
 }
 
 func TestOtherKeysThatGiveTheRate(t *testing.T) {
