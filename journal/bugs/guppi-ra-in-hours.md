@@ -6,3 +6,6 @@
 - **Fix.** `settleRA` takes it for hours unless it is 24 or more, or equals the `RA` card. A note says so unless that card bears out hours.
 - **Cost.** A signal that is stored already lost its `RA` card, so its unit can't be told: it needs its header corrected.
 - **Test.** `TestAPlainNumberInRASTRIsHours`.
+
+A model tester found that an ingest of such a file, left open by 73ec1df, does not resume after the upgrade. That stays: it would finish a signal with the wrong `RA`.
+The changelog lists these files among those whose ingests must be finished first, and repeated.

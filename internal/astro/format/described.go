@@ -32,6 +32,8 @@ type description struct {
 	LacksWeights bool `json:"lacks_weights,omitempty"`
 	// LacksBins marks a part of a spectrum, whose bins would be taken to fill the band.
 	LacksBins bool `json:"lacks_bins,omitempty"`
+	// MidTurn marks a part of a profile whose first bin would be taken for phase 0, and is not.
+	MidTurn bool `json:"mid_turn,omitempty"`
 	// Project and PublicFrom are as in api.Signal's ExportedHeader.
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
@@ -40,14 +42,14 @@ type description struct {
 }
 
 // meaningKeys are the keys of a header that say what the numbers are.
-var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", signal.SkySignKey, signal.DetectedKey}
+var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey}
 
 const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
 
-func describeNPY(m signal.Meta, keepsWeights, lacksBins bool) (string, error) {
+func describeNPY(m signal.Meta, keepsWeights, lacksBins, midTurn bool) (string, error) {
 	meaning := maps.Clone(m.Header)
 	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, keepsWeights, lacksBins, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -80,6 +82,9 @@ func (n *npyReader) readDescription(header []byte) error {
 	}
 	if d.LacksBins {
 		return n.errorf("this is a part of a spectrum, whose bins would get the wrong frequencies; export all of it")
+	}
+	if d.MidTurn {
+		return n.errorf("this part of a profile begins in mid-turn, so its bins would get the wrong phases; export it with --from, or a multiple of %d for --start", d.Bins)
 	}
 	m := n.meta
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins

@@ -77,3 +77,24 @@ func TestAKeyChangesOnePartOfADedispersionThatIsKnown(t *testing.T) {
 		t.Errorf("it is %+v, with the header %v: %v", m.Dedispersed, m.Header, err)
 	}
 }
+
+func TestAnArrayOfOversampledChannelsIsNotTakenForRealSamples(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 32)
+	m := c.meta(signal.Voltage, 16)
+	m.Rate, m.Header["OS_FACTOR"] = 32e6, "2/1"
+	if got := readAll(t, []string{export(t, "x.npy", m, 0, 8, c.source)}, Overrides{}, 8); got.Mirrored() {
+		t.Errorf("with the header %q, it is taken to hold its mirror image", got.Header)
+	}
+}
+
+func TestAProfileThatBeginsInMidTurnIsNotIngestedFromPhaseZero(t *testing.T) {
+	for _, from := range []int64{0, 8, 32, 40} {
+		e := detected(signal.Profile, 1, 128)
+		e.Meta.Bins, e.From, e.To = 32, from, from+64
+		if file, note := written(t, e, "x.npy"); from%32 == 0 {
+			readAll(t, save(t, file), Overrides{}, 64)
+		} else if wantRefusal(t, save(t, file), Overrides{}, "mid-turn"); note == "" {
+			t.Errorf("an export from bin %d has no note", from)
+		}
+	}
+}

@@ -236,7 +236,11 @@ func npyOutput(_ context.Context, e *exporting) (output, error) {
 	if lacksBins {
 		e.note("the array is a part of a spectrum, so it can't be ingested again")
 	}
-	comment, err := describeNPY(m, e.KeepsWeights, lacksBins)
+	midTurn := m.Kind == signal.Profile && m.Bins > 0 && e.From%int64(m.Bins) != 0
+	if midTurn {
+		e.note("the array begins in mid-turn, so it can't be ingested again")
+	}
+	comment, err := describeNPY(m, e.KeepsWeights, lacksBins, midTurn)
 	if err != nil {
 		return output{}, err
 	}
