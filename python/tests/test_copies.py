@@ -409,6 +409,23 @@ def test_all_of_a_fetched_scan_is_appended_at_its_own_time(db, name, noise, fetc
     assert len(db.ingest(cut.name, fetch(second), append=True)) == 1616
 
 
+@pytest.mark.parametrize("start", [{}, {"start": "2025-01-01T00:00:00"}])
+def test_whole_results_of_undated_arrays_are_appended_in_turn(db, name, noise, start):
+    scans = [db.ingest(f"{name}.{seed}", noise(1 << 14, seed=seed), freq_mhz=1400, bw_mhz=1) for seed in (1, 2)]
+    parts = [db.dedisperse(scan, 50, edges="trim").result[...] for scan in scans]
+    db.ingest(name, parts[0], **start)
+    assert_array_equal(db.ingest(name, parts[1], append=True)[...], np.concatenate(parts))
+
+
+def test_a_signal_follows_the_end_of_another_if_only_one_is_dated(db, name, noise):
+    scan = db.ingest(f"{name}.scan", noise(1 << 14), freq_mhz=1400, bw_mhz=1, start="2025-01-01T00:00:00")
+    cut = db.ingest(name, noise(1 << 14, seed=2), freq_mhz=1400, bw_mhz=1)
+    assert_array_equal(db.ingest(name, scan, append=True)[...], np.concatenate([cut[...], scan[...]]))
+    dated, undated = (db.dedisperse(signal, 50, edges="trim").result for signal in (scan, cut))
+    db.ingest(f"{name}.joined", dated)
+    assert len(db.ingest(f"{name}.joined", undated, append=True)) == len(dated) + len(undated)
+
+
 def test_a_stretch_that_contradicts_the_signal_is_not_appended(db, name, noise):
     ours = POWER | {"header": {"SOURCE": "B1937+21"}}
     db.ingest(name, noise(64).real, **ours)

@@ -18,7 +18,16 @@ from . import errors
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
-from .ingest import IngestOptions, Source, description, description_of_append, gaps_of_copy, ingest, request_for
+from .ingest import (
+    IngestOptions,
+    Source,
+    description,
+    description_of_append,
+    gaps_of_copy,
+    ingest,
+    is_dated,
+    request_for,
+)
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
 from .origin import access_for, origin_of
@@ -317,6 +326,8 @@ class Client:
             described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
+            if given_like is None and appended_to is not None and is_dated(appended_to.info) != is_dated(model.info):
+                described.pop("start", None)  # the two times can't be compared
         elif fetched_from is not None and appended_to is not None and origin.stretch:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:

@@ -158,7 +158,7 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
     if whole:  # which never loses what its numbers mean, or when they were recorded
         described["kind"] = origin["kind"]
         keys.add("STATE")
-        if _has_start(signal) and _has_start(origin):
+        if is_dated(signal) and is_dated(origin):
             described["start"] = origin["start"]
     header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}
@@ -167,6 +167,11 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
 def _has_start(info: dict[str, Any]) -> bool:
     """A signal with no start reports the epoch, which a copy of its description takes along."""
     return not re.fullmatch(r"|1970-01-01T00:00:00(\.0*)?Z", info.get("start", ""))
+
+
+def is_dated(info: dict[str, Any]) -> bool:
+    """The results of a signal with no start begin near the epoch, by as much as their jobs left out."""
+    return str(info.get("start", "")) >= "1971"
 
 
 def _stated(info: dict[str, Any]) -> dict[str, Any]:
