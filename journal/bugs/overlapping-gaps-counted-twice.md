@@ -8,3 +8,14 @@
   as it is read was rejected: inner pages store their sums, and crossing gaps can become the square of their number.
 - **Cost.** A sweep over each batch's gaps: 0.5 s for 16,384 over 1,024 distinct streams, and 3 s for the worst that was tried.
 - **Tests.** `TestGapsThatOverlapCountOnce`, `TestGapsWithoutOverlapsCoverEachSampleOnce`.
+
+## A result's gaps
+
+- **Found by.** A model tester, reading the fix above.
+- **How it showed.** After `--zap-time` over a gap of dedispersed voltages, `info` had 1,100,928 of 767,199 samples in gaps. The weights had 592,000.
+- **Cause.** A swept gap and a blanked time are different kinds, and neither can take the other's place. The tally added up their sizes.
+- **Fix.** The tally counts the samples that gaps cover, by a sweep with a segment tree, which never lists the crossings. So the objection above was wrong. A page leaves out
+  what its unfinished gaps cover, and its parent counts those. Inner pages that are stored already keep their sums.
+- **What is left.** `gaps()` lists both gaps, so a sum of its rows counts the shared samples twice. To cut one would misplace it at all but one frequency. The README lists this.
+- **Cost.** 73 ms for 65,536 gaps, about what merging them takes. Nothing for a signal with none.
+- **Tests.** `TestSummariesCountASampleInSeveralGapsOnce`, and the expected failure `test_the_listed_gaps_of_a_result_add_up`.

@@ -116,6 +116,23 @@ def test_a_fil_has_the_local_mean_in_gaps(cluster, db, lossy, tmp_path):
     np.testing.assert_allclose(written[weights == 0], 400, rtol=0.02)
 
 
+@pytest.fixture(scope="module")
+def zapped_over_a_gap(cluster, db, lossy):
+    cluster.run("dedisperse", lossy, "--dm", 5, "--into", "lossy.swept")
+    cluster.run("dedisperse", "lossy.swept", "--dm", 5, "--zap-time", "0.05:0.15", "--into", "lossy.zapped")
+    return db["lossy.zapped"]
+
+
+def test_a_time_that_is_zapped_over_a_gap_counts_once(zapped_over_a_gap):
+    assert zapped_over_a_gap.info["gap_samples"] == pytest.approx(4 * 100_000, abs=8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a swept gap and a zapped time are both listed whole")
+def test_the_listed_gaps_of_a_result_add_up(zapped_over_a_gap):
+    listed = sum(gap["streams"] * (gap["to"] - gap["from"]) for gap in zapped_over_a_gap.gaps())
+    assert listed == zapped_over_a_gap.info["gap_samples"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a weight is a share of the band, and not of its power")
 def test_a_gap_that_sweeps_across_a_bandpass_leaves_the_level(db, name, noise):
     white = noise(1 << 20).ravel()

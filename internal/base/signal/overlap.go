@@ -64,3 +64,51 @@ func mergeByStart(dst, a, b []Gap) []Gap {
 	}
 	return append(dst, a...)
 }
+
+// Covered returns how many samples, over all streams, lie in at least one of some gaps.
+func Covered(gaps []Gap) (samples int64) {
+	type change struct {
+		at             int64
+		first, end, by int
+	}
+	changes, edges := make([]change, 0, 2*len(gaps)), make([]int, 0, 2*len(gaps))
+	for _, g := range gaps {
+		first, end := g.Stream, g.Stream+g.Streams
+		changes, edges = append(changes, change{g.From, first, end, 1}, change{g.To, first, end, -1}), append(edges, first, end)
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+
+	// It sweeps through time with a segment tree of the streams. A node spans the streams between the first and last
+	// of its edges. It counts the open gaps that span it but not its parent, and the streams that are covered within it.
+	tree := make([]struct{ gaps, streams int }, 4*len(edges))
+	var apply func(c change, node int, edges []int)
+	apply = func(c change, node int, edges []int) {
+		n, first, end := &tree[node], edges[0], edges[len(edges)-1]
+		switch middle := len(edges) / 2; {
+		case c.end <= first || end <= c.first:
+			return
+		case c.first <= first && end <= c.end:
+			n.gaps += c.by
+		default:
+			apply(c, 2*node, edges[:middle+1])
+			apply(c, 2*node+1, edges[middle:])
+		}
+		switch {
+		case n.gaps > 0:
+			n.streams = end - first
+		case len(edges) > 2:
+			n.streams = tree[2*node].streams + tree[2*node+1].streams
+		default:
+			n.streams = 0
+		}
+	}
+	for i, c := range changes {
+		if i > 0 {
+			samples += int64(tree[1].streams) * (c.at - changes[i-1].at)
+		}
+		apply(c, 1, edges)
+	}
+	return samples
+}

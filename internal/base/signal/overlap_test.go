@@ -32,6 +32,9 @@ func TestGapsWithoutOverlapsCoverEachSampleOnce(t *testing.T) {
 		for i := range want {
 			want[i] = min(want[i], 1)
 		}
+		if n := Covered(gaps); n != int64(len(slices.DeleteFunc(slices.Clone(want[:]), func(n int) bool { return n == 0 }))) {
+			t.Fatalf("%v are said to cover %d samples", gaps, n)
+		}
 		if cover(got) != want {
 			t.Fatalf("%v became %v", gaps, got)
 		}

@@ -137,6 +137,34 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func TestSummariesCountASampleInSeveralGapsOnce(t *testing.T) {
+	const streams = 37
+	for seed := range uint64(20) {
+		random, s := rand.New(rand.NewPCG(seed, 1)), &shelf{files: map[segment.Name][]byte{}}
+		b, lost := s.builder(2), map[[2]int64]bool{}
+		for from, n := int64(0), 0; n < 700; from, n = from+random.Int64N(8), n+1 {
+			p := randomPiece(random, from)
+			p.Gaps = nil
+			for range random.IntN(4) {
+				g := signal.Gap{Stream: random.IntN(streams), From: from + random.Int64N(3), To: p.Box.To - random.Int64N(3), Inherited: true, Swept: random.IntN(2) == 0}
+				if g.Streams = 1 + random.IntN(streams-g.Stream); g.From < g.To {
+					p.Gaps = append(p.Gaps, g)
+				}
+				for i := range int64(g.Streams) * max(0, g.To-g.From) {
+					lost[[2]int64{int64(g.Stream) + i%int64(g.Streams), g.From + i/int64(g.Streams)}] = true
+				}
+			}
+			must(0, b.Add(p))
+		}
+		top, tally := &Page{Children: []Child{must(b.Finish(nil))}}, Tally{Within: signal.Box{Streams: streams, To: math.MaxInt64}}
+		all := func(Totals) bool { return true }
+		must(0, tally.AddPage(top, s.open, all, all))
+		if got := tally.Finish(math.MaxInt64).GapSamples; got != int64(len(lost)) {
+			t.Errorf("seed %d: %d samples are in gaps, want %d", seed, got, len(lost))
+		}
+	}
+}
+
 // TestSummariesGiveWhatThePiecesWould has gaps that run on from page to page, and pieces that overlap in time.
 func TestSummariesGiveWhatThePiecesWould(t *testing.T) {
 	const pieces, listed = 700, 5

@@ -15,6 +15,7 @@ import (
 type Summary struct {
 	Shares []Share
 	// GapCount and GapSamples count the merged gaps that no piece outside the page can lengthen. Edges has the others.
+	// Gaps may overlap. A sample counts once, and not yet if it is also in Edges.
 	GapCount, GapSamples int64
 	Edges                []signal.Gap
 	// LastFrom is where the last piece starts.
@@ -109,9 +110,9 @@ func (t *Tally) settle(before int64) {
 		return final
 	})
 	t.left, ended = len(t.sum.Edges), signal.MergeGaps(ended)
-	for _, g := range ended {
-		t.sum.GapCount++
-		t.sum.GapSamples += int64(g.Streams) * (g.To - g.From)
+	if len(ended) > 0 {
+		t.sum.GapCount += int64(len(ended))
+		t.sum.GapSamples += signal.Covered(slices.Concat(ended, t.sum.Edges)) - signal.Covered(t.sum.Edges)
 	}
 	t.Listed = append(t.Listed, ended[:min(len(ended), t.List)]...)
 	slices.SortStableFunc(t.Listed, func(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) })
