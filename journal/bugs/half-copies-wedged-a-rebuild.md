@@ -7,16 +7,18 @@ filled too. No move ended, so no half copy was deleted, and the rows kept one co
 
 **Cause.** A target was chosen with no regard to the group's size, or to the other moves under way.
 
-**Fix.** An old home books room for its whole group on the target's disk before it copies (`maintain/booking.go`). If that is refused, a rebuild or drain asks up to 64 other
-sites. If none has room it empties the caches, waits for the booked moves, and then copies as far as it can: a group's size counts each link to a file, so it may fit after all.
-A move between fit homes is never redirected, since the parting of copies that share a rack would begin it again for ever.
+**Fix.** An old home books room for its whole group on the target's disk before it copies (`maintain/booking.go`). If that is refused, it asks up to 64 other
+sites. If none has room it empties the caches and waits. The first version then copied as far as it could, which [filled every disk](a-group-that-fits-nowhere-filled-every-disk.md).
 
-**Left.** Nothing new is deleted, since a half copy may be the only sound one of some rows. So disks that are already full of half copies stay so until there is room for one group
-somewhere. Deleting a file once a home and the present target have both read theirs would mend that, and was not built. Groups are placed first come, first served, which can miss a tight packing.
+**Disks that are already full of half copies** are mended by `maintain/surplus.go`. While a group has nowhere to go, a share that is neither a home nor a target deletes each file
+that a home and one more node have reread. It vouches for nothing meanwhile, so two such shares never count on each other. A second copy is never deleted:
+disks that are full of second copies alone have no room for the rebuild in any order.
+
+**Left.** Groups are placed first come, first served, which can miss a tight packing.
 
 **Cost.** One call between nodes for each try at a move. On nearly full disks, moves take turns.
 
-**Tests.** `TestMovesLeaveEachOtherTheRoomToEnd` and `TestAGroupThatFitsNowhereIsCopiedAsFarAsItGoes`. `TestHalfCopiesOnTwoDisksHoldUpNoRebuild` is expected to fail.
+**Tests.** `TestMovesLeaveEachOtherTheRoomToEnd`, `TestHalfCopiesOnTwoDisksHoldUpNoRebuild` and `TestAHalfCopyKeepsTheFilesThatLackTwoSoundCopies`.
 
 **What went wrong on the way.** The first test passed on the old code, since its hook for making moves take turns looked for names that drafts don't have. And asking a disk for
 its room waited for one that hung, which `TestNoCallWaitsForADiskThatIsFoundHung` showed.

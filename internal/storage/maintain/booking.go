@@ -3,6 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -14,12 +15,14 @@ import (
 )
 
 // A half copy is kept until its group's move has ended, since it may be the only sound copy of some rows. So moves that
-// filled a disk together could each keep the others from ending. Instead a move first books room for its whole group.
+// filled a disk together could each keep the others from ending. Instead a move first books room for its whole group,
+// and copies nothing to a disk that can't take it all.
 //
 // Bookings are in memory, and bind only other moves. They decide where and when files are copied, never whether they are safe.
 
 const (
 	bookPath = "/node/maintain/book"
+	bulkPath = "/node/maintain/bulk"
 	// bookingPaces is how long a booking lasts while none of its files arrive.
 	bookingPaces = 150
 	// mostAsked bounds the other sites that one try asks for room.
@@ -28,20 +31,37 @@ const (
 	blockSize = 4 << 10
 )
 
+// errNoRoom says that no disk can take a group that has to move.
+var errNoRoom = errors.New("no disk has room for the whole group")
+
+// bulk is the size of a share.
+type bulk struct {
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+	// Distinct says that the links to a file count as one. That takes a walk of the share, so it is only for one that seems too large.
+	Distinct bool `json:"distinct,omitempty"`
+}
+
+// bulkRequest asks for the size of a share.
+type bulkRequest struct {
+	Segment  int             `json:"segment"`
+	Group    placement.Group `json:"group"`
+	Role     int             `json:"role"`
+	Distinct bool            `json:"distinct,omitempty"`
+}
+
 // roomRequest asks whether a segment has room for what it lacks of a group.
 type roomRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
-	Size    segment.Digest  `json:"size"`
-	// Book keeps the room, if there is enough. With Anyway it keeps what there is, unless other moves are under way.
-	Book   bool `json:"book,omitempty"`
-	Anyway bool `json:"anyway,omitempty"`
+	Role    int             `json:"role"`
+	Size    bulk            `json:"size"`
+	// Book keeps the room, if there is enough.
+	Book bool `json:"book,omitempty"`
 }
 
 type roomReply struct {
 	Granted bool `json:"granted,omitempty"`
-	// Busy says that other moves have booked room on the disk.
-	Busy bool `json:"busy,omitempty"`
 }
 
 // bookings is the moves that one disk has taken on.
@@ -51,71 +71,62 @@ type bookings struct {
 }
 
 type booking struct {
-	size  segment.Digest
+	role  int
+	size  bulk
 	lacks int64     // the room that it needed at the last look
 	since time.Time // when that changed
 }
 
-// book has the sites in some roles of a group's goal keep room for a share. It returns ErrRaced if it has sent the group elsewhere.
-func (k *Keeper) book(ctx context.Context, g placement.Group, place placement.Place, roles []int, size segment.Digest) error {
-	for _, role := range roles {
-		site := place.Next[role]
-		if place.Homes.Has(site) {
-			continue
+// book has the site in one role of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere, or else errNoRoom.
+func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role int) error {
+	site := place.Next[role]
+	if place.Homes.Has(site) {
+		return nil
+	}
+	request := roomRequest{Segment: site.Segment, Group: sh.group, Role: role, Book: true}
+	for _, distinct := range []bool{false, true} {
+		size := k.groupBulk(ctx, sh, place.Homes, role, distinct)
+		if distinct && size.Files == request.Size.Files { // it has no links
+			break
 		}
-		request := roomRequest{Segment: site.Segment, Group: g, Size: size, Book: true}
+		request.Size = size
 		var reply roomReply
-		if err := k.peers.Call(ctx, site.Node, bookPath, request, &reply); err != nil {
+		if err := k.peers.Call(ctx, site.Node, bookPath, request, &reply); err != nil || reply.Granted {
 			return err
-		} else if reply.Granted {
-			continue
-		}
-		busy, err := k.redirect(ctx, g, place, role, size)
-		if err != nil {
-			return err
-		}
-		// No disk seems to have room. But a size counts each link to a file, and part of a second copy is better than none.
-		if freeing := k.files.EmptyCaches(ctx); !freeing && !busy {
-			request.Anyway = true
-			if err := k.peers.Call(ctx, site.Node, bookPath, request, &reply); err != nil {
-				return err
-			}
-		}
-		if !reply.Granted {
-			return errs.Unavailable.Errorf("the disk of segment %d has no room for the group yet", site.Segment)
 		}
 	}
-	return nil
+	if err := k.redirect(ctx, sh.group, place, role, request.Size); err != nil {
+		return err
+	}
+	k.files.EmptyCaches(ctx)
+	return errNoRoom
 }
 
-// redirect gives one role of a group's goal to a site that has room, and then returns ErrRaced. If none has, it reports whether any is busy or did not answer.
-// A move between fit homes keeps its goal: that was chosen for a reason, which would only begin the move again.
-func (k *Keeper) redirect(ctx context.Context, g placement.Group, place placement.Place, role int, size segment.Digest) (busy bool, _ error) {
-	s, roster := k.versions, k.files.Roster()
-	if !s.Unfit(roster, place.Homes[0]) && !s.Unfit(roster, place.Homes[1]) {
-		return false, nil
-	}
+// redirect gives one role of a group's goal to a site that has room, and then returns ErrRaced. It returns nil if none has.
+func (k *Keeper) redirect(ctx context.Context, g placement.Group, place placement.Place, role int, size bulk) error {
 	within, err := k.listOf(ctx, g)
 	if err != nil {
-		return false, err
+		return err
 	}
-	goal := *place.Next
+	s, roster, goal := k.versions, k.files.Roster(), *place.Next
+	// Only need puts both copies in one rack, since they would be parted again.
+	needed := s.Unfit(roster, place.Homes[0]) || s.Unfit(roster, place.Homes[1]) || roster.Full[place.Homes[role].Segment]
 	to := replica.Target{Within: within, Not: []replica.Site{goal[role]}}
 	to.Kept[1-role] = &replica.Copy{Site: goal[1-role]}
 	for range mostAsked {
 		site, ok := k.files.Choose(to, role)
-		if !ok || !k.files.Reachable(roster, site.Node) {
+		if !ok || !k.files.Reachable(roster, site.Node) || !needed && !roster.Apart(site.Node, goal[1-role].Node) {
 			break
 		}
 		var reply roomReply
-		err := k.peers.Call(ctx, site.Node, bookPath, roomRequest{Segment: site.Segment, Group: g, Size: size}, &reply)
+		err := k.peers.Call(ctx, site.Node, bookPath, roomRequest{Segment: site.Segment, Group: g, Role: role, Size: size}, &reply)
 		if err == nil && reply.Granted {
 			goal[role], place.Next = site, &goal
-			return false, cmp.Or(s.SetPlace(ctx, g, place), version.ErrRaced)
+			return cmp.Or(s.SetPlace(ctx, g, place), version.ErrRaced)
 		}
-		busy, to.Not = busy || reply.Busy || err != nil, append(to.Not, site)
+		to.Not = append(to.Not, site)
 	}
-	return busy, nil
+	return nil
 }
 
 // bookHere answers a roomRequest.
@@ -123,6 +134,12 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	seg, sh := k.files.Local()[r.Segment], share{r.Segment, r.Group}
 	if seg == nil {
 		return reply, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+	}
+	if r.Role < 0 || r.Role >= replica.Copies {
+		return reply, errs.Invalid.Errorf("a group has no role %d", r.Role)
+	}
+	if _, leaving := k.leaving.Load(sh); leaving { // so what it has may go
+		return reply, errs.Unavailable.Errorf("segment %d is handing over group %s", r.Segment, r.Group)
 	}
 	ctx, cancel := seg.Awake(ctx) // a repair has no deadline
 	defer cancel()
@@ -138,7 +155,7 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	if err != nil {
 		return reply, err
 	}
-	own, lacks := disk.moves[sh], k.lacks(sh, r.Size)
+	own, lacks := disk.moves[sh], k.lacks(sh, r.Role, r.Size)
 	if lacks == 0 || own.size.Bytes >= r.Size.Bytes {
 		return roomReply{Granted: true}, nil
 	}
@@ -147,9 +164,8 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	if err != nil {
 		return reply, err
 	}
-	reply = roomReply{Granted: lacks+others <= room || r.Anyway && others == 0, Busy: others > 0}
-	if reply.Granted && r.Book {
-		disk.moves[sh] = booking{r.Size, lacks, monotonic.Now()}
+	if reply.Granted = lacks+others <= room; reply.Granted && r.Book {
+		disk.moves[sh] = booking{r.Role, r.Size, lacks, monotonic.Now()}
 	}
 	return reply, nil
 }
@@ -165,7 +181,7 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (byte
 	}
 	for sh, b := range moves {
 		next := groups.Of(sh.group).Next
-		if lacks := k.lacks(sh, b.size); lacks != b.lacks {
+		if lacks := k.lacks(sh, b.role, b.size); lacks != b.lacks {
 			b.lacks, b.since = lacks, monotonic.Now()
 		}
 		if b.lacks == 0 || next == nil || !next.Has(k.site(sh.segment)) || time.Since(b.since) > bookingPaces*k.versions.Pace {
@@ -178,13 +194,53 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (byte
 }
 
 // lacks returns about how much more room a share here needs to reach a size.
-func (k *Keeper) lacks(sh share, size segment.Digest) int64 {
-	has := k.digestOf(sh)
+func (k *Keeper) lacks(sh share, role int, size bulk) int64 {
+	has := k.bulkOf(sh, role, size.Distinct)
 	bytes, files := size.Bytes-has.Bytes, int64(max(1, size.Files-has.Files))
 	if bytes <= 0 {
 		return 0
 	}
 	return files * (segment.ImageSize(bytes/files+1) + blockSize)
+}
+
+// groupBulk returns the size of the largest of a share and those on its group's homes. A home may have only a part, which would fit where the whole does not.
+func (k *Keeper) groupBulk(ctx context.Context, sh share, homes placement.Pair, role int, distinct bool) bulk {
+	size, roster := k.bulkOf(sh, role, distinct), k.files.Roster()
+	for _, home := range homes {
+		if home == k.site(sh.segment) || roster.Failed[home.Segment] || !roster.IsLive(home.Node) || !k.files.Reachable(roster, home.Node) {
+			continue
+		}
+		var other bulk
+		if k.peers.Call(ctx, home.Node, bulkPath, bulkRequest{home.Segment, sh.group, role, distinct}, &other) == nil && other.Bytes > size.Bytes {
+			size = other
+		}
+	}
+	return size
+}
+
+func (k *Keeper) bulkHere(_ context.Context, r bulkRequest) (bulk, error) {
+	if k.files.Local()[r.Segment] == nil || r.Role < 0 || r.Role >= replica.Copies {
+		return bulk{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+	}
+	return k.bulkOf(share{r.Segment, r.Group}, r.Role, r.Distinct), nil
+}
+
+// bulkOf measures a share here, as it would be on the home that has some role.
+func (k *Keeper) bulkOf(sh share, role int, distinct bool) bulk {
+	if !distinct {
+		digest := k.digestOf(sh)
+		return bulk{Files: digest.Files, Bytes: digest.Bytes}
+	}
+	size, seen := bulk{Distinct: true}, map[segment.Name]bool{}
+	for entries := range k.batchesOf(sh) {
+		for _, e := range entries {
+			l, _ := parseLabel(e.Label)
+			if first := l.Names[role].First(); !seen[first] {
+				seen[first], size.Files, size.Bytes = true, size.Files+1, size.Bytes+e.Size
+			}
+		}
+	}
+	return size
 }
 
 // freeRoom is for work that has found no site for a copy. If some are full, the caches give up their room for its next try.

@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -99,11 +98,8 @@ func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref
 
 // share has a version begin with the files of base.
 func (k *Keeper) share(ctx context.Context, class segment.Class, old *version.Version, base *version.Record, moved *atomic.Int64) error {
-	stay := func(p replica.Piece, _ int) []placement.Placed {
-		return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, old.OnSegments)(p, 0)
-	}
 	next := old.Record
-	return (&rowMover{Keeper: k, class: class, place: stay, moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, base)
+	return (&rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, base)
 }
 
 // formerBase returns the kept version that an append of format 1 continues, if the two are placed alike. No holding

@@ -2,10 +2,12 @@
 //
 // Each node labels its files with their placement groups as they are committed, and deletes the rest
 // (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
-// and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
+// and compares one with its other home after a restart. So a repair reads no manifest and changes no version,
+// unless the group fits on no disk (split).
 //
-// A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its
-// group has left this segment and both the group's homes have said that they have it. One that the catalog merely does not know goes to lost+found.
+// A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
+// segment and two other nodes have said that they have it. Those are the group's homes, unless it has nowhere to go (surplus).
+// One that the catalog merely does not know goes to lost+found.
 //
 // Whether it is safe to go on, to stop a node or to remove one is decided from one list of doubts (doubt).
 //
@@ -85,8 +87,8 @@ type Keeper struct {
 	lost     lostKeeper
 	linker   lostLinker
 	restored sync.Map      // of replica.Copy: the files that are being restored here
-	leaving  sync.Map      // of share: those that are being handed over
-	gifts    sync.Map      // of share to gift: those that a move has no more need of
+	leaving  sync.Map      // of share: those that are deleting files
+	gifts    sync.Map      // of share to gift: those that a move has no more need of, or no room for
 	booked   sync.Map      // of replica.Store.DiskOf to *bookings
 	tidying  chan struct{} // full during a round
 }
@@ -108,6 +110,10 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
+	mux.Handle("POST "+bulkPath, rpc.JSON(k.bulkHere))
+	mux.Handle("POST "+roomPath, rpc.JSON(k.roomHere))
+	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
+	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
 	mux.Handle("POST "+givenPath, rpc.JSON(k.givenHere))
 	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
 	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
@@ -151,7 +157,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
 			"renewing the notes of open ingests": j.notes.step, "resuming collection after a restore": k.linker.release,
-			"recording what lost+found does without": j.recordSpared,
+			"recording what lost+found does without": j.recordSpared, "splitting groups that fit nowhere": (&splitter{Keeper: k}).step,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup

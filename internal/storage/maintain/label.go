@@ -49,6 +49,21 @@ type share struct {
 	group   placement.Group
 }
 
+// batchesOf yields a share's files, as many at a time as an offer takes.
+func (k *Keeper) batchesOf(sh share) iter.Seq[[]segment.Entry] {
+	return func(yield func([]segment.Entry) bool) {
+		for after := (segment.Name{}); ; {
+			entries := k.files.Local()[sh.segment].InGroup(sh.group.String(), after, offerFiles)
+			if len(entries) == 0 {
+				return
+			}
+			if after = entries[len(entries)-1].Name; !yield(entries) {
+				return
+			}
+		}
+	}
+}
+
 // shares yields this node's shares, with their digests.
 func (k *Keeper) shares() iter.Seq2[share, segment.Digest] {
 	return func(yield func(share, segment.Digest) bool) {

@@ -94,6 +94,13 @@ func toPairs(pairs []placement.Pair, within []int) layout {
 	}
 }
 
+// inPlace leaves each sound copy where it is.
+func inPlace(within []int) layout {
+	return func(p replica.Piece, _ int) []placement.Placed {
+		return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, within)(p, 0)
+	}
+}
+
 // pairsOf returns where each of a version's pieces is, and its size.
 func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, sizes []int64, _ error) {
 	for p, err := range v.All().All(k.opener(ctx, class, v.Groups)) {

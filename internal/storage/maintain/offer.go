@@ -168,12 +168,7 @@ type outcome struct {
 // spread offers a share's files to some roles of a pair, and calls done with the files that all of those now have.
 func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair, roles []int, done func([]held) error) (result outcome, _ error) {
 	seg := k.files.Local()[sh.segment]
-	for after := (segment.Name{}); ; {
-		entries := seg.InGroup(sh.group.String(), after, offerFiles)
-		if len(entries) == 0 {
-			return result, seg.Status().Failure // a failed disk lists nothing
-		}
-		after = entries[len(entries)-1].Name
+	for entries := range k.batchesOf(sh) {
 		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, homes)
 		if err != nil {
 			return result, err
@@ -209,6 +204,7 @@ func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair,
 			return result, err
 		}
 	}
+	return result, seg.Status().Failure // a failed disk lists nothing
 }
 
 // stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.

@@ -1,12 +1,14 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -30,10 +32,11 @@ type attempt struct {
 	Starts [replica.Copies]int64 `json:"starts"` // the revisions of the last starts of the new homes' nodes
 }
 
-// gift is a share that its group's new homes have been given in full.
+// gift is a share that its group's new homes have been given in full, or else have no room for.
 type gift struct {
 	attempt
 	digest segment.Digest
+	noRoom bool
 }
 
 // givenQuestion asks an old home how far it has come.
@@ -47,16 +50,26 @@ type givenAnswer struct {
 	// Done says that the new homes have all of its Files, of which there may be none.
 	Done  bool `json:"done"`
 	Files int  `json:"files"`
+	// NoRoom says that its last try ended in errNoRoom.
+	NoRoom bool `json:"no_room,omitempty"`
+}
+
+// attemptAt returns the present try at a move, and the keys of its new homes' starts.
+func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (attempt, []catalog.Entry, error) {
+	starts, err := k.versions.Catalog.GetMany(ctx, version.StartKey(place.Next[0].Node), version.StartKey(place.Next[1].Node))
+	if err != nil {
+		return attempt{}, nil, err
+	}
+	return attempt{place.Rev, [replica.Copies]int64{starts[0].Rev, starts[1].Rev}}, starts, nil
 }
 
 // finishMove does a share's part in filling its group's new homes, and commits the move if nobody else's part is left.
 func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) error {
 	s, next := k.versions, *place.Next
-	starts, err := s.Catalog.GetMany(ctx, version.StartKey(next[0].Node), version.StartKey(next[1].Node))
+	try, starts, err := k.attemptAt(ctx, place)
 	if err != nil {
 		return err
 	}
-	try := attempt{place.Rev, [replica.Copies]int64{starts[0].Rev, starts[1].Rev}}
 	home := place.Homes.Has(k.site(sh.segment))
 	if home {
 		if err := k.give(ctx, sh, place, try); err != nil {
@@ -93,9 +106,23 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	// One new home can be filled while the other is away.
 	digest, roster := k.digestOf(sh), k.files.Roster()
 	roles := slices.DeleteFunc([]int{0, 1}, func(role int) bool { return !k.files.Reachable(roster, place.Next[role].Node) })
-	if err := k.book(ctx, sh.group, place, roles, digest); err != nil {
-		return err
+	var booked []int
+	for _, role := range roles {
+		if err := k.book(ctx, sh, place, role); err == nil {
+			booked = append(booked, role)
+		} else if !errors.Is(err, errNoRoom) {
+			return err
+		}
 	}
+	if len(booked) < len(roles) { // and one can while the other lacks room
+		k.gifts.Store(sh, gift{try, digest, true})
+		if len(booked) == 0 || place.Homes.Has(place.Next[booked[0]]) {
+			return errNoRoom
+		}
+		_, err := k.spread(ctx, sh, place.Homes, *place.Next, booked, ignore)
+		return cmp.Or(err, errNoRoom)
+	}
+	k.gifts.Delete(sh)
 	result, err := k.spread(ctx, sh, place.Homes, *place.Next, roles, ignore)
 	switch {
 	case err != nil:
@@ -105,7 +132,7 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	case result.unreached > 0:
 		return errs.Unavailable.Errorf("%d of its files could not be copied, though they may not be lost", result.unreached)
 	}
-	k.gifts.Store(sh, gift{try, digest})
+	k.gifts.Store(sh, gift{try, digest, false})
 	return nil
 }
 
@@ -115,10 +142,10 @@ func (k *Keeper) digestOf(sh share) segment.Digest {
 
 func (k *Keeper) hasGiven(sh share, try attempt) bool {
 	last, ok := k.gifts.Load(sh)
-	return ok && last == gift{try, k.digestOf(sh)}
+	return ok && last == gift{try, k.digestOf(sh), false}
 }
 
-// givenByHomes returns how many files a group's old homes have given, or errWaiting if one may have more.
+// givenByHomes returns how many files a group's old homes have given, or errWaiting if one may have more, or errNoRoom if it found none for them.
 func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, _ error) {
 	roster, stopped := k.files.Roster(), false
 	for _, home := range place.Homes {
@@ -134,6 +161,8 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 		}
 		if err := k.peers.Call(ctx, home.Node, givenPath, givenQuestion{home.Segment, g, try}, &answer); err != nil {
 			return 0, fmt.Errorf("asking node %d whether it has given its files: %w", home.Node, err)
+		} else if answer.NoRoom {
+			return 0, errNoRoom
 		} else if !answer.Done {
 			return 0, errWaiting
 		}
@@ -155,6 +184,7 @@ func (k *Keeper) givenHere(ctx context.Context, q givenQuestion) (answer givenAn
 			return answer, err
 		}
 	}
-	files := k.digestOf(sh).Files
-	return givenAnswer{Done: files == 0 || k.hasGiven(sh, q.Attempt), Files: files}, nil
+	digest := k.digestOf(sh)
+	last, _ := k.gifts.Load(sh)
+	return givenAnswer{Done: digest.Files == 0 || k.hasGiven(sh, q.Attempt), Files: digest.Files, NoRoom: last == gift{q.Attempt, digest, true}}, nil
 }

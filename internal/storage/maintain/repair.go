@@ -254,12 +254,15 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	switch {
 	case !ok:
 		k.freeRoom(ctx)
-		return k.stay(ctx, sh, place.Homes, digest)
+		return k.stay(ctx, sh, place, digest, "there is no node for another copy")
 	case goal != place.Goal():
 		place.Next = &goal
 		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
 	case place.Next != nil:
-		return cmp.Or(k.finishMove(ctx, sh, place), version.ErrRaced)
+		if err = k.finishMove(ctx, sh, place); errors.Is(err, errNoRoom) {
+			return k.stay(ctx, sh, place, digest, err.Error())
+		}
+		return cmp.Or(err, version.ErrRaced)
 	case place.Homes.Has(k.site(sh.segment)):
 		return k.compare(ctx, sh, place.Homes, digest)
 	}
@@ -271,14 +274,18 @@ var errHomesHaveAll = errors.New("both homes have the files")
 
 // stay is the step of a share that should move, but has nowhere to go. It always fails. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
-func (k *Keeper) stay(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
-	const stuck = "there is no node for another copy"
-	roster := k.files.Roster()
+func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, stuck string) error {
+	homes, roster := place.Homes, k.files.Roster()
+	if isStray(place, k.site(sh.segment)) {
+		if err := k.dropSurplus(ctx, sh); err != nil {
+			return fmt.Errorf("%s, and %w", stuck, err)
+		}
+	}
 	out := func(site replica.Site) bool {
 		return roster.Failed[site.Segment] || !k.files.Reachable(roster, site.Node)
 	}
 	if slices.ContainsFunc(homes[:], out) {
-		return errs.Unavailable.Errorf(stuck)
+		return errs.Unavailable.Errorf("%s", stuck)
 	}
 	if err := k.compare(ctx, sh, homes, digest); err != nil {
 		return fmt.Errorf("%s, and %w", stuck, err)
@@ -326,10 +333,26 @@ func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, di
 }
 
 // handOver deletes a share that is on neither of its group's homes, file by file as both say that they have them.
+func (k *Keeper) handOver(ctx context.Context, sh share) error {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+		if place.Next != nil {
+			return version.ErrRaced
+		}
+		result, err := k.spread(ctx, sh, place.Homes, place.Homes, []int{0, 1}, discard)
+		return cmp.Or(err, result.err())
+	})
+}
+
+// isStray reports whether a site neither is one of a group's homes nor is to be.
+func isStray(place placement.Place, site replica.Site) bool {
+	return !place.Homes.Has(site) && !place.Goal().Has(site)
+}
+
+// whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
 //
 // The group might be sent back here meanwhile, by a node that would count on these very files. So this
 // segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
-func (k *Keeper) handOver(ctx context.Context, sh share) error {
+func (k *Keeper) whileLeaving(ctx context.Context, sh share, work func(place placement.Place, discard func([]held) error) error) error {
 	k.leaving.Store(sh, true)
 	defer k.leaving.Delete(sh)
 	entries, err := k.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
@@ -341,13 +364,10 @@ func (k *Keeper) handOver(ctx context.Context, sh share) error {
 		return err
 	}
 	place := groups.Of(sh.group)
-	if place.Next != nil || place.Homes.Has(k.site(sh.segment)) {
+	if !isStray(place, k.site(sh.segment)) {
 		return version.ErrRaced
 	}
-	result, err := k.spread(ctx, sh, place.Homes, place.Homes, []int{0, 1}, func(safe []held) error {
-		return k.discard(ctx, safe, catalog.LastRestore(entries[1]))
-	})
-	return cmp.Or(err, result.err())
+	return work(place, func(files []held) error { return k.discard(ctx, files, catalog.LastRestore(entries[1])) })
 }
 
 var errUnreadable = errors.New("can't be read")

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -157,10 +158,8 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			seen[i] = conditionAfter(seg, seg.Check(c.File, p.Size))
 		default:
 			group.Go(func() error {
-				reading, cancel := seg.Awake(ctx)
-				defer cancel()
 				rows := rowSummer{piece: p}
-				err := unlessEnded(reading, func() error { return seg.Reread(reading, segment.Job, c.File, p.Size, &rows) })
+				err := Reread(ctx, seg, segment.Job, c.File, p.Size, &rows)
 				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && rows.sum != p.Sum {
 					seen[i] = Gone
 				}
@@ -169,6 +168,13 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 		}
 	}
 	return seen, group.Wait()
+}
+
+// Reread is seg.Reread, but does not wait for a disk that is found hung. After an error, w may still be written to.
+func Reread(ctx context.Context, seg *segment.Segment, class segment.Class, name segment.Name, size int64, w io.Writer) error {
+	ctx, cancel := seg.Awake(ctx)
+	defer cancel()
+	return unlessEnded(ctx, func() error { return seg.Reread(ctx, class, name, size, w) })
 }
 
 // conditionAfter returns what the outcome of a look at a file says about it.

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -35,7 +37,14 @@ func (d cramped) Space() (free, total int64, err error) {
 	const size, reserve = 50 << 20, 1 << 20
 	names, err := d.List()
 	free = d.holds() + reserve
+	counted := map[segment.Name]bool{}
 	for _, name := range names {
+		if file := new(segment.Name); file.UnmarshalText([]byte(name)) == nil {
+			if counted[file.First()] { // a link
+				continue
+			}
+			counted[file.First()] = true
+		}
 		bytes, _ := d.Size(name) // one that has just gone takes no room
 		free -= bytes
 	}
@@ -130,9 +139,9 @@ func TestMovesLeaveEachOtherTheRoomToEnd(t *testing.T) {
 	}
 }
 
-// An earlier release could leave this state. Here the disks are roomy while the groups are sent to and fro, and then shrink.
-func TestHalfCopiesOnTwoDisksHoldUpNoRebuild(t *testing.T) {
-	t.Parallel()
+// newWedge returns a rebuild that has filled two disks with half copies, as an earlier release could. Here
+// the disks are roomy while the groups are sent to and fro, and then shrink. Segment 0 has 4 files of each group, and segment 4 has 7.
+func newWedge(t *testing.T) *lockstep {
 	var shrunk atomic.Pointer[map[int]float64]
 	c := newLockstep(t, func(id int) float64 {
 		if room := shrunk.Load(); room != nil {
@@ -149,29 +158,206 @@ func TestHalfCopiesOnTwoDisksHoldUpNoRebuild(t *testing.T) {
 			_ = c.step()
 		}
 	}
-	held := func(id int) float64 {
-		return float64(c.stores[id/perNode].Files.Local()[id].Status().Bytes) / groupBytes
-	}
+	held := func(id int) float64 { return float64(c.status(id).Bytes) / groupBytes }
 	shrunk.Store(&map[int]float64{0: held(0), 4: held(4)}) // 2 and 3.5
 	c.eventually(func() error {
 		c.watchDisks()
 		return errIf(!c.stores[1].Files.Roster().Full[0] || !c.stores[1].Files.Roster().Full[4])
 	})
-	var short error
-	for range 16 { // twice the files of a group
-		short = c.step()
-	}
-	knownbug.Expect(t, "half copies that fill two disks hold up a rebuild", short)
+	return c
 }
 
-// A size that seems too large may count links, and some second copies are better than none.
-func TestAGroupThatFitsNowhereIsCopiedAsFarAsItGoes(t *testing.T) {
+func (c *cluster) status(id int) segment.Status {
+	return c.stores[id/perNode].Files.Local()[id].Status()
+}
+
+func TestHalfCopiesOnTwoDisksHoldUpNoRebuild(t *testing.T) {
 	t.Parallel()
-	c := newLockstep(t, func(id int) float64 { return map[int]float64{0: 0.5}[id] })
-	c.retire(3)
+	c := newWedge(t)
+	c.soon(c.step)
+}
+
+// The rot is silent, so only a read shows it.
+func TestAHalfCopyKeepsTheFilesThatLackTwoSoundCopies(t *testing.T) {
+	t.Parallel()
+	c := newWedge(t)
+	var stray []replica.Copy
+	for file := range c.onDisk() {
+		if file.Segment == 0 {
+			stray = append(stray, file)
+		}
+	}
+	for _, p := range c.pieces("x2") {
+		c.rot(p.Copies[0], 0)
+	}
+	for _, p := range c.pieces("x3") {
+		if file := (replica.Copy{Site: replica.Site{Segment: 4, Node: 2}, File: p.Copies[1].File}); c.onDisk()[file] {
+			c.rot(file, 0)
+		}
+	}
+	_ = c.stores[0].Repair(c.ctx) // no move can end yet
+	needed := map[uint64]bool{c.pieces("x2")[0].Copies[0].File.Owner: true, c.pieces("x3")[0].Copies[0].File.Owner: true}
+	kept, deleted := c.onDisk(), 0
+	for _, file := range stray {
+		if !kept[file] {
+			deleted++
+		}
+		if !kept[file] && needed[file.File.Owner] {
+			t.Errorf("%v has been deleted, though another copy is rotten", file)
+		}
+	}
+	if deleted == 0 {
+		t.Error("no surplus copy has been deleted")
+	}
+}
+
+// tooLarge is a cluster with x in one group on nodes 0 and 1. Only first segments have room, and those of the other nodes only for a part of x.
+type tooLarge struct {
+	*cluster
+	src *source
+	// roomy may be set to another segment that has room for all of x.
+	roomy *atomic.Int64
+	// shrunk makes node 1 full.
+	shrunk *atomic.Bool
+}
+
+func newTooLarge(t *testing.T, part float64, store func(*cluster, *source)) tooLarge {
+	c := tooLarge{newCluster(t, 6), newSource(1, signal.Int8, 1, 16*smallBatch), new(atomic.Int64), new(atomic.Bool)}
+	var room atomic.Int64
+	c.open = func(id int) segment.Disk {
+		return cramped{Disk: c.disks[id], holds: func() int64 {
+			switch {
+			case id == perNode && c.shrunk.Load():
+				return -1
+			case id == 0 || id == perNode || id == int(c.roomy.Load()):
+				return 40 << 20
+			case id%perNode != 0 || room.Load() == 0:
+				return -1
+			}
+			return room.Load()
+		}}
+	}
+	c.useLeaf(0)
+	c.watchDisks()
+	store(c.cluster, c.src)
+	for _, s := range c.stores {
+		c.must(s.Collect(c.ctx))
+	}
+	room.Store(int64(part * float64(c.src.meta.Samples)))
 	c.eventually(func() error {
-		_ = c.step()
-		return errIf(!c.stores[1].Files.Roster().Full[0] || c.stores[0].Files.Local()[0].Status().Files == 0)
+		c.watchDisks()
+		return errIf(slices.ContainsFunc(c.stores, func(s *Store) bool {
+			full := s.Files.Roster().Full
+			return full[4] || full[6] || full[8] || full[10]
+		}))
+	})
+	return c
+}
+
+// noRowsAreCopied allows for the page of the manifest, which is in a group of its own.
+func (c tooLarge) noRowsAreCopied() {
+	c.t.Helper()
+	for id := 2 * perNode; id < len(c.disks); id++ {
+		if bytes := c.status(id).Bytes; bytes >= smallBatch {
+			c.t.Fatalf("segment %d has been given %d bytes of a group that it can't take", id, bytes)
+		}
+	}
+}
+
+var onePair = api.Distribution{OnSegments: []int{0}, Mirrors: api.Paired}
+
+func ingestX(c *cluster, src *source) { c.ingest("x", src, onePair) }
+
+func TestAGroupThatFitsNowhereFillsNoDisk(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.2, ingestX)
+	c.drain(1)
+	for range 3 {
+		for _, s := range c.stores {
+			_ = s.Repair(c.ctx) // the move can't end
+		}
+		c.watchDisks()
+	}
+	c.noRowsAreCopied()
+	c.run().awaitAudits() // which a move that waits must not hold up
+	c.noRowsAreCopied()
+}
+
+func TestAGroupThatFitsNowhereIsSplit(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*cluster, int){"rebuild": (*cluster).retire, "drain": (*cluster).drain} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var whole *source
+			c := newTooLarge(t, 0.7, func(c *cluster, src *source) {
+				ingestX(c, src)
+				whole = c.appendTo("x", src, 2)
+			})
+			leave(c.cluster, 1)
+			c.run(0, 2, 3, 4, 5)
+			if name == "drain" {
+				c.run(1)
+			}
+			c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy()) })
+			c.must(errors.Join(c.reads("x@1", c.src), c.reads("x@2", whole)))
+		})
+	}
+}
+
+// What the small home has would fit on each of the others.
+func TestAGroupIsSplitThatOutgrowsItsHome(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, ingestX)
+	for _, p := range c.pieces("x")[8:] {
+		c.remove(p.Copies[1])
+	}
+	c.shrunk.Store(true)
+	c.boot(1)
+	c.eventually(func() error {
+		c.watchDisks()
+		return errIf(!c.stores[0].Files.Roster().Full[perNode] || c.status(perNode).Indexing)
+	})
+	for range 3 {
+		for _, s := range c.stores {
+			_ = s.Repair(c.ctx) // the move can't end
+		}
+	}
+	c.noRowsAreCopied()
+	c.run().eventually(func() error { return errors.Join(second(c.safe()), c.healthy()) })
+	c.must(c.reads("x", c.src))
+}
+
+func TestAnOpenIngestThatFitsNowhereGetsItsSecondCopies(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, func(c *cluster, src *source) {
+		r := src.request("x", onePair)
+		c.leaveOpen(src, r, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14)
+	})
+	c.retire(1)
+	c.run(0, 2, 3, 4, 5)
+	short := second(c.safe(1))
+	for end := time.Now().Add(150 * testPace); short != nil && time.Now().Before(end); time.Sleep(testPace) {
+		short = second(c.safe(1))
+	}
+	knownbug.Expect(t, "a group that fits on no disk can keep one copy", short)
+}
+
+func TestTheLinksToAFileNeedItsRoomOnce(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 1.5, func(c *cluster, src *source) {
+		d := api.Distribution{OnSegments: []int{0}}
+		c.ingest("x", src, d)
+		_, err := c.stores[0].Pin(c.ctx, signal.Ref{Name: "x", Version: 1}) // which keeps the old names
+		c.must(err)
+		c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: d})))
+	})
+	if held := c.status(0).Bytes; held < 2*c.src.meta.Samples {
+		t.Fatalf("segment 0 counts %d bytes, so its files have no links", held)
+	}
+	c.retire(1)
+	c.soon(func() error {
+		_ = c.stores[0].Repair(c.ctx) // safe tells what it has done
+		return second(c.safe(1))
 	})
 }
 
@@ -240,4 +426,24 @@ func TestAMoveOrACopyGetsTheRoomOfTheCaches(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCopiesThatShareARackWaitForRoomInAnother(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, ingestX)
+	c.nameRacks()
+	for range 3 {
+		_ = c.stores[0].Repair(c.ctx) // the move can't end
+	}
+	c.noRowsAreCopied()
+	groups, err := c.stores[0].Groups(c.ctx)
+	c.must(err)
+	other := map[bool]int64{true: 6, false: 4}[groups.Of(placement.GroupOf(c.pieces("x")[0])).Goal()[1].Segment == 4]
+	c.roomy.Store(other)
+	c.soon(func() error {
+		for _, s := range c.stores {
+			_ = s.Repair(c.ctx) // the racks tell what it has done
+		}
+		return errIf(c.inOneRack("x"))
+	})
 }

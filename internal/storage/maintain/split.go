@@ -1,0 +1,210 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const roomPath = "/node/maintain/room"
+
+// splitter is the janitor's last resort in a rebuild or drain. A group can only move whole, so if it fits on no disk, its
+// versions leave it: each keeps its sound copies and gets the others on several disks, as in a redistribute.
+// That changes the version's files, so it waits until nothing else is left to do.
+type splitter struct {
+	*Keeper
+	ticks int
+	// stuck is the moves that were last found to lack room, and since when that has been so.
+	stuck moves
+	since time.Time
+	tries map[string]splitTry // by signal
+}
+
+// moves has the revision of the place of each of some groups.
+type moves map[placement.Group]int64
+
+type splitTry struct {
+	due      time.Time
+	failures int // of moves that had begun
+}
+
+func (s *splitter) step(ctx context.Context) error {
+	if s.ticks++; s.ticks%checkPaces != 0 {
+		return nil
+	}
+	stuck, err := s.stuckMoves(ctx)
+	if err != nil || len(stuck) == 0 {
+		return err
+	}
+	if !maps.Equal(stuck, s.stuck) {
+		s.stuck, s.since, s.tries = stuck, monotonic.Now(), map[string]splitTry{}
+	}
+	if time.Since(s.since) < retryPaces*s.versions.Pace { // room may be coming, from caches or from files that are being deleted
+		return nil
+	}
+	if done, err := s.versions.Upgraded(ctx); !done {
+		return err
+	}
+	firsts, err := s.dependents(ctx)
+	if err != nil {
+		return err
+	}
+	for _, first := range firsts {
+		try := s.tries[first.Name]
+		if monotonic.Now().Before(try.due) {
+			continue
+		}
+		began, err := s.split(ctx, first)
+		if err != nil && began { // its copies are wasted, and took room meanwhile
+			try.failures++
+		}
+		if err != nil && (began || try.due.IsZero()) && ctx.Err() == nil {
+			slog.Warn("a signal's group fits on no disk, and its rows can't be spread over several yet", "signal", first.Name, "error", err)
+		}
+		try.due = monotonic.Now().Add(time.Duration(min(retryPaces<<min(try.failures, 8), reviewPaces)) * s.versions.Pace)
+		s.tries[first.Name] = try
+		if !began {
+			continue
+		}
+		if now, err := s.stuckMoves(ctx); !maps.Equal(now, stuck) { // what is left of a group may fit
+			return err
+		}
+	}
+	return nil
+}
+
+// stuckMoves returns the moves off unfit or full homes for which no disk has room. It returns none while any other may be under way.
+func (s *splitter) stuckMoves(ctx context.Context) (moves, error) {
+	roster, stuck := s.files.Roster(), moves{}
+	if len(s.troubled())+len(roster.Full) == 0 {
+		return stuck, nil
+	}
+	groups, err := s.versions.Groups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for g, place := range groups.Moved {
+		mustLeave := func(home replica.Site) bool {
+			return s.versions.Unfit(roster, home) || roster.Full[home.Segment] && !place.Next.Has(home)
+		}
+		if place.Next == nil || !slices.ContainsFunc(place.Homes[:], mustLeave) {
+			continue
+		}
+		try, _, err := s.attemptAt(ctx, place)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := s.givenByHomes(ctx, g, place, try); errors.Is(err, errNoRoom) {
+			stuck[g] = place.Rev
+		} else if err != nil {
+			return moves{}, nil //nolint:nilerr // the homes report their own failures
+		}
+	}
+	return stuck, nil
+}
+
+// dependents returns the first version of each of some signals that have files in the stuck groups, the largest first.
+func (s *splitter) dependents(ctx context.Context) ([]signal.Ref, error) {
+	q := exposure{Groups: slices.Collect(maps.Keys(s.stuck))}
+	holdings, err := s.versions.Holdings(ctx, s.exposedAnywhere(ctx, &doubts{}, q).Holdings)
+	firsts, bytes := map[string]signal.Ref{}, map[string]int64{}
+	for _, h := range holdings {
+		if first, ok := firsts[h.Ref.Name]; !ok || h.Ref.Version < first.Version {
+			firsts[h.Ref.Name] = h.Ref
+		}
+		bytes[h.Ref.Name] = max(bytes[h.Ref.Name], ancestor{shared: h}.sharedTotals().Bytes)
+	}
+	return slices.SortedFunc(maps.Values(firsts), func(a, b signal.Ref) int { return cmp.Compare(bytes[b.Name], bytes[a.Name]) }), err
+}
+
+// split moves the newest version of a signal that lacks copies, from first on, and so those that it was appended to.
+// It begins only if the disks have the room. An earlier version never goes first, since its appends would follow, room or not.
+func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ error) {
+	refs := []signal.Ref{first}
+	for ref, err := range s.versions.After(ctx, first) {
+		if err != nil {
+			return false, err
+		}
+		refs = append(refs, ref)
+	}
+	for _, ref := range slices.Backward(refs) {
+		v, err := s.versions.Load(ctx, ref)
+		if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && !v.InTrash {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		need, err := s.lacking(ctx, v)
+		switch {
+		case err != nil:
+			return false, err
+		case need == 0:
+			continue
+		case v.Open:
+			return false, errOpen
+		case need+need/8 > s.spareRoom(ctx):
+			return false, errs.Unavailable.Errorf("all the disks together have too little room for %s", ref)
+		}
+		rows := rowMover{Keeper: s.Keeper, class: segment.Background, place: inPlace(v.OnSegments), moved: new(atomic.Int64), sameMirrors: true, keepsOldNames: true}
+		return true, rows.rewrite(ctx, v, v.Distribution)
+	}
+	return false, nil
+}
+
+// lacking returns the room that a version's new copies would take. It fails if a copy may yet return, or none can be read.
+func (s *splitter) lacking(ctx context.Context, v *version.Version) (bytes int64, _ error) {
+	err := s.survey(ctx, v.Groups, s.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+		for i, p := range chunk.pieces {
+			if replica.ReadableCopies(chunk.found[i]) == 0 || slices.Contains(chunk.found[i], replica.Away) {
+				return errs.Unavailable.Errorf("some copies of %s are out of reach", v.Ref())
+			}
+			for _, found := range chunk.found[i] {
+				if found != replica.Sound {
+					bytes += segment.ImageSize(p.Size) + blockSize
+				}
+			}
+		}
+		return nil
+	})
+	return bytes, err
+}
+
+// spareRoom returns the room on the active nodes, less that of the roomiest: it may be the one that has the other copies.
+func (s *splitter) spareRoom(ctx context.Context) int64 {
+	rooms, _ := askAll[int64](ctx, s.Keeper, roomPath, struct{}{})
+	var all, most int64
+	for node, room := range rooms {
+		if s.files.Roster().Is(node, member.Active) {
+			all, most = all+room, max(most, room)
+		}
+	}
+	return all - most
+}
+
+// roomHere returns how many more bytes this node's disks take.
+func (k *Keeper) roomHere(context.Context, struct{}) (bytes int64, _ error) {
+	disks := map[string]int64{}
+	for id, seg := range k.files.Local() {
+		if room, err := seg.Room(); err == nil {
+			disks[k.files.DiskOf(id)] = max(disks[k.files.DiskOf(id)], room)
+		}
+	}
+	for _, room := range disks {
+		bytes += room
+	}
+	return bytes, nil
+}

@@ -1,0 +1,130 @@
+package maintain
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// A group that was sent from disk to disk has left a stray share on each. Those are handed over when its move ends, but they may have
+// taken the very room that it needs to end. So while a group has nowhere to go, its strays delete their third and later copies.
+//
+// Invariant: such a file is deleted only once two other nodes have read theirs from the device, and one of them as a home.
+// A share vouches for nothing while it is leaving, so no two strays each count on the other.
+
+const (
+	holdersPath = "/node/maintain/holders"
+	vouchPath   = "/node/maintain/vouch"
+)
+
+// vouchRequest asks which of some files of a group a segment has, under either name.
+type vouchRequest struct {
+	Segment int             `json:"segment"`
+	Group   placement.Group `json:"group"`
+	Files   []label         `json:"files"`
+	Reread  bool            `json:"reread,omitempty"`
+}
+
+// dropSurplus deletes the files of a stray share that have two sound copies elsewhere.
+func (k *Keeper) dropSurplus(ctx context.Context, sh share) error {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+		witnesses := k.witnessesOf(ctx, sh, place)
+		for entries := range k.batchesOf(sh) {
+			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, place.Homes)
+			if err != nil {
+				return err
+			}
+			for _, reread := range []bool{false, true} { // so that no try reads the files that must stay
+				files = k.surplus(ctx, sh.group, place.Homes, witnesses, files, reread)
+			}
+			if err := discard(files); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// witnessesOf returns the other sites that have files of a share's group: first its homes, and then those that are to be.
+func (k *Keeper) witnessesOf(ctx context.Context, sh share, place placement.Place) []replica.Site {
+	holders, _ := askAll[[]int](ctx, k, holdersPath, sh.group)
+	var homes, coming, strays []replica.Site
+	for _, node := range slices.Sorted(maps.Keys(holders)) {
+		for _, id := range holders[node] {
+			switch site := (replica.Site{Segment: id, Node: node}); {
+			case place.Homes.Has(site):
+				homes = append(homes, site)
+			case place.Goal().Has(site):
+				coming = append(coming, site)
+			case site != k.site(sh.segment):
+				strays = append(strays, site)
+			}
+		}
+	}
+	return slices.Concat(homes, coming, strays)
+}
+
+// surplus returns those of some files for which a home and a witness on another node vouch. One that does not answer vouches for none.
+func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement.Pair, witnesses []replica.Site, files []held, reread bool) (spare []held) {
+	nodes := make([][]int, len(files)) // that have vouched
+	for _, site := range witnesses {
+		request := vouchRequest{Segment: site.Segment, Group: g, Reread: reread}
+		var at []int
+		for i, f := range files {
+			if len(nodes[i]) == 0 && homes.Has(site) || len(nodes[i]) == 1 && nodes[i][0] != site.Node {
+				l, _ := parseLabel(f.Label)
+				request.Files, at = append(request.Files, l), append(at, i)
+			}
+		}
+		var has []bool
+		if len(at) == 0 || k.peers.Call(ctx, site.Node, vouchPath, request, &has) != nil || len(has) != len(at) {
+			continue
+		}
+		for n, i := range at {
+			if has[n] {
+				nodes[i] = append(nodes[i], site.Node)
+			}
+		}
+	}
+	for i, f := range files {
+		if len(nodes[i]) == replica.Copies {
+			spare = append(spare, f)
+		}
+	}
+	return spare
+}
+
+// holdersHere returns this node's segments that have files of a group.
+func (k *Keeper) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
+	for id := range k.files.Local() {
+		if k.digestOf(share{id, g}).Files > 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// vouchHere answers a vouchRequest.
+func (k *Keeper) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
+	seg := k.files.Local()[r.Segment]
+	if seg == nil {
+		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+	}
+	if _, leaving := k.leaving.Load(share{r.Segment, r.Group}); leaving {
+		return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", r.Segment, r.Group)
+	}
+	has := make([]bool, len(r.Files))
+	for i, l := range r.Files {
+		has[i] = slices.ContainsFunc(l.Names[:], func(name segment.Name) bool {
+			// Has would be content with a file in lost+found.
+			return seg.Has(name, l.Size) && (!r.Reread || seg.Reclaim(name) == nil && replica.Reread(ctx, seg, segment.Background, name, l.Size, io.Discard) == nil)
+		})
+	}
+	return has, nil
+}
