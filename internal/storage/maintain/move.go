@@ -247,6 +247,8 @@ type rowMover struct {
 	heldUp func(cause error) bool
 	// made has the pieces that a patient move's earlier tries made of the present version, by ordinal.
 	made map[int]replica.Piece
+	// chainCopied is the bytes that a patient move has copied for the versions before the present one.
+	chainCopied int64
 }
 
 // move has w adopt a version's pieces from some sample on. It must have been given those before.

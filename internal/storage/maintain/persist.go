@@ -20,8 +20,12 @@ const mostAttempts = 100
 func (m *rowMover) persist(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
 	w.Patient, m.made = true, map[int]replica.Piece{}
 	first, to := m.ordinal, next.Distribution
+	defer func() { m.chainCopied += w.Copied }()
+	// The copies of the earlier versions count too: until this one shares them, a new plan would make them again.
+	// But a lost race may mean that those have gone.
+	muchToLose := func(err error) bool { return w.Copied > 0 || m.chainCopied > 0 && !errors.Is(err, version.ErrRaced) }
 	err := m.try(ctx, w, old, next, base)
-	for attempts := 1; err != nil && attempts < mostAttempts && w.Copied > 0 && mayPass(err) && m.heldUp(err); attempts++ {
+	for attempts := 1; err != nil && attempts < mostAttempts && muchToLose(err) && mayPass(err) && m.heldUp(err); attempts++ {
 		if !sleep.For(ctx, waitPaces*m.versions.Pace) {
 			return ctx.Err()
 		}

@@ -63,6 +63,21 @@ func (c *cluster) stored() (bytes []int64, copies map[replica.Copy]int64) {
 	return bytes, copies
 }
 
+// leastToMove returns the bytes that must move for some copies to lie evenly on the disks. The nodes' totals don't
+// tell: a rebalance evens each node's disks too, and an ingest that stalls can leave one of those almost empty.
+func (c *cluster) leastToMove(copies map[replica.Copy]int64) (least int64) {
+	var total int64
+	byDisk := make([]int64, len(c.disks))
+	for file, size := range copies {
+		byDisk[file.Segment] += size
+		total += size
+	}
+	for _, bytes := range byDisk {
+		least += max(0, bytes-total/int64(len(byDisk)))
+	}
+	return least
+}
+
 func (c *cluster) rebalance() (state api.Rebalancing) {
 	c.t.Helper()
 	c.must(second(c.stores[1].SetRebalancing(c.ctx, true)))
@@ -95,7 +110,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 			c.eventually(func() error { c.chores(); return c.settled() }) // a write that stalls leaves a third file
 			grow()
 			before, old := c.stored()
-			var total, least, moved int64
+			var total, moved int64
 			for _, bytes := range before {
 				total += bytes
 			}
@@ -106,9 +121,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 			if total != replica.Copies*samples {
 				t.Fatalf("%d samples are counted as %d bytes", samples, total)
 			}
-			for _, bytes := range before {
-				least += max(0, bytes-total/10)
-			}
+			least := c.leastToMove(old)
 			state := c.run().rebalance()
 			after, copies := c.stored()
 			for file, size := range copies {
@@ -280,6 +293,36 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 			c.eventually(c.settled)
 		})
 	}
+}
+
+func TestARebalanceCopiesNoMoreForAFailureBetweenTheVersionsOfARecording(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 8, 10)
+	src := c.appendTo("x", c.ingestSmall("x", 64, api.Distribution{}), 2)
+	c.eventually(func() error { c.chores(); return c.settled() })
+	grow()
+	_, old := c.stored()
+	least := c.leastToMove(old)
+	first, err := c.stores[0].Resolve(c.ctx, "x@1")
+	c.must(err)
+	var over atomic.Bool
+	for node := range c.routes { // once x@1 has moved, the nodes are silent for longer than one try waits, but not two
+		var calls atomic.Int64
+		c.refuse(node, "/node/replica/inspect", func() bool {
+			if v, err := c.stores[0].Resolve(c.ctx, "x@1"); err != nil || v.Holding == first.Holding {
+				return false
+			}
+			if calls.Add(1) > 24 {
+				over.Store(true)
+			}
+			return !over.Load()
+		})
+	}
+	if state := c.run().rebalance(); float64(state.MovedBytes) > 1.2*float64(least) || state.Spread > 0.1 {
+		t.Errorf("%d bytes would do, and it has ended at %+v", least, state)
+	}
+	c.must(c.reads("x", src))
+	c.eventually(c.settled)
 }
 
 func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
