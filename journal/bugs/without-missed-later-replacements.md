@@ -13,11 +13,11 @@
 - **Cost.** A node that was given up has a generation of tens of millions. About 1.5 kB of `ca.pem` for each.
 - **A slow clock that is put right before the start** makes an order look old, so it missed a machine that followed an earlier restore. An order that was not shown the cluster's directory is now dated by the start.
   One that was keeps its date, since a node may have been replaced on the strength of it, and the directory has that machine's generation. `TestAnOrderThatTheDirectoryWasNotToldOfIsDatedByTheStart` shows the first.
-- **Such a clock, and an old copy of the directory.** Each segment has the time of the last restore, in the name of its `sorted-` file. If the clock reads earlier than that, the order leaps past that restore's generation instead,
-  and the directory is told. It costs `restore --without` one listing of each segment's directory. `TestARestoreUnderASlowClockWithdrawsTheMachineThatFollowedAnEarlierOne` shows it.
+- **Tried and undone, for such a clock and an old copy of the directory.** Each segment has the time of the last restore, in the name of its `sorted-` file. If the clock read earlier than that, the order leapt past that restore's generation instead.
+  A tester showed that one restore under a fast clock then made later orders, under right clocks, share a generation, so that a machine which was given up went on serving. Nothing tells which of the two clocks was wrong.
 - **Not chosen.** Noting when the machine booted, and dating the order by the start if that has changed. It would catch every clock that is put right, but a plain reboot would then refuse a node that was replaced before the start.
   Asking every node for its segments' time at the start would list each directory once more at every start, since a node can't know that another has an order.
-- **Still open: such a clock, an old copy of the directory, and a node whose segments have not been through the earlier restore.** Withdrawals are a threshold, so no later date can spare a replacement that was made before the start. `TestAnOrderFromASlowClockAndAnOldDirectoryWithdrawsEveryCertificate` is expected to fail.
+- **Still open: such a clock, and an old copy of the directory.** Withdrawals are a threshold, so no later date can spare a replacement that was made before the start. `TestAnOrderFromASlowClockAndAnOldDirectoryWithdrawsEveryCertificate` is expected to fail.
 - **Tests.** `TestGivingUpANodeWithdrawsTheMachinesThatReplacedIt`, `TestANumberThatIsGivenAgainHasANewCertificate`, `TestGivingUpANodeWithdrawsAMachineManyGenerationsOn`, `TestGivingUpANodeAgainWithdrawsTheMachineThatReplacedIt`,
   `TestARestoreWithdrawsCertificatesByItsDateUnlessItsClockIsWrong`, `TestAFewExclusionsCoverEveryEarlierGeneration`.
 - **Tests that changed.** `TestARestorePrefersALaterBackupAndGivesUpNodes` expects the order's date where it expected 16, and so gives the order the directory's generations.

@@ -33,9 +33,6 @@ const (
 // It matters only if that is ahead of the clocks, by which recovery.Restore.GoodFrom withdraws the rest.
 const givenUpGenerations = 16
 
-// orderAhead is how far the date of a restore's order may be ahead of the time at which it ran: its node's clock may be a minute ahead of the others, and the order a minute ahead of that.
-const orderAhead = 2 * time.Minute
-
 // RestoreRequest is what an administrator asks of a restore.
 type RestoreRequest struct {
 	// Backup may be nil. One that an earlier request left is then used, if there is one.
@@ -50,8 +47,6 @@ type RestoreRequest struct {
 	Issued map[int]int
 	// Removed has the nodes that the cluster's directory knows to be removed, each with the time if it has that.
 	Removed map[int]time.Time
-	// LastRestore is the time of an earlier restore with loss, if the node's segments show one.
-	LastRestore time.Time
 	// LastNode is the highest number that a node has had, or 0 if the administrator has not said.
 	LastNode int
 	// Joined says that the node has run with its present settings, and so has noted the nodes added since.
@@ -127,9 +122,6 @@ func chooseAwaited(cfg Config, nodes []member.Node, req RestoreRequest, order *r
 			return errs.Invalid.Errorf("--without takes nodes from 0 to %d, other than node %d, on which this runs", len(nodes)-1, cfg.Node)
 		}
 		latest := max(nodes[node].Generation, roster.Withdrawn[node], req.Issued[node])
-		if order.Ordered.Before(req.LastRestore) { // so this clock is slow, and its date would not reach the generation that the earlier restore took
-			latest = max(latest, trust.GenerationAt(req.LastRestore.Add(orderAhead)))
-		}
 		order.Without[node] = min(latest, trust.Forever-givenUpGenerations) + givenUpGenerations
 	}
 	for _, n := range nodes {

@@ -56,11 +56,11 @@ func TestAnOrderThatTheDirectoryWasNotToldOfIsDatedByTheStart(t *testing.T) {
 	}
 }
 
-// The directory is an old copy, which knows of no certificate after the first, and the node's segments show no earlier restore.
+// The directory is an old copy, which knows of no certificate after the first.
 func TestAnOrderFromASlowClockAndAnOldDirectoryWithdrawsEveryCertificate(t *testing.T) {
 	var broken error
 	if got, least, _ := giveUpByClock(t, -20*year, 0, false); got < least {
 		broken = fmt.Errorf("node 3 is good from generation %d, though an earlier restore may have raised it to %d", got, least)
 	}
-	knownbug.Expect(t, "`restore --without` can miss a machine if it is shown an old copy of D under a slow clock, on a node with new disks", broken)
+	knownbug.Expect(t, "`restore --without` can miss a machine if it is shown an old copy of D under a slow clock", broken)
 }

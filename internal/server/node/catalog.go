@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 func (c Config) hostConfig() host.Config {
@@ -90,21 +89,5 @@ func RestoreCatalog(req host.RestoreRequest, nodes ...Config) (info host.LeftRes
 	if first.disks, err = first.findDisks(); err != nil {
 		return info, err
 	}
-	if len(req.Without) > 0 {
-		req.LastRestore = first.lastRestore()
-	}
 	return host.Restore(first.hostConfig(), first.Cluster, req)
-}
-
-// lastRestore returns the time of the latest restore with loss that the node's segments have been through. They outlast the catalog's record of it.
-func (c Config) lastRestore() time.Time {
-	open := c.Env.Disk
-	if open == nil {
-		open = segment.Dir
-	}
-	var micros int64
-	for _, dir := range c.disks.Paths() {
-		micros = max(micros, segment.LastSorted(open(dir)))
-	}
-	return time.UnixMicro(micros)
 }

@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 )
 
 // sorting is how far a segment has got in sorting its files since it was mounted. Each mount fetches what is needed from
@@ -22,21 +20,7 @@ type sorting struct {
 
 // sortedMarker names the file which shows that the sorting is done. It is in each
 // directory, so that one which was away during the restore is sorted when it returns.
-func sortedMarker(restore int64) string { return fmt.Sprint(sortedPrefix, restore) }
-
-const sortedPrefix = "sorted-"
-
-// LastSorted returns the latest restore after which a directory was sorted, or 0. One that can't be read shows none.
-func LastSorted(d Disk) (restore int64) {
-	_ = d.Walk("", func(name string) {
-		if number, ok := strings.CutPrefix(name, sortedPrefix); ok {
-			if marked, err := strconv.ParseInt(number, 10, 64); err == nil {
-				restore = max(restore, marked)
-			}
-		}
-	})
-	return restore
-}
+func sortedMarker(restore int64) string { return fmt.Sprint("sorted-", restore) }
 
 // unmarked returns those of the segment's directories that have not been sorted since a restore.
 // An older one that does not answer is left out, as its files are.
