@@ -97,6 +97,9 @@ func TestARecordMakesItsResultAgain(t *testing.T) {
 	fold.Polyco, fold.Edges = polyco.String(), recipe.Wrap
 	c.run(api.JobRequest{Args: fold, Input: "raw", Into: "wrapped"}) // 64 copies of the polyco would not fit one commit
 	c.remake("wrapped.dm63")
+	if kept := strings.Count(c.describe("wrapped.dm63").Made.Request.Polyco, "0000+00"); kept != 600 {
+		t.Errorf("the record has %d of the 600 blocks", kept)
+	}
 
 	many := recipe.Args{Op: recipe.Dedisperse, Output: signal.Filterbank}
 	for i := range recipe.MaxDMs {
