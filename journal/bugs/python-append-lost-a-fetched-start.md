@@ -15,3 +15,5 @@
 - **Fix.** A start before 1971 counts as none. A `Signal` leaves its start out if only one of the two is dated.
 - **Left alone.** Between two undated signals, a `Signal` still brings its offset from the epoch, as in the last release. Dropping it would close the true gap between two parts of one array, without a word.
 - **Tests.** `test_whole_results_of_undated_arrays_are_appended_in_turn`, `test_a_signal_follows_the_end_of_another_if_only_one_is_dated`.
+- **What that broke.** A third tester's undated array at 1 Hz reached 1971, so a late part counted as dated and its gap was closed. The limit now moves on by the length of the signal that is joined.
+  See `test_a_late_part_of_a_slow_undated_signal_keeps_its_gap`.

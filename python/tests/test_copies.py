@@ -426,6 +426,14 @@ def test_a_signal_follows_the_end_of_another_if_only_one_is_dated(db, name, nois
     assert len(db.ingest(f"{name}.joined", undated, append=True)) == len(dated) + len(undated)
 
 
+def test_a_late_part_of_a_slow_undated_signal_keeps_its_gap(db, name, noise):
+    rate = {"sample_rate_hz": 2**-20}  # so 64 samples last for two years
+    db.ingest(name, noise(64).real, **rate)
+    late = db.ingest(f"{name}.late", noise(8, seed=2).real, start=str(np.datetime64(70 * 2**20, "s")), **rate)
+    joined = db.ingest(name, late, append=True)
+    assert (len(joined), joined.info["gap_samples"]) == (78, 6)
+
+
 def test_a_stretch_that_contradicts_the_signal_is_not_appended(db, name, noise):
     ours = POWER | {"header": {"SOURCE": "B1937+21"}}
     db.ingest(name, noise(64).real, **ours)

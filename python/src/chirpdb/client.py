@@ -25,8 +25,8 @@ from .ingest import (
     description_of_append,
     gaps_of_copy,
     ingest,
-    is_dated,
     request_for,
+    share_a_clock,
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
@@ -326,7 +326,7 @@ class Client:
             described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
-            if given_like is None and appended_to is not None and is_dated(appended_to.info) != is_dated(model.info):
+            if given_like is None and appended_to is not None and not share_a_clock(appended_to.info, model.info):
                 described.pop("start", None)  # the two times can't be compared
         elif fetched_from is not None and appended_to is not None and origin.stretch:
             described = description_of_append(appended_to.info, fetched_from.info, whole)

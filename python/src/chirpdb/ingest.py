@@ -158,7 +158,7 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
     if whole:  # which never loses what its numbers mean, or when they were recorded
         described["kind"] = origin["kind"]
         keys.add("STATE")
-        if is_dated(signal) and is_dated(origin):
+        if _is_dated(signal) and _is_dated(origin):
             described["start"] = origin["start"]
     header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}
@@ -169,9 +169,17 @@ def _has_start(info: dict[str, Any]) -> bool:
     return not re.fullmatch(r"|1970-01-01T00:00:00(\.0*)?Z", info.get("start", ""))
 
 
-def is_dated(info: dict[str, Any]) -> bool:
+def _is_dated(info: dict[str, Any]) -> bool:
     """The results of a signal with no start begin near the epoch, by as much as their jobs left out."""
     return str(info.get("start", "")) >= "1971"
+
+
+def share_a_clock(signal: dict[str, Any], addition: dict[str, Any]) -> bool:
+    """Return whether both are dated, or neither is. A part of an undated signal may start years after the epoch."""
+    if _is_dated(signal):
+        return _is_dated(addition)
+    years = signal["samples"] / signal["sample_rate_hz"] / (365 * 86400)
+    return str(addition.get("start", "")) < f"{min(1972 + int(years), 9999)}"
 
 
 def _stated(info: dict[str, Any]) -> dict[str, Any]:
