@@ -170,3 +170,18 @@ Four models that had written none of them read every change to an existing test 
 | The rest | As strict or stricter: expected failures that became checks, shared helpers, and added cases. |
 
 The script of [bug 51](bugs/051-segment-number-given-twice.md) can no longer tell, since it needs a restore to go on without a silent node. Its file has the independent check, and the test that takes over.
+
+## Changes from 6e6d623 to the release
+
+Five more models that had written none of them checked these.
+
+| Tests | Verdict |
+|---|---|
+| `TestARecordMakesItsResultAgain` | **Weaker** when its polyco's blocks were made to agree: a record with only the first block passed. With a drift between blocks, one that lacked the first still did. It now counts the blocks, and fails for that mutant. |
+| `TestMatchesReference` in `detect` | Its blocks jumped by 0.35 turn, which a fold now refuses. At 0.015 it catches the same mutants. |
+| `TestARestorePrefersALaterBackupAndGivesUpNodes` | The case that it had lost has a test again, which fails with `Untold: false`. |
+| `TestALoadWhoseOwnerIsForgottenGoesAheadIfNothingFollowsIt`, deleted | Rightly replaced, by the opposite promise: that load is refused. |
+| `TestADumpWhoseOwnerIsForgottenIsOneSignal…`, deleted | **Narrower.** Nothing had its owner load a second time, after a stranger. |
+| `TestAGroupThatFitsNowhereIsCopiedAsFarAsItGoes`, replaced | It asserted the bug. The other tests of room are as strict. |
+| `TestFromEightNodesToTenLittleMoreThanTheLeastMoves` | Its least is taken from the disks, not the nodes. That is looser only where a node's disks are uneven, and rightly so. |
+| The rest | As strict or stricter. |

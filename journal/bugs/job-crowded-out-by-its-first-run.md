@@ -13,7 +13,7 @@ A job that would fail for lack of room starts afresh instead, if it has lost a d
 
 **What failed.** At first only an error of the kind `overloaded` counted. When every worker has stood down for full disks, the error is `unavailable`, and wraps that. The test showed it.
 Jobs with a checkpoint were left out, as having few rows to lose. Another tester showed that a section can be half of the result. And a cluster that was back within two seconds of the job's start did not count as a takeover.
-A third tester filled the disks from outside. The job gave up its checkpoint, and with it its 30 minutes of patience, and failed. Its driver now keeps the patience
+A third tester filled the disks from outside. The job gave up its checkpoint, and with it its 30 minutes of patience, and failed. Its driver then kept the patience, and lost it at a takeover, so now its record does
 (`TestAJobThatGaveUpItsCheckpointStillWaitsForDisksThatOthersHaveFilled`).
 
 **Cost.** Such a job still waits first: 45 s, or with a checkpoint as long as it had run. One that can't fit at all fails after one more run.

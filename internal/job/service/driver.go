@@ -76,8 +76,6 @@ type driver struct {
 	takingOver bool
 	// littered says that a driver or a worker has been lost, so the disks may have rows of the job's that nobody will use.
 	littered bool
-	// gaveUpCheckpoint says that the job started afresh for lack of room, which may not have been its own doing.
-	gaveUpCheckpoint bool
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
@@ -246,7 +244,6 @@ func (d *driver) finish(ctx context.Context) {
 		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled, err):
 			sleep.For(ctx, min(retryPause+waited/10, longestPause))
 		case r.mayStartAfresh() && d.freshStartMayHelp(ctx, err):
-			d.gaveUpCheckpoint = d.gaveUpCheckpoint || r.Checkpoint != nil && d.crowdedByItself(err)
 			d.dismiss()
 			d.enter(unplanned)
 			stalled = stall{}

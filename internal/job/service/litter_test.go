@@ -50,8 +50,13 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		next.ServeHTTP(w, r)
 	})
-	makeRoom := sync.OnceFunc(func() { time.AfterFunc(stayFull, func() { c.disksFull.Store(false) }) })
 	job := c.submit(request(c))
+	makeRoom := sync.OnceFunc(func() {
+		if stayFull > 0 {
+			c.expectAnotherDriverToWait(job.ID)
+		}
+		time.AfterFunc(stayFull, func() { c.disksFull.Store(false) })
+	})
 	for ; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), job.ID, 100*time.Millisecond) {
 		if c.disksFull.Load() && c.filesOf(job.ID) == 0 {
 			makeRoom()
@@ -61,4 +66,15 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 		t.Fatal("every task began before any had stored its rows")
 	}
 	c.verify(0, job)
+}
+
+// expectAnotherDriverToWait checks that a job's record alone has a driver wait for room for longer than stallLimit.
+func (c *testCluster) expectAnotherDriverToWait(id string) {
+	r, err := c.nodes[0].active(c.t.Context(), id)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	if next := (&driver{Service: c.nodes[0], record: r}); !next.mayWait(&stall{since: time.Now().Add(-2 * stallLimit)}, errs.Overloaded) {
+		c.t.Error("another driver would fail the job")
+	}
 }

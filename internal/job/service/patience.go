@@ -100,7 +100,7 @@ func (s *stall) note(tasksDone int) {
 // mayWait reports whether a job that is held up by an error should be tried again.
 func (d *driver) mayWait(s *stall, err error) bool {
 	limit := stallLimit
-	if d.record.Checkpoint != nil || d.gaveUpCheckpoint {
+	if d.record.Checkpoint != nil || d.record.GaveUpCheckpoint && errors.Is(err, errs.Overloaded) {
 		limit = savedStallLimit
 	}
 	if d.crowdedByItself(err) && d.record.mayStartAfresh() { // it waits no longer than a fresh start would cost

@@ -76,6 +76,8 @@ type record struct {
 	// Section counts those of the run that have ended, and Checkpoint is the last one's.
 	Section    int            `json:"section,omitempty"`
 	Checkpoint *replica.Piece `json:"checkpoint,omitempty"`
+	// GaveUpCheckpoint says that an earlier run had one. The job still waits as long for room, since the lack may not be its own doing.
+	GaveUpCheckpoint bool `json:"gave_up_checkpoint,omitempty"`
 	// Repeats counts the runs that only repeated a section, and Repeating says that the present section is one.
 	Repeats   int  `json:"repeats,omitempty"`
 	Repeating bool `json:"repeating,omitempty"`
@@ -156,6 +158,7 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem, reports func() 
 	c.Shape.Layout, c.Shape.Widths, r.Definition = problem.Layout, problem.Widths(), r.args().Definition
 	c.Homes = homes(problem, c.Homes)
 	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint, reports)
+	r.GaveUpCheckpoint = r.GaveUpCheckpoint || r.Checkpoint != nil
 	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0
 	r.Drivers.Reached = 0
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
