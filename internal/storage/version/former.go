@@ -2,9 +2,11 @@ package version
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -27,9 +29,12 @@ func (h *Head) lineage() string { return cmp.Or(h.Lineage, h.name) }
 
 // noteOwner remembers whose an earlier lineage of the name is, and may forget another.
 func (h *Head) noteOwner(lineage, owner string) {
-	suffix := strings.TrimPrefix(lineage, h.name)
-	others := slices.DeleteFunc(slices.Clone(h.Former), func(f formerOwner) bool { return f.Suffix == suffix })
-	h.Former = append(others[max(0, len(others)+1-maxFormer):], formerOwner{suffix, owner})
+	others := h.formerWithout(lineage)
+	h.Former = append(others[max(0, len(others)+1-maxFormer):], formerOwner{strings.TrimPrefix(lineage, h.name), owner})
+}
+
+func (h *Head) formerWithout(lineage string) []formerOwner {
+	return slices.DeleteFunc(slices.Clone(h.Former), func(f formerOwner) bool { return h.name+f.Suffix == lineage })
 }
 
 // ownerOf returns whose one of the name's lineages is, or "" if that is forgotten.
@@ -55,6 +60,55 @@ func (h *Head) checkKnown(lineage string) error {
 	}
 	return errs.Conflict.Errorf("%s has forgotten whose the dumped signal was, since the name has been used again or the catalog restored: load it under another name, as a signal of its own, "+
 		"or first have an administrator `set` the --owner and --project that it had, quoting its exact name, such as %s", h.name, exactName(lineage))
+}
+
+// recall is the part of Set that is only for the exact name of a lineage whose owner is forgotten. entry is its new one.
+//
+// The request's project and date come from a dump or the events, and neither shows a Set on another of the family.
+// So it may not open to anyone what is private now.
+func (t *setting) recall(ctx context.Context, entry loggedEmbargo, was api.Embargo) error {
+	original := sharedBy(entry.Signal)
+	if original != "" && entry.number == 0 && t.request.Owner != "" { // logOlderCopies found no trace of this copy
+		owner, err := t.ownerOf(ctx, original)
+		if err != nil {
+			return err
+		}
+		joinFamily(t.edit, entry, original, owner)
+	}
+	if t.request.Project == nil && t.request.PublicFrom == nil {
+		return nil
+	}
+	family := t.edit.entry(entry.Signal).Family
+	members, present := t.embargoes.family(family), []api.Embargo{was}
+	if kin := t.edit.entry(original); family != "" && kin.Family == family { // it may have joined only now
+		members = append(members, kin)
+	}
+	for _, kin := range members {
+		recorded, _, err := t.embargoOf(ctx, kin.Signal)
+		if err != nil {
+			return err
+		}
+		present = append(append(present, kin.Embargo), recorded...)
+	}
+	for _, e := range present {
+		if e.Project != "" && (e.Project != entry.Project || e.Outlasts(entry.Access)) {
+			return errs.Conflict.Errorf("%s, or a signal that shares its terms, is now %s, and this would open it to others: "+
+				"give --owner with that project and date, or alone if a `set` gave them", t.request.Signal, e.Access)
+		}
+	}
+	return nil
+}
+
+// checkFirst refuses an exact name whose number is known not to have begun a lineage, since nothing would follow it.
+func (t *setting) checkFirst() error {
+	if t.exact != t.ref.String() || t.head.ownerOf(t.exact) != "" {
+		return nil
+	}
+	inLast := t.head.Since != 0 && t.head.Since <= t.ref.Version && t.ref.Version <= t.head.Last
+	if inLast || slices.ContainsFunc(t.versions, func(v *Version) bool { return v.Version == t.ref.Version && v.lineage() != t.exact }) {
+		return errs.NotFound.Errorf("no signal has the exact name %s: give %s", t.request.Signal, t.ref)
+	}
+	return nil
 }
 
 // firstOf returns the number of a lineage's first version, or 1 if it has none.

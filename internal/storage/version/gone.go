@@ -31,7 +31,7 @@ func (t *setting) lineageOfGone(ctx context.Context) (string, error) {
 	own, old := t.ref.String(), t.ref.Name // a lineage that began in format 1 is just a name
 	switch {
 	case t.exact != "":
-		return t.exact, nil
+		return t.exact, t.checkFirst()
 	case t.ref.Version == 0, t.head.Since != 0 && t.ref.Version >= t.head.Since:
 		return t.head.lineage(), nil
 	case t.head.ownerOf(own) != "":

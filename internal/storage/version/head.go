@@ -89,6 +89,7 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 // returnTo gives the name the lineage of a version that it has had before. Call it before Owner is changed.
 func (h *Head) returnTo(r *Record) {
 	if r.lineage() != h.lineage() {
+		h.Former = h.formerWithout(r.lineage()) // so that the two change places, and no other is forgotten
 		h.noteOwner(h.lineage(), h.Owner)
 		h.Lineage, h.Since = r.Lineage, h.Last+1
 	}

@@ -158,10 +158,11 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		h.returnTo(&v)
 		h.Owner = v.Owner
 	}
+	former := h.Former
 	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
 		return nil, nil, nil, err
 	} else if returns {
-		h.Lineage = v.Lineage
+		h.Lineage, h.Former = v.Lineage, former
 		v.StandApart()
 	}
 	inherited := v.Embargoes

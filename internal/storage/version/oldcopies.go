@@ -86,7 +86,14 @@ func (s *Store) logOlderCopies(ctx context.Context) error {
 		if edit.entry(lineage).number != 0 {
 			return nil
 		}
-		e := s.embargoes.present(lineage, copies[lineage].embargoes)
+		recorded := copies[lineage].embargoes
+		if recorded == nil { // only its head may be left, and it shared its original's embargo
+			var err error
+			if recorded, _, err = s.embargoOf(ctx, sharedBy(lineage)); err != nil {
+				return err
+			}
+		}
+		e := s.embargoes.present(lineage, recorded)
 		original, err := s.ownerOf(ctx, sharedBy(lineage))
 		if err != nil {
 			return err

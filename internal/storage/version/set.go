@@ -114,7 +114,7 @@ func (t *setting) read(ctx context.Context) (err error) {
 func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	was := t.subject.Owner
 	owner := cmp.Or(t.request.Owner, was)
-	before, after, err := t.changeEmbargoes(owner)
+	before, after, err := t.changeEmbargoes(ctx, owner)
 	if err != nil {
 		return terms, err
 	}
@@ -241,7 +241,7 @@ func (t *setting) chooseGone(ctx context.Context) error {
 }
 
 // changeEmbargoes logs the new embargo of each lineage, and returns the subject's.
-func (t *setting) changeEmbargoes(owner string) (before, after api.Embargo, _ error) {
+func (t *setting) changeEmbargoes(ctx context.Context, owner string) (before, after api.Embargo, _ error) {
 	gift := owner != t.subject.Owner
 	for _, lineage := range slices.Sorted(maps.Keys(t.newest)) {
 		r, entry := t.newest[lineage], t.edit.entry(lineage)
@@ -270,6 +270,11 @@ func (t *setting) changeEmbargoes(owner string) (before, after api.Embargo, _ er
 		}
 		if entry.Embargo = e; changes || gift {
 			t.edit.put(entry)
+		}
+		if lineage == t.exact && t.head.ownerOf(lineage) == "" {
+			if err := t.recall(ctx, entry, was); err != nil {
+				return was, e, err
+			}
 		}
 		if t.request.Project != nil || t.request.PublicFrom != nil {
 			t.changeFamily(entry)
