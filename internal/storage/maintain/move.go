@@ -112,19 +112,28 @@ func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Ve
 	return pairs, sizes, nil
 }
 
-// rewrite moves a version's pieces. The versions that it was appended to would
-// keep the old files, so they move first, each by its own transaction, and each later one then shares the files of the one before.
-func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Distribution) error {
+// chainOf returns the versions that move with one, the oldest first, and then that one.
+func (k *Keeper) chainOf(ctx context.Context, last *version.Version) ([]*version.Version, error) {
 	chain := []*version.Version{last}
-	for base, err := range m.ancestors(ctx, last) {
+	for base, err := range k.ancestors(ctx, last) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if base.Root.Pieces == base.sharedTotals().Pieces { // place counts the pieces of last
 			chain = append(chain, base.Version)
 		}
 	}
 	slices.Reverse(chain)
+	return chain, nil
+}
+
+// rewrite moves a version's pieces. The versions that it was appended to would
+// keep the old files, so they move first, each by its own transaction, and each later one then shares the files of the one before.
+func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Distribution) error {
+	chain, err := m.chainOf(ctx, last)
+	if err != nil {
+		return err
+	}
 	var base *version.Record
 	for _, old := range chain {
 		next := old.Record
@@ -251,13 +260,17 @@ type rowMover struct {
 	chainCopied int64
 }
 
+// piecesFrom yields a version's pieces from some sample on.
+func piecesFrom(v *version.Version, open manifest.Opener, from int64) iter.Seq2[replica.Piece, error] {
+	if from > 0 {
+		return v.All().During(open, from, math.MaxInt64)
+	}
+	return v.All().All(open)
+}
+
 // move has w adopt a version's pieces from some sample on. It must have been given those before.
 func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) error {
-	open := m.opener(ctx, m.class, w.Groups)
-	pieces := old.All().All(open)
-	if from > 0 {
-		pieces = old.All().During(open, from, math.MaxInt64)
-	}
+	pieces := piecesFrom(old, m.opener(ctx, m.class, w.Groups), from)
 	err := m.survey(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
 		if err := w.AwaitAnswers(ctx, chunk.pieces, chunk.found); err != nil {
 			return err

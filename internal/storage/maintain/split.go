@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -39,7 +40,8 @@ type moves map[placement.Group]int64
 
 type splitTry struct {
 	due      time.Time
-	failures int // of moves that had begun
+	failures int  // of moves that had begun
+	refused  bool // the last try could not begin, and the log has said why
 }
 
 func (s *splitter) step(ctx context.Context) error {
@@ -72,9 +74,10 @@ func (s *splitter) step(ctx context.Context) error {
 		if err != nil && began { // its copies are wasted, and took room meanwhile
 			try.failures++
 		}
-		if err != nil && (began || try.due.IsZero()) && ctx.Err() == nil {
+		if err != nil && (began || !try.refused) && ctx.Err() == nil {
 			slog.Warn("a signal's group fits on no disk, and its rows can't be spread over several yet", "signal", first.Name, "error", err)
 		}
+		try.refused = err != nil && !began
 		try.due = monotonic.Now().Add(time.Duration(min(retryPaces<<min(try.failures, 8), reviewPaces)) * s.versions.Pace)
 		s.tries[first.Name] = try
 		if !began {
@@ -110,7 +113,7 @@ func (s *splitter) stuckMoves(ctx context.Context) (moves, error) {
 		}
 		if _, err := s.givenByHomes(ctx, g, place, try); errors.Is(err, errNoRoom) {
 			stuck[g] = place.Rev
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, errStopped) {
 			return moves{}, nil //nolint:nilerr // the homes report their own failures
 		}
 	}
@@ -148,15 +151,18 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 		} else if err != nil {
 			return false, err
 		}
-		need, err := s.lacking(ctx, v)
+		lacks, err := s.lacking(ctx, v, s.filesOf(ctx, v))
 		switch {
 		case err != nil:
 			return false, err
-		case need == 0:
+		case lacks == 0:
 			continue
 		case v.Open:
 			return false, errOpen
-		case need+need/8 > s.spareRoom(ctx):
+		}
+		if need, err := s.roomToMove(ctx, v); err != nil {
+			return false, err
+		} else if need+need/8 > s.spareRoom(ctx) {
 			return false, errs.Unavailable.Errorf("all the disks together have too little room for %s", ref)
 		}
 		rows := rowMover{Keeper: s.Keeper, class: segment.Background, place: inPlace(v.OnSegments), moved: new(atomic.Int64), sameMirrors: true, keepsOldNames: true}
@@ -165,14 +171,33 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 	return false, nil
 }
 
-// lacking returns the room that a version's new copies would take. It fails if a copy may yet return, or none can be read.
-func (s *splitter) lacking(ctx context.Context, v *version.Version) (bytes int64, _ error) {
-	err := s.survey(ctx, v.Groups, s.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+// roomToMove returns the room that a version's new copies would take. Rows count as the first version that has them lists them,
+// since the later ones will share its files: a split that was interrupted has made some of those already.
+func (s *splitter) roomToMove(ctx context.Context, last *version.Version) (bytes int64, _ error) {
+	chain, err := s.chainOf(ctx, last)
+	if err != nil {
+		return 0, err
+	}
+	var from int64
+	for _, v := range chain {
+		lacks, err := s.lacking(ctx, v, piecesFrom(v, s.versions.Opener(ctx, segment.Background, v.Groups), from))
+		if err != nil {
+			return 0, err
+		}
+		bytes, from = bytes+lacks, v.Samples
+	}
+	return bytes, nil
+}
+
+// lacking returns the size of the copies that some of a version's files lack. It fails if a copy may yet return to stay, or none can be read.
+func (s *splitter) lacking(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) (bytes int64, _ error) {
+	err := s.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.pieces {
-			if replica.ReadableCopies(chunk.found[i]) == 0 || slices.Contains(chunk.found[i], replica.Away) {
-				return errs.Unavailable.Errorf("some copies of %s are out of reach", v.Ref())
-			}
-			for _, found := range chunk.found[i] {
+			for role, found := range chunk.found[i] {
+				awaited := found == replica.Away && !s.files.Roster().Is(p.Copies[role].Node, member.Draining)
+				if awaited || replica.ReadableCopies(chunk.found[i]) == 0 {
+					return errs.Unavailable.Errorf("some copies of %s are out of reach", v.Ref())
+				}
 				if found != replica.Sound {
 					bytes += segment.ImageSize(p.Size) + blockSize
 				}

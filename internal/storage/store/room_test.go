@@ -304,6 +304,62 @@ func TestAGroupThatFitsNowhereIsSplit(t *testing.T) {
 	}
 }
 
+// The drop comes once x@1 has its new copies, and they leave too little room to make them again.
+func TestASplitThatIsInterruptedResumes(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*cluster, int){"rebuild": (*cluster).retire, "drain": (*cluster).drain} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var whole *source
+			c := newTooLarge(t, 0.5, func(c *cluster, src *source) {
+				ingestX(c, src)
+				whole = c.appendTo("x", src, 1, 1)
+			})
+			first, err := c.stores[0].Resolve(c.ctx, "x@1")
+			c.must(err)
+			leave(c.cluster, 1)
+			var dropped atomic.Bool
+			for _, node := range []int{0, 2, 3, 4, 5} {
+				c.refuse(node, "/node/replica/inspect", func() bool {
+					if v, err := c.stores[0].Resolve(c.ctx, "x@1"); err == nil && v.Holding != first.Holding && !dropped.Load() {
+						if _, err := c.stores[0].Drop(c.ctx, ann, "x@2", 0); err == nil {
+							dropped.Store(true)
+						}
+					}
+					return false
+				})
+			}
+			c.run(0, 2, 3, 4, 5)
+			if name == "drain" {
+				c.run(1)
+			}
+			c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy(), errIf(!dropped.Load())) })
+			c.must(errors.Join(c.reads("x@1", c.src), c.reads("x@3", whole)))
+		})
+	}
+}
+
+// The move of the empty group can't end while its home on node 1 is stopped.
+func TestAnEmptiedGroupHoldsUpNoSplit(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, func(c *cluster, src *source) {
+		ingestX(c, src)
+		c.ingest("y", newSource(2, signal.Int8, 1, 16*smallBatch), api.Distribution{OnSegments: []int{perNode}})
+	})
+	emptied := placement.GroupOf(c.pieces("y")[0])
+	c.maintain(1, time.Hour)
+	c.stop(1)
+	c.drain(1)
+	c.eventually(func() error {
+		_ = c.stores[0].Repair(c.ctx) // the moves can't end
+		groups, err := c.stores[0].Groups(c.ctx)
+		return errIf(err != nil || groups.Of(emptied).Next == nil)
+	})
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "y", 0)))
+	c.run(0, 2, 3, 4, 5).eventually(func() error { return second(c.safe(1)) })
+	c.must(c.reads("x", c.src))
+}
+
 // What the small home has would fit on each of the others.
 func TestAGroupIsSplitThatOutgrowsItsHome(t *testing.T) {
 	t.Parallel()
