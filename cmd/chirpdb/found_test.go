@@ -436,3 +436,46 @@ func TestAcceptedLossMakesNothingPublic(t *testing.T) {
 	s.run(true, "set", "later", "--project", "none")
 	expect(eve, nil, "later")
 }
+
+// Only the dates of files show which batches go together, so this needs real disks.
+func TestTheTriesAtAnIngestComeBackUnmixedAndInOrder(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	// send leaves x open, with some batches whose every byte is value.
+	send := func(value byte, batches int) {
+		saved, read := make(chan struct{}, batches), 0
+		source := client.Source{Meta: voltages(0), Fingerprint: "one source"}
+		source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+			if read++; read <= batches {
+				copy(dst, bytes.Repeat([]byte{value}, len(dst)))
+				return to - from, nil, nil
+			}
+			for range batches {
+				<-saved
+			}
+			return 0, nil, errs.Invalid
+		}
+		if _, err := s.admin.Ingest(t.Context(), "x", source, client.IngestOptions{Saved: func(client.Batch) { saved <- struct{}{} }}); !errors.Is(err, errs.Invalid) {
+			t.Fatalf("the ingest should be left open: %v", err)
+		}
+	}
+	send(0, 0)
+	s.run(true, "catalog", "backup", "backup.gz")
+	var found client.Found
+	for try := range byte(2) {
+		send(try+1, 6)
+		s.loseEveryLog()
+		s.acceptLoss("backup.gz")
+		found = s.found()
+	}
+	if len(found.Versions) != 2 {
+		t.Fatalf("the list has %d versions", len(found.Versions))
+	}
+	for try, v := range found.Versions {
+		name := fmt.Sprint("back", try)
+		s.run(true, "catalog", "found", v.ID, "--into", name)
+		if got := s.read(name); len(got) == 0 || bytes.Count(got, []byte{byte(try + 1)}) != len(got) {
+			t.Errorf("%s has samples that are not those of try %d", v.ID, try+1)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -22,6 +23,7 @@ type source struct {
 	version.Record
 	page   *manifest.Page
 	groups *placement.Groups
+	id     string // in the list of lost+found
 
 	// leftOut has the pieces in lost+found, of an ingest that never closed, that are too far beyond the rest to be joined to them.
 	leftOut []replica.Piece
@@ -30,12 +32,29 @@ type source struct {
 // allLeftOut reports whether none of an open ingest's batches can be brought back, though it has some.
 func (src *source) allLeftOut() bool { return len(src.leftOut) > 0 && src.Samples == src.Ingest.Base }
 
-// wasCopiedAs reports whether a record is a copy with all that the source has now. An open ingest has no checksum, and may have gained batches.
-func (src *source) wasCopiedAs(r *version.Record) bool {
-	if r.Ref() == src.Ref() || !r.Created.Equal(src.Created) {
-		return false
+// wasCopiedAs reports whether a version is a copy with all that the source has now.
+// An open ingest has no checksum. It may have gained batches, or be another try with the same counts.
+func (k *Keeper) wasCopiedAs(ctx context.Context, src *source, v *version.Version) (bool, error) {
+	if v.Ref() == src.Ref() || !v.Created.Equal(src.Created) {
+		return false, nil
+	} else if !src.Open {
+		return v.Checksum == src.Checksum, nil
+	} else if v.Samples != src.Samples || v.Ingest.Missing != src.Ingest.Missing {
+		return false, nil
 	}
-	return !src.Open && r.Checksum == src.Checksum || src.Open && r.Samples == src.Samples && r.Ingest.Missing == src.Ingest.Missing
+	paged, sent := src.pagedTo(), map[int64]bool{}
+	for _, p := range src.page.Pieces {
+		sent[p.Box.From] = true
+	}
+	var sum uint64
+	for p, err := range v.All().All(k.versions.Opener(ctx, segment.Job, v.Groups)) {
+		if err != nil {
+			return false, err
+		} else if p.Box.From < paged || sent[p.Box.From] { // the others fill holes
+			sum += p.Sum
+		}
+	}
+	return sum == src.page.Totals().Sum, nil
 }
 
 // CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.
@@ -101,7 +120,10 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 		made, err := s.Load(ctx, signal.Ref{Name: name, Version: h.Latest})
 		if err != nil {
 			return api.Signal{}, err
-		} else if !src.wasCopiedAs(&made.Record) {
+		}
+		if same, err := k.wasCopiedAs(ctx, src, made); err != nil {
+			return api.Signal{}, err
+		} else if !same {
 			return api.Signal{}, errs.Exists.Errorf("signal %s exists: choose another name", name)
 		}
 		return s.Describe(ctx, made.Ref()) // a repeat of the request

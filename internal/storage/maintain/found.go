@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -165,20 +166,21 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 	}
 	best, closed := map[contents]api.FoundVersion{}, map[identity][]segment.Name{}
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
-	offer := func(name segment.Name, src *source) {
+	offer := func(src *source) (listedWhole bool) {
 		if k.hasWhole(ctx, src) {
-			return // this is a spare copy of its manifest, or one from before a repair
+			return false // this is a spare copy of its manifest, or one from before a repair
 		}
-		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: name.String(), Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
+		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.id, Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
 		leftOut := (&manifest.Page{Pieces: src.leftOut}).Totals().Rows
 		v.Signal.Rows, v.MissingRows = v.Signal.Rows+leftOut, v.MissingRows+leftOut
 		key := contents{id, src.Checksum}
+		if src.Open {
+			key.checksum = src.id // it has none, and its tries all differ
+		}
 		if other, ok := best[key]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
 			best[key] = v
 		}
-		if v.MissingRows == 0 && !src.Open {
-			closed[id] = append(closed[id], name)
-		}
+		return v.MissingRows == 0
 	}
 	openings := map[identity]map[segment.Name]*source{}
 	for name, file := range files {
@@ -194,7 +196,9 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 			continue // a crash tore it, or it is a batch's note
 		}
 		if id := (identity{src.Ref(), src.Created}); !src.Open {
-			offer(name, src)
+			if src.id = name.String(); offer(src) {
+				closed[id] = append(closed[id], name)
+			}
 		} else if src.page.Pieces = nil; openings[id] == nil { // its batches are read again if they are needed
 			openings[id] = map[segment.Name]*source{name: src}
 		} else {
@@ -202,17 +206,19 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		}
 	}
 	for id, notes := range openings {
-		name, src, unsearched, err := k.fullestOf(ctx, notes)
+		tries, unsearched, err := k.triesAt(ctx, notes)
 		if err != nil {
 			return api.Found{}, err
 		}
 		partial = union(partial, unsearched)
-		standsIn := func(top segment.Name) bool {
-			whole, err := k.readFound(ctx, files[top])
-			return err == nil && k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), src)
-		}
-		if src != nil && !slices.ContainsFunc(closed[id], standsIn) {
-			offer(name, src)
+		for _, src := range tries {
+			standsIn := func(top segment.Name) bool {
+				whole, err := k.readFound(ctx, files[top])
+				return err == nil && k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), src)
+			}
+			if !slices.ContainsFunc(closed[id], standsIn) {
+				offer(src)
+			}
 		}
 	}
 	versions := slices.AppendSeq([]api.FoundVersion{}, maps.Values(best))
@@ -239,20 +245,25 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 		return api.Signal{}, err
 	}
 	var name segment.Name
-	if name.UnmarshalText([]byte(r.ID)) != nil || files[name].Size == 0 {
-		return api.Signal{}, errs.NotFound.Errorf("lost+found has no %.60q: `chirpdb catalog found` lists what it has", r.ID)
+	file, _, isTry := strings.Cut(r.ID, tryMark)
+	unknown := errs.NotFound.Errorf("lost+found has no %.60q: `chirpdb catalog found` lists what it has", r.ID)
+	if name.UnmarshalText([]byte(file)) != nil || files[name].Size == 0 || isTry && !version.IsNote(name) {
+		return api.Signal{}, unknown
 	}
 	m, err := k.readFound(ctx, files[name])
 	if err != nil {
 		return api.Signal{}, err
 	}
 	if m.Open {
-		var unsearched []int
-		if m, unsearched, err = k.gatherBatches(ctx, m, true); len(unsearched) > 0 {
+		tries, unsearched, err := k.gatherBatches(ctx, name, m, true)
+		asked := slices.IndexFunc(tries, func(try *source) bool { return try.id == r.ID })
+		if len(unsearched) > 0 {
 			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
 		} else if err != nil {
 			return api.Signal{}, err
-		} else if m.allLeftOut() {
+		} else if asked < 0 {
+			return api.Signal{}, unknown
+		} else if m = tries[asked]; m.allLeftOut() {
 			return api.Signal{}, errs.Invalid.Errorf("too many batches of %s are missing before its first to be stored as gaps: ingest it again from its source", r.ID)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -16,39 +17,67 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// fullestOf returns an ingest that never closed, and the one of its full notes to bring it back by. That is the one whose
-// pages reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
-func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (name segment.Name, best *source, unsearched []int, _ error) {
+// fullestOf returns the tries at an ingest that never closed, by the one of its full notes whose pages
+// reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
+func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (best []*source, unsearched []int, _ error) {
+	for _, note := range furthestFirst(notes) {
+		tries, silent, err := k.gatherBatches(ctx, note, notes[note], false)
+		switch unsearched = union(unsearched, silent); {
+		case errors.Is(err, errs.NotFound), err == nil && best != nil && tries[0].allLeftOut():
+		case err != nil || k.missingRows(ctx, tries[0]) == 0:
+			return tries, unsearched, err
+		case best == nil:
+			best = tries
+		}
+	}
+	return best, unsearched, nil
+}
+
+// furthestFirst returns one of some full notes for each sample at which their pages end.
+func furthestFirst(notes map[segment.Name]*source) []segment.Name {
 	names := slices.SortedFunc(maps.Keys(notes), func(a, b segment.Name) int {
 		return cmp.Or(cmp.Compare(notes[b].pagedTo(), notes[a].pagedTo()), cmp.Compare(b.Serial, a.Serial))
 	})
-	for _, note := range slices.CompactFunc(names, func(a, b segment.Name) bool { return notes[a].pagedTo() == notes[b].pagedTo() }) {
-		src, silent, err := k.gatherBatches(ctx, notes[note], false)
-		switch unsearched = union(unsearched, silent); {
-		case errors.Is(err, errs.NotFound), err == nil && best != nil && src.allLeftOut():
-		case err != nil || k.missingRows(ctx, src) == 0:
-			return note, src, unsearched, err
-		case best == nil:
-			name, best = note, src
-		}
-	}
-	return name, best, unsearched, nil
+	return slices.CompactFunc(names, func(a, b segment.Name) bool { return notes[a].pagedTo() == notes[b].pagedTo() })
 }
 
-// gatherBatches returns the source that is an ingest which never closed, given one of its full notes.
-// It has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing. It also returns the nodes that may have more.
-func (k *Keeper) gatherBatches(ctx context.Context, opening *source, summed bool) (*source, []int, error) {
+// gatherBatches returns the tries at an ingest which never closed, given one of its full notes. There is one, unless some batch was sent again with other samples.
+// Each has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing. It also returns the nodes that may have more.
+func (k *Keeper) gatherBatches(ctx context.Context, note segment.Name, opening *source, summed bool) (tries []*source, unsearched []int, _ error) {
 	files, unsearched, err := k.lostEverywhere(ctx, &opening.Ingest.Writer)
 	if err != nil {
 		return nil, nil, err
 	}
-	src, err := k.joinBatches(ctx, opening, files, summed)
-	return src, unsearched, err
+	batches, err := k.batchesAfter(ctx, opening, files, summed)
+	if err != nil {
+		return nil, unsearched, err
+	}
+	count := 1
+	for _, rivals := range batches {
+		count = max(count, len(rivals))
+	}
+	for try := range count {
+		var tail []version.Batch
+		for _, index := range slices.Sorted(maps.Keys(batches)) {
+			if rivals := batches[index]; len(rivals) > 0 {
+				tail = append(tail, version.Batch{Index: index, Pieces: rivals[min(try, len(rivals)-1)]})
+			}
+		}
+		src, err := joinBatches(opening, tail)
+		if err != nil {
+			return nil, unsearched, err
+		}
+		if src.id = note.String(); count > 1 {
+			src.id += tryMark + strconv.Itoa(try+1)
+		}
+		tries = append(tries, src)
+	}
+	return tries, unsearched, nil
 }
 
-func (k *Keeper) joinBatches(ctx context.Context, opening *source, files map[segment.Name]replica.Piece, summed bool) (*source, error) {
+// batchesAfter returns, by index, the batches among some files that lie beyond a full note's pages, as distinctTries leaves them.
+func (k *Keeper) batchesAfter(ctx context.Context, opening *source, files map[segment.Name]replica.Piece, summed bool) (map[int64][][]replica.Piece, error) {
 	in, paged := opening.Ingest, opening.pagedTo()
-	folded := (paged - in.Base + in.BatchSamples - 1) / in.BatchSamples
 	tries := map[int64][][]replica.Piece{} // by index; a batch that was sent again may have been written again
 	for name, file := range files {
 		pieces, err := k.batchesIn(ctx, &opening.Record, name, file)
@@ -67,15 +96,20 @@ func (k *Keeper) joinBatches(ctx context.Context, opening *source, files map[seg
 			}
 		}
 	}
-	v := &version.Version{Record: opening.Record, Groups: opening.groups, Held: &version.Holding{Tree: opening.page.Children}}
-	for _, index := range slices.Sorted(maps.Keys(tries)) {
-		pieces, err := k.agreedBatch(ctx, opening, tries[index], summed)
-		if err != nil {
+	for index, all := range tries {
+		var err error
+		if tries[index], err = k.distinctTries(ctx, opening, all, summed); err != nil {
 			return nil, err
-		} else if pieces != nil {
-			v.Tail = append(v.Tail, version.Batch{Index: index, Pieces: pieces})
 		}
 	}
+	return tries, nil
+}
+
+// joinBatches returns the source that has a full note's pages, and then some batches.
+func joinBatches(opening *source, tail []version.Batch) (*source, error) {
+	in := opening.Ingest
+	folded := (opening.pagedTo() - in.Base + in.BatchSamples - 1) / in.BatchSamples
+	v := &version.Version{Record: opening.Record, Groups: opening.groups, Held: &version.Holding{Tree: opening.page.Children}, Tail: tail}
 	// As for a close, far more gaps than batches mean that the last have wrong numbers.
 	var leftOut []replica.Piece
 	for n := len(v.Tail); n > 0 && v.Tail[n-1].Index+1-folded-int64(n) > int64(version.MostHoles(n)); n-- {
@@ -205,27 +239,6 @@ func (k *Keeper) batchesIn(ctx context.Context, r *version.Record, name segment.
 		return nil, err
 	}
 	return note.Pieces, nil
-}
-
-// agreedBatch picks one of the tries at a batch. If they differ, nothing shows which was acknowledged, and it returns nil.
-func (k *Keeper) agreedBatch(ctx context.Context, src *source, tries [][]replica.Piece, summed bool) (agreed []replica.Piece, _ error) {
-	if len(tries) == 1 && !summed {
-		return tries[0], nil
-	}
-	var agreedSum uint64
-	for _, pieces := range tries {
-		sum, err := k.sumUp(ctx, src, pieces)
-		switch {
-		case errors.Is(err, replica.ErrEveryCopyBad):
-		case err != nil:
-			return nil, err
-		case agreed != nil && sum != agreedSum:
-			return nil, nil
-		default:
-			agreed, agreedSum = pieces, sum
-		}
-	}
-	return agreed, nil
 }
 
 // sumUp gives a batch's pieces any sums that they lack, and returns the total. The error is replica.ErrEveryCopyBad if one is gone.

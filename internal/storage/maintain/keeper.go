@@ -125,6 +125,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
 	mux.Handle("POST "+lostLinksPath, rpc.JSON(k.lostLinksHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
+	mux.Handle("POST "+datesPath, rpc.JSON(k.datesHere))
 	mux.Handle("POST "+hopePath, rpc.JSON(k.hopeHere))
 	mux.Handle("POST "+takeLostPath, rpc.JSON(k.takeLost))
 	mux.Handle("POST "+lostStatePath, rpc.JSON(k.lostStateHere))

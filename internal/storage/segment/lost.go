@@ -7,7 +7,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -79,6 +81,17 @@ func (s *Segment) isLost(name Name) (bool, error) {
 	})
 }
 
+// LostWritten returns when a file in lost+found was last written. Only the newest directory of a segment in a file system can tell.
+func (s *Segment) LostWritten(name Name) (time.Time, error) {
+	return until(s.whileAwake(), func() (time.Time, error) {
+		info, err := os.Stat(s.disk.Path(lostDir + name.String()))
+		if err != nil {
+			return time.Time{}, err
+		}
+		return info.ModTime(), nil
+	})
+}
+
 // Losses counts the files that this process has put in lost+found.
 func (s *Segment) Losses() int64 { return s.losses.Load() }
 
@@ -87,7 +100,12 @@ func (s *Segment) SetAside(name Name) error {
 	if err := s.unlessHung(func() error { return s.moveToLost(name.String(), name) }); err != nil {
 		return err
 	}
-	s.forget(name)
+	if s.IsRotten(name) && s.IsLost(name) { // it still is, and must now be replaced as a file in lost+found
+		s.unlist(name)
+		s.damaged(name)
+	} else {
+		s.forget(name)
+	}
 	s.settle()
 	return nil
 }

@@ -226,3 +226,79 @@ func TestBatchesThatAreTooFarToComeBackAreListedUnlessTheCatalogHasThem(t *testi
 		})
 	}
 }
+
+func TestEachTryAtABatchComesBackAfterTwoRestores(t *testing.T) {
+	t.Parallel()
+	resume := func(c *cluster) api.Ingest {
+		in, err := c.stores[0].BeginIngest(c.ctx, ann, small(1).request("x", api.Distribution{}))
+		c.must(err)
+		return in
+	}
+	for name, endFirst := range map[string]func(c *cluster, in api.Ingest){
+		"the first is left open": func(*cluster, api.Ingest) {},
+		"the first is closed": func(c *cluster, in api.Ingest) {
+			c.must(second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true})))
+		},
+		"a note has the first in pages": func(c *cluster, in api.Ingest) {
+			for index := int64(1); index < small(1).batches(in); index++ {
+				c.must(small(1).put(c.ctx, c.stores[0], in, index))
+			}
+			resume(c)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			in := resume(c)
+			backup := c.backup()
+			c.must(small(1).put(c.ctx, c.stores[0], in, 0))
+			endFirst(c, in)
+			c.acceptLoss(backup)
+			c.must(small(2).put(c.ctx, c.stores[0], resume(c), 0))
+			c.run(c.restoreAs(6, backup)...).found()
+
+			found, err := c.stores[0].Found(c.ctx)
+			c.must(err)
+			var back []uint64
+			for i, v := range found.Versions {
+				name := fmt.Sprint("back", i)
+				c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: v.ID, Into: name})))
+				for _, seed := range []uint64{1, 2} {
+					if snap := c.peek(name); matches(c.ctx, snap, small(seed), snap.Range(0, in.BatchSamples)) == nil {
+						back = append(back, seed)
+					}
+				}
+			}
+			if !slices.Contains(back, 1) || !slices.Contains(back, 2) {
+				t.Errorf("the %d versions that are listed have tries %v", len(found.Versions), back)
+			}
+		})
+	}
+}
+
+func TestACopyOfAnotherTryAtAnIngestIsNotTakenForARepeat(t *testing.T) {
+	t.Parallel()
+	c, request := newCluster(t, 3), small(1).request("x", api.Distribution{})
+	c.must(second(c.stores[0].BeginIngest(c.ctx, ann, request)))
+	backup := c.backup()
+	send := func(src *source) {
+		in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+		c.must(err)
+		c.must(src.put(c.ctx, c.stores[0], in, 0))
+		c.must(src.put(c.ctx, c.stores[0], in, 2)) // so that a copy has a gap
+	}
+	send(small(1))
+	c.acceptLoss(backup)
+	send(small(2))
+	bringBack := func(into string) error {
+		return second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: c.found()["x"].ID, Into: into}))
+	}
+	undrop := func(into string) error { return second(c.stores[0].CopyFromTrash(c.ctx, ann, "x", into)) }
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	for range 2 {
+		c.must(bringBack("first"))
+		c.must(undrop("second"))
+	}
+	c.refused(errs.Exists, bringBack("second"))
+	c.refused(errs.Exists, undrop("first"))
+}

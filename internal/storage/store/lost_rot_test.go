@@ -268,3 +268,25 @@ func (c *cluster) staysUndrained(node int) {
 		}
 	}
 }
+
+func TestRotThatWasKnownBeforeARestoreIsKnownInLostAndFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	backup := c.backup()
+	c.paired("x", small(1))
+	piece := c.pieces("x")[0]
+	for node := range c.stores { // so that neither copy is mended
+		c.halt(node)
+	}
+	for _, file := range piece.Copies {
+		c.disks[file.Segment].Edit(file.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
+	}
+	if c.stores[0].Files.FetchRows(c.ctx, segment.Job, piece, piece, make([]byte, piece.Size)) == nil {
+		t.Fatal("the piece can still be read")
+	}
+	c.acceptLoss(backup)
+	if lacks := c.found()["x"].MissingRows; lacks != int64(piece.Box.Streams) {
+		t.Fatalf("the list says that it lacks %d rows", lacks)
+	}
+	c.awaitRuined(piece.Copies...)
+}

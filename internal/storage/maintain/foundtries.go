@@ -1,0 +1,90 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// An ingest that is resumed between two restores with loss may have had a batch acknowledged twice, with different samples.
+// It is then listed once for each try. Try n has the nth form of each batch, or its last if it has fewer.
+// Only the files' dates show the order. They decide which batches go together, but never whether one is listed.
+
+// tryMark parts the name of a note from the number of a try, in an ID.
+const tryMark = ".try"
+
+const datesPath = "/node/maintain/dates"
+
+// triesAt returns all that is to be listed of an ingest that never closed, given its full notes. It also returns the nodes that may have more.
+func (k *Keeper) triesAt(ctx context.Context, notes map[segment.Name]*source) ([]*source, []int, error) {
+	fullest, unsearched, err := k.fullestOf(ctx, notes)
+	if err != nil || fullest == nil {
+		return nil, unsearched, err
+	}
+	// A note's pages have only one try's batches, so any others show only from the earliest.
+	names := furthestFirst(notes)
+	first := names[len(names)-1]
+	if notes[first].pagedTo() == fullest[0].pagedTo() {
+		return fullest, unsearched, nil
+	}
+	tries, silent, err := k.gatherBatches(ctx, first, notes[first], false)
+	if unsearched = union(unsearched, silent); errors.Is(err, errs.NotFound) || err == nil && len(tries) == 1 {
+		return fullest, unsearched, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return append(tries, fullest...), unsearched, nil // the pages may list batches whose own notes are gone
+}
+
+// distinctTries returns one of the tries at a batch for each set of samples that they have, oldest first.
+func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]replica.Piece, summed bool) ([][]replica.Piece, error) {
+	if len(tries) == 1 && !summed {
+		return tries, nil
+	}
+	bySum, sumOf := map[uint64][]replica.Piece{}, map[segment.Name]uint64{}
+	for _, pieces := range tries {
+		sum, err := k.sumUp(ctx, src, pieces)
+		if errors.Is(err, replica.ErrEveryCopyBad) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		bySum[sum], sumOf[pieces[0].Copies[0].File] = pieces, sum
+	}
+	if len(bySum) < 2 {
+		return slices.Collect(maps.Values(bySum)), nil
+	}
+	written := map[uint64]int64{}
+	replies, _ := askAll[map[segment.Name]int64](ctx, k, datesPath, slices.Collect(maps.Keys(sumOf)))
+	date := func(sum uint64) int64 { return cmp.Or(written[sum], math.MaxInt64) }
+	for _, dates := range replies {
+		for name, at := range dates {
+			written[sumOf[name]] = min(date(sumOf[name]), at) // a copy that was made again is newer
+		}
+	}
+	var distinct [][]replica.Piece
+	for _, sum := range slices.SortedFunc(maps.Keys(bySum), func(a, b uint64) int { return cmp.Or(cmp.Compare(date(a), date(b)), cmp.Compare(a, b)) }) {
+		distinct = append(distinct, bySum[sum])
+	}
+	return distinct, ctx.Err()
+}
+
+// datesHere returns when this node's copies of some files in lost+found were written, in Unix nanoseconds.
+func (k *Keeper) datesHere(_ context.Context, names []segment.Name) (map[segment.Name]int64, error) {
+	dates := map[segment.Name]int64{}
+	for _, seg := range k.files.Local() {
+		for _, name := range names {
+			if at, err := seg.LostWritten(name); err == nil {
+				dates[name] = min(at.UnixNano(), cmp.Or(dates[name], math.MaxInt64))
+			}
+		}
+	}
+	return dates, nil
+}
