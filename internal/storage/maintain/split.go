@@ -151,18 +151,18 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 		} else if err != nil {
 			return false, err
 		}
-		lacks, err := s.lacking(ctx, v, s.filesOf(ctx, v))
-		switch {
+		var lacks shortfall
+		switch err := s.addLacking(ctx, &lacks, v, s.filesOf(ctx, v)); {
 		case err != nil:
 			return false, err
-		case lacks == 0:
+		case lacks.bytes == 0:
 			continue
 		case v.Open:
 			return false, errOpen
 		}
 		if need, err := s.roomToMove(ctx, v); err != nil {
 			return false, err
-		} else if need+need/8 > s.spareRoom(ctx) {
+		} else if need.bytes+need.bytes/8 > s.spareRoom(ctx, need) {
 			return false, errs.Unavailable.Errorf("all the disks together have too little room for %s", ref)
 		}
 		rows := rowMover{Keeper: s.Keeper, class: segment.Background, place: inPlace(v.OnSegments), moved: new(atomic.Int64), sameMirrors: true, keepsOldNames: true}
@@ -171,51 +171,70 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 	return false, nil
 }
 
+// shortfall is the copies that some files lack.
+type shortfall struct {
+	bytes int64
+	// beside is the nodes that have those files' other copies. If a file needs both anew, that may come to be any node.
+	beside  []int
+	anyNode bool
+}
+
 // roomToMove returns the room that a version's new copies would take. Rows count as the first version that has them lists them,
 // since the later ones will share its files: a split that was interrupted has made some of those already.
-func (s *splitter) roomToMove(ctx context.Context, last *version.Version) (bytes int64, _ error) {
+func (s *splitter) roomToMove(ctx context.Context, last *version.Version) (need shortfall, _ error) {
 	chain, err := s.chainOf(ctx, last)
 	if err != nil {
-		return 0, err
+		return need, err
 	}
 	var from int64
 	for _, v := range chain {
-		lacks, err := s.lacking(ctx, v, piecesFrom(v, s.versions.Opener(ctx, segment.Background, v.Groups), from))
-		if err != nil {
-			return 0, err
+		if err := s.addLacking(ctx, &need, v, piecesFrom(v, s.versions.Opener(ctx, segment.Background, v.Groups), from)); err != nil {
+			return need, err
 		}
-		bytes, from = bytes+lacks, v.Samples
+		from = v.Samples
 	}
-	return bytes, nil
+	return need, nil
 }
 
-// lacking returns the size of the copies that some of a version's files lack. It fails if a copy may yet return to stay, or none can be read.
-func (s *splitter) lacking(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) (bytes int64, _ error) {
-	err := s.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
+// addLacking adds up the copies that some of a version's files lack. It fails if a copy may yet return to stay, or none can be read.
+func (s *splitter) addLacking(ctx context.Context, sum *shortfall, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
+	return s.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.pieces {
 			for role, found := range chunk.found[i] {
 				awaited := found == replica.Away && !s.files.Roster().Is(p.Copies[role].Node, member.Draining)
 				if awaited || replica.ReadableCopies(chunk.found[i]) == 0 {
 					return errs.Unavailable.Errorf("some copies of %s are out of reach", v.Ref())
 				}
-				if found != replica.Sound {
-					bytes += segment.ImageSize(p.Size) + blockSize
+				if found == replica.Sound {
+					continue
+				}
+				sum.bytes += segment.ImageSize(p.Size) + blockSize
+				if other := slices.Index(chunk.found[i], replica.Sound); other < 0 {
+					sum.anyNode = true
+				} else if node := p.Copies[other].Node; !slices.Contains(sum.beside, node) {
+					sum.beside = append(sum.beside, node)
 				}
 			}
 		}
 		return nil
 	})
-	return bytes, err
 }
 
-// spareRoom returns the room on the active nodes, less that of the roomiest: it may be the one that has the other copies.
-func (s *splitter) spareRoom(ctx context.Context) int64 {
+// spareRoom returns the room on the active nodes, less that of the roomiest one that may have the other copies.
+func (s *splitter) spareRoom(ctx context.Context, need shortfall) int64 {
 	rooms, _ := askAll[int64](ctx, s.Keeper, roomPath, struct{}{})
-	var all, most int64
+	var all, most, nodes int64
 	for node, room := range rooms {
-		if s.files.Roster().Is(node, member.Active) {
-			all, most = all+room, max(most, room)
+		if room <= 0 || !s.files.Roster().Is(node, member.Active) {
+			continue
 		}
+		all, nodes = all+room, nodes+1
+		if need.anyNode || slices.Contains(need.beside, node) {
+			most = max(most, room)
+		}
+	}
+	if nodes < replica.Copies { // the manifest's new pages could not be stored
+		return 0
 	}
 	return all - most
 }

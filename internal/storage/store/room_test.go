@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -336,6 +337,150 @@ func TestASplitThatIsInterruptedResumes(t *testing.T) {
 			c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy(), errIf(!dropped.Load())) })
 			c.must(errors.Join(c.reads("x@1", c.src), c.reads("x@3", whole)))
 		})
+	}
+}
+
+// Node 0 has the other copies and little room. The rest is on the two disks of node 2.
+func TestASplitCountsTheRoomOfTheRoomiestNode(t *testing.T) {
+	t.Parallel()
+	c, src := newPlanted(t)
+	c.setRoom(map[int]int64{0: src.meta.Samples * 12 / 10, 4: src.meta.Samples * 8 / 10, 5: src.meta.Samples * 8 / 10})
+	c.retire(1)
+	c.run(0, 2, 3, 4, 5).eventually(func() error { return second(c.safe(1)) })
+	c.must(c.reads("x", src))
+}
+
+// It would fill that node's disks, and then fail to store the manifest.
+func TestNoSplitBeginsWhileOnlyOneNodeHasRoom(t *testing.T) {
+	t.Parallel()
+	c, src := newPlanted(t)
+	c.setRoom(map[int]int64{4: src.meta.Samples * 8 / 10, 5: src.meta.Samples * 8 / 10})
+	c.retire(1)
+	c.run(0, 2, 3, 4, 5)
+	for end := time.Now().Add(150 * testPace); time.Now().Before(end); time.Sleep(testPace / 4) {
+		if bytes := c.status(4).Bytes + c.status(5).Bytes; bytes >= smallBatch {
+			t.Fatalf("node 2 has been given %d bytes", bytes)
+		}
+	}
+}
+
+// The other nodes have room for 2.8 copies.
+func TestAGroupThatFitsNowhereLeavesBothItsHomes(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, ingestX)
+	c.drain(0)
+	c.drain(1)
+	c.run()
+	stays := second(c.safe(0, 1))
+	for end := time.Now().Add(150 * testPace); stays != nil && time.Now().Before(end); time.Sleep(testPace) {
+		stays = second(c.safe(0, 1))
+	}
+	knownbug.Expect(t, "a group that fits on no disk can keep one copy", stays)
+}
+
+// planted is a cluster with x in one group on segments 0 and 2, and any room on each disk.
+type planted struct {
+	*cluster
+	room *atomic.Pointer[map[int]int64]
+}
+
+func newPlanted(t *testing.T) (planted, *source) {
+	c, src := planted{newCluster(t, 6), new(atomic.Pointer[map[int]int64])}, newSource(1, signal.Int8, 1, 16*smallBatch)
+	c.room.Store(&map[int]int64{})
+	c.open = func(id int) segment.Disk {
+		return cramped{Disk: c.disks[id], holds: func() int64 { return cmp.Or((*c.room.Load())[id], -1) }}
+	}
+	c.useLeaf(0)
+	c.setRoom(map[int]int64{0: 40 << 20, 2: 40 << 20})
+	ingestX(c.cluster, src)
+	c.chores()
+	return c, src
+}
+
+// setRoom makes all but some segments full, and returns once every node has heard.
+func (c planted) setRoom(room map[int]int64) {
+	c.room.Store(&room)
+	c.eventually(func() error {
+		c.watchDisks()
+		for _, s := range c.running() {
+			for id := range c.disks {
+				if s.Files.Roster().Full[id] != (room[id] == 0) {
+					return fmt.Errorf("not all have heard of the room on segment %d", id)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// strand leaves x's files on each of some segments, and its group with one home and nowhere to go. Node 1 never does its part, so no move ends.
+func (c planted) strand(ids ...int) {
+	g := placement.GroupOf(c.pieces("x")[0])
+	send := func(id int) {
+		groups, err := c.stores[0].Groups(c.ctx)
+		c.must(err)
+		place := groups.Of(g)
+		goal := place.Homes
+		goal[min(id/perNode, 1)] = replica.Site{Segment: id, Node: id / perNode}
+		place.Next = &goal
+		c.must(c.stores[0].SetPlace(c.ctx, g, place))
+	}
+	for _, id := range ids {
+		c.setRoom(map[int]int64{id: 40 << 20})
+		send(id)
+		c.eventually(func() error {
+			_ = c.stores[0].Repair(c.ctx) // the move can't end
+			return errIf(c.status(id).Bytes < 16*smallBatch)
+		})
+	}
+	c.setRoom(nil)
+	send(10)
+	c.retire(1)
+}
+
+func TestASurplusCopyGoesOnlyOnTheWordOfAHomeAndAnotherNode(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		others    []int // that have stray copies, as segment 4 has
+		homeLacks bool
+		wantGone  bool
+	}{
+		"a home and another node": {others: []int{6}, wantGone: true},
+		"two disks of one node":   {others: []int{1}},
+		"no home":                 {others: []int{6, 8}, homeLacks: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, _ := newPlanted(t)
+			pieces := c.pieces("x")
+			c.strand(append(test.others, 4)...)
+			if test.homeLacks {
+				for _, p := range pieces {
+					c.remove(p.Copies[0])
+				}
+			}
+			had := c.status(4).Bytes
+			_ = c.stores[2].Repair(c.ctx) // the move can't end
+			if has := c.status(4).Bytes; (has < had) != test.wantGone {
+				t.Errorf("segment 4 had %d bytes, and has %d", had, has)
+			}
+		})
+	}
+}
+
+func TestTwoStraysDoNotCountOnEachOther(t *testing.T) {
+	t.Parallel()
+	c, _ := newPlanted(t)
+	c.strand(4, 6)
+	had := c.status(6).Bytes
+	var once sync.Once
+	c.refuse(3, "/node/maintain/vouch", func() bool { // so node 2 is deleting its own
+		once.Do(func() { _ = c.stores[3].Repair(c.ctx) }) // the move can't end
+		return false
+	})
+	_ = c.stores[2].Repair(c.ctx) // as above
+	if first, other := c.status(4).Bytes, c.status(6).Bytes; first >= smallBatch || other != had {
+		t.Errorf("each stray had %d bytes. The first to delete has %d, and the other %d", had, first, other)
 	}
 }
 
