@@ -184,16 +184,26 @@ func (in *Ingester) writePartsAs(ctx context.Context, class segment.Class, owner
 	return in.writeNamed(ctx, class, func(replica.Piece) segment.Name { return replica.NewName(owner) }, parts, rows)
 }
 
+// writeNamed writes all of some new pieces, or withdraws them. One that fails does not stop the others,
+// since a write that is broken off can't tell which copies it has made.
 func (in *Ingester) writeNamed(ctx context.Context, class segment.Class, name func(replica.Piece) segment.Name, parts []placement.Placed, rows func(replica.Piece) []byte) ([]replica.Piece, error) {
 	pieces := make([]replica.Piece, len(parts))
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	for i, part := range parts {
 		group.Go(func() (err error) {
 			pieces[i], err = in.versions.Files.Write(ctx, class, name(part.Piece), part.Piece, rows(part.Piece), part.Target)
 			return err
 		})
 	}
-	return pieces, group.Wait()
+	if err := group.Wait(); err != nil {
+		var made []replica.Copy
+		for _, p := range pieces {
+			made = append(made, p.Copies...)
+		}
+		in.versions.Files.Withdraw(ctx, made)
+		return nil, err
+	}
+	return pieces, nil
 }
 
 // piecesAt returns the pieces of a version that start at a sample, as its manifest lists them.

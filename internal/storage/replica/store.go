@@ -7,7 +7,7 @@
 // The files, by what they do:
 //
 //	what is where  piece, roster, disks
-//	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where)
+//	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure)
 //	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
@@ -141,6 +141,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
 	mux.Handle("POST "+emptyCachePath, rpc.JSON(s.emptyCacheHere))
 	mux.Handle("POST "+linkPath, rpc.JSON(s.linkHere))
+	mux.Handle("POST "+withdrawPath, rpc.JSON(s.withdrawHere))
 }
 
 // Local returns this node's segments by number. The map must not be changed.

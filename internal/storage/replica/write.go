@@ -94,7 +94,8 @@ type attempt struct {
 
 // Write returns p with its sum and two durable copies on different nodes. An
 // attempt that fails or stalls is joined by one on another segment, and the
-// first two nodes to finish win. data is not used after it returns.
+// first two nodes to finish win. If too few do, it withdraws the copies that it
+// made. name must be new. data is not used after it returns.
 func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Name, p Piece, data []byte, to Target) (Piece, error) {
 	return s.write(ctx, class, name, p, ready(data), to, func() uint64 { return p.SumOf(data) })
 }
@@ -149,18 +150,26 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	}
 	var stall <-chan time.Time // both are set once all the data has come
 	var deadline time.Time
+	var made []Copy // by this write, and so none that is kept
 	for complete := data.complete; ; {
 		if p.Copies = finished(attempts); len(p.Copies) >= wanted && complete == nil {
 			return p, nil
 		}
 		if len(p.Copies) < wanted && (complete == nil && monotonic.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
-			return Piece{}, s.cannotWrite(to, attempts)
+			err := s.cannotWrite(to, attempts)
+			if !to.essential { // a note is small, and even one copy of it helps lost+found
+				s.Withdraw(ctx, made)
+			}
+			return Piece{}, err
 		}
 		select {
 		case <-complete:
 			p.Sum, complete = sum(), nil
 			stall, deadline = time.After(timeout), monotonic.Now().Add(2*timeout+hung)
 		case o := <-outcomes:
+			if o.failure == nil {
+				made = append(made, o.Copy)
+			}
 			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
 				s.writes.shun(o.Segment)
 			} else if s.stopsWithAnother(o.attempt, attempts) {

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+func TestRetriesOfARefusedBatchTakeNoRoom(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2), newSource(1, signal.ComplexInt8, 4, 1<<17)
+	request := src.request("x", api.Distribution{Key: api.ByStream})
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+	c.must(err)
+	c.must(src.put(c.ctx, c.stores[0], in, 0))
+	saved := len(c.onDisk())
+
+	var created atomic.Int32 // node 1 has room for one more of a batch's four pieces
+	for _, disk := range c.disks[perNode:] {
+		disk.Intercept(func(op string) error {
+			if op == "create" && created.Add(1) > 1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	for range 3 {
+		c.refused(errs.Overloaded, src.put(c.ctx, c.stores[0], in, 1))
+		if held := len(c.onDisk()); held != saved {
+			t.Fatalf("the disks hold %d files, and the saved batch has %d", held, saved)
+		}
+	}
+
+	for _, disk := range c.disks[perNode:] {
+		disk.Intercept(failing(nil))
+	}
+	c.run().eventually(func() error { return src.put(c.ctx, c.stores[0], in, 1) })
+	c.send(src, request)
+	c.must(c.reads("x", src))
+}

@@ -1,0 +1,24 @@
+# Retries of a batch filled the last disks with lone copies
+
+Found by a model tester that had written none of the code. Release 73ec1df has it too.
+
+**How it showed.** Two nodes had room, and one restarted. In 8 s an ingest of 16 MiB left 296 MiB on the other, and was refused as "disks are full".
+So was its resume, and every other ingest. With one roomy node it took no fault at all.
+
+**Cause.** A write that got only one copy returned its error and left that copy. Each retry has a new name, and unlisted files are collected only once
+their owner is not live, which an open ingest is. Jobs, loads and pages use the same write. A batch of several pieces also left those that had succeeded.
+
+**Fix.** The write that fails removes the copies that it made itself (`Store.Withdraw`), and a batch that fails removes its other pieces. Their names
+have been given to nobody, so no commit, page or note can list them. One piece's failure no longer cancels the rest, which could not have said what they had made.
+
+**What stays until the owner ends.** Copies of a write that was cancelled, or whose reply was lost, or whose node can't be called within 10 s. Notes and the
+other small files that may use a full disk's reserve. The files of a batch whose note or commit has failed, since a commit's reply may have been lost.
+Lone copies that an earlier release left go when their ingest is closed or dropped.
+
+**Not built.** Writing no first copy when no second site can be chosen. A node that is down is still chosen as a last resort, so it would not have covered the restart.
+
+**Cost.** None for a write that succeeds. One that fails makes a call for each copy, and a batch that fails waits for all its pieces.
+There is a new call between nodes, which an older node refuses: it keeps the copy, as before.
+
+**Tests.** `TestAWriteThatFailsLeavesNoCopyButThoseItKept` and `TestRetriesOfARefusedBatchTakeNoRoom`. In the tester's case the ingest now waits out the restart,
+and the node holds 20 MiB.
