@@ -225,10 +225,12 @@ func TestANodeThatMissedARestoreAcceptsOneThatItPutBack(t *testing.T) {
 	c.await("node 1 to accept node 2", func() bool { return greet() == nil })
 
 	c.awaitWhole()
-	check(errors.Join(c.view.Drain(ctx, 2), c.view.Remove(ctx, 2)))
+	check(c.view.Drain(ctx, 2))
 	patient, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	removal := make(chan error, 1)
+	go func() { removal <- c.view.Remove(patient, 2) }() // it may be cut off before it sees its own removal, and a real node then ends
 	if err := c.AwaitRefusal(patient); !errors.Is(err, errs.Denied) {
-		t.Errorf("once it has been removed again, node 2 hears %v", err)
+		t.Errorf("once it has been removed again (%v), node 2 hears %v", <-removal, err)
 	}
 }
