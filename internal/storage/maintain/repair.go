@@ -266,7 +266,10 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	case place.Homes.Has(k.site(sh.segment)):
 		return k.compare(ctx, sh, place.Homes, digest)
 	}
-	return k.handOver(ctx, sh)
+	if err = k.handOver(ctx, sh); errors.Is(err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
+		return cmp.Or(k.dropSurplus(ctx, sh), err)
+	}
+	return err
 }
 
 // errHomesHaveAll is in the chain of the error of a share that can't move, but is not in doubt.

@@ -413,29 +413,64 @@ func (c planted) setRoom(room map[int]int64) {
 	})
 }
 
-// strand leaves x's files on each of some segments, and its group with one home and nowhere to go. Node 1 never does its part, so no move ends.
-func (c planted) strand(ids ...int) {
+// replan changes the place of x's group.
+func (c planted) replan(change func(*placement.Place)) {
 	g := placement.GroupOf(c.pieces("x")[0])
-	send := func(id int) {
-		groups, err := c.stores[0].Groups(c.ctx)
-		c.must(err)
-		place := groups.Of(g)
+	groups, err := c.stores[0].Groups(c.ctx)
+	c.must(err)
+	place := groups.Of(g)
+	change(&place)
+	c.must(c.stores[0].SetPlace(c.ctx, g, place))
+}
+
+// send begins to move one of x's copies to a segment.
+func (c planted) send(id int) {
+	c.replan(func(place *placement.Place) {
 		goal := place.Homes
 		goal[min(id/perNode, 1)] = replica.Site{Segment: id, Node: id / perNode}
 		place.Next = &goal
-		c.must(c.stores[0].SetPlace(c.ctx, g, place))
-	}
+	})
+}
+
+// scatter leaves x's files on each of some segments, and all disks full. Node 1 never does its part, so no move ends.
+func (c planted) scatter(ids ...int) {
 	for _, id := range ids {
 		c.setRoom(map[int]int64{id: 40 << 20})
-		send(id)
+		c.send(id)
 		c.eventually(func() error {
 			_ = c.stores[0].Repair(c.ctx) // the move can't end
 			return errIf(c.status(id).Bytes < 16*smallBatch)
 		})
 	}
 	c.setRoom(nil)
-	send(10)
+}
+
+// strand also leaves the group with one home and nowhere to go.
+func (c planted) strand(ids ...int) {
+	c.scatter(ids...)
+	c.send(10)
 	c.retire(1)
+}
+
+// An earlier release could make a home of a full disk that had half of a group. No move can begin until a stray gives up its room.
+func TestStraysMakeRoomForAGroupToLeaveAFullHome(t *testing.T) {
+	t.Parallel()
+	c, src := newPlanted(t)
+	c.scatter(4, 6)
+	c.replan(func(place *placement.Place) { place.Next = nil })
+	for _, p := range c.pieces("x")[8:] {
+		c.remove(p.Copies[1])
+	}
+	c.boot(1)
+	c.eventually(func() error { return errIf(c.status(perNode).Indexing) })
+	c.setRoom(nil)
+	had := c.status(4).Bytes
+	_ = c.stores[2].Repair(c.ctx) // the full home refuses the files
+	_ = c.stores[3].Repair(c.ctx)
+	if first, last := c.status(4).Bytes, c.status(6).Bytes; first != 0 || last != had/2 {
+		t.Errorf("each stray had %d bytes. The first to delete has %d, and the last, which must keep half, has %d", had, first, last)
+	}
+	c.must(c.reads("x", src))
 }
 
 func TestASurplusCopyGoesOnlyOnTheWordOfAHomeAndAnotherNode(t *testing.T) {
