@@ -125,6 +125,25 @@ func (c *lockstep) step() error {
 	return second(c.safe(3))
 }
 
+// stepUpTo lets each move copy a file to a segment, and returns an error until all have so many there.
+// Counting steps would not do, since a manifest's page can take its recording's turn.
+func (c *lockstep) stepUpTo(id, files int) (short error) {
+	c.served.Clear()
+	c.watchDisks()
+	for _, name := range []string{"x2", "x3", "x6", "x7"} {
+		p := c.pieces(name)[0]
+		if has := c.stores[id/perNode].Files.Local()[id].Digest(placement.GroupOf(p).String()).Files; has < files {
+			short = fmt.Errorf("segment %d has %d files of %s", id, has, name)
+		} else {
+			c.served.Store(p.Copies[0].File.Owner, true)
+		}
+	}
+	for _, s := range c.running() {
+		_ = s.Repair(c.ctx) // a move that has not ended fails
+	}
+	return short
+}
+
 func TestMovesLeaveEachOtherTheRoomToEnd(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(*cluster, int){"rebuild": (*cluster).retire, "drain": (*cluster).drain} {
@@ -155,9 +174,7 @@ func newWedge(t *testing.T) *lockstep {
 		for _, name := range []string{"x2", "x3", "x6", "x7"} {
 			c.send(name, half.id)
 		}
-		for range half.files {
-			_ = c.step()
-		}
+		c.eventually(func() error { return c.stepUpTo(half.id, half.files) })
 	}
 	held := func(id int) float64 { return float64(c.status(id).Bytes) / groupBytes }
 	shrunk.Store(&map[int]float64{0: held(0), 4: held(4)}) // 2 and 3.5
