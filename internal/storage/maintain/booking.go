@@ -58,6 +58,8 @@ type roomRequest struct {
 	Size    bulk            `json:"size"`
 	// Book keeps the room, if there is enough.
 	Book bool `json:"book,omitempty"`
+	// Place is the revision of the group's place. It goes with Book.
+	Place int64 `json:"place,omitempty"`
 }
 
 type roomReply struct {
@@ -71,6 +73,7 @@ type bookings struct {
 }
 
 type booking struct {
+	place int64 // the revision of the group's place when it was made
 	role  int
 	size  bulk
 	lacks int64     // the room that it needed at the last look
@@ -83,7 +86,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role
 	if place.Homes.Has(site) {
 		return nil
 	}
-	request := roomRequest{Segment: site.Segment, Group: sh.group, Role: role, Book: true}
+	request := roomRequest{Segment: site.Segment, Group: sh.group, Role: role, Book: true, Place: place.Rev}
 	for _, distinct := range []bool{false, true} {
 		size := k.groupBulk(ctx, sh, place.Homes, role, distinct)
 		if distinct && size.Files == request.Size.Files { // it has no links
@@ -155,6 +158,11 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	if err != nil {
 		return reply, err
 	}
+	// A group that has been elsewhere may need more than it did, and the room may have gone meanwhile.
+	if old, ok := disk.moves[sh]; ok && old.place < r.Place {
+		others -= old.lacks
+		delete(disk.moves, sh)
+	}
 	own, lacks := disk.moves[sh], k.lacks(sh, r.Role, r.Size)
 	if lacks == 0 || own.size.Bytes >= r.Size.Bytes {
 		return roomReply{Granted: true}, nil
@@ -165,7 +173,7 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 		return reply, err
 	}
 	if reply.Granted = lacks+others <= room; reply.Granted && r.Book {
-		disk.moves[sh] = booking{r.Role, r.Size, lacks, monotonic.Now()}
+		disk.moves[sh] = booking{r.Place, r.Role, r.Size, lacks, monotonic.Now()}
 	}
 	return reply, nil
 }
