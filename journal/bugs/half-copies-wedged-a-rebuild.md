@@ -22,3 +22,14 @@ disks that are full of second copies alone have no room for the rebuild in any o
 
 **What went wrong on the way.** The first test passed on the old code, since its hook for making moves take turns looked for names that drafts don't have. And asking a disk for
 its room waited for one that hung, which `TestNoCallWaitsForADiskThatIsFoundHung` showed.
+
+## The fix let two groups go to and fro without end
+
+**Found by** `TestHalfCopiesOnTwoDisksHoldUpNoRebuild`, which failed about 1 run in 25. Load was blamed at first, but a trace of each step showed two other causes.
+
+**Cause.** A disk forgot a booking only when it was next asked for room. A group that was sent away and back before then was granted its old booking with no look at the room,
+though its half copy had been deleted meanwhile. So two groups filled one disk, were sent to the other, deleted their surplus, and filled that one. Their rows kept one copy.
+
+**Fix.** A booking has the revision of the group's place. A request with a later one is judged afresh. `TestAGroupThatIsSentBackBooksItsRoomAgain` shows it.
+
+The other cause was [the test's own set-up](the-wedge-test-sometimes-had-too-little-room.md). With the old set-up, 5 or more of 291 runs went to and fro before the fix, and none of 210 after it.
