@@ -161,6 +161,7 @@ func (s *Service) progressOutOfReach(ctx context.Context, r *record) bool {
 func (d *driver) tendSaved(ctx context.Context) {
 	const leastRest, restFactor = 5 * fenceEvery, 50 // so that looking takes little of a long job's time
 	var reviewAt time.Time
+	var lastTook time.Duration
 	var lookedIn string
 	var upTo replica.Copy
 	for sleep.For(ctx, fenceEvery) {
@@ -178,7 +179,8 @@ func (d *driver) tendSaved(ctx context.Context) {
 			err = d.mendSaved(ctx, r, upTo)
 		}
 		if all {
-			reviewAt = began.Add(max(leastRest, restFactor*time.Since(began)))
+			took := time.Since(began) // one look that had to mend, or was held up, says little of the next
+			reviewAt, lastTook = began.Add(max(leastRest, restFactor*min(took, lastTook))), took
 		}
 		if err == nil {
 			lookedIn, upTo = state, r.Checkpoint.Copies[0]

@@ -2,7 +2,9 @@ package service
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,6 +69,22 @@ func TestSavedProgressIsMendedThoughNoNodesStateChanges(t *testing.T) {
 	r, release, _ := c.holdLastSection(c.longRequest())
 	defer release()
 	for _, holder := range r.Checkpoint.Copies { // the first may be found by the driver's first look
+		c.loseSaved(r, holder.Node)
+		c.awaitSavedTwice(r)
+	}
+}
+
+func TestASlowMendDoesNotPutOffTheNextLookAtSavedProgress(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, smallMemory)
+	r, release, _ := c.holdLastSection(c.longRequest())
+	defer release()
+	stall := sync.OnceFunc(func() { sleep.For(t.Context(), 2*time.Second) })
+	c.on("/replica/recopy", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		stall()
+		next.ServeHTTP(w, r)
+	})
+	for _, holder := range r.Checkpoint.Copies {
 		c.loseSaved(r, holder.Node)
 		c.awaitSavedTwice(r)
 	}
