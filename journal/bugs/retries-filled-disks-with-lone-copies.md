@@ -22,3 +22,6 @@ There is a new call between nodes, which an older node refuses: it keeps the cop
 
 **Tests.** `TestAWriteThatFailsLeavesNoCopyButThoseItKept` and `TestRetriesOfARefusedBatchTakeNoRoom`. In the tester's case the ingest now waits out the restart,
 and the node holds 20 MiB.
+
+**What it missed.** Another tester closed an ingest whose holes did not fit. The zeros that had been written stayed, and filled every disk. A close that fails now withdraws the holes that it has just written,
+but not those of an earlier try, which a commit has named. See `TestARefusedCloseLeavesNoneOfItsZeros`.

@@ -196,14 +196,19 @@ func (in *Ingester) writeNamed(ctx context.Context, class segment.Class, name fu
 		})
 	}
 	if err := group.Wait(); err != nil {
-		var made []replica.Copy
-		for _, p := range pieces {
-			made = append(made, p.Copies...)
-		}
-		in.versions.Files.Withdraw(ctx, made)
+		in.withdraw(ctx, pieces)
 		return nil, err
 	}
 	return pieces, nil
+}
+
+// withdraw removes new pieces whose names have been given to nobody.
+func (in *Ingester) withdraw(ctx context.Context, pieces []replica.Piece) {
+	var made []replica.Copy
+	for _, p := range pieces {
+		made = append(made, p.Copies...)
+	}
+	in.versions.Files.Withdraw(ctx, made)
 }
 
 // piecesAt returns the pieces of a version that start at a sample, as its manifest lists them.

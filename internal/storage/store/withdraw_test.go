@@ -42,3 +42,35 @@ func TestRetriesOfARefusedBatchTakeNoRoom(t *testing.T) {
 	c.send(src, request)
 	c.must(c.reads("x", src))
 }
+
+func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2), newSource(1, signal.ComplexInt8, 1, 1<<20)
+	request := src.request("x", api.Distribution{})
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+	c.must(err)
+	c.must(src.put(c.ctx, c.stores[0], in, 0))
+	c.must(src.put(c.ctx, c.stores[0], in, 4))
+	saved := len(c.onDisk())
+
+	var created atomic.Int32 // node 1 has room for one of the three holes
+	for _, disk := range c.disks[perNode:] {
+		disk.Intercept(func(op string) error {
+			if op == "create" && created.Add(1) > 1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	c.refused(errs.Overloaded, second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})))
+	if held := len(c.onDisk()); held != saved {
+		t.Fatalf("the disks hold %d files, and the saved batches have %d", held, saved)
+	}
+
+	for _, disk := range c.disks[perNode:] {
+		disk.Intercept(failing(nil))
+	}
+	c.run().eventually(func() error { return src.put(c.ctx, c.stores[0], in, 1) })
+	c.send(src, request)
+	c.must(c.reads("x", src))
+}
