@@ -240,7 +240,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if err := signal.CheckName(r.Into); err != nil {
 		return api.Signal{}, err
 	}
-	files, _, err := k.lostEverywhere(ctx, nil)
+	files, partial, err := k.lostEverywhere(ctx, nil)
 	if err != nil {
 		return api.Signal{}, err
 	}
@@ -257,7 +257,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if m.Open {
 		tries, unsearched, err := k.gatherBatches(ctx, name, m, true)
 		asked := slices.IndexFunc(tries, func(try *source) bool { return try.id == r.ID })
-		if len(unsearched) > 0 {
+		if unsearched = union(partial, unsearched); len(unsearched) > 0 {
 			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
 		} else if err != nil {
 			return api.Signal{}, err
@@ -265,6 +265,9 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 			return api.Signal{}, unknown
 		} else if m = tries[asked]; m.allLeftOut() {
 			return api.Signal{}, errs.Invalid.Errorf("too many batches of %s are missing before its first to be stored as gaps: ingest it again from its source", r.ID)
+		}
+		if m, err = k.closedFormOf(ctx, m, files); err != nil {
+			return api.Signal{}, err
 		}
 	}
 	if missing := k.missingRows(ctx, m); missing > 0 {
@@ -274,6 +277,25 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 		return api.Signal{}, err
 	}
 	return k.copyAs(ctx, m, r.Into, "lost+found")
+}
+
+// closedFormOf returns the whole version that stands in for an open ingest in a full list, or else that ingest.
+// A list that lacked some nodes may have shown only the open one, which is shorter if the close had begun to delete its notes.
+func (k *Keeper) closedFormOf(ctx context.Context, open *source, files map[segment.Name]replica.Piece) (*source, error) {
+	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b segment.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
+		if name.Owner != open.Ingest.Writer || version.IsNote(name) {
+			continue
+		}
+		whole, err := k.readFound(ctx, files[name])
+		if errors.Is(err, replica.ErrNoCopy) && !errors.Is(err, replica.ErrEveryCopyBad) {
+			return nil, err
+		}
+		if err == nil && whole.Ref() == open.Ref() && whole.Created.Equal(open.Created) && k.missingRows(ctx, whole) == 0 &&
+			k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), open) {
+			return whole, nil
+		}
+	}
+	return open, ctx.Err()
 }
 
 // hasWhole reports whether the catalog lists this very version, or every batch of this open ingest, and all its rows are within reach.

@@ -11,7 +11,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestRotInOneCopyInLostAndFoundHidesNothing(t *testing.T) {
@@ -36,6 +38,42 @@ func TestRotInOneCopyInLostAndFoundHidesNothing(t *testing.T) {
 	}
 	c.comesBack("closed", small(1))
 	c.comesBack("open", small(2))
+}
+
+// A list that is made while the holders of the closed version's top page are down gives the ID of the ingest's note.
+func TestAnIngestThatDidCloseComesBackWholeByTheIDOfItsOpenForm(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), newSource(1, signal.ComplexInt8, 4, 1<<17)
+	backup, request := c.backup(), src.request("x", api.Distribution{Key: api.ByStream})
+	notes := func() (all []replica.Copy) {
+		for id, disk := range c.disks {
+			names, _ := disk.List()
+			for _, text := range names {
+				if file := (replica.Copy{Site: replica.Site{Segment: id, Node: id / perNode}}); file.File.UnmarshalText([]byte(text)) == nil && version.IsNote(file.File) {
+					all = append(all, file)
+				}
+			}
+		}
+		return all
+	}
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+	c.must(err)
+	c.must(src.put(c.ctx, c.stores[0], in, 0))
+	early := notes()
+	c.send(src, request)
+	for _, note := range notes() { // as a collection that is cut short leaves them
+		if !slices.Contains(early, note) {
+			c.must(c.stores[note.Node].Files.Local()[note.Segment].Remove(c.ctx, note.File))
+		}
+	}
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	if !slices.ContainsFunc(early, func(note replica.Copy) bool { // the others describe batches
+		return second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: note.File.String(), Into: "back"})) == nil
+	}) {
+		t.Fatal("no note brings it back")
+	}
+	c.must(c.reads("back", src))
 }
 
 func TestBatchesThatCameFarOutOfOrderComeBack(t *testing.T) {
