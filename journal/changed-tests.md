@@ -173,7 +173,7 @@ The script of [bug 51](bugs/051-segment-number-given-twice.md) can no longer tel
 
 ## Changes from 6e6d623 to the release
 
-Five more models that had written none of them checked these.
+Nine more models that had written none of them checked these.
 
 | Tests | Verdict |
 |---|---|
@@ -181,7 +181,9 @@ Five more models that had written none of them checked these.
 | `TestMatchesReference` in `detect` | Its blocks jumped by 0.35 turn, which a fold now refuses. At 0.015 it catches the same mutants. |
 | `TestARestorePrefersALaterBackupAndGivesUpNodes` | The case that it had lost has a test again, which fails with `Untold: false`. |
 | `TestALoadWhoseOwnerIsForgottenGoesAheadIfNothingFollowsIt`, deleted | Rightly replaced, by the opposite promise: that load is refused. |
-| `TestADumpWhoseOwnerIsForgottenIsOneSignal…`, deleted | **Narrower.** Nothing had its owner load a second time, after a stranger. |
+| `TestADumpWhoseOwnerIsForgottenIsOneSignal…`, deleted | **Narrower.** Nothing had its owner load a second time, after a stranger. That is **put back**. |
 | `TestAGroupThatFitsNowhereIsCopiedAsFarAsItGoes`, replaced | It asserted the bug. The other tests of room are as strict. |
 | `TestFromEightNodesToTenLittleMoreThanTheLeastMoves` | Its least is taken from the disks, not the nodes. That is looser only where a node's disks are uneven, and rightly so. |
+| `newWedge`, the set-up of two tests of half copies | As strict. Its disks have more room than before, since they had sometimes shrunk too far for any rebuild. Both tests still fail if no surplus is deleted. |
+| `TestANodeThatMissedARestoreAcceptsOneThatItPutBack` | **Looser** at first: it no longer checked the removal's error. That check is **put back**, as the checker proposed. |
 | The rest | As strict or stricter. |

@@ -25,3 +25,6 @@ and the node holds 20 MiB.
 
 **What it missed.** Another tester closed an ingest whose holes did not fit. The zeros that had been written stayed, and filled every disk. A close that fails now withdraws the holes that it has just written,
 but not those of an earlier try, which a commit has named. See `TestARefusedCloseLeavesNoneOfItsZeros`.
+
+**Still open.** A third tester showed that a close keeps its zeros if it is interrupted, or refused at its manifest. By reading, so does a batch whose commit is refused or loses to a duplicate. All go once the writer has been idle for its term.
+No fix was tried: those steps would have to know that no commit can have named the files. `TestACloseThatIsRefusedAtItsManifestLeavesNoneOfItsZeros` is expected to fail.

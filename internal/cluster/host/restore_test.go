@@ -231,6 +231,10 @@ func TestANodeThatMissedARestoreAcceptsOneThatItPutBack(t *testing.T) {
 	removal := make(chan error, 1)
 	go func() { removal <- c.view.Remove(patient, 2) }() // it may be cut off before it sees its own removal, and a real node then ends
 	if err := c.AwaitRefusal(patient); !errors.Is(err, errs.Denied) {
-		t.Errorf("once it has been removed again (%v), node 2 hears %v", <-removal, err)
+		t.Errorf("once it has been removed again, node 2 hears %v", err)
+	}
+	cancel()
+	if err := <-removal; err != nil && !errors.Is(err, context.Canceled) {
+		t.Errorf("the removal gave %v", err)
 	}
 }

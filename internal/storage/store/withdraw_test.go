@@ -1,12 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -43,8 +45,8 @@ func TestRetriesOfARefusedBatchTakeNoRoom(t *testing.T) {
 	c.must(c.reads("x", src))
 }
 
-func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
-	t.Parallel()
+// refuseClose closes an ingest with three holes, while node 1 has room for only so many files. It fails if the refused close leaves any.
+func refuseClose(t *testing.T, room int32) (left error) {
 	c, src := newCluster(t, 2), newSource(1, signal.ComplexInt8, 1, 1<<20)
 	request := src.request("x", api.Distribution{})
 	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
@@ -53,10 +55,10 @@ func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
 	c.must(src.put(c.ctx, c.stores[0], in, 4))
 	saved := len(c.onDisk())
 
-	var created atomic.Int32 // node 1 has room for one of the three holes
+	var created atomic.Int32
 	for _, disk := range c.disks[perNode:] {
 		disk.Intercept(func(op string) error {
-			if op == "create" && created.Add(1) > 1 {
+			if op == "create" && created.Add(1) > room {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -64,7 +66,7 @@ func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
 	}
 	c.refused(errs.Overloaded, second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})))
 	if held := len(c.onDisk()); held != saved {
-		t.Fatalf("the disks hold %d files, and the saved batches have %d", held, saved)
+		left = fmt.Errorf("the disks hold %d files, and the saved batches have %d", held, saved)
 	}
 
 	for _, disk := range c.disks[perNode:] {
@@ -73,4 +75,17 @@ func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
 	c.run().eventually(func() error { return src.put(c.ctx, c.stores[0], in, 1) })
 	c.send(src, request)
 	c.must(c.reads("x", src))
+	return left
+}
+
+func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
+	t.Parallel()
+	if err := refuseClose(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACloseThatIsRefusedAtItsManifestLeavesNoneOfItsZeros(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "An ingest can hold more room than its batches need", refuseClose(t, 3))
 }
