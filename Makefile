@@ -72,7 +72,7 @@ model-long:
 
 # Under the detector, dozens of clusters in one process stall each other for longer than nodes wait for a peer.
 race:
-	CGO_ENABLED=1 $(GO) test -race -vet=off -parallel 8 -timeout 10m $(CONCURRENT)
+	CGO_ENABLED=1 $(GO) test -race -vet=off -parallel 8 -timeout 20m $(CONCURRENT)
 
 # Compiles those tests, but neither links nor runs them.
 race-compile:

@@ -221,6 +221,7 @@ func TestEarlierDirectoryPutBackIsNoticed(t *testing.T) {
 	if err := errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)); err != nil || s.Probe() || !s.Probe() {
 		t.Fatalf("the first one again: %v, %+v", err, s.Status())
 	}
+	s.Owners() // which waits for the index, as a mount does only briefly. Making it removes the earlier probe
 	if names, err := os.ReadDir(dir); err != nil || len(names) != 5 /* two markers, one probe, and the index with its log */ || s.Probe() || s.Status().Failure != nil {
 		t.Errorf("it holds %v: %v, %+v", names, err, s.Status())
 	}
