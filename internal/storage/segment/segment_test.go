@@ -215,13 +215,16 @@ func TestDirectoryThatVanishesFails(t *testing.T) {
 func TestEarlierDirectoryPutBackIsNoticed(t *testing.T) {
 	dir := t.TempDir()
 	s := open(segment.Dir(dir))
+	awaitIndex := func() { s.Owners() } // a mount waits for it only briefly
+	awaitIndex()
 	if err := errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)); err != nil || s.Probe() || !s.Probe() {
 		t.Fatalf("an empty directory in its place: %v, %+v", err, s.Status())
 	}
+	awaitIndex()
 	if err := errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)); err != nil || s.Probe() || !s.Probe() {
 		t.Fatalf("the first one again: %v, %+v", err, s.Status())
 	}
-	s.Owners() // which waits for the index, as a mount does only briefly. Making it removes the earlier probe
+	awaitIndex() // making it removes the earlier probe
 	if names, err := os.ReadDir(dir); err != nil || len(names) != 5 /* two markers, one probe, and the index with its log */ || s.Probe() || s.Status().Failure != nil {
 		t.Errorf("it holds %v: %v, %+v", names, err, s.Status())
 	}
