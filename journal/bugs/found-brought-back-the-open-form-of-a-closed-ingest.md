@@ -12,3 +12,6 @@ A full list hides that form, but its ID still brought it back.
 **Cost.** It reads that ingest's top pages.
 
 **Test.** `TestAnIngestThatDidCloseComesBackWholeByTheIDOfItsOpenForm`.
+
+**What it broke.** A tester sent one batch twice between restores, with the same bytes and once with a gap. Which try counted went by a map's order, so one ID now gave either form at random.
+The try with the fewest gaps is always taken. See `TestOfTwoTriesThatDifferOnlyInAGapTheOneWithoutItAlwaysComesBack`.

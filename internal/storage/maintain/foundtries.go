@@ -49,6 +49,16 @@ func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]repli
 		return tries, nil
 	}
 	bySum, sumOf := map[uint64][]replica.Piece{}, map[segment.Name]uint64{}
+	// Sums don't show gaps. Of tries with one sum the last is kept, which must always be the same one.
+	gaps := func(pieces []replica.Piece) (n int) {
+		for _, p := range pieces {
+			n += len(p.Gaps)
+		}
+		return n
+	}
+	slices.SortFunc(tries, func(a, b []replica.Piece) int {
+		return cmp.Or(cmp.Compare(gaps(b), gaps(a)), cmp.Compare(a[0].Copies[0].File.Serial, b[0].Copies[0].File.Serial))
+	})
 	for _, pieces := range tries {
 		sum, err := k.sumUp(ctx, src, pieces)
 		if errors.Is(err, replica.ErrEveryCopyBad) {

@@ -314,6 +314,32 @@ func TestEachTryAtABatchComesBackAfterTwoRestores(t *testing.T) {
 	}
 }
 
+func TestOfTwoTriesThatDifferOnlyInAGapTheOneWithoutItAlwaysComesBack(t *testing.T) {
+	t.Parallel()
+	c, whole, gapped := newCluster(t, 3), small(1), small(1)
+	gapped.gaps = []signal.Gap{{Streams: 1, From: 8, To: 16}}
+	send := func(src *source) {
+		in, err := c.stores[0].BeginIngest(c.ctx, ann, whole.request("x", api.Distribution{}))
+		c.must(err)
+		if src != nil {
+			c.must(src.put(c.ctx, c.stores[0], in, 0))
+		}
+	}
+	send(nil)
+	backup := c.backup()
+	send(whole)
+	c.acceptLoss(backup)
+	send(gapped)
+	c.run(c.restoreAs(6, backup)...)
+	for i := range 20 {
+		name := fmt.Sprint("back", i)
+		c.bringBack("x", name)
+		if gaps := c.pieces(name)[0].Gaps; len(gaps) > 0 {
+			t.Fatalf("copy %d has the gaps %v", i, gaps)
+		}
+	}
+}
+
 func TestACopyOfAnotherTryAtAnIngestIsNotTakenForARepeat(t *testing.T) {
 	t.Parallel()
 	c, request := newCluster(t, 3), small(1).request("x", api.Distribution{})
