@@ -173,7 +173,7 @@ The script of [bug 51](bugs/051-segment-number-given-twice.md) can no longer tel
 
 ## Changes from 6e6d623 to the release
 
-Nine more models that had written none of them checked these.
+Eleven more models that had written none of them checked these.
 
 | Tests | Verdict |
 |---|---|
@@ -186,4 +186,7 @@ Nine more models that had written none of them checked these.
 | `TestFromEightNodesToTenLittleMoreThanTheLeastMoves` | Its least is taken from the disks, not the nodes. That is looser only where a node's disks are uneven, and rightly so. |
 | `newWedge`, the set-up of two tests of half copies | As strict. Its disks have more room than before, since they had sometimes shrunk too far for any rebuild. Both tests still fail if no surplus is deleted. |
 | `TestANodeThatMissedARestoreAcceptsOneThatItPutBack` | **Looser** at first: it no longer checked the removal's error. That check is **put back**, as the checker proposed. |
+| `TestEarlierDirectoryPutBackIsNoticed` | As strict. It waits for the index, and so no longer swaps a directory while that is being made. |
+| `TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere` | As strict about using a cache: it fails if none is used. It no longer checks a read over the wire, which a test in `replica` does. |
+| `make race` | **Looser in time.** A package may take 20 minutes, not 10, since the stores' has grown to seven. No test's own limit changed. |
 | The rest | As strict or stricter. |

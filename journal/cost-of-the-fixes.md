@@ -57,3 +57,30 @@ One checked five records of 75,309 entries, the last 12,683 at 60897ae, and foun
 
 At 60897ae, 142 of the 146 scripts said that the promise was kept. Those of bugs 1 and 97 can't tell, as above. That of the checkpoints ran out of time on the busy machine, and passed alone.
 That of a cancelled label found a race, which is fixed.
+
+## The checks of 0.3.0
+
+The timings are by the method above: the jobs at 12f32c8, and the ingest at d5d2b75. Every pair of ranges overlaps. No later commit is on those paths.
+
+| Work | 73ec1df | 0.3.0 |
+|---|---|---|
+| Voltages | 0.64 s (0.64 to 0.68) | 0.63 s (0.62 to 0.66) |
+| The fold | 0.45 s (0.44 to 0.46) | 0.48 s (0.45 to 0.48) |
+| The tiny job | 43 ms (42 to 47) | 44 ms (34 to 48) |
+| `ingest` of 2 GB | 0.86 s (0.83 to 1.66) | 0.86 s (0.82 to 0.89) |
+
+The fold's median has been 1 to 6% slower in each of four comparisons, so that much is probably real. It was not traced to a fix.
+
+| Check | At | Outcome |
+|---|---|---|
+| The 146 scripts of the numbered bugs | ee56bbc | 142 kept, and none broken. Bug 63's ran out of time on the busy machine, and passed alone. Those of bugs 1, 51 and 97 can't tell, and [tests](changed-tests.md) stand in for them |
+| Records against the promises, by a model tester's load and checker | 5b1545b, ba1d6ae, ee56bbc | 63,832, 26,985 and 33,128 entries under faults, and nine drills each time, broke none. Most promises are checked only in part, and J6 not at all. A first run at ee56bbc was cut short by a bug in the load script, which made two jobs seem unended. It ran again with the same seed |
+| Clusters stored by 0.2.0, by 73ec1df, and by one after the other | ee56bbc | Every version has its samples and checksum after the upgrade, a dump and a restore. 0.2.0's appends come back only by `catalog found` after a restore with loss from 73ec1df's backup, as the changelog says |
+| 142 examples in 0.2.0's manual, and 254 in 73ec1df's | about 7959704 | Each difference has a step in the changelog |
+| `make dist`, `make install` and a git URL, from a lone clone | e74118b | The README's job and the Python example run from each. The arm64 archive was built, and not run |
+| `make sim`, in full | 0825906 | One case failed, by [a bug](bugs/found-brought-back-the-open-form-of-a-closed-ingest.md) that is fixed. Only its sample has run since |
+| The tests of `service`, `store`, `host` and `cmd/chirpdb`, each on two cores | ee56bbc | [One test](bugs/a-test-of-caches-needed-a-stolen-task.md) failed, and is mended |
+
+Two tests each failed once on an overloaded machine, and passed hundreds of runs afterwards: `TestMovesLeaveEachOtherTheRoomToEnd/drain` and `TestARuinedFileIsMendedFromAnOldDisk`. Their causes were not found.
+
+The last eleven model testers found about 30 bugs, of which about half were caused or missed by recent fixes. The very last to aim at a fix still found one, so more remain.

@@ -7,4 +7,4 @@ So, by reading, the count rested on some node's taking over another's task.
 
 **Fix.** It checks that the jobs have left something in a cache, which only a read of one does.
 
-**Cost.** None.
+**Cost.** None. It has passed [an independent check](../changed-tests.md).
