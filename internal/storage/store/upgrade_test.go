@@ -32,12 +32,16 @@ func (c *cluster) oldWriter(src *source) *oldWriter {
 	return &oldWriter{cluster: c, src: src, owner: rand.Uint64()}
 }
 
+// write makes exactly two copies. A write that may go anywhere leaves a third if it stalls, and old names are kept for a week.
 func (w *oldWriter) write(p replica.Piece, data []byte) replica.Piece {
-	var to replica.Target
+	to := replica.Target{Exact: true}
+	var chosen replica.Target
 	for role, node := range w.on {
-		if to.Exact = w.on != [2]int{}; to.Exact {
-			to.Want[role] = &replica.Site{Node: node, Segment: node * perNode}
+		site := replica.Site{Node: node, Segment: node * perNode}
+		if w.on == [2]int{} {
+			site, _ = w.stores[0].Files.Choose(chosen, role)
 		}
+		chosen.Kept[role], to.Want[role] = &replica.Copy{Site: site}, &site
 	}
 	p, err := w.stores[0].Files.Write(w.ctx, segment.Interactive, replica.NewName(w.owner), p, data, to)
 	w.must(err)
