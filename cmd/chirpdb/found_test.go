@@ -95,6 +95,13 @@ func (s *site) files(lost bool) (names []string) {
 	return names
 }
 
+// withOtherCopies adds to some files those of the others that are copies of them.
+func withOtherCopies(files, others []string) []string {
+	return slices.Concat(files, slices.DeleteFunc(others, func(other string) bool {
+		return !slices.ContainsFunc(files, func(file string) bool { return filepath.Base(file) == filepath.Base(other) })
+	}))
+}
+
 // found waits until every node has sorted its files.
 func (s *site) found() (found client.Found) {
 	s.t.Helper()
@@ -273,6 +280,7 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	secondData := s.read("x")
 
 	s.loseEveryLog()
+	firstFiles = withOtherCopies(firstFiles, s.files(true)) // as one node died, another may have replaced its copy in lost+found
 	s.acceptLoss("newer.gz")
 	found := s.found().Versions
 	if kept := s.files(false); len(kept) == 0 || slices.ContainsFunc(kept, func(name string) bool { return !slices.Contains(firstFiles, name) }) {
