@@ -44,6 +44,12 @@ func (s site) values(t *testing.T) {
 	db.expect("true true true true 0.00", `SELECT 1.5 = ANY($1), '' = ANY($2), now() <> ALL($3), true = ANY($4), $5::numeric::text`,
 		[]float64{1.5}, []*string{nil, new("")}, []time.Time{at}, []bool{true}, pgtype.Numeric{Int: new(big.Int), Exp: -2, Valid: true})
 	db.expect("22P02", "SELECT 1 = ANY('{a}')")
+	for _, list := range []string{``, ` `, `{a,,b}`, `{a, }`, `{,a}`, `{,}`, `{"a" "b"}`, `{"a"b}`, `{a"b"}`, `{a"}`, `{a{b}`, `{a,{b}}`, `{{a},b}`, `{{a}{b}}`} {
+		db.expect("22P02", "SELECT 'a' = ANY('"+list+"')")
+	}
+	for _, list := range []string{` { b c , "a" } `, `{"",a}`, `{NULL,a}`, `{",,","{e}","\"",a}`, `{{b},{a}}`, `{ {b, c}, {d, a} }`, `[0:1]={b,a}`} {
+		db.expect("true", "SELECT 'a' = ANY('"+list+"')")
+	}
 	db.expect("false", "SELECT count(*) = ANY('{}') FROM generate_series(1, 3)")
 	db.expect("true", "SELECT 1.50 = ANY('{2, 1.5}')")
 	db.expect("22021", "SELECT $1::text", "\xff")

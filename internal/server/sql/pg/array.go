@@ -31,6 +31,7 @@ func (t Type) Element() Type {
 func (c Codec) decodeArray(t Type, src []byte, format int16) any {
 	if format == pgtype.TextFormatCode {
 		src = elementPattern.ReplaceAllFunc(src, tidyElement)
+		checkPunctuation(src)
 	}
 	parts := scan[[][]byte](c, pgtype.TextArrayOID, src, format)
 	elements := make([]any, len(parts))
@@ -41,6 +42,16 @@ func (c Codec) decodeArray(t Type, src []byte, format int16) any {
 }
 
 var elementPattern = regexp.MustCompile(`(?s)"(?:[^"\\]|\\.)*"|[^{},"]+`)
+
+// misplaced matches a mistake in an array whose elements are each written as e. Before the first brace, e is its bounds.
+var misplaced = regexp.MustCompile(`^$|"|ee|[{,],|,}|}[e{]|.e,?{|},e`)
+
+// checkPunctuation refuses what pgtype would read past: a missing element or comma, a stray quote, or elements beside arrays.
+func checkPunctuation(tidied []byte) {
+	if misplaced.Match(elementPattern.ReplaceAllLiteral(tidied, []byte("e"))) {
+		BadText.Raise(`malformed array literal %.60q: write a list as {1, 2} or {"a", "b"}`, tidied)
+	}
+}
 
 // tidyElement writes an element as PostgreSQL would, which is all that pgtype reads
 // correctly: it would keep spaces and escapes, and take null for a word.
