@@ -23,10 +23,14 @@ func (c *Client) WeightReader(s SignalInfo) func(ctx context.Context, box Box, d
 	return func(ctx context.Context, box Box, dst []float32) error { return c.Weights(ctx, s.Signal, box, dst) }
 }
 
-// Gaps returns the gaps within a box, in order of time.
-func (c *Client) Gaps(ctx context.Context, s Signal, box Box) (gaps []Gap, err error) {
-	path := named("/v1/gaps", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&held=%t&skip=",
-		box.Stream, box.Streams, box.From, box.To, ctx.Value(heldKey(s.Ref())) != nil)
+// Gaps lists the gaps within a box, in order of time, with no sample in two. To store samples again, use GapReader.
+func (c *Client) Gaps(ctx context.Context, s Signal, box Box) ([]Gap, error) {
+	return c.gaps(ctx, s, box, true)
+}
+
+func (c *Client) gaps(ctx context.Context, s Signal, box Box, apart bool) (gaps []Gap, err error) {
+	path := named("/v1/gaps", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&apart=%t&held=%t&skip=",
+		box.Stream, box.Streams, box.From, box.To, apart, ctx.Value(heldKey(s.Ref())) != nil)
 	for skip := 0; ; {
 		page, err := call[api.GapList](ctx, c, brief, get(fmt.Sprint(path, skip)))
 		if err != nil {
@@ -38,7 +42,7 @@ func (c *Client) Gaps(ctx context.Context, s Signal, box Box) (gaps []Gap, err e
 	}
 }
 
-// GapReader returns Gaps for one version.
+// GapReader returns a reader of a version's gaps as they are stored, from which its weights follow. Those may overlap.
 func (c *Client) GapReader(s Signal) func(ctx context.Context, box Box) ([]Gap, error) {
-	return func(ctx context.Context, box Box) ([]Gap, error) { return c.Gaps(ctx, s, box) }
+	return func(ctx context.Context, box Box) ([]Gap, error) { return c.gaps(ctx, s, box, false) }
 }

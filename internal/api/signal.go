@@ -58,7 +58,8 @@ type SignalInfo struct {
 	Segments       []SegmentRows `json:"segments"`        // first copies
 	MirrorSegments []SegmentRows `json:"mirror_segments"` // second copies
 	GapSamples     int64         `json:"gap_samples"`     // in gaps, over all streams
-	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends.
+	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends, with no sample in two.
+	// Later gaps are counted as they are stored, so if any overlap, a full listing may have another number.
 	Gaps     []signal.Gap `json:"gaps,omitempty"`
 	GapCount int          `json:"gap_count,omitempty"`
 	// HasGaps is also set if swept gaps lie only beyond the ends.

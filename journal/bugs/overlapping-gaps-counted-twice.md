@@ -16,6 +16,16 @@
 - **Cause.** A swept gap and a blanked time are different kinds, and neither can take the other's place. The tally added up their sizes.
 - **Fix.** The tally counts the samples that gaps cover, by a sweep with a segment tree, which never lists the crossings. So the objection above was wrong. A page leaves out
   what its unfinished gaps cover, and its parent counts those. Inner pages that are stored already keep their sums.
-- **What is left.** `gaps()` lists both gaps, so a sum of its rows counts the shared samples twice. To cut one would misplace it at all but one frequency. The README lists this.
 - **Cost.** 73 ms for 65,536 gaps, about what merging them takes. Nothing for a signal with none.
-- **Tests.** `TestSummariesCountASampleInSeveralGapsOnce`, and the expected failure `test_the_listed_gaps_of_a_result_add_up`.
+- **Tests.** `TestSummariesCountASampleInSeveralGapsOnce`.
+
+## The listing
+
+- **How it showed.** `gaps()` listed both gaps whole, so its rows added up to 662,144 samples where `info` had 400,000.
+- **Cause.** One list served two needs. Weights, copies and `verify` need a swept gap whole, since it lies elsewhere at other frequencies. A reader needs each sample once.
+- **Fix.** `signal.Apart` cuts the gaps as they are listed, so nothing stored changes. SQL, Python's `gaps()`, Go's `Gaps` and `info` use it. `/v1/gaps` does so only with
+  `apart=true`, because released clients make copies from its reply.
+- **What is left.** A long signal whose inner pages 73ec1df wrote can still have too high a count in `info`. Beyond its first 100 gaps, `gap_count` counts them as stored.
+  Python also lists swept gaps beyond the ends, which `info` doesn't count.
+- **Cost.** One more sweep over the gaps for each listing. It is refused if cutting would add over a million gaps.
+- **Tests.** `TestGapsApartHaveEachSampleOnce`, `TestSQL/gaps`, `test_the_listed_gaps_of_a_result_add_up`, `test_a_copy_keeps_a_swept_gap_that_the_listing_cuts`.

@@ -127,10 +127,26 @@ def test_a_time_that_is_zapped_over_a_gap_counts_once(zapped_over_a_gap):
     assert zapped_over_a_gap.info["gap_samples"] == pytest.approx(4 * 100_000, abs=8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a swept gap and a zapped time are both listed whole")
 def test_the_listed_gaps_of_a_result_add_up(zapped_over_a_gap):
-    listed = sum(gap["streams"] * (gap["to"] - gap["from"]) for gap in zapped_over_a_gap.gaps())
-    assert listed == zapped_over_a_gap.info["gap_samples"]
+    info = zapped_over_a_gap.info
+    for gaps in zapped_over_a_gap.gaps(), info["gaps"]:
+        assert sum(gap["streams"] * (gap["to"] - gap["from"]) for gap in gaps) == info["gap_samples"]
+        assert len(gaps) == info["gap_count"]
+
+
+def test_a_copy_keeps_a_swept_gap_that_the_listing_cuts(cluster, db, lossy, name, tmp_path):
+    """The zapped time has all of the gap at the reference frequency, but not at the others."""
+    swept = db.dedisperse(lossy, 30, edges="pad").result
+    cluster.run("dedisperse", swept.ref, "--dm", 30, "--zap-time", "0.065:0.132", "--into", name)
+    result = db[name]
+    weights = result.weights[...]
+    assert [gap.get("swept", False) for gap in result.gaps()] == [False]
+    assert ((weights > 0.1) & (weights < 0.9)).any()
+    cluster.run("verify", name)
+    cluster.run("export", name, "-o", tmp_path / "x.npy")
+    cluster.run("ingest", f"{name}.npy", tmp_path / "x.npy")
+    for copy in db[f"{name}.npy"], db.ingest(f"{name}.array", result):
+        np.testing.assert_allclose(copy.weights[...], weights, atol=1e-6)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a weight is a share of the band, and not of its power")

@@ -65,20 +65,28 @@ func mergeByStart(dst, a, b []Gap) []Gap {
 	return append(dst, a...)
 }
 
-// Covered returns how many samples, over all streams, lie in at least one of some gaps.
-func Covered(gaps []Gap) (samples int64) {
-	type change struct {
-		at             int64
-		first, end, by int
-	}
-	changes, edges := make([]change, 0, 2*len(gaps)), make([]int, 0, 2*len(gaps))
+// A change opens (by 1) or closes (by -1) a gap of the streams [first, end).
+type change struct {
+	at                   int64
+	first, end, rank, by int
+}
+
+// changesOf returns the changes of some gaps in order of time, and the streams at which any gap begins or ends.
+// At one time, gaps open before others close.
+func changesOf(gaps []Gap) (changes []change, edges []int) {
+	changes, edges = make([]change, 0, 2*len(gaps)), make([]int, 0, 2*len(gaps))
 	for _, g := range gaps {
 		first, end := g.Stream, g.Stream+g.Streams
-		changes, edges = append(changes, change{g.From, first, end, 1}, change{g.To, first, end, -1}), append(edges, first, end)
+		changes, edges = append(changes, change{g.From, first, end, rank(g), 1}, change{g.To, first, end, rank(g), -1}), append(edges, first, end)
 	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), b.by-a.by) })
 	slices.Sort(edges)
-	edges = slices.Compact(edges)
+	return changes, slices.Compact(edges)
+}
+
+// Covered returns how many samples, over all streams, lie in at least one of some gaps.
+func Covered(gaps []Gap) (samples int64) {
+	changes, edges := changesOf(gaps)
 
 	// It sweeps through time with a segment tree of the streams. A node spans the streams between the first and last
 	// of its edges. It counts the open gaps that span it but not its parent, and the streams that are covered within it.

@@ -125,7 +125,11 @@ func (s *services) listGaps(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	gaps, err := snapshot.Gaps(c.ctx, box)
+	list := snapshot.Gaps
+	if c.flag("apart") {
+		list = snapshot.GapsApart
+	}
+	gaps, err := list(c.ctx, box)
 	gaps = gaps[max(0, min(skip, int64(len(gaps)))):]
 	page := api.GapList{Gaps: append([]signal.Gap{}, gaps[:min(len(gaps), api.GapsInPage)]...)}
 	if len(gaps) > api.GapsInPage {

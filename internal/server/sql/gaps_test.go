@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -39,4 +40,17 @@ func (s site) gaps(t *testing.T) {
 	}
 	db.expect("12", "SELECT count(DISTINCT utc) FROM samples('lossy.p')")
 	db.expect("0.01", "SELECT seconds FROM signals WHERE name = 'lossy.p'")
+
+	// A zapped time takes the samples that it shares with a swept gap.
+	db.rows(`DEDISPERSE lossy WITH (dm = 1, edges = pad) INTO "lossy.swept"`)
+	db.rows(`DEDISPERSE "lossy.swept" WITH (dm = 1, zap_time = '0.002:0.003') INTO "lossy.zapped"`)
+	db.expect("1000 1000 true] [2000 1000 false", "SELECT sample, samples, swept FROM gaps('lossy.zapped') WHERE channel = 0")
+	db.expect("4100", "SELECT sum(samples)::int8 FROM gaps('lossy.zapped')")
+	info, err := s.admin.Info(t.Context(), "lossy.zapped")
+	must(t, err)
+	listed, err := s.admin.Gaps(t.Context(), info.Signal, info.Range(0, info.Samples))
+	must(t, err)
+	if info.GapSamples != 4100 || len(listed) != 3 || !slices.Equal(listed, info.Gaps) {
+		t.Errorf("Gaps lists %v, and Info has %d samples in %v", listed, info.GapSamples, info.Gaps)
+	}
 }

@@ -39,7 +39,7 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 		at, tally := snap.current.Load(), manifest.Tally{Within: snap.Range(0, snap.Samples), List: api.GapsInInfo}
 		failure := tally.AddPage(at.page, snap.store.Opener(ctx, snap.class, at.groups), want, whole)
 		if failure == nil {
-			return snap.describe(&tally, at.groups), nil
+			return snap.describe(&tally, at.groups)
 		}
 		if err := snap.follow(ctx, at, failure); err != nil {
 			return api.SignalInfo{}, fmt.Errorf("%s: %w", snap.Ref(), err)
@@ -47,8 +47,12 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 	}
 }
 
-func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) api.SignalInfo {
+func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) (api.SignalInfo, error) {
 	sum := tally.Finish(math.MaxInt64)
+	first, err := signal.Apart(tally.Listed)
+	if err != nil {
+		return api.SignalInfo{}, err
+	}
 	held := [replica.Copies]map[int]api.SegmentRows{{}, {}}
 	for _, share := range sum.Shares {
 		for role, site := range groups.Of(share.Group).Homes {
@@ -58,9 +62,9 @@ func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) 
 	}
 	return api.SignalInfo{
 		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
-		Gaps: tally.Listed, GapCount: int(sum.GapCount), GapSamples: sum.GapSamples,
+		Gaps: first[:min(len(first), api.GapsInInfo)], GapCount: int(sum.GapCount) - len(tally.Listed) + len(first), GapSamples: sum.GapSamples,
 		KeepsWeights: snap.Kind == signal.Spectrum && snap.StoresWeights(),
-	}
+	}, nil
 }
 
 func inOrder(held map[int]api.SegmentRows) []api.SegmentRows {

@@ -61,3 +61,12 @@ func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.G
 	}
 	return signal.MergeGaps(gaps), nil
 }
+
+// GapsApart is Gaps for a listing, which has each sample once.
+func (snap *Snapshot) GapsApart(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
+	gaps, err := snap.Gaps(ctx, box)
+	if err != nil {
+		return nil, err
+	}
+	return signal.Apart(gaps)
+}

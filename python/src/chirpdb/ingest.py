@@ -154,7 +154,7 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
     """
     ours, theirs = _stated(signal), _stated(origin)
     described = description(signal, whole=False) | {key: theirs[key] for key in ours.keys() & theirs.keys()}
-    keys = set(signal.get("header", ()))
+    keys = {*signal.get("header", ()), "OS_FACTOR"}
     if whole:  # which never loses what its numbers mean, or when they were recorded
         described["kind"] = origin["kind"]
         keys.add("STATE")
@@ -204,7 +204,7 @@ def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
     """
     info = signal._whole_info()
     if signal.kind not in ("filterbank", "profile"):
-        listed = signal.gaps() if info.get("has_gaps") else []
+        listed = signal._gaps() if info.get("has_gaps") else []
         if info.get("keeps_weights") or any(gap.get("weighed") for gap in listed):
             raise errors.Invalid(
                 f"{signal.ref} is the spectrum of power with weights, which an array lacks: copy it with dump and "
@@ -287,7 +287,7 @@ def _restore(cluster: Cluster, source: Source, begun: dict[str, Any]) -> dict[st
 
 def _check_no_holes(stored: Signal, base: int, samples: int) -> None:
     """Refuse a signal that has a source's fingerprint, but was closed without some of its batches."""
-    for gap in stored.gaps() if stored.info.get("has_gaps") else ():
+    for gap in stored._gaps() if stored.info.get("has_gaps") else ():
         if not gap.get("inherited") and gap["from"] < base + samples and gap["to"] > base:  # an array's own all are
             raise errors.Exists(
                 f"{stored.ref} was closed with a gap in place of samples {gap['from']} to {gap['to']}: "

@@ -85,12 +85,16 @@ class Signal:
     def gaps(self) -> list[dict[str, Any]]:
         """Return the gaps in order of time: samples `from` up to `to`, of `streams` streams from `stream` on.
 
-        A swept gap may lie beyond the signal's ends, and still lower its weights.
+        No sample is in two. A swept gap may lie beyond the signal's ends, and still lower its weights.
         """
+        return self._gaps(apart=True)
+
+    def _gaps(self, *, apart: bool = False) -> list[dict[str, Any]]:
+        """Return the gaps, by default as they are stored. Those may overlap, and the weights follow from them."""
         gaps: list[dict[str, Any]] = []
         everywhere: dict[str, Any] = {"from": -FAR, "to": FAR}
         while True:
-            page = self._cluster.call("GET", "/v1/gaps", name=self.ref, skip=len(gaps), **everywhere)
+            page = self._cluster.call("GET", "/v1/gaps", name=self.ref, skip=len(gaps), apart=apart, **everywhere)
             gaps += page["gaps"]
             if "next" not in page:
                 return gaps
@@ -197,6 +201,12 @@ class Fetch(NamedTuple):
             return False
         axes = zip(view.shape[:2], view.strides, self.strides, strict=False)
         return all(size == 1 or stride == fetched for size, stride, fetched in axes)
+
+    def first_sample(self, view: NDArray[Any]) -> int:
+        """Return the sample of the signal at which a view begins. Each stream was fetched as one row."""
+        owner, times = self.owner(), self.chosen[0]
+        assert owner is not None
+        return times[(view.ctypes.data - owner.ctypes.data) // owner.itemsize % len(times)]
 
     def is_unchanged(self) -> bool:
         """Fetch the samples again, and report whether the array still holds them. False if they can't be read."""
