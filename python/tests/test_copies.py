@@ -74,6 +74,50 @@ def test_a_copied_profile_keeps_its_length(db, name, noise):
         db.ingest(copy.name, 2 * profile[...], append=True)
 
 
+@pytest.mark.parametrize("way", ["slice", "view", "dask"])
+def test_a_part_of_a_profile_keeps_its_phases(db, name, noise, way):
+    db.ingest(name, noise(160_000, 2, 2), **BAND)
+    profile = db.dedisperse(name, 0.01, output="profile", period=1e-3, bins=8, subint=0.003).result
+    bins = {"slice": profile, "view": profile[...], "dask": profile.to_dask()}[way]
+    for part in bins[2:18], bins[2:18, 1:], bins[1:][9:]:
+        with pytest.raises(chirpdb.Invalid, match="begins at bin 2 of 8"):
+            db.ingest(f"{name}.turned", part, like=profile)
+    assert db.ingest(f"{name}.channel", bins[3:][5:21, 1:], like=profile).kind == "profile"
+    assert db.ingest(f"{name}.plain", bins[2:18]).kind == "voltage"
+
+    joined = db.ingest(f"{name}.joined", bins[:16], like=profile).name
+    with pytest.raises(chirpdb.Invalid, match="begins at bin 2 of 8"):
+        db.ingest(joined, bins[18:26], append=True)
+    db.ingest(joined, bins[16:19], append=True)
+    assert_array_equal(db.ingest(joined, bins[19:32], append=True), profile[:32])
+
+
+@pytest.fixture
+def mirrored_and_oversampled(db, name, noise):
+    """Two signals of one band and rate. Frequency 0 is the band's edge in the first, and its centre in the second."""
+    band = {"freq_mhz": 1400, "bw_mhz": 1, "sample_rate_hz": 2e6}
+    return (
+        db.ingest(f"{name}.mirrored", noise(1000), **band),
+        db.ingest(f"{name}.oversampled", noise(1000, seed=2), header={"OS_FACTOR": "2/1"}, **band),
+    )
+
+
+def test_oversampled_channels_do_not_follow_filtered_real_samples(db, noise, mirrored_and_oversampled):
+    mirrored, oversampled = mirrored_and_oversampled
+    for samples in oversampled, oversampled[...], oversampled[:500]:
+        with pytest.raises(chirpdb.Invalid, match="OS_FACTOR"):
+            db.ingest(mirrored.name, samples, append=True)
+    db.ingest(oversampled.name, oversampled[:500], append=True)
+    assert len(db.ingest(oversampled.name, noise(100), append=True)) == 1600
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an append may lack a key of the header")
+def test_filtered_real_samples_do_not_follow_oversampled_channels(db, mirrored_and_oversampled):
+    mirrored, oversampled = mirrored_and_oversampled
+    with pytest.raises(chirpdb.Invalid):
+        db.ingest(oversampled.name, mirrored, append=True)
+
+
 def test_an_appended_profile_keeps_its_length(cluster, db, name, noise, tmp_path):
     def folded(samples, start):
         raw = db.ingest(f"{name}.{samples}", noise(samples), **BAND | {"start": f"2025-01-01T00:00:00.{start}"})

@@ -78,6 +78,9 @@ func otherOrigin(stored, added signal.Meta) (key string) {
 			return rule.key
 		}
 	}
+	if added.Header["OS_FACTOR"] != "" && stored.Mirrored() != added.Mirrored() {
+		return "OS_FACTOR"
+	}
 	const wander = 1.0 / 60 // degrees, of a telescope that is tracking
 	was, _ := stored.Pointing()
 	if is, known := added.Pointing(); known && is.Separation(was) > wander {

@@ -30,7 +30,7 @@ from .ingest import (
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
-from .origin import access_for, origin_of
+from .origin import access_for, check_phase, origin_of
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor
@@ -333,6 +333,11 @@ class Client:
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
         source = Source(data)
+        if (options.get("kind") or described.get("kind")) == "profile":
+            if appended_to is None:
+                check_phase(data, origin, 0)
+            elif not appended_to.open and "start" not in described and options.get("start") is None:
+                check_phase(data, origin, len(appended_to))
         inherited = {}
         if options.get("project") is None:
             options.pop("project", None)
