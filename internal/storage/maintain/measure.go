@@ -60,6 +60,8 @@ type measurement struct {
 	*placement.Usage
 	staying, moving []placement.Move
 	leaving         bool
+	// held counts only the files that each home has now. A group that has moved without its lost rows fills less than its size.
+	held *placement.Usage
 }
 
 // steady says why no group should begin to move now, if there is a reason.
@@ -108,7 +110,7 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	if err != nil || len(disks) == 0 {
 		return w, cmp.Or(err, errs.Unavailable.Errorf("no disk is working"))
 	}
-	w.Usage = placement.NewUsage(disks)
+	w.Usage, w.held = placement.NewUsage(disks), placement.NewUsage(disks)
 	for name, bytes := range sizes {
 		g, _ := placement.ParseGroup(name) // a node's shares are all of groups
 		place := groups.Of(g)
@@ -118,6 +120,7 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 				return w, errs.Unavailable.Errorf("the copies on segment %d of node %d are being rebuilt", m.From[role].Segment, m.From[role].Node)
 			}
 			w.Add(site, float64(bytes))
+			w.held.Add(m.From[role], float64(replies[m.From[role].Node].Groups[name]))
 		}
 		if place.Next == nil {
 			w.staying = append(w.staying, m)

@@ -151,7 +151,7 @@ func (r *rebalancer) run(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		r.spread, _ = w.Spread()
+		r.spread, _ = w.held.Spread()
 	}
 	return err
 }

@@ -350,17 +350,41 @@ func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
 	c.must(c.reads("x", src))
 }
 
+// A group that moves leaves its lost rows behind, so they fill no room on its new home.
+func TestARebalanceReportsTheSpreadOfWhatIsReallyHeld(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	c.commit(version.Register("job"))
+	src := newSource(1, signal.Int8, 1, smallBatch/4)
+	var results []version.Result
+	for i := range 24 { // in many groups, which are small enough to move whole
+		results = append(results, c.result("job", fmt.Sprint("rotten", i), src, i%3))
+	}
+	c.must(second(c.publish("job", results...)))
+	c.rotLargeFiles()
+	grow()
+	state := c.run().rebalance()
+	if bytes, _ := c.stored(); bytes[3] > 0 || state.Spread < 1 {
+		t.Errorf("it claims %+v, and the nodes hold %v", state, bytes)
+	}
+}
+
+// rotLargeFiles ruins every copy of the samples, and no page.
+func (c *cluster) rotLargeFiles() {
+	for file := range c.onDisk() {
+		if size, _ := c.disks[file.Segment].Size(file.File.String()); size > smallBatch/8 {
+			c.rot(file, 5)
+		}
+	}
+}
+
 func TestARebalanceEndsThoughSomeRowsCannotBeRead(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)
 	for i := range 6 {
 		c.ingestSmall(fmt.Sprint("rotten", i), 1, api.Distribution{})
 	}
-	for file := range c.onDisk() {
-		if size, _ := c.disks[file.Segment].Size(file.File.String()); size > smallBatch/8 {
-			c.rot(file, 5)
-		}
-	}
+	c.rotLargeFiles()
 	grow()
 	if state := c.run().rebalance(); state.Spread < 0.5 {
 		t.Errorf("it claims %+v", state)
