@@ -139,8 +139,9 @@ func TestNothingListedDependsOnLostAndFound(t *testing.T) {
 			c := newCluster(t, 3)
 			c.ingest("x", small(1), api.Distribution{})
 			c.chores()
+			node := c.pieces("x")[0].Copies[1].Node
 			for file := range c.onDisk() {
-				if file.Node == 1 || name == "a start" {
+				if file.Node == node || name == "a start" {
 					c.must(c.stores[file.Node].Files.Local()[file.Segment].Discard(c.ctx, file.File, 5)) // as if it had yet to be sorted
 				}
 			}

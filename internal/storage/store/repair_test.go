@@ -69,13 +69,17 @@ func TestWipedAndRolledBackDisksAreRebuilt(t *testing.T) {
 	c.ingest("early", small(5), api.Distribution{OnSegments: []int{2}})
 	earlier := c.disks[2].Crashed()
 	intact := c.stock()
-	files := len(c.onDisk())
+	needed, err := c.safe() // the disks may also hold a third copy, from a write that stalled
+	c.must(err)
 	c.stop(1)
 	c.disks[2], c.disks[3] = earlier, segmenttest.NewDisk()
 	c.start(1)
 	c.run().eventually(func() error { // health reads no rows, so only the audit can find the loss
-		if len(c.onDisk()) < files {
-			return errors.New("files are missing")
+		held := c.onDisk()
+		for file := range needed {
+			if !held[file] {
+				return fmt.Errorf("%+v is missing", file)
+			}
 		}
 		return c.healthy()
 	})

@@ -65,9 +65,9 @@ func TestALostPageHoldsUpNoOtherResultOfItsJob(t *testing.T) {
 		t.Error("a file under the lost page was deleted")
 	}
 	for _, r := range results[1:] {
-		c.remove(r.Pieces[0].Copies[0])
+		first := r.Pieces[0].Copies[0] // on any node, if its write stalled
+		c.must(c.stores[first.Node].Files.Local()[first.Segment].Remove(c.ctx, first.File))
 	}
-	c.boot(1)
 	for _, s := range c.stores {
 		c.must(s.Repair(c.ctx))
 	}

@@ -10,7 +10,27 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
+
+// holdsJust returns an error unless the disks still hold some files, and nothing of any later write.
+// A write that stalled may have finished a third copy since, under the same name.
+func (c *cluster) holdsJust(saved map[replica.Copy]bool) error {
+	held, names := c.onDisk(), map[segment.Name]bool{}
+	for file := range saved {
+		if !held[file] {
+			return fmt.Errorf("%+v has gone", file)
+		}
+		names[file.File] = true
+	}
+	for file := range held {
+		if !names[file.File] {
+			return fmt.Errorf("%+v is left", file)
+		}
+	}
+	return nil
+}
 
 func TestRetriesOfARefusedBatchTakeNoRoom(t *testing.T) {
 	t.Parallel()
@@ -19,7 +39,7 @@ func TestRetriesOfARefusedBatchTakeNoRoom(t *testing.T) {
 	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
 	c.must(err)
 	c.must(src.put(c.ctx, c.stores[0], in, 0))
-	saved := len(c.onDisk())
+	saved := c.onDisk()
 
 	var created atomic.Int32 // node 1 has room for one more of a batch's four pieces
 	for _, disk := range c.disks[perNode:] {
@@ -32,9 +52,7 @@ func TestRetriesOfARefusedBatchTakeNoRoom(t *testing.T) {
 	}
 	for range 3 {
 		c.refused(errs.Overloaded, src.put(c.ctx, c.stores[0], in, 1))
-		if held := len(c.onDisk()); held != saved {
-			t.Fatalf("the disks hold %d files, and the saved batch has %d", held, saved)
-		}
+		c.must(c.holdsJust(saved))
 	}
 
 	for _, disk := range c.disks[perNode:] {
@@ -53,7 +71,7 @@ func refuseClose(t *testing.T, room int32) (left error) {
 	c.must(err)
 	c.must(src.put(c.ctx, c.stores[0], in, 0))
 	c.must(src.put(c.ctx, c.stores[0], in, 4))
-	saved := len(c.onDisk())
+	saved := c.onDisk()
 
 	var created atomic.Int32
 	for _, disk := range c.disks[perNode:] {
@@ -65,9 +83,7 @@ func refuseClose(t *testing.T, room int32) (left error) {
 		})
 	}
 	c.refused(errs.Overloaded, second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})))
-	if held := len(c.onDisk()); held != saved {
-		left = fmt.Errorf("the disks hold %d files, and the saved batches have %d", held, saved)
-	}
+	left = c.holdsJust(saved)
 
 	for _, disk := range c.disks[perNode:] {
 		disk.Intercept(failing(nil))
