@@ -25,7 +25,7 @@ func TestCopiesPartByRackAndKeepOffTheCatalogsDisks(t *testing.T) {
 	})
 	c.publish(func(r *Roster) bool { return len(r.notices) == 4 && r.Nodes[3].Rack == "b" })
 	for range 8 {
-		c.stores[0].writes = newSpeeds(0) // a write that was slow would rightly change the next choice
+		c.stores[0].writes = unhurried()
 		p, err := c.stores[0].WritePiece(c.ctx, "job", Blob(9).Box, noise(9), Hints{})
 		c.must(err)
 		if p.Copies[0].Site != (Site{1, 0}) || p.Copies[1].Node != 3 {
@@ -46,21 +46,20 @@ func TestResultLeavesItsNodeOnlyForFirmEvidence(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	s := c.stores[0]
-	firstCopy := func(hints Hints) int {
+	firstCopy := func(hints Hints, mark func(segment int)) int {
+		s.writes = unhurried()
+		for id := range perNode {
+			mark(id)
+		}
 		p, err := s.WritePiece(c.ctx, "job", Blob(9).Box, noise(9), hints)
 		c.must(err)
 		return p.Copies[0].Node
 	}
-	for id := range perNode {
-		s.writes.of(id).slowUntil = time.Now().Add(time.Hour)
-	}
-	if slow, avoided := firstCopy(Hints{}), firstCopy(Hints{Avoid: []int{0}}); slow != 0 || avoided == 0 {
+	seemsSlow := func(id int) { s.writes.of(id).slowUntil = time.Now().Add(time.Hour) }
+	if slow, avoided := firstCopy(Hints{}, seemsSlow), firstCopy(Hints{Avoid: []int{0}}, seemsSlow); slow != 0 || avoided == 0 {
 		t.Errorf("it went to node %d when its own seemed slow, and to %d when told to avoid it", slow, avoided)
 	}
-	for id := range perNode {
-		s.writes.shun(id)
-	}
-	if firstCopy(Hints{}) == 0 {
+	if firstCopy(Hints{}, func(id int) { s.writes.shun(id) }) == 0 {
 		t.Error("it stayed on disks that had stalled")
 	}
 }

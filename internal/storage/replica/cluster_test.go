@@ -61,6 +61,14 @@ func (c *cluster) must(err error) {
 	}
 }
 
+// unhurried returns speeds by which no disk is slow, and the next write does not stall however busy the machine is.
+// That write's copies then go where they were first sent.
+func unhurried() *speeds {
+	s := newSpeeds(0)
+	s.typical = 0 // a second for each byte
+	return s
+}
+
 // holds checks that a piece has some number of copies on different nodes, each of which has data after a power cut.
 func (c *cluster) holds(p Piece, copies int, data []byte) {
 	c.t.Helper()

@@ -33,6 +33,7 @@ func TestStreamsOfAnySizeAreStored(t *testing.T) {
 	c := newCluster(t, 3)
 	for _, size := range []int{3, 3 << 17, 3 << 20, 3_000_003} {
 		for copies, alone := range map[int]bool{1: true, 2: false} {
+			c.stores[0].writes = unhurried()
 			var metered atomic.Int64
 			p, err := c.stream(noise(size), Hints{Alone: alone, Local: func() func(int64) { return func(n int64) { metered.Add(n) } }})
 			c.must(err)

@@ -14,6 +14,7 @@ func TestAWriteThatFailsLeavesNoCopyButThoseItKept(t *testing.T) {
 			t.Parallel()
 			c, data := newCluster(t, 2), noise(3000)
 			s, blob := c.stores[0], Blob(3000)
+			s.writes = unhurried() // so that old has no third copy
 			old, err := s.Write(c.ctx, segment.Interactive, NewName(1), blob, data, Target{})
 			c.must(err)
 			for id, disk := range c.disks {
