@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // longRequest is a job that is cut into sections.
@@ -69,11 +70,17 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 }
 
 // filesOf counts a job's files, once every node has collected what it can.
+// It leaves out the third copy that a write makes if it stalls, which repair removes.
 func (c *testCluster) filesOf(job string) (n int) {
+	copies := map[segment.Name]int{}
 	for _, node := range c.nodes {
 		c.must(node.Store.Collect(c.t.Context()))
 		for _, seg := range node.Store.Files.Local() {
-			n += len(seg.Entries(replica.OwnerID(job)))
+			for _, e := range seg.Entries(replica.OwnerID(job)) {
+				if copies[e.Name]++; copies[e.Name] <= replica.Copies {
+					n++
+				}
+			}
 		}
 	}
 	return n

@@ -14,27 +14,37 @@ import (
 )
 
 func TestTwinsCommitOnTwoNodes(t *testing.T) {
-	// One node may rightly relieve the other, if that is slow for a while, but not in every job.
-	for jobs, stolen := 0, int64(1); stolen > 0; jobs++ {
+	const mostPage = 16 << 10 // bytes: the result's page is smaller, and each of its pieces larger
+	// One node may rightly relieve the other, if that is slow for a while, or take the rows of a write that stalls. But not in every job.
+	for jobs, stolen, diverted := 0, int64(1), int64(0); stolen+diverted > 0; jobs++ {
 		if jobs == 16 {
-			t.Fatal("in every job, some twins shared a node")
+			t.Fatal("in every job, some twins shared a node, or sent their rows away")
 		}
 		// Each job has its own cluster, where it must make the only version.
 		c := newCluster(t, 2, smallMemory)
 		request := c.request()
 		request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
-		// A node whose own disk was slow for a moment would read the input from the other.
-		c.on("/replica/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
+		var put atomic.Int64
+		c.on("", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			switch r.URL.Path {
+			case "/node/replica/get": // a node whose own disk was slow for a moment would read the input from the other
+				httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
+				return
+			case "/node/replica/put":
+				if r.ContentLength > mostPage {
+					put.Add(r.ContentLength)
+				}
+			}
+			next.ServeHTTP(w, r)
 		})
 		job := c.wait(0, c.submit(request).ID)
 		c.intercept.Store(nil)
 		c.verify(0, job)
 		// Both nodes have all the input, so the stage has only the edge series to move, and those of any task
 		// that was stolen. With its overlaps, a task takes about 32 bytes of series for each of its samples.
-		stolen = c.stolenSamples(job)
-		if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen {
-			t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples", job.SecondCopy, last, stolen)
+		stolen, diverted = c.stolenSamples(job), put.Load()
+		if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen+diverted {
+			t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples, and %d bytes put on the other node", job.SecondCopy, last, stolen, diverted)
 		}
 	}
 }
