@@ -48,6 +48,8 @@ type Source struct {
 	empty bool
 	// mostBatchSamples is as in api.IngestRequest.
 	mostBatchSamples int64
+	// leadingGap and trailingGap are as in a Recording. A signal that lacks only those samples has all of the source.
+	leadingGap, trailingGap int64
 }
 
 // OpenRecording reads the headers of one observation's files.
@@ -55,7 +57,7 @@ func OpenRecording(paths []string, o Overrides) (*Recording, error) { return for
 
 // FromRecording returns the samples of a recording.
 func FromRecording(r *Recording) Source {
-	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, mostBatchSamples: r.MostBatchSamples}
+	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: r.TrailingGap}
 }
 
 // FromBytes returns samples that lie in memory, stream by stream. Equal samples
@@ -119,7 +121,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		source.Fingerprint, remedy = rand.Text(), "this source can't be resumed: close it to keep them, or drop it"
 	}
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
-	r.MostBatchSamples = source.mostBatchSamples
+	r.MostBatchSamples, r.LeadingGap = source.mostBatchSamples, source.leadingGap
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
 		r.PublicFrom = &o.PublicFrom
 	}
@@ -253,7 +255,7 @@ func (in *ingest) checkWhole() error {
 		return nil
 	}
 	end := in.Stored[len(in.Stored)-1].To
-	more := end < in.source.Meta.Samples
+	more := end < in.source.Meta.Samples-in.source.trailingGap
 	if in.source.Meta.Samples == 0 {
 		b, err := in.read(end, in.BatchSamples)
 		if err != nil {

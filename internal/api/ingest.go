@@ -25,6 +25,8 @@ type IngestRequest struct {
 	// RestoreFrom, if set, begins nothing. It asks to restore the next scan like the source that has lost rows and
 	// starts at or after that sample. A source with no start time may be like several, and differ from the first.
 	RestoreFrom int64 `json:"restore_from,omitempty"`
+	// LeadingGap says that so many of the source's first samples are a gap in every stream. It may then restore a scan that was stored without them.
+	LeadingGap int64 `json:"leading_gap,omitempty"`
 	// Owner, if it is not the caller, needs an administrator. An append or a resumed
 	// ingest keeps the signal's owner and access, and is refused if it names others.
 	Owner string `json:"owner,omitempty"`
@@ -61,7 +63,7 @@ type Ingest struct {
 	End signal.Time `json:"end,omitzero"`
 	// Route[i % len(Route)] is the best node for batch i. Any node accepts it.
 	Route []int `json:"route"`
-	// Base is the sample of the signal at which the source starts.
+	// Base is the sample of the signal at which the source starts. With a LeadingGap it may be negative.
 	Base int64 `json:"base,omitempty"`
 	// Stored is what the signal holds of this source already.
 	Stored []Stretch `json:"stored,omitempty"`

@@ -36,8 +36,7 @@ type guppiReader struct {
 	packets      int64 // PKTIDX's rise from one block to the next, or 0 without PKTIDX
 	origin       int64 // the first block's PKTIDX
 
-	lostFirst  *guppiBlock // a block that was cut short before the first whole one
-	leadingGap int64       // samples before the first whole block
+	lostFirst *guppiBlock // a block that was cut short before the first whole one
 
 	blocks  []placedBlock // in order; a pipe drops those it is past
 	placed  int64
@@ -95,7 +94,7 @@ func (g *guppiReader) begin(blocks []guppiBlock) error {
 	}
 	if lost := g.lostFirst; lost != nil && g.packets > 0 && lost.packet < g.origin && (g.origin-lost.packet)%g.packets == 0 {
 		if _, differs := lost.header.differs(g.header, guppiConstants...); !differs {
-			g.origin, g.leadingGap = lost.packet, (g.origin-lost.packet)/g.packets*g.advance
+			g.origin, g.LeadingGap = lost.packet, (g.origin-lost.packet)/g.packets*g.advance
 		}
 	}
 	if g.overrides.Start == "" {
@@ -251,7 +250,7 @@ func (g *guppiReader) fill(b *batch) error {
 		}
 		at = max(at, block.start+g.length)
 	}
-	b.lose(0, g.leadingGap)
+	b.lose(0, g.LeadingGap)
 	for i := 1; i < len(blocks) && blocks[i-1].start < b.to; i++ {
 		b.lose(blocks[i-1].start+g.length, blocks[i].start)
 	}

@@ -18,8 +18,10 @@ import (
 type reading struct {
 	key, text string
 	hz        float64
-	interval  bool // the rate falls as the number rises
-	digits    int  // significant ones, as written
+	// quotient is hz as division in float64 gives it, which may differ in the last bit.
+	quotient float64
+	interval bool // the rate falls as the number rises
+	digits   int  // significant ones, as written
 	// slack is the share by which the number may have been rounded.
 	slack float64
 	// oddPart is its digits without their factors of 2 and 5. Clocks are round numbers divided
@@ -33,7 +35,7 @@ const floatNoise = 1e-14
 func newReading(key, text string, hz float64) reading {
 	mantissa, _, _ := strings.Cut(decimalText(text), "E")
 	digits := strings.TrimLeft(strings.ReplaceAll(mantissa, ".", ""), "+-0")
-	r := reading{key: key, text: text, hz: hz, digits: len(digits), slack: floatNoise}
+	r := reading{key: key, text: text, hz: hz, quotient: hz, digits: len(digits), slack: floatNoise}
 	r.oddPart, _ = strconv.ParseFloat(digits, 64)
 	for _, factor := range []float64{2, 5} {
 		for r.oddPart > 0 && math.Mod(r.oddPart, factor) == 0 {
@@ -139,7 +141,7 @@ func (f *fields) interval(key string, perSecond int64) *reading {
 	}
 	hz, _ := exact.Quo(big.NewRat(perSecond, 1), exact).Float64()
 	r := newReading(key, f.values[key], hz)
-	r.interval = true
+	r.interval, r.quotient = true, float64(perSecond)/f.number(key)
 	return &r
 }
 
@@ -171,6 +173,10 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 			if exact, ok = exactOf(scaled, *interval); exact.key == width.key {
 				other = *interval
 			}
+		}
+		if interval != nil && factor != oversampled && math.Abs(scaled.hz/interval.hz-1) <= floatNoise {
+			m.Rate = interval.quotient // the factor is only inferred, and this is what earlier releases stored
+			return
 		}
 		if ok || exact.agreesClosely(other) {
 			if m.Rate = f.unrounded(exact, other); m.Rate != scaled.hz {

@@ -31,6 +31,9 @@ type Recording struct {
 	Fingerprint string
 	// MostBatchSamples is as in api.IngestRequest.
 	MostBatchSamples int64
+	// LeadingGap and TrailingGap count the samples of the lost frames or blocks with which it begins and ends.
+	// Earlier releases left those out. A pipe's TrailingGap is 0 until its end is reached.
+	LeadingGap, TrailingGap int64
 
 	inputs    []*input
 	overrides Overrides
@@ -130,8 +133,8 @@ func (r *Recording) fingerprint() error {
 
 // Read puts samples [from, from+n) of every stream in dst, as rows of
 // Meta.Coding.Bytes(n) bytes. n is to-from unless the recording ends sooner.
-// Samples in gaps have all bits zero. From must be a multiple of 8, so that rows
-// start on a byte. Files may be read concurrently.
+// Samples in gaps have all bits zero. From must be a multiple of 8, counted from the start
+// or from the end of LeadingGap, so that rows start on a byte. Files may be read concurrently.
 func (r *Recording) Read(dst []byte, from, to int64) (n int64, gaps []signal.Gap, err error) {
 	if r.Pipe && from < r.next {
 		return 0, nil, errs.Invalid.Errorf("a pipe cannot go back from sample %d to %d", r.next, from)
@@ -139,7 +142,7 @@ func (r *Recording) Read(dst []byte, from, to int64) (n int64, gaps []signal.Gap
 	if to, err = r.samples.reach(to); err != nil || to <= from {
 		return 0, nil, err
 	}
-	if from < 0 || from%8 != 0 {
+	if from < 0 || from%8 != 0 && (from-r.LeadingGap)%8 != 0 {
 		return 0, nil, errs.Invalid.Errorf("a batch cannot start at sample %d: use a multiple of 8", from)
 	}
 	if r.Pipe {

@@ -72,6 +72,17 @@ func TestTheBandOfManyChannelsIsExactIfTheirRateIsRound(t *testing.T) {
 	}
 }
 
+// A file's fingerprint covers its rate, so an ingest that an earlier release began resumes only if every bit is the same.
+func TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored(t *testing.T) {
+	c := randomCodes(1, 8, 16, 1, 2, 8)
+	for mhz, microseconds := range map[float64]float64{12.8: 0.9375, 25: 0.48, 46.875: 0.288} {
+		k := c.dadaKeys().with(keys{"BW": fmt.Sprint(mhz), "TSAMP": fmt.Sprint(microseconds)})
+		if got := readAll(t, save(t, dadaBytes(k, pack(c.values, 8, false))), Overrides{}, 8); got.Rate != 1e6/microseconds || got.BWMHz != mhz {
+			t.Errorf("%v gave %v Hz and %v MHz, want %v Hz", k, got.Rate, got.BWMHz, 1e6/microseconds)
+		}
+	}
+}
+
 func TestACoarseIntervalDoesNotChooseAnOversampling(t *testing.T) {
 	c := randomCodes(1, 8, 1, 1, 2, 8)
 	const refused = 0

@@ -94,7 +94,9 @@ func (v *vdifReader) setStart() error {
 	if v.perSecond = int64(math.Round(frames)); v.perSecond > 1<<24 || math.Abs(frames/float64(v.perSecond)-1) > 1e-9 {
 		return v.inputs[0].errorf("at %.10g samples a second, a second is not a whole number of %d-sample frames; give the right --sample-rate", m.Rate, v.length)
 	}
-	v.origin = v.withInvalid(v.origin, -1)
+	firstValid := v.origin
+	v.origin = v.withInvalid(firstValid, -1)
+	v.LeadingGap = v.step(firstValid) * v.length
 	if v.delivered = v.origin; v.overrides.Start != "" {
 		return nil
 	}
@@ -119,6 +121,7 @@ func (v *vdifReader) checkIndex() error {
 	}
 	if v.end = v.last; v.complete {
 		v.end = v.withInvalid(v.last, 1)
+		v.TrailingGap = (v.step(v.end) - v.step(v.last)) * v.length
 	}
 	expected := float64(v.steps()) * float64(v.threads)
 	return v.checkLost((expected-float64(v.tally.frames))*float64(v.model.frameBytes()), in,

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -54,14 +55,26 @@ func difference(a, b signal.Meta) string {
 		return "sample coding"
 	case a.NChan != b.NChan || a.NPol != b.NPol:
 		return "number of channels or polarisations"
-	case a.FreqMHz != b.FreqMHz || a.BWMHz != b.BWMHz:
+	case a.FreqMHz != b.FreqMHz || !sameButForRounding(a.BWMHz, b.BWMHz):
 		return "frequency or bandwidth"
-	case a.Rate != b.Rate:
+	case !sameButForRounding(a.Rate, b.Rate):
 		return "sample rate"
-	case *cmp.Or(a.Dedispersed, new(signal.Dedispersion)) != *cmp.Or(b.Dedispersed, new(signal.Dedispersion)):
+	case dedispersionOf(a) != dedispersionOf(b):
 		return "dedispersion"
 	}
 	return ""
+}
+
+// sameButForRounding reports whether two numbers may be two calculations of one. Such rates part by 36 ps an hour at most.
+func sameButForRounding(a, b float64) bool { return math.Abs(a-b) <= 1e-14*math.Abs(a) }
+
+// dedispersionOf gives the usual constant to a signal that an earlier release stored with a DM and none.
+func dedispersionOf(m signal.Meta) signal.Dedispersion {
+	d := *cmp.Or(m.Dedispersed, new(signal.Dedispersion))
+	if d.DM != 0 && d.Constant == 0 {
+		d.Constant = recipe.DispersionConstant
+	}
+	return d
 }
 
 // otherOrigin names a header key by which new samples are not from a signal's source or receiver.

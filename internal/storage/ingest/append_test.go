@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -53,6 +54,24 @@ func TestAnAppendKeepsItsSourceOrIsRefused(t *testing.T) {
 		added.Start, added.Header[c.key] = signal.Time{}, c.value
 		if _, err := appendTo(scan(), added); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "--header "+c.key+"=") {
 			t.Errorf("with %s %q: %v", c.key, c.value, err)
+		}
+	}
+}
+
+// An earlier release stored zeros for what a DADA header left out of a dedispersion.
+func TestADedispersionThatWasStoredWithOnlyItsDM(t *testing.T) {
+	stored := scan()
+	stored.Dedispersed = &signal.Dedispersion{DM: 71}
+	for d, want := range map[signal.Dedispersion]struct{ restores, follows bool }{
+		{DM: 71, Constant: recipe.DispersionConstant}:                     {true, true},
+		{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: 1400}: {true, false},
+		{DM: 71, Constant: 4148.808}:                                      {true, false},
+		{DM: 72, Constant: recipe.DispersionConstant}:                     {false, false},
+	} {
+		source := scan()
+		source.Dedispersed, source.Start = &d, signal.Time{}
+		if _, err := appendTo(stored, source); mayRestore(stored, source) != want.restores || (err == nil) != want.follows {
+			t.Errorf("%+v: restores %v, and its append gives %v", d, mayRestore(stored, source), err)
 		}
 	}
 }

@@ -19,7 +19,7 @@ const maxSplitGaps = 2 * api.MaxBatchGaps
 func describe(v *version.Record, b api.Batch) (replica.Piece, error) {
 	in := v.Ingest
 	if b.Again != nil {
-		if b.Again.Base < 0 || b.Again.From < 0 || max(b.Again.Base, b.Again.From) > maxSamples || b.Samples < 1 || b.Samples > batchSamples(signal.Meta{NChan: v.NChan, NPol: v.NPol, Coding: v.Coding, Samples: maxSamples}) {
+		if b.Again.From < 0 || b.Again.Base < -b.Again.From || max(b.Again.Base, b.Again.From) > maxSamples || b.Samples < 1 || b.Samples > batchSamples(signal.Meta{NChan: v.NChan, NPol: v.NPol, Coding: v.Coding, Samples: maxSamples}) {
 			return replica.Piece{}, errs.Invalid.Errorf("%d samples from %+v are not a stretch of %s", b.Samples, *b.Again, v.Ref())
 		}
 		return pieceOf(v, b, b.Again.Base, b.Again.From)

@@ -97,10 +97,13 @@ func (in *Ingester) healGaps(ctx context.Context, v *version.Version) (healed bo
 // fingerprint, so if a scan with the source's description has lost pieces, it asks for all of that scan.
 func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.IngestRequest, refusal error) (api.Ingest, error) {
 	v, err := in.versions.Resolve(ctx, r.Name)
-	if err != nil || v.Ingest == nil || !caller.Owns(v.Owner) || difference(v.Meta, r.Meta) != "" {
+	if err != nil || v.Ingest == nil || !caller.Owns(v.Owner) || !mayRestore(v.Meta, r.Meta) {
 		return api.Ingest{}, refusal
 	}
 	scans, err := in.scansLike(ctx, v, r)
+	if err == nil {
+		scans = append(scans, in.scansAfterGap(ctx, v, r)...)
+	}
 	if err != nil || len(scans) == 0 {
 		return api.Ingest{}, refusal
 	}
@@ -116,15 +119,25 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 		if !slices.ContainsFunc(stored, func(st api.Stretch) bool { return !st.Blank && (st.Resend || gaps && len(scans) == 1) }) {
 			continue
 		}
-		for i := range stored {
-			stored[i].Resend = !stored[i].Blank
+		batch := stored[0].To
+		for i, st := range stored {
+			stored[i].From, stored[i].To, stored[i].Resend = st.From+scan.skipped, st.To+scan.skipped, !st.Blank
 		}
-		return api.Ingest{Ref: v.Ref(), BatchSamples: stored[0].To, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base, Stored: stored}, nil
+		return api.Ingest{Ref: v.Ref(), BatchSamples: batch, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base - scan.skipped, Stored: stored}, nil
 	}
 	if gaps {
 		return api.Ingest{}, fmt.Errorf("the lost gaps of %s are stored again, but %w", v.Ref(), refusal)
 	}
 	return api.Ingest{}, refusal
+}
+
+// mayRestore reports whether a source is enough like a signal for their checksums to be compared. Of a
+// dedispersion only the DM counts, since releases differ on what a file means if it states no more.
+func mayRestore(stored, source signal.Meta) bool {
+	if was, is := stored.Dedispersed, source.Dedispersed; was != nil && is != nil && was.DM == is.DM {
+		source.Dedispersed = was
+	}
+	return difference(stored, source) == ""
 }
 
 // canReplace reports whether a source may be the original of a recording whose manifest is lost. Nothing
@@ -139,8 +152,22 @@ func (in *Ingester) canReplace(ctx context.Context, caller api.Caller, v *versio
 	return copies != nil, err
 }
 
-// scanned is the samples [base, end) that one ingest stored.
-type scanned struct{ base, end int64 }
+// scanned is the samples [base, end) that one ingest stored, after it had skipped some of its source's.
+type scanned struct{ base, end, skipped int64 }
+
+// scansAfterGap is scansLike for what follows a source's leading gap, since earlier releases stored only that.
+func (in *Ingester) scansAfterGap(ctx context.Context, v *version.Version, r api.IngestRequest) []scanned {
+	m, gap := &r.Meta, r.LeadingGap
+	if gap <= 0 || gap >= cmp.Or(m.Samples, maxSamples) || m.Start == (signal.Time{}) {
+		return nil
+	}
+	m.Start, m.Samples = m.Start.AddSamples(gap, m.Rate), max(0, m.Samples-gap)
+	like, _ := in.scansLike(ctx, v, r) // a page that can't be read leaves the ingest refused
+	for i := range like {
+		like[i].skipped = gap
+	}
+	return like
+}
 
 // scansLike returns the scans that a source may be the original of. They have its start time, and
 // are no longer. A shorter one may have been closed early.

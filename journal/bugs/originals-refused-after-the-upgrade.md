@@ -1,0 +1,17 @@
+# An unchanged original was refused after the upgrade
+
+- **Found by.** A model tester that had written none of the code, with clusters of 73ec1df. The model that fixed it found the GUPPI and dedispersion cases by comparing the readers.
+- **How it showed.** The original could not restore lost rows if it was oversampled DADA with no `OS_FACTOR`, or VDIF that began with invalid frames. The first could not be resumed, repeated or appended to either.
+- **Cause.** Checksums were compared only once the source's description equalled the stored one, and fixes to the readers had changed descriptions:
+  the last bit of a rate; the start of VDIF or GUPPI that begins with lost data; the reference and constant of a DADA file that states only its DM.
+- **Fix.**
+  - Where the oversampling is inferred and both numbers are exact, the rate is again the reciprocal of the interval. So the fingerprint is as it was.
+  - Rates and bandwidths that differ by 1e-14 or less are the same, which is 36 ps an hour.
+  - A recording says how long its leading gap is, and may restore a scan that starts where that ends. A signal that lacks only the gaps at a file's ends has all of it.
+  - To restore, only a dedispersion's DM must match. A signal that was stored with no constant takes an append with the usual one.
+
+  Each row must still have its checksum, which covers its place.
+- **Not chosen.** Restoring whatever the rate and band. Someone who ingests a file again to correct its rounded bandwidth would be told that it had worked, and keep the old times. `--bw` and `--sample-rate` restore those.
+- **Left.** A file that begins or ends with lost data can't replace a lost manifest of an earlier release, and with nothing lost its repeat is refused, as a moved file's is. It can be ingested under another name.
+- **Cost.** None to an ingest that is not refused. A request has one more optional field.
+- **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`.
