@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,7 +67,17 @@ func TestANodeCanBeSparedOnlyIfItsRowsHaveAnotherCopyWithinReach(t *testing.T) {
 			t.Errorf("node %d beside %v: got %v, want %q", node, maintained, err, why)
 		}
 	}
-	c.must(errors.Join(s.Spare(c.ctx, holder, nil), s.Spare(c.ctx, holder, []int{4})))
+	c.must(s.Spare(c.ctx, holder, nil))
+	c.eventually(func() error { c.chores(); return c.settled() }) // a page whose write stalls may be on any nodes, and on three
+	kept, err := c.kept()
+	c.must(err)
+	stranger := 4
+	for slices.ContainsFunc(kept, func(p replica.Piece) bool {
+		return replica.OnNode(p.Copies, holder) && replica.OnNode(p.Copies, stranger)
+	}) {
+		stranger--
+	}
+	c.must(s.Spare(c.ctx, holder, []int{stranger}))
 	unsafe("x@1", holder, mirror)
 
 	c.commit(maintain.AskAudit(mirror)...)

@@ -398,8 +398,19 @@ func TestRedistributeMovesAFifthToAFifthNodeAndTakesEarlierVersionsAlong(t *test
 	whole := c.appendTo("x", first, 8, 8)
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "x@2", 0)))
 	grow()
-	_, before := c.stored()
-	for _, most := range []int64{18, 0} { // of 80 copies
+	const copies = replica.Copies * (24 + 8 + 8)
+	// A fifth of them must move, or more if a write that stalled has left them uneven.
+	var least int64
+	firsts, seconds := map[int]int{}, map[int]int{}
+	for _, p := range c.pieces("x") {
+		if firsts[p.Copies[0].Segment]++; firsts[p.Copies[0].Segment] > 4 {
+			least++
+		}
+		if seconds[p.Copies[1].Node]++; seconds[p.Copies[1].Node] > 8 {
+			least++
+		}
+	}
+	for _, most := range []int64{least + 2, 0} {
 		done, err := c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x"})
 		c.must(err)
 		if done.MovedBytes > most*smallBatch || len(done.Segments) != 10 || slices.ContainsFunc(done.Segments, func(s api.SegmentRows) bool { return s.Rows != 4 }) {
@@ -407,8 +418,8 @@ func TestRedistributeMovesAFifthToAFifthNodeAndTakesEarlierVersionsAlong(t *test
 		}
 		c.chores()
 		c.must(errors.Join(c.settled(), c.reads("x@1", first), c.reads("x", whole)))
-		if _, after := c.stored(); len(after) != len(before) {
-			t.Errorf("there were %d copies, and are %d", len(before), len(after))
+		if _, after := c.stored(); len(after) != copies {
+			t.Errorf("there are %d copies, and %d are needed", len(after), copies)
 		}
 	}
 	for _, ref := range []string{"x@1", "x@2"} { // the last version needs the files that it shares with these
