@@ -217,6 +217,9 @@ func TestAcceptedLossFromALogKeepsOnlyTheUsersNamed(t *testing.T) {
 	s.ingest("later", 1, client.IngestOptions{})
 	s.awaitMembers(3)
 	later := s.read("later")
+	s.Kill(0)
+	s.User("joe") // which can't be committed until node 2's log has all that came before
+	s.Restart()
 	s.restore("backup.gz", 0, 1)
 	s.run(true, "catalog", "restore", "backup.gz", "--accept-loss", "--users", "admin,ada")
 	s.Restart()
