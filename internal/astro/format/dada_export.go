@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,6 +58,10 @@ func dadaKeys(m signal.Meta) map[string]string {
 		if key = strings.ToUpper(strings.Join(strings.Fields(oneLine(key)), "_")); key != "" && !dadaStructure[key] {
 			keys[key] = oneLine(value)
 		}
+	}
+	// A part of an oversampled channel is critically sampled, but earlier releases stored it with the channel's factor.
+	if signal.Oversampling(m.Header) != 1 && math.Abs(m.Rate/criticalRate(m)-1) <= floatNoise {
+		delete(keys, "OS_FACTOR")
 	}
 	set := func(key string, value any) {
 		if v, ok := value.(float64); ok {

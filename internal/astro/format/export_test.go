@@ -201,3 +201,13 @@ func TestMirroredVoltagesAreCentredOnTheBandsEdge(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOversampledVoltagesAreExportedWithAFactor(t *testing.T) {
+	for rate, want := range map[float64]bool{27e6: false, 32e6: true} {
+		m := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 8, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 27, Rate: rate, Header: map[string]string{"OS_FACTOR": "32/27"}}
+		file, _ := os.ReadFile(export(t, "x.dada", m, 0, 8, func(context.Context, signal.Box, []byte) error { return nil }))
+		if bytes.Contains(file, []byte("OS_FACTOR")) != want {
+			t.Errorf("%g Hz: the header is %.600s", rate, file)
+		}
+	}
+}

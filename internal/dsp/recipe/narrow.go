@@ -1,6 +1,7 @@
 package recipe
 
 import (
+	"maps"
 	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -68,6 +69,8 @@ func (v *View) narrow(centre, width float64) error {
 	if d := m.Dedispersed; d != nil && d.ReferenceMHz == 0 {
 		m.Dedispersed = &signal.Dedispersion{DM: d.DM, ReferenceMHz: m.FreqMHz, Constant: d.Constant}
 	}
+	m.Header = maps.Clone(m.Header)
+	delete(m.Header, "OS_FACTOR") // the part's rate is its width
 	m.FreqMHz, m.BWMHz = m.FreqMHz+span*float64(bin)/float64(in), span*float64(p)/float64(q)
 	m.Coding, m.Rate, m.Samples = signal.Complex64, m.Rate*float64(p)/float64(step*q), (m.Samples*p+step*q-1)/(step*q)
 	return nil

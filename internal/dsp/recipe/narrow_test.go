@@ -24,6 +24,20 @@ func TestANarrowBandsGapsAreExact(t *testing.T) {
 	}
 }
 
+func TestAPartOfAnOversampledChannelIsNotOversampled(t *testing.T) {
+	m := voltages(400, 16, 2, 1<<20)
+	m.Rate, m.Header = m.Rate*32/27, map[string]string{"OS_FACTOR": "32/27", "SOURCE": "B1937+21"}
+	for band, want := range map[string]string{"401:403": "", "400:408": "32/27"} {
+		v, err := Selection{Band: band}.ViewOf(m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := v.Meta.Header; got["OS_FACTOR"] != want || got["SOURCE"] != "B1937+21" || m.Header["OS_FACTOR"] != "32/27" {
+			t.Errorf("%s has the header %v, and the whole signal %v", band, got, m.Header)
+		}
+	}
+}
+
 func TestOnlyAProfilesBinsRoundASelection(t *testing.T) {
 	for kind, want := range map[signal.Kind][2]int64{signal.Voltage: {10, 13}, signal.Profile: {8, 16}} {
 		m := signal.Meta{Kind: kind, Samples: 64, Rate: 1, Bins: 8}
