@@ -93,6 +93,38 @@ def test_a_part_of_a_profile_keeps_its_phases(db, name, noise, way):
 
 
 @pytest.fixture
+def fold(db, name, noise):
+    """Makes a profile of two sub-integrations, each of 5 ms and 8 bins, that starts so many microseconds after BAND."""
+
+    def folded(late):
+        raw = db.ingest(f"{name}.{late}", noise(160_000), **BAND | {"start": f"{BAND['start']}.{late:06}"})
+        return db.dedisperse(raw, 0.01, output="profile", period=1e-3, bins=8, subint=0.005, edges="pad").result
+
+    return folded
+
+
+def test_a_later_profile_is_appended_only_at_phase_zero(db, name, fold):
+    db.ingest(name, fold(0))
+    with pytest.raises(chirpdb.Invalid, match="wrong phases"):
+        db.ingest(name, fold(12_500), append=True)
+    later = fold(15_000)
+    assert_array_equal(db.ingest(name, later, append=True)[24:], later[...])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the bin at which the part begins is not checked")
+@pytest.mark.parametrize("way", ["new array", "append with a start"])
+def test_any_part_of_a_profile_keeps_its_phases(db, name, fold, way):
+    profile = fold(0)
+    if way == "new array":
+        part, options = 2 * profile[2:10], {"like": profile}
+    else:
+        db.ingest(name, profile)
+        part, options = profile[2:10], {"append": True, "start": f"{BAND['start']}.01"}
+    with pytest.raises(chirpdb.Invalid):
+        db.ingest(name, part, **options)
+
+
+@pytest.fixture
 def mirrored_and_oversampled(db, name, noise):
     """Two signals of one band and rate. Frequency 0 is the band's edge in the first, and its centre in the second."""
     band = {"freq_mhz": 1400, "bw_mhz": 1, "sample_rate_hz": 2e6}

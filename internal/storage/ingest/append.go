@@ -152,6 +152,9 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	if err != nil {
 		return err
 	}
+	if bins := int64(base.Bins); base.Kind == signal.Profile && missing > 0 && bins > 0 && (base.Samples+missing)%bins != 0 {
+		return errs.Invalid.Errorf("the new samples start part of the way through a sub-integration of %s, so their bins would get the wrong phases: ingest them under another name", base.Ref())
+	}
 	v.Meta, v.Key, v.Mirrors = base.Meta, cmp.Or(v.Key, base.Key), cmp.Or(v.Mirrors, base.Mirrors)
 	if len(v.OnSegments) == 0 {
 		// Segments that have been drained since are left out. If all have, the new rows go anywhere.
