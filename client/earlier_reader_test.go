@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
@@ -80,6 +82,22 @@ func TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds(t *testing.T)
 	expect(t, ingest(vdifSource(t, frames[:200], 0, 1, 2, 198, 199), client.IngestOptions{}), nil)
 	expect(t, ingest(vdifSource(t, frames[200:], 0, 1), client.IngestOptions{}), nil)
 	expect(t, second(c.Check(ctx, "scan")), nil)
+}
+
+func TestAnIngestThatLeftOutInvalidEndsCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), clustertest.Start(t, 3, 1).Client()
+	frames := vdifFrames(20, 1)
+	whole := vdifSource(t, frames, 0, 1, 19)
+	for range 2 {
+		expect(t, second(c.Ingest(ctx, "new", whole, client.IngestOptions{})), nil)
+	}
+	expect(t, second(c.Ingest(ctx, "old", vdifSource(t, frames[2:19]), client.IngestOptions{})), nil)
+	_, err := c.Ingest(ctx, "old", whole, client.IngestOptions{})
+	if err != nil && !errors.Is(err, client.ErrExists) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "some sources that an earlier release stored are not known again", err)
 }
 
 func TestTheLastBitOfARateMakesNoOtherSignal(t *testing.T) {

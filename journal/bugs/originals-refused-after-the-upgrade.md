@@ -13,5 +13,6 @@
   Each row must still have its checksum, which covers its place.
 - **Not chosen.** Restoring whatever the rate and band. Someone who ingests a file again to correct its rounded bandwidth would be told that it had worked, and keep the old times. `--bw` and `--sample-rate` restore those.
 - **Left.** A file that begins or ends with lost data can't replace a lost manifest of an earlier release, and with nothing lost its repeat is refused, as a moved file's is. It can be ingested under another name.
+  That is [open](earlier-sources-not-known-again.md).
 - **Cost.** None to an ingest that is not refused. A request has one more optional field.
 - **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`.

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -163,6 +165,39 @@ func TestSummariesCountASampleInSeveralGapsOnce(t *testing.T) {
 			t.Errorf("seed %d: %d samples are in gaps, want %d", seed, got, len(lost))
 		}
 	}
+}
+
+// Release 73ec1df summed up an inner page by adding the sizes of its gaps.
+func TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce(t *testing.T) {
+	const pieces, covered, added = 3 * Fanout, 5, 6 // the last two are the samples in each piece's gaps
+	count := func(earlier bool) int64 {
+		random, s := rand.New(rand.NewPCG(1, 1)), &shelf{files: map[segment.Name][]byte{}}
+		b := s.builder(1)
+		for from := int64(0); from < 10*pieces; from += 10 {
+			p := randomPiece(random, from)
+			p.Box = signal.Box{Streams: 2, From: from, To: from + 10}
+			p.Gaps = []signal.Gap{{Streams: 2, From: from + 1, To: from + 3}, {Streams: 1, From: from + 2, To: from + 4}}
+			must(0, b.Add(p))
+		}
+		top := &Page{Children: []Child{must(b.Finish(nil))}}
+		for name, data := range s.files {
+			if page := must(Decode(data)); earlier && page.Summary != nil {
+				page.Summary.GapSamples = page.Summary.GapSamples / covered * added
+				s.files[name] = page.Encode()
+			}
+		}
+		tally, all := Tally{Within: signal.Box{Streams: 2, To: math.MaxInt64}, List: 1}, func(Totals) bool { return true }
+		must(0, tally.AddPage(top, s.open, all, all))
+		return tally.Finish(math.MaxInt64).GapSamples
+	}
+	if got := count(false); got != pieces*covered {
+		t.Fatalf("with this release's pages, %d samples are in gaps, want %d", got, pieces*covered)
+	}
+	var broken error
+	if got := count(true); got != pieces*covered {
+		broken = fmt.Errorf("%d samples are in gaps, want %d", got, pieces*covered)
+	}
+	knownbug.Expect(t, "info can count too many samples in the gaps of an earlier release", broken)
 }
 
 // TestSummariesGiveWhatThePiecesWould has gaps that run on from page to page, and pieces that overlap in time.
