@@ -79,6 +79,9 @@ func (s *splitter) step(ctx context.Context) error {
 		}
 		try.refused = err != nil && !began
 		try.due = monotonic.Now().Add(time.Duration(min(retryPaces<<min(try.failures, 8), reviewPaces)) * s.versions.Pace)
+		if began && err == nil { // only a try that gets nowhere is followed by a pause
+			try.due = time.Time{}
+		}
 		s.tries[first.Name] = try
 		if !began {
 			continue
@@ -134,8 +137,9 @@ func (s *splitter) dependents(ctx context.Context) ([]signal.Ref, error) {
 	return slices.SortedFunc(maps.Values(firsts), func(a, b signal.Ref) int { return cmp.Compare(bytes[b.Name], bytes[a.Name]) }), err
 }
 
-// split moves the newest version of a signal that lacks copies, from first on, and so those that it was appended to.
-// It begins only if the disks have the room. An earlier version never goes first, since its appends would follow, room or not.
+// split moves the versions of a signal that lack copies, from the newest back to first, each with those that it was appended to.
+// Each begins only if the disks have the room, and the same moves are still stuck. began is of the last one that it looked at.
+// An earlier version never goes first, since its appends would follow, room or not.
 func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ error) {
 	refs := []signal.Ref{first}
 	for ref, err := range s.versions.After(ctx, first) {
@@ -144,7 +148,11 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 		}
 		refs = append(refs, ref)
 	}
+	moved := map[signal.Ref]bool{}
 	for _, ref := range slices.Backward(refs) {
+		if moved[ref] {
+			continue
+		}
 		v, err := s.versions.Load(ctx, ref)
 		if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && !v.InTrash {
 			continue
@@ -160,13 +168,25 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 		case v.Open:
 			return false, errOpen
 		}
-		if need, err := s.roomToMove(ctx, v); err != nil {
+		chain, err := s.chainOf(ctx, v)
+		if err != nil {
+			return false, err
+		}
+		if need, err := s.roomToMove(ctx, chain); err != nil {
 			return false, err
 		} else if need.bytes+need.bytes/8 > s.spareRoom(ctx, need) {
 			return false, errs.Unavailable.Errorf("all the disks together have too little room for %s", ref)
 		}
 		rows := rowMover{Keeper: s.Keeper, class: segment.Background, place: inPlace(v.OnSegments), moved: new(atomic.Int64), sameMirrors: true, keepsOldNames: true}
-		return true, rows.rewrite(ctx, v, v.Distribution)
+		if err := rows.rewrite(ctx, v, v.Distribution); err != nil {
+			return true, err
+		}
+		if now, _ := s.stuckMoves(ctx); !maps.Equal(now, s.stuck) { // step asks again, and reports a failure
+			return true, nil
+		}
+		for _, link := range chain {
+			moved[link.Ref()] = true
+		}
 	}
 	return false, nil
 }
@@ -179,13 +199,9 @@ type shortfall struct {
 	anyNode bool
 }
 
-// roomToMove returns the room that a version's new copies would take. Rows count as the first version that has them lists them,
+// roomToMove returns the room that the new copies of a chain of versions would take. Rows count as the first version that has them lists them,
 // since the later ones will share its files: a split that was interrupted has made some of those already.
-func (s *splitter) roomToMove(ctx context.Context, last *version.Version) (need shortfall, _ error) {
-	chain, err := s.chainOf(ctx, last)
-	if err != nil {
-		return need, err
-	}
+func (s *splitter) roomToMove(ctx context.Context, chain []*version.Version) (need shortfall, _ error) {
 	var from int64
 	for _, v := range chain {
 		if err := s.addLacking(ctx, &need, v, piecesFrom(v, s.versions.Opener(ctx, segment.Background, v.Groups), from)); err != nil {
