@@ -163,13 +163,13 @@ func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, e
 	for _, m := range w.moving {
 		total += m.Copied()
 	}
-	var anchored map[placement.Group]bool
+	var anchored anchors
 	if !w.even() {
 		if anchored, err = r.anchoredGroups(ctx); err != nil {
 			return w, err
 		}
 		total += int64(w.Excess())
-		planned = w.Regroup(r.files.Roster(), w.staying, anchored)
+		planned = w.Regroup(r.files.Roster(), w.staying, anchored.all)
 	}
 	r.total.Store(total)
 	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
@@ -181,10 +181,10 @@ func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, e
 	if err := r.movePieces(ctx, w); err != nil {
 		return w, err
 	}
-	if w, err = r.measureAtRest(ctx); err != nil || w.nodesEven() || len(anchored) == 0 {
+	if w, err = r.measureAtRest(ctx); err != nil || w.nodesEven() || len(anchored.all) == len(anchored.paired) {
 		return w, err
 	}
-	if err := r.moveGroups(ctx, w.Regroup(r.files.Roster(), w.staying, nil), w.moving); err != nil {
+	if err := r.moveGroups(ctx, w.Regroup(r.files.Roster(), w.staying, anchored.paired), w.moving); err != nil {
 		return w, err
 	}
 	return r.measureAtRest(ctx)

@@ -19,14 +19,13 @@ func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
 			src := c.ingestSmall("x", 8, d)
 			grow()
 			state := c.run().rebalance()
-			held, mirrors := make([]int, len(c.stores)), map[replica.Site]replica.Site{}
+			held := make([]int, len(c.stores))
 			for _, p := range c.pieces("x") {
 				held[p.Copies[0].Node]++
 				held[p.Copies[1].Node]++
-				if mirror, ok := mirrors[p.Copies[0].Site]; ok && d.Mirrors == api.Paired && mirror != p.Copies[1].Site {
-					t.Errorf("%v has two mirrors, %v and %v", p.Copies[0].Site, mirror, p.Copies[1].Site)
-				}
-				mirrors[p.Copies[0].Site] = p.Copies[1].Site
+			}
+			if d.Mirrors == api.Paired {
+				c.expectOneMirrorEach("x")
 			}
 			if slices.Max(held)-slices.Min(held) > 1 {
 				t.Errorf("the nodes hold %v pieces, after %+v", held, state)
@@ -34,6 +33,27 @@ func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
 			c.eventually(func() error { return errors.Join(c.reads("x", src), c.settled()) })
 		})
 	}
+}
+
+func (c *cluster) expectOneMirrorEach(ref string) {
+	c.t.Helper()
+	mirrors := map[replica.Site]replica.Site{}
+	for _, p := range c.pieces(ref) {
+		if mirror, ok := mirrors[p.Copies[0].Site]; ok && mirror != p.Copies[1].Site {
+			c.t.Errorf("%v has two mirrors, %v and %v", p.Copies[0].Site, mirror, p.Copies[1].Site)
+		}
+		mirrors[p.Copies[0].Site] = p.Copies[1].Site
+	}
+}
+
+func TestARebalanceMovesNoWholeGroupThatWouldGiveASegmentTwoMirrors(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.useLeaf(0)
+	c.ingestSmall("x", 12, api.Distribution{Mirrors: api.Paired})
+	c.ingestSmall("confined", 8, api.Distribution{OnSegments: []int{0}, Mirrors: api.Paired}) // so that x's first copies should leave that segment
+	c.run().rebalance()
+	c.expectOneMirrorEach("x")
 }
 
 func TestARebalanceKeepsAScanTogetherWhileOtherRowsCanMove(t *testing.T) {
