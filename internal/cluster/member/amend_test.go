@@ -3,6 +3,7 @@ package member_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,23 @@ func TestANodeIsReplacedAtTheAddressOfARemovedOneThatARestoreBroughtBack(t *test
 	_, err := view.Replace(ctx, 4, settings[4].Addrs, 1)
 	want(t, err, errs.Exists)
 	_, err = view.Replace(ctx, 1, settings[1].Addrs, 2)
+	want(t, err, nil)
+}
+
+func TestAReplacementThatARemovedNodeHoldsUpNamesTheRemedy(t *testing.T) {
+	t.Parallel()
+	c, ctx := restored(t, 4, "5"), t.Context()
+	view, settings := c.Views[0], slices.Clone(c.Views[0].Nodes())
+	c.Stop(3)
+	again := member.Node{ID: 4, Addrs: settings[3].Addrs, State: member.Active, Segments: []int{4}}
+	want(t, member.Recall(ctx, c.Catalogs[0], append(settings, again)), nil)
+
+	_, err := view.Replace(ctx, 4, again.Addrs, 1)
+	if want(t, err, errs.Exists); !strings.Contains(err.Error(), "cluster drain 3") {
+		t.Errorf("the refusal is %q", err)
+	}
+	want(t, view.Drain(ctx, 3), nil)
+	_, err = view.Replace(ctx, 4, again.Addrs, 1)
 	want(t, err, nil)
 }
 

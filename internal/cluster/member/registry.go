@@ -301,7 +301,11 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 		for _, other := range nodes {
 			inUse := other.State == Active || v.Live(other.ID)
 			if (moved || replaced && inUse) && other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
-				return Node{}, errs.Exists.Errorf("node %d already has the address %s", other.ID, n.Addr)
+				var remedy string
+				if !moved && !v.Live(other.ID) {
+					remedy = fmt.Sprintf(": if it had been removed and a restore listed it again, first run `chirpdb cluster drain %d`", other.ID)
+				}
+				return Node{}, errs.Exists.Errorf("node %d already has the address %s%s", other.ID, n.Addr, remedy)
 			}
 		}
 		ops := []catalog.Op{catalog.PutJSON(nodeKey(n.ID), n)}
