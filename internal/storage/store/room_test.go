@@ -700,3 +700,22 @@ func TestCopiesThatShareARackWaitForRoomInAnother(t *testing.T) {
 		return errIf(c.inOneRack("x"))
 	})
 }
+
+// Segment 2 has a quarter of a piece left, so it refuses those that it lacks and does not count as full.
+func TestAGroupLeavesAHomeThatHasLessRoomThanAPiece(t *testing.T) {
+	t.Parallel()
+	c, _ := newPlanted(t)
+	for _, p := range c.pieces("x")[8:] {
+		c.remove(p.Copies[1])
+	}
+	free, _, err := cramped{Disk: c.disks[2], holds: func() int64 { return 40 << 20 }}.Space()
+	c.must(err)
+	used := 41<<20 - free // with the reserve
+	c.boot(1)
+	c.setRoom(map[int]int64{0: 40 << 20, 2: used + smallBatch/4, 4: 40 << 20})
+	for range 5 {
+		c.repairAt(0, 1, 2)
+		c.watchDisks()
+	}
+	knownbug.Expect(t, "a small disk that is nearly full can leave rows with one copy", second(c.safe()))
+}
