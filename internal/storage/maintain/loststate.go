@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -109,14 +110,18 @@ func (all lostStates) hidden(nodes []int) bool {
 }
 
 // lostSpares reports whether every file in lost+found has two copies without a node that is draining. It adds the nodes that don't answer to those that are down.
+// It returns a Conflict if no copying can show that.
 func (k *Keeper) lostSpares(ctx context.Context, d *doubts, node int) (bool, error) {
 	all, err := k.lostEveryone(ctx, []int{node})
 	if err != nil {
 		return false, err
 	}
 	d.down = union(d.down, all.silent)
-	_, out := all.needed(d)
-	return !all.Unsorted && !all.Uncopied && (!slices.Contains(out, node) || !all.hidden(out)), nil
+	if _, out := all.needed(d); slices.Contains(out, node) && all.hidden(out) {
+		return false, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
+			"If one will never return, or had been removed and a restore listed it again, give it up with `chirpdb cluster remove N --accept-loss`", out)
+	}
+	return !all.Unsorted && !all.Uncopied, nil
 }
 
 // lostInDoubt reports whether lost+found may lack copies. A loss counts until it is on record as spared, so that the next is known to be a single one.

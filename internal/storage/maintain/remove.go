@@ -12,7 +12,7 @@ import (
 )
 
 // Drained reports whether nothing has a copy on a node that is draining, so
-// that it can be removed without anything being left with one copy.
+// that it can be removed without anything being left with one copy. A Conflict says what else the removal waits for.
 func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
 	// The first look spares commits in flight a new epoch at every poll.
 	if vacant, err := k.vacant(ctx, node); !vacant {
