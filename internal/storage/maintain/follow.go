@@ -25,10 +25,12 @@ func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*versi
 	if chain[0].Ingest == nil {
 		return nil
 	}
+	last := chain[0].Ref()
 	for r, err := range k.versions.Records(ctx, chain[0].Name) {
 		if err != nil {
 			return err
 		}
+		last = r.Ref()
 		done := slices.ContainsFunc(chain, func(v *version.Version) bool { return v.Version == r.Version })
 		if done || r.Version < chain[0].Version || r.Ingest == nil || r.Ingest.Scan == 0 {
 			continue
@@ -37,7 +39,29 @@ func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*versi
 			return fmt.Errorf("the rows have moved, but %s still keeps their old copies: %w", r.Ref(), err)
 		}
 	}
+	return k.markLate(ctx, last)
+}
+
+// markLate ends a pass that has rebased the versions up to last. An append that began after those were listed may
+// have taken the old files. It is left to the janitor, since a pass that went on to it might never catch up.
+func (k *Keeper) markLate(ctx context.Context, last signal.Ref) error {
+	for ref, err := range k.versions.After(ctx, last) {
+		if err != nil {
+			return err
+		}
+		if _, base, err := k.movedBase(ctx, ref); base == nil && err == nil {
+			continue
+		}
+		if err := k.markBehind(ctx, ref); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// markBehind asks the janitor to rebase a version, and those after it.
+func (k *Keeper) markBehind(ctx context.Context, ref signal.Ref) error {
+	return k.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, ref), nil))
 }
 
 // errOpen says that an append needs rebasing, which must wait until it has closed.
@@ -47,7 +71,7 @@ var errOpen = errors.New("it is still being ingested")
 func (k *Keeper) rebaseOrMark(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
 	err := version.UntilSettled(ctx, func() error { return k.rebase(ctx, class, ref, moved) })
 	if errors.Is(err, errOpen) {
-		return k.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, ref), nil))
+		return k.markBehind(ctx, ref)
 	}
 	return err
 }
@@ -58,6 +82,7 @@ func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
 	if err := k.rebase(ctx, segment.Background, ref, &moved); err != nil {
 		return err
 	}
+	last := ref
 	for later, err := range k.versions.After(ctx, ref) {
 		if err == nil {
 			err = k.rebaseOrMark(ctx, segment.Background, later, &moved)
@@ -65,41 +90,42 @@ func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
 		if err != nil {
 			return err
 		}
+		last = later
 	}
-	return nil
+	return k.markLate(ctx, last)
 }
 
 // rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
 func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
-	old, err := k.versions.Load(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	for base, err := range k.ancestors(ctx, old) {
-		if err != nil || base.Holding == base.shared.ID {
-			return err
-		}
-		if old.Open {
-			return errOpen
-		}
-		return k.share(ctx, class, old, &base.Record, moved)
-	}
-	if !old.IsOldAppend() {
-		return nil
-	}
-	base, err := k.formerBase(ctx, old)
+	old, base, err := k.movedBase(ctx, ref)
 	if base == nil {
 		return err
 	}
-	return k.share(ctx, class, old, &base.Record, moved)
+	next := old.Record
+	return (&rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, &base.Record)
 }
 
-// share has a version begin with the files of base.
-func (k *Keeper) share(ctx context.Context, class segment.Class, old *version.Version, base *version.Record, moved *atomic.Int64) error {
-	next := old.Record
-	return (&rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, base)
+// movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.
+func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
+	old, err = k.versions.Load(ctx, ref)
+	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	for nearest, err := range k.ancestors(ctx, old) {
+		if err != nil || nearest.Holding == nearest.shared.ID {
+			return nil, nil, err
+		}
+		if old.Open {
+			return nil, nil, errOpen
+		}
+		return old, nearest.Version, nil
+	}
+	if old.IsOldAppend() {
+		base, err = k.formerBase(ctx, old)
+	}
+	return old, base, err
 }
 
 // formerBase returns the kept version that an append of format 1 continues, if the two are placed alike. No holding

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+const scanLength = 3000
+
+// scanOf returns the i-th scan of the recording x, from 0, and the request that stores it.
+func scanOf(whole *source, i int64) (*source, api.IngestRequest) {
+	part := whole.part(i*scanLength, (i+1)*scanLength)
+	r := part.request("x", api.Distribution{})
+	r.Append = i > 0
+	return part, r
+}
+
+// pauseOnceMoved holds up the first survey that comes after a version has moved. wait returns when that has come, and resume lets it go on.
+func (c *cluster) pauseOnceMoved(ref string) (wait, resume func()) {
+	was, err := c.stores[0].Resolve(c.ctx, ref)
+	c.must(err)
+	var once atomic.Bool
+	resumed := make(chan struct{})
+	for node := range c.routes {
+		c.refuse(node, "/node/replica/inspect", func() bool {
+			if v, err := c.stores[0].Resolve(c.ctx, ref); err == nil && v.Holding != was.Holding && once.CompareAndSwap(false, true) {
+				select {
+				case <-resumed:
+				case <-c.ctx.Done():
+				}
+			}
+			return false
+		})
+	}
+	return func() { c.eventually(func() error { return errIf(!once.Load()) }) }, func() { close(resumed) }
+}
+
+// keepsEachScanOnce returns an error unless all the versions share the files of each scan.
+func (c *cluster) keepsEachScanOnce(scans int) error {
+	kept, err := c.kept()
+	pieces := 0
+	for _, p := range kept {
+		if p.Box.Len() == scanLength {
+			pieces++
+		}
+	}
+	if err == nil && pieces != scans {
+		return fmt.Errorf("%d pieces are kept as %d", scans, pieces)
+	}
+	return err
+}
+
+var moveOfFirst = api.RedistributeRequest{Signal: "x@1", Distribution: api.Distribution{OnSegments: []int{4}}}
+
+func TestAnAppendThatBeginsWhileOthersFollowAMoveFollowsToo(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, 3*scanLength)
+	c.send(scanOf(whole, 0))
+	c.send(scanOf(whole, 1))
+	wait, resume := c.pauseOnceMoved("x@1")
+	moved := make(chan error, 1)
+	go func() { moved <- second(c.stores[0].Redistribute(c.ctx, ann, moveOfFirst)) }()
+	wait()
+	c.send(scanOf(whole, 2))
+	resume()
+	c.must(<-moved)
+	c.run().eventually(func() error { return c.keepsEachScanOnce(3) })
+	c.must(errors.Join(c.reads("x", whole), c.reads("x@2", whole.part(0, 2*scanLength))))
+}
+
+func TestAnAppendThatBeginsWhileTheJanitorCatchesUpFollowsToo(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, 4*scanLength)
+	c.send(scanOf(whole, 0))
+	open, r := scanOf(whole, 1)
+	c.leaveOpen(open, r)
+	c.must(second(c.stores[0].Redistribute(c.ctx, ann, moveOfFirst)))
+	c.send(open, r)
+	c.send(scanOf(whole, 2))
+	wait, resume := c.pauseOnceMoved("x@2")
+	c.run()
+	wait()
+	c.send(scanOf(whole, 3))
+	resume()
+	c.eventually(func() error { return c.keepsEachScanOnce(4) })
+	c.must(errors.Join(c.reads("x", whole), c.reads("x@3", whole.part(0, 3*scanLength))))
+}
