@@ -177,6 +177,7 @@ func (m *rowMover) try(ctx context.Context, w *version.Mover, old *version.Versi
 	}
 	detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
 	next.OnlyMoved()
+	w.SameRows = true
 	return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
 }
 

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 const scanLength = 3000
@@ -89,4 +92,28 @@ func TestAnAppendThatBeginsWhileTheJanitorCatchesUpFollowsToo(t *testing.T) {
 	resume()
 	c.eventually(func() error { return c.keepsEachScanOnce(4) })
 	c.must(errors.Join(c.reads("x", whole), c.reads("x@3", whole.part(0, 3*scanLength))))
+}
+
+// Each append that closes rewrites the key that counts the recording's bytes. Here that never pauses.
+func TestAMoveLosesNoRaceToTheCountingOfAppends(t *testing.T) {
+	t.Parallel()
+	const scans = 12
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, scans*scanLength)
+	for i := range int64(scans) {
+		c.send(scanOf(whole, i))
+	}
+	s := c.stores[0]
+	counts, _, err := s.Catalog.List(c.ctx, "table/extent/", catalog.ListOptions{})
+	c.must(errors.Join(err, errIf(len(counts) != 1)))
+	counting, stop := context.WithCancel(c.ctx)
+	var counter sync.WaitGroup
+	counter.Go(func() {
+		for counting.Err() == nil {
+			_, _ = s.Catalog.Commit(c.ctx, nil, catalog.Put(counts[0].Key, counts[0].Value)) // the next will do as well
+		}
+	})
+	_, err = s.Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: moveOfFirst.Distribution})
+	stop()
+	counter.Wait()
+	c.must(errors.Join(err, c.reads("x", whole)))
 }

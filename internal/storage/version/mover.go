@@ -32,6 +32,8 @@ type Mover struct {
 	Patient bool
 	// OldNames is for the holding that Publish makes.
 	OldNames string
+	// SameRows says that Publish replaces a version's record with one of the same rows, on the condition that it has not changed.
+	SameRows bool
 
 	store      *Store
 	registered int64    // the revision of its live key
@@ -225,12 +227,16 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 // finish writes v's top page, and returns a page that lists it, and all of Publish's transaction but the record.
 func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalog.Cond, []catalog.Op, error) {
 	v.Holding = HoldingID{Owner: w.Owner}
+	counted := v.Bytes
 	if err := v.Finish(w.Builder); err != nil {
 		return nil, nil, nil, err
 	}
 	conds, ops, err := w.store.Grow(ctx, v, v.Bytes)
 	if err != nil {
 		return nil, nil, nil, err
+	}
+	if w.SameRows && v.Bytes == counted && len(ops) == 0 {
+		conds = nil // it leaves the usage alone, so it need not lose a race to each append that closes
 	}
 	held := v.NewHolding()
 	held.OldNames = w.OldNames
