@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const scanLength = 3000
@@ -116,4 +119,34 @@ func TestAMoveLosesNoRaceToTheCountingOfAppends(t *testing.T) {
 	stop()
 	counter.Wait()
 	c.must(errors.Join(err, c.reads("x", whole)))
+}
+
+func TestARebalanceBesideAnAppendEndsEven(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 8)
+	c.ingestSmall("x", 48, api.Distribution{Mirrors: api.Paired}) // in too few groups for all the disks
+	c.eventually(func() error { c.chores(); return c.settled() })
+	grow()
+	more := newSource(1, signal.Int8, 1, scanLength)
+	r := more.request("x", api.Distribution{})
+	r.Append = true
+	var begun atomic.Bool
+	begin := sync.OnceFunc(func() { begun.Store(second(c.stores[0].BeginIngest(c.ctx, ann, r)) == nil) })
+	for node := range c.routes { // a move of pieces has begun
+		c.refuse(node, "/node/replica/link", func() bool { begin(); return false })
+	}
+	c.run().rebalance()
+	if !begun.Load() {
+		t.Fatal("no append began during the rebalance")
+	}
+	c.send(more, r)
+	c.eventually(func() error {
+		behind, _, err := c.stores[0].Catalog.List(c.ctx, version.BehindPrefix, catalog.ListOptions{})
+		return errors.Join(err, errIf(len(behind) > 0), c.settled())
+	})
+	var uneven error
+	if bytes, _ := c.stored(); float64(slices.Max(bytes)) > 1.2*float64(slices.Min(bytes)) {
+		uneven = fmt.Errorf("the nodes hold %v", bytes)
+	}
+	knownbug.Expect(t, "a rebalance beside a growing recording can end uneven", uneven)
 }
