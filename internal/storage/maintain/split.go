@@ -154,8 +154,8 @@ func (s *splitter) split(ctx context.Context, first signal.Ref) (began bool, _ e
 			continue
 		}
 		v, err := s.versions.Load(ctx, ref)
-		if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && !v.InTrash {
-			continue
+		if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && (!v.InTrash || v.Open) {
+			continue // an open one can't be closed in the trash, so its base does not wait for it
 		} else if err != nil {
 			return false, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -149,4 +150,28 @@ func TestARebalanceBesideAnAppendEndsEven(t *testing.T) {
 		uneven = fmt.Errorf("the nodes hold %v", bytes)
 	}
 	knownbug.Expect(t, "a rebalance beside a growing recording can end uneven", uneven)
+}
+
+// The append can't be closed in the trash. If it is brought back and closed, it follows the split.
+func TestAnOpenAppendInTheTrashHoldsUpNoSplit(t *testing.T) {
+	t.Parallel()
+	more := newSource(2, signal.Int8, 1, scanLength)
+	r := more.request("x", api.Distribution{})
+	r.Append = true
+	c := newTooLarge(t, 0.7, func(c *cluster, src *source) {
+		ingestX(c, src)
+		c.leaveOpen(more, r)
+		c.must(second(c.stores[0].Drop(c.ctx, ann, "x@2", 0)))
+	})
+	c.retire(1)
+	c.run(0, 2, 3, 4, 5).eventually(func() error {
+		return errIf(slices.ContainsFunc(c.pieces("x@1"), func(p replica.Piece) bool { return replica.OnNode(p.Copies, 1) }))
+	})
+	c.must(c.reads("x@1", c.src))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "x@2", "")))
+	c.send(more, r)
+	c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy()) })
+	whole := &source{meta: c.src.meta, raw: slices.Concat(c.src.raw, more.raw)}
+	whole.meta.Samples += scanLength
+	c.must(c.reads("x@2", whole))
 }
