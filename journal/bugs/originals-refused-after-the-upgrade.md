@@ -8,11 +8,13 @@
   - Where the oversampling is inferred and both numbers are exact, the rate is again the reciprocal of the interval. So the fingerprint is as it was.
   - Rates and bandwidths that differ by 1e-14 or less are the same, which is 36 ps an hour.
   - A recording says how long its leading gap is, and may restore a scan that starts where that ends. A signal that lacks only the gaps at a file's ends has all of it.
-  - To restore, only a dedispersion's DM must match. A signal that was stored with no constant takes an append with the usual one.
+  - To restore a signal that was stored with no constant, only the DM must match. It takes an append with the usual constant.
+    At first that held for every signal. A second model tester showed that a file with another reference was then taken for the original, and the signal kept its old one.
 
   Each row must still have its checksum, which covers its place.
 - **Not chosen.** Restoring whatever the rate and band. Someone who ingests a file again to correct its rounded bandwidth would be told that it had worked, and keep the old times. `--bw` and `--sample-rate` restore those.
 - **Left.** A file that begins or ends with lost data can't replace a lost manifest of an earlier release, and with nothing lost its repeat is refused, as a moved file's is. It can be ingested under another name.
   That is [open](earlier-sources-not-known-again.md).
+  VDIF that begins with invalid frames and was stored with `--start` restores only if that is moved back by the gap, as the changelog says.
 - **Cost.** None to an ingest that is not refused. A request has one more optional field.
-- **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`.
+- **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`, `TestAnotherReferenceRestoresNoDedispersionThatWasStoredWhole`.

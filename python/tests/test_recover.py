@@ -143,6 +143,24 @@ def test_the_original_heals_and_a_loss_can_be_accepted(db, cluster, name, noise)
     assert patched.info["gap_samples"] == np.count_nonzero(patched[:, 0, 0] != data) > 0
 
 
+def test_a_part_of_a_profile_that_was_appended_in_mid_turn_heals(db, cluster, name, noise):
+    raw = db.ingest(f"{name}.raw", noise(160_000, 16, 2), **BAND)
+    whole = db.dedisperse(raw, 0.01, output="profile", period=1e-3, bins=8, subint=0.001).result
+    db.ingest(name, whole[:19], like=whole)
+    before = set(cluster.directory.rglob("*"))
+    joined = db.ingest(name, whole[19:], append=True)
+    for file in set(cluster.directory.rglob("*")) - before:
+        if len(file.name) == 33 and file.stat().st_size > whole[19:].nbytes:  # its rows, and no page of its manifest
+            file.unlink()
+    with pytest.raises(chirpdb.Unavailable):
+        db.check(name)
+
+    assert db.ingest(name, whole[19:], append=True).ref == joined.ref
+    assert_array_equal(joined, whole)
+    with pytest.raises(chirpdb.Invalid, match="begins at bin 3 of 8"):
+        db.ingest(name, whole[19:], append=True)
+
+
 def test_a_long_read_outlasts_a_drop(db, name, noise, monkeypatch):
     data = noise(3 << 20)
     signal, fetch = db.ingest(name, data), chirpdb.read.in_parallel

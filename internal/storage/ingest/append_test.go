@@ -75,3 +75,12 @@ func TestADedispersionThatWasStoredWithOnlyItsDM(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherReferenceRestoresNoDedispersionThatWasStoredWhole(t *testing.T) {
+	stored, source := scan(), scan()
+	stored.Dedispersed = &signal.Dedispersion{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: 1400}
+	source.Dedispersed = &signal.Dedispersion{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: 1500}
+	if !mayRestore(stored, stored) || mayRestore(stored, source) {
+		t.Errorf("its own reference restores it: %v; another: %v", mayRestore(stored, stored), mayRestore(stored, source))
+	}
+}

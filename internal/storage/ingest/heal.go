@@ -131,10 +131,10 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 	return api.Ingest{}, refusal
 }
 
-// mayRestore reports whether a source is enough like a signal for their checksums to be compared. Of a
-// dedispersion only the DM counts, since releases differ on what a file means if it states no more.
+// mayRestore reports whether a source is enough like a signal for their checksums to be compared. Of a dedispersion
+// that an earlier release stored with no constant only the DM counts, since releases differ on what a file means if it states no more.
 func mayRestore(stored, source signal.Meta) bool {
-	if was, is := stored.Dedispersed, source.Dedispersed; was != nil && is != nil && was.DM == is.DM {
+	if was, is := stored.Dedispersed, source.Dedispersed; was != nil && is != nil && was.Constant == 0 && was.DM == is.DM {
 		source.Dedispersed = was
 	}
 	return difference(stored, source) == ""

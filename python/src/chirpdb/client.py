@@ -26,11 +26,12 @@ from .ingest import (
     gaps_of_copy,
     ingest,
     request_for,
+    restore_append,
     share_a_clock,
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
-from .origin import access_for, check_phase, origin_of
+from .origin import access_for, origin_of, wrong_phase
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor
@@ -333,11 +334,12 @@ class Client:
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
         source = Source(data)
+        turned = None
         if (options.get("kind") or described.get("kind")) == "profile":
             if appended_to is None:
-                check_phase(data, origin, 0)
+                turned = wrong_phase(data, origin, 0)
             elif not appended_to.open and "start" not in described and options.get("start") is None:
-                check_phase(data, origin, len(appended_to))
+                turned = wrong_phase(data, origin, len(appended_to))
         inherited = {}
         if options.get("project") is None:
             options.pop("project", None)
@@ -355,6 +357,8 @@ class Client:
                 warnings.warn(f"{model.ref} has been dropped, so {name} cannot keep its gaps", stacklevel=2)
         with reporter(f"ingest {name}", progress) as report:
             request = request_for(name, source, described, options) | inherited | {"append": append}
+            if turned:
+                return Signal(self._cluster, restore_append(self._cluster, request, source, refusal=turned))
             return Signal(self._cluster, ingest(self._cluster, request, source, report))
 
     def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:

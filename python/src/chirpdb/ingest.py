@@ -260,6 +260,14 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
     return info
 
 
+def restore_append(cluster: Cluster, request: dict[str, Any], source: Source, refusal: Exception) -> dict[str, Any]:
+    """Add nothing, but restore the lost rows of an earlier append that a source repeats. Raise refusal if none are."""
+    try:
+        return _restore_any(cluster, request, source, cluster.call("POST", "/v1/ingest", request | {"restore_from": 1}))
+    except errors.Exists:
+        raise refusal from None
+
+
 def _restore_any(cluster: Cluster, request: dict[str, Any], source: Source, begun: dict[str, Any]) -> dict[str, Any]:
     """Try each scan that has lost rows and is like the source. With no start time there may be several."""
     while True:

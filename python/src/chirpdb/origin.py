@@ -59,22 +59,23 @@ def _is_lazy_stretch(array: Any, signal: Signal) -> bool:
     return bool(np.all(np.diff(places.ravel()) == 1))
 
 
-def check_phase(data: Any, origin: Origin, place: int) -> None:
-    """Refuse a part of a profile whose bins would get other phases, if it were stored from some sample on."""
+def wrong_phase(data: Any, origin: Origin, place: int) -> errors.Invalid | None:
+    """Return the refusal of a part of a profile whose bins would get other phases, if stored from some sample on."""
     signal, data = origin.signal, lazy.unwrapped(data)
     if signal is None or signal.kind != "profile" or origin.whole:
-        return
+        return None
     if origin.fetch:
         first = origin.fetch.first_sample(data)
     else:
         corner = data[(slice(1),) * data.ndim]
         first = lazy.compute_from(corner, _Places(signal._cluster, signal.info)).item() // signal.shape[1]
     bins = signal.info.get("bins", 1)
-    if first % bins != place % bins:
-        raise errors.Invalid(
-            f"this part of {signal.ref} begins at bin {first % bins} of {bins}, so its bins would get the wrong "
-            f"phases: take a part that begins at bin {place % bins}"
-        )
+    if first % bins == place % bins:
+        return None
+    return errors.Invalid(
+        f"this part of {signal.ref} begins at bin {first % bins} of {bins}, so its bins would get the wrong "
+        f"phases: take a part that begins at bin {place % bins}"
+    )
 
 
 def access_for(
