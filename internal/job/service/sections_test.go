@@ -70,7 +70,7 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 }
 
 // filesOf counts a job's files, once every node has collected what it can.
-// It leaves out the third copy that a write makes if it stalls, which repair removes.
+// It leaves out the third copy that a write makes if it stalls.
 func (c *testCluster) filesOf(job string) (n int) {
 	copies := map[segment.Name]int{}
 	for _, node := range c.nodes {
