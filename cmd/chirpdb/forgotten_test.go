@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -130,6 +131,12 @@ func TestANodeIsReplacedWithoutTheUsersDirectories(t *testing.T) {
 	succeed(t, err)
 	started := make(chan error)
 	go func() { started <- dir.Start(t.Context(), clustertest.Binary(t), dir.Nodes[:2]...) }() // they wait for the third
+	s.eventually(func() error {
+		if !anyRuns(dir) { // the replacement would then be left for `cluster start`
+			return errors.New("neither node has been started")
+		}
+		return nil
+	})
 	s.run(true, "cluster", "replace", "2")
 	succeed(t, <-started)
 	s.run(true, "user", "renew", "admin")
