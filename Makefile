@@ -33,8 +33,10 @@ demo: build
 
 # The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
 # The fault harness runs alone, because it holds the cluster to time limits.
+# One package's clusters can fill eight cores, so a package for each core would starve them all.
+PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
 test: build
-	$(GO) test -vet=off -timeout 10m $$($(GO) list ./... | grep -v /faults/nemesis)
+	$(GO) test -vet=off -p $(PACKAGES) -timeout 10m $$($(GO) list ./... | grep -v /faults/nemesis)
 ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif
