@@ -190,3 +190,15 @@ Eleven more models that had written none of them checked these.
 | `TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere` | As strict about using a cache: it fails if none is used. It no longer checks a read over the wire, which a test in `replica` does. |
 | `make race` | **Looser in time.** A package may take 20 minutes, not 10, since the stores' has grown to seven. No test's own limit changed. |
 | The rest | As strict or stricter. |
+
+## Tests that [assumed no stall](bugs/tests-assumed-two-copies-and-no-lag.md)
+
+One more model that had written none of them checked these, most by breaking the system on purpose. It judged by reading that the old tests were at fault.
+
+| Tests | Verdict |
+|---|---|
+| `TestTwinsCommitOnTwoNodes` | **Weaker** at first: it missed one write in 200 that was sent away. It has the checker's change, with which it catches that about as often as before. |
+| Four tests in `replica` of where a write goes, and `filesOf` in `service` | **Narrower.** They keep stalls out, or leave out third copies, and so missed a write that stalls too soon. The checker's `TestAWriteTriesNoThirdDiskBeforeItHasStalled` covers that. |
+| `TestASecondRestoreLosesNeitherHistory` | Slightly narrower, and rightly: it allows further copies of the same files. Only read and run. |
+| `make test` | It runs a package for every eight cores, not for each. No test's limits, seed or workload changed, but **less contention shows fewer races**. CI's stated budget is 30 minutes, not 15. |
+| The rest | As strict or stricter. |

@@ -7,6 +7,7 @@
 | `TestOldAppendsComeToShareTheirFiles` | Its imitation of format 1 wrote with no wanted sites. A write that stalls for 0.5 s makes a third copy, and old names are kept for a week, so the count of names was never 4 | The imitation chooses its two sites first |
 | `TestASecondRestoreLosesNeitherHistory` | It kills nodes one by one. A node that was left replaced a dead one's copy in `lost+found`, and the next restore linked that back | It notes those copies once every node is dead |
 | `TestAcceptedLossFromALogKeepsOnlyTheUsersNamed` | It kept only one log of three, which a commit need not have reached | A commit that needs that log comes first |
+| `TestANodeIsReplacedWithoutTheUsersDirectories`, in a later run of CI | Its `replace` could run before the goroutine that starts the other nodes, and then rightly started nothing | It waits for one of them |
 
 CI's output had no message for the first, so its cause there is inferred: this is the only way in which it was made to fail.
 

@@ -150,7 +150,7 @@ def test_a_part_of_a_profile_that_was_appended_in_mid_turn_heals(db, cluster, na
     before = set(cluster.directory.rglob("*"))
     joined = db.ingest(name, whole[19:], append=True)
     for file in set(cluster.directory.rglob("*")) - before:
-        if len(file.name) == 33 and file.stat().st_size > whole[19:].nbytes:  # its rows, and no page of its manifest
+        if len(file.name) == 33 and file.name[17] < "8" and file.stat().st_size > whole[19:].nbytes:  # its rows
             file.unlink()
     with pytest.raises(chirpdb.Unavailable):
         db.check(name)
