@@ -14,5 +14,7 @@ In that test it depended on where the page was written, but beside a confined si
 **Wrong guess.** That a slow disk had passed a copy on.
 
 **Cost.** Each round reads the manifests of paired versions. Their groups' first copies move only by pieces, also those of other versions in the same groups, and not at all for an open ingest.
+A model tester measured that, from three nodes to six with an ingest open: 47% uneven against 22% before, and in another case two new nodes left empty against one.
+The fix stays, since that ends with a rebalance after the close, and two mirrors were for good.
 
 **Test.** `TestARebalanceMovesNoWholeGroupThatWouldGiveASegmentTwoMirrors` in `storage/store`.

@@ -98,6 +98,25 @@ func TestAnAppendThatBeginsWhileTheJanitorCatchesUpFollowsToo(t *testing.T) {
 	c.must(errors.Join(c.reads("x", whole), c.reads("x@3", whole.part(0, 3*scanLength))))
 }
 
+func TestTheJanitorsCatchingUpOvertakesNoMove(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, 2*scanLength)
+	c.send(scanOf(whole, 0))
+	open, r := scanOf(whole, 1)
+	c.leaveOpen(open, r)
+	c.must(second(c.stores[0].Redistribute(c.ctx, ann, moveOfFirst)))
+	c.send(open, r)
+	seen, err := c.stores[0].Resolve(c.ctx, "x")
+	c.must(err)
+	c.run().eventually(func() error { return c.keepsEachScanOnce(2) })
+
+	_, err = c.stores[0].Redistribute(catalog.AsOf(c.ctx, seen.Same.Rev), ann, api.RedistributeRequest{Signal: "x"})
+	if !errors.Is(err, catalog.ErrOvertaken) {
+		c.must(err)
+	}
+	knownbug.Expect(t, "a second move of a growing recording can be told that it was overtaken", err)
+}
+
 // Each append that closes rewrites the key that counts the recording's bytes. Here that never pauses.
 func TestAMoveLosesNoRaceToTheCountingOfAppends(t *testing.T) {
 	t.Parallel()
