@@ -8,8 +8,9 @@
   - Where the oversampling is inferred and both numbers are exact, the rate is again the reciprocal of the interval. So the fingerprint is as it was.
   - Rates and bandwidths that differ by 1e-14 or less are the same, which is 36 ps an hour.
   - A recording says how long its leading gap is, and may restore a scan that starts where that ends. A signal that lacks only the gaps at a file's ends has all of it.
-  - To restore a signal that was stored with no constant, only the DM must match. It takes an append with the usual constant.
-    At first that held for every signal. A second model tester showed that a file with another reference was then taken for the original, and the signal kept its old one.
+  - To restore, a stored constant of 0 matches any, and a stored reference of 0 matches the band's centre. A signal that was stored with no constant takes an append with the usual one.
+    That took three tries. Comparing only the DM took a file with another reference for the original. Doing so only where there was no constant refused a file that stated one, but no reference. Model testers found both.
+  - Python sent a stored constant of 0 back, which a node refuses, so it could not append to such a signal or copy it. It sends the usual one.
 
   Each row must still have its checksum, which covers its place.
 - **Not chosen.** Restoring whatever the rate and band. Someone who ingests a file again to correct its rounded bandwidth would be told that it had worked, and keep the old times. `--bw` and `--sample-rate` restore those.
@@ -17,4 +18,5 @@
   That is [open](earlier-sources-not-known-again.md).
   VDIF that begins with invalid frames and was stored with `--start` restores only if that is moved back by the gap, as the changelog says.
 - **Cost.** None to an ingest that is not refused. A request has one more optional field.
-- **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`, `TestAnotherReferenceRestoresNoDedispersionThatWasStoredWhole`.
+- **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`, `TestOnlyAReferenceThatWasLeftOutRestoresAsTheBandsCentre`,
+  `test_a_signal_that_was_stored_with_no_dispersion_constant_is_copied_with_the_usual_one`.

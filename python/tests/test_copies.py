@@ -124,6 +124,13 @@ def test_any_part_of_a_profile_keeps_its_phases(db, name, fold, way):
         db.ingest(name, part, **options)
 
 
+def test_a_signal_that_was_stored_with_no_dispersion_constant_is_copied_with_the_usual_one(db, name, noise):
+    result = db.dedisperse(db.ingest(name, noise(1 << 14), **BAND), 0.01).result
+    usual = dict(result.info["dedispersed"])
+    result.info["dedispersed"]["constant"] = 0  # as an earlier release stored it
+    assert db.ingest(f"{name}.copy", result).info["dedispersed"] == usual
+
+
 @pytest.fixture
 def mirrored_and_oversampled(db, name, noise):
     """Two signals of one band and rate. Frequency 0 is the band's edge in the first, and its centre in the second."""

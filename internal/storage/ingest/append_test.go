@@ -61,7 +61,7 @@ func TestAnAppendKeepsItsSourceOrIsRefused(t *testing.T) {
 // An earlier release stored zeros for what a DADA header left out of a dedispersion.
 func TestADedispersionThatWasStoredWithOnlyItsDM(t *testing.T) {
 	stored := scan()
-	stored.Dedispersed = &signal.Dedispersion{DM: 71}
+	stored.FreqMHz, stored.Dedispersed = 1400, &signal.Dedispersion{DM: 71}
 	for d, want := range map[signal.Dedispersion]struct{ restores, follows bool }{
 		{DM: 71, Constant: recipe.DispersionConstant}:                     {true, true},
 		{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: 1400}: {true, false},
@@ -69,18 +69,27 @@ func TestADedispersionThatWasStoredWithOnlyItsDM(t *testing.T) {
 		{DM: 72, Constant: recipe.DispersionConstant}:                     {false, false},
 	} {
 		source := scan()
-		source.Dedispersed, source.Start = &d, signal.Time{}
+		source.FreqMHz, source.Dedispersed, source.Start = 1400, &d, signal.Time{}
 		if _, err := appendTo(stored, source); mayRestore(stored, source) != want.restores || (err == nil) != want.follows {
 			t.Errorf("%+v: restores %v, and its append gives %v", d, mayRestore(stored, source), err)
 		}
 	}
 }
 
-func TestAnotherReferenceRestoresNoDedispersionThatWasStoredWhole(t *testing.T) {
-	stored, source := scan(), scan()
-	stored.Dedispersed = &signal.Dedispersion{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: 1400}
-	source.Dedispersed = &signal.Dedispersion{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: 1500}
-	if !mayRestore(stored, stored) || mayRestore(stored, source) {
-		t.Errorf("its own reference restores it: %v; another: %v", mayRestore(stored, stored), mayRestore(stored, source))
+func TestOnlyAReferenceThatWasLeftOutRestoresAsTheBandsCentre(t *testing.T) {
+	const centre = 1400
+	for _, c := range []struct {
+		was, is  float64
+		restores bool
+	}{{0, centre, true}, {0, 1392, false}, {1408, 1408, true}, {1408, centre, false}} {
+		for _, constant := range []float64{0, recipe.DispersionConstant} {
+			stored, source := scan(), scan()
+			stored.FreqMHz, source.FreqMHz = centre, centre
+			stored.Dedispersed = &signal.Dedispersion{DM: 71, Constant: constant, ReferenceMHz: c.was}
+			source.Dedispersed = &signal.Dedispersion{DM: 71, Constant: recipe.DispersionConstant, ReferenceMHz: c.is}
+			if mayRestore(stored, source) != c.restores {
+				t.Errorf("%+v, stored with the constant %g, is the other way", c, constant)
+			}
+		}
 	}
 }

@@ -131,11 +131,18 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 	return api.Ingest{}, refusal
 }
 
-// mayRestore reports whether a source is enough like a signal for their checksums to be compared. Of a dedispersion
-// that an earlier release stored with no constant only the DM counts, since releases differ on what a file means if it states no more.
+// mayRestore reports whether a source is enough like a signal for their checksums to be compared. An earlier release stored
+// zeros for what a file left out of a dedispersion, and this one reads it as the band's centre and the usual constant.
 func mayRestore(stored, source signal.Meta) bool {
-	if was, is := stored.Dedispersed, source.Dedispersed; was != nil && is != nil && was.Constant == 0 && was.DM == is.DM {
-		source.Dedispersed = was
+	if was := stored.Dedispersed; was != nil && source.Dedispersed != nil {
+		is := *source.Dedispersed
+		if was.ReferenceMHz == 0 && is.ReferenceMHz == source.FreqMHz {
+			is.ReferenceMHz = 0
+		}
+		if was.Constant == 0 {
+			is.Constant = 0
+		}
+		source.Dedispersed = &is
 	}
 	return difference(stored, source) == ""
 }

@@ -24,6 +24,8 @@ PARALLEL, MEMORY = 12, 256 << 20
 CHUNK_BYTES, TILE_BYTES = 8 << 20, 512 << 10
 # A node takes no more gaps with one batch.
 BATCH_GAPS = 1 << 14
+# What a job uses unless it is given another.
+DISPERSION_CONSTANT = 1 / 2.41e-4
 
 
 class IngestOptions(TypedDict, total=False):
@@ -317,6 +319,8 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
         request["on_segments"] = list(request["on_segments"])
     meta: dict[str, Any] = {"kind": "voltage"} | described
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
+    if meta.get("dedispersed") and not meta["dedispersed"].get("constant"):  # as an earlier release stored some DADA
+        meta["dedispersed"] = meta["dedispersed"] | {"constant": DISPERSION_CONSTANT}
     is_power = meta["kind"] in ("filterbank", "profile") or "FROM_DETECTED" in meta.get("header", {})
     if source.npol > 2 and not (source.npol == 4 and is_power):
         raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
