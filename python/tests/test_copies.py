@@ -124,11 +124,28 @@ def test_any_part_of_a_profile_keeps_its_phases(db, name, fold, way):
         db.ingest(name, part, **options)
 
 
-def test_a_signal_that_was_stored_with_no_dispersion_constant_is_copied_with_the_usual_one(db, name, noise):
-    result = db.dedisperse(db.ingest(name, noise(1 << 14), **BAND), 0.01).result
-    usual = dict(result.info["dedispersed"])
-    result.info["dedispersed"]["constant"] = 0  # as an earlier release stored it
-    assert db.ingest(f"{name}.copy", result).info["dedispersed"] == usual
+@pytest.fixture
+def with_no_constant(db, name, noise, monkeypatch):
+    """A dedispersed recording that is described as an earlier release stored DADA which stated no constant."""
+    signal = db.ingest(f"{name}.old", db.dedisperse(db.ingest(name, noise(1 << 14), **BAND), 0.01).result)
+    signal.info["dedispersed"]["constant"] = 0
+    monkeypatch.setattr(chirpdb.Client, "__getitem__", lambda *_: signal)
+    return signal
+
+
+def test_a_signal_with_no_dispersion_constant_takes_an_append(db, noise, with_no_constant):
+    assert len(db.ingest(with_no_constant.name, noise(100), append=True)) == len(with_no_constant) + 100
+
+
+def test_a_copy_is_given_no_reference_that_its_signal_may_not_have_stated(db, name, with_no_constant):
+    with_no_constant.info["dedispersed"]["reference_mhz"] = 0
+    with pytest.raises(chirpdb.Invalid, match="constant 0"):
+        db.ingest(f"{name}.copy", with_no_constant)
+
+
+@pytest.mark.xfail(strict=True, raises=chirpdb.Invalid, reason="a node refuses the constant that was stored")
+def test_a_signal_with_no_dispersion_constant_can_be_copied(db, name, with_no_constant):
+    assert_array_equal(db.ingest(f"{name}.copy", with_no_constant), with_no_constant)
 
 
 @pytest.fixture

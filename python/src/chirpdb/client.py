@@ -28,6 +28,7 @@ from .ingest import (
     request_for,
     restore_append,
     share_a_clock,
+    with_constant,
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
@@ -333,6 +334,8 @@ class Client:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
+        if appended_to is not None:
+            described = with_constant(described, appended_to.info)
         source = Source(data)
         turned = None
         if (options.get("kind") or described.get("kind")) == "profile":

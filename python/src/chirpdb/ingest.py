@@ -166,6 +166,17 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}
 
 
+def with_constant(described: dict[str, Any], signal: dict[str, Any]) -> dict[str, Any]:
+    """Give an append the usual dispersion constant, if an earlier release stored its signal with none.
+
+    The signal keeps its own description. A copy must not get one so, since its reference may have been left out too.
+    """
+    dedispersed = described.get("dedispersed")
+    if dedispersed and not dedispersed.get("constant") and dedispersed == signal.get("dedispersed"):
+        return described | {"dedispersed": dedispersed | {"constant": DISPERSION_CONSTANT}}
+    return described
+
+
 def _has_start(info: dict[str, Any]) -> bool:
     """A signal with no start reports the epoch, which a copy of its description takes along."""
     return not re.fullmatch(r"|1970-01-01T00:00:00(\.0*)?Z", info.get("start", ""))
@@ -319,8 +330,6 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
         request["on_segments"] = list(request["on_segments"])
     meta: dict[str, Any] = {"kind": "voltage"} | described
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
-    if meta.get("dedispersed") and not meta["dedispersed"].get("constant"):  # as an earlier release stored some DADA
-        meta["dedispersed"] = meta["dedispersed"] | {"constant": DISPERSION_CONSTANT}
     is_power = meta["kind"] in ("filterbank", "profile") or "FROM_DETECTED" in meta.get("header", {})
     if source.npol > 2 and not (source.npol == 4 and is_power):
         raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
