@@ -83,4 +83,18 @@ The fold's median has been 1 to 6% slower in each of four comparisons, so that m
 
 Two tests each failed once on an overloaded machine, and passed hundreds of runs afterwards: `TestMovesLeaveEachOtherTheRoomToEnd/drain` and `TestARuinedFileIsMendedFromAnOldDisk`. Their causes were not found.
 
-The last eleven model testers found about 30 bugs, of which about half were caused or missed by recent fixes. The very last to aim at a fix still found one, so more remain.
+Eleven model testers before those checks found about 30 bugs, of which about half were caused or missed by recent fixes.
+
+## The checks after the last fixes
+
+Seven more found 21, none of which lost data or gave wrong samples, but for one that a fix had just caused and that was undone. Each of the four that aimed at fixes found something, so more remain.
+
+| Check | At | Outcome |
+|---|---|---|
+| The 146 scripts | 15be04b | 143 kept, and none broken. Those of bugs 61 and 76 were refused for a full test disk, and passed once it was cleared. Those of bugs 1, 51 and 97 can't tell |
+| A record against the promises | 15be04b | 23,810 entries under faults, and nine drills, broke none. It checks as much as before |
+| Clusters stored by 0.2.0, by 73ec1df, and by both | 15be04b | Every version is kept |
+| Timings against 73ec1df, as above | 15be04b | Voltages 0.64 s (0.61 to 0.64) against 0.65 s (0.62 to 0.67), and the fold 0.45 s (0.44 to 0.48) against 0.47 s (0.46 to 0.47). The whole run, with the cluster's start and stop, took 11.3 s against 10.3, which was not traced |
+| `make sim`, in full | 6577d28 | 28 of 29 shards passed. The other stopped at [a bug](bugs/the-repairer-held-its-lock-for-a-slow-disk.md) that is fixed, so its later cases did not run |
+
+The examples of earlier manuals, the installs and the runs on two cores were not repeated.

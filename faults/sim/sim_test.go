@@ -172,6 +172,7 @@ func TestPastFailures(t *testing.T) {
 		"drop,3,0,repeat,post:undrop,1",                         // and a late undrop a drop
 		"second-thoughts,1,0,repeat,post:nodes,1",               // a late drain undid its cancellation
 		"maintain-in-rebuild,1,0,cut-caller,read:table.group,2", // an empty node's audit ended while it was cut off
+		"two-losses,65539,4",                                    // the repairer held its lock while a slow disk was indexed
 	} {
 		c, err := ParseCase(text)
 		if err != nil {

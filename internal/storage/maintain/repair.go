@@ -88,10 +88,11 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 	}
 	r.ticks++
+	shares := maps.Collect(r.shares()) // before the lock, since a disk may be slow to list them
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	states := map[share]*shareState{}
-	for sh, digest := range r.shares() {
+	for sh, digest := range shares {
 		place, state := groups.Of(sh.group), r.states[sh]
 		if state == nil {
 			if state = (&shareState{}); !r.begun {
