@@ -72,9 +72,8 @@ model:
 model-long:
 	grep '^[a-z]' $(MODEL)/long.txt | COMPACT=1 xargs -L1 -P2 $(MODEL)/search.sh
 
-# Under the detector, dozens of clusters in one process stall each other for longer than nodes wait for a peer.
 race:
-	CGO_ENABLED=1 $(GO) test -race -vet=off -parallel 8 -timeout 20m $(CONCURRENT)
+	$(VECTOR) bash scripts/race.sh $(PACKAGES) $(CONCURRENT)
 
 # Compiles those tests, but neither links nor runs them.
 race-compile:
