@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test sim lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -51,6 +51,10 @@ sim:
 	$(GO) test -vet=off -c -o bin/sim.test ./faults/sim
 	seq 0 $$(($(SHARDS) - 1)) | xargs -P$(SHARDS) -I{} \
 		bin/sim.test -test.run TestScenarios -most $(MOST) -seed $(SEED) -drawn 20 -shard {}/$(SHARDS)
+
+# Removes each safety guard in turn, and fails if its test still passes. ONLY is a regular expression for their names.
+guards:
+	$(GO) run ./scripts/guards '$(ONLY)'
 
 # The linter includes go vet.
 lint: $(LINT)

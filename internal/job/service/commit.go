@@ -32,6 +32,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}
+	//guard:job-commit-record r.unchanged()
 	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
 		for i, version := range versions {
 			job.Results[i].Version = version

@@ -225,6 +225,7 @@ func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
 	if c.Before == nil {
 		ops = append(ops, catalog.PutJSON(savedPrefix+r.ID, nil))
 	}
+	//guard:checkpoint-record r.unchanged()
 	if r.rev, err = d.Catalog.Commit(ctx, []catalog.Cond{r.unchanged()}, ops...); err != nil {
 		return err
 	}

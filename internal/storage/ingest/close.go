@@ -102,6 +102,11 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	if err != nil {
 		return err
 	}
+	//guard:close-record v.Same
+	//guard:close-head h.Same
+	//guard:close-live live
+	//guard:close-holding v.Held.Same
+	//guard:close-epoch version.InEpoch(v.Groups)
 	conds := []catalog.Cond{v.Same, h.Same, live, v.Held.Same, version.InEpoch(v.Groups)}
 	v.Samples, v.Open, h.Open = end, false, false
 	if err := v.Finish(b); err != nil {
@@ -122,6 +127,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	if held.Trimmed {
 		ops = append(ops, version.SweepNotice([]uint64{owner}))
 	}
+	//guard:close-extent same
 	return s.Commit(ctx, append(conds, same...), ops...)
 }
 

@@ -45,6 +45,8 @@ func (in *Ingester) fold(ctx context.Context, ref signal.Ref) error {
 	for _, batch := range batches {
 		ops = append(ops, catalog.Delete(version.BatchKey(v.Ingest.Writer, batch.Index)))
 	}
+	//guard:fold-writing writing(v)
+	//guard:fold-extent same
 	return in.versions.Commit(ctx, append(writing(v), same...), append(ops, v.Held.Put())...)
 }
 

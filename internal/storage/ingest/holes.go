@@ -46,6 +46,7 @@ func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error
 	writes.SetLimit(writesAtOnce)
 	var fresh []*saving // those that no earlier try has named in a commit
 	for at, b := range missing {
+		//guard:holes-withdraw-fresh b.pieces == nil => true
 		if b.pieces == nil {
 			fresh = append(fresh, b)
 		}

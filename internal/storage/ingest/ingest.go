@@ -300,6 +300,7 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 	if base != nil {
 		action = "append"
 	}
+	//guard:begin-head h.Same
 	conds := []catalog.Cond{h.Same}
 	ops := []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access))}
 	v.Held = v.NewHolding()
@@ -314,6 +315,9 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 		if err != nil {
 			return err
 		}
+		//guard:append-base base.Same
+		//guard:append-parent parent.Same
+		//guard:append-hurt marked
 		conds, ops = append(conds, base.Same, parent.Same, marked), append(append(ops, parent.Put()), marks...)
 	}
 	writtenBy := func(owner uint64) []catalog.Op {

@@ -46,6 +46,9 @@ func (in *Ingester) state(ctx context.Context, caller api.Caller, ref signal.Ref
 		}
 		if live.Rev == 0 {
 			v.Held.Term++ // files from before the release may have been collected, and can't be committed now
+			//guard:resume-record v.Same
+			//guard:resume-holding v.Held.Same
+			//guard:resume-released live.Same()
 			err := s.Commit(ctx, []catalog.Cond{v.Same, v.Held.Same, live.Same()}, v.Held.Put(), s.Renew(v.Ingest.Writer))
 			return nil, cmp.Or(err, version.ErrRaced)
 		}
@@ -56,6 +59,9 @@ func (in *Ingester) state(ctx context.Context, caller api.Caller, ref signal.Ref
 
 // writing holds while an ingest is as it was read, and its writer has been live since.
 func writing(v *version.Version) []catalog.Cond {
+	//guard:batch-live catalog.Exists(version.LiveKey(v.Ingest.Writer))
+	//guard:batch-holding v.Held.Same
+	//guard:batch-epoch version.InEpoch(v.Groups)
 	return []catalog.Cond{catalog.Exists(version.LiveKey(v.Ingest.Writer)), v.Held.Same, version.InEpoch(v.Groups)}
 }
 
@@ -110,6 +116,7 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 // add writes and commits a batch, unless its key is taken. It looks before it writes, since lost+found
 // could not tell the files of a batch that was refused from those of the one that was acknowledged.
 func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key string) error {
+	//guard:batch-new catalog.Cond{Key: key}
 	s, isNew := in.versions, append(writing(v), catalog.Cond{Key: key})
 	if b.pieces == nil {
 		if err := s.Commit(ctx, isNew); err != nil {
@@ -138,7 +145,9 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 			b.pieces = nil
 		}
 	}()
+	//guard:batch-term b.term == v.Held.Term => true
 	if b.pieces != nil && b.term == v.Held.Term {
+		//guard:batch-looks-again b.epoch == v.Groups.Epoch => true
 		if b.epoch == v.Groups.Epoch {
 			return nil
 		}

@@ -105,9 +105,11 @@ func (j *janitor) census(ctx context.Context) error {
 	j.counted = troubles
 	j.notes.unwalked.Store(true)
 	for _, e := range stamps {
+		//guard:census-node-live !roster.IsLive(node)
 		if node, roster := version.NumberIn(e.Key), j.files.Roster(); !roster.IsLive(node) && !roster.Is(node, member.Removed) {
 			continue // it went down meanwhile
 		}
+		//guard:census-stamp e.Same()
 		if err := s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key)); err != nil && !errors.Is(err, version.ErrRaced) {
 			return err
 		}

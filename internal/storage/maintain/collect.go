@@ -148,8 +148,10 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 		for _, o := range states {
 			own := files[o.ID]
 			if o.Open() {
+				//guard:collect-notes version.IsNote(f.Name)
 				own = slices.DeleteFunc(own, func(f held) bool { return version.IsNote(f.Name) })
 			}
+			//guard:collect-skips-live o.Live
 			if o.Live && (!open || !o.Open()) || len(own) == 0 {
 				continue
 			}
@@ -196,6 +198,7 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	for _, f := range files {
 		l, labelled := parseLabel(f.Label)
 		switch holding := o.Holdings[l.holding()]; {
+		//guard:collect-held holding == nil => true
 		case labelled && holding == nil:
 			garbage = append(garbage, f)
 		case !labelled || holding.Trimmed:
@@ -216,12 +219,15 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	changes := map[*segment.Segment]map[segment.Name]segment.Label{}
 	for _, f := range unknown {
 		l := labels[f.Name]
+		//guard:collect-old o.Old
 		if o.Old {
 			l = oldLabel
 		}
+		//guard:collect-unread unread != nil
 		if l == (segment.Label{}) && unread != nil {
 			continue // the page that could not be read may list it
 		}
+		//guard:collect-live !o.Live => true
 		if l == (segment.Label{}) && !o.Live {
 			garbage = append(garbage, f)
 		} else if l != f.Label {
@@ -234,9 +240,11 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	for seg, labels := range changes {
 		seg.SetLabels(labels)
 	}
+	//guard:collect-forgotten forgotten
 	if forgotten && len(garbage) > 0 {
 		return errors.Join(unread, setAside(garbage, o))
 	}
+	//guard:collect-linked !k.linker.released.Load()
 	if len(garbage) > 0 && o.Restore != 0 && !k.linker.released.Load() {
 		k.doubted.add(o.ID)
 		return unread

@@ -90,6 +90,7 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 				return err
 			}
 		}
+		//guard:copy-source v.Same
 		made, err = k.tryCopy(ctx, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
 		return err
 	})

@@ -92,6 +92,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 		if deferred {
 			ops = append(ops, j.stamp(uncomparedPrefix, node))
 		}
+		//guard:audit-end e.Same()
 		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
 			return err
 		}
@@ -123,6 +124,7 @@ func (j *janitor) eachMarked(ctx context.Context, prefix, warning string, work f
 			return nil
 		}
 		j.tried.Delete(e.Key)
+		//guard:mark-end e.Same()
 		return j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
 	})
 }

@@ -161,6 +161,7 @@ func (j *janitor) recordSpared(ctx context.Context) error {
 		all.spared.Segments = union(all.spared.Segments, segments)
 	}
 	if put := catalog.PutJSON(sparedKey, all.spared); string(put.Value()) != string(all.stored.Value) {
+		//guard:spared-record all.stored.Same()
 		err = j.versions.Commit(ctx, []catalog.Cond{all.stored.Same()}, put)
 	}
 	if done && err == nil {

@@ -45,7 +45,9 @@ func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, 
 	if err != nil || len(others) == 0 {
 		return err
 	}
+	//guard:maintain-epoch version.NewEpoch()
 	if err = s.Commit(ctx, nil, version.NewEpoch()); err == nil {
+		//guard:maintain-second-look k.Spare(ctx, id, others)
 		err = k.Spare(ctx, id, others)
 	}
 	if err == nil {

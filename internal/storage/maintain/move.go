@@ -178,6 +178,8 @@ func (m *rowMover) try(ctx context.Context, w *version.Mover, old *version.Versi
 	detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
 	next.OnlyMoved()
 	w.SameRows = true
+	//guard:move-record old.Same
+	//guard:move-holding held.Same
 	return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
 }
 
@@ -292,6 +294,7 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 		defer func() { m.moved.Add(w.Copied - before) }()
 		return m.adopt(ctx, w, orders, first)
 	})
+	//guard:move-checksum t.Rows != old.Root.Rows || t.Sum != old.Root.Sum
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
 		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
 	}

@@ -63,6 +63,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	if seg == nil || o.Role < 0 || o.Role >= replica.Copies {
 		return reply, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, o.To.Segment)
 	}
+	//guard:offer-leaving share{o.To.Segment, o.Group}
 	if _, leaving := k.leaving.Load(share{o.To.Segment, o.Group}); leaving {
 		return reply, errs.Unavailable.Errorf("segment %d is handing over group %s", o.To.Segment, o.Group)
 	}
@@ -189,6 +190,7 @@ func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair,
 		var hurt []*version.Holding
 		var missed []replica.Piece
 		for i, f := range files {
+			//guard:handover-unreadable slices.Contains(unreadable, i)
 			if slices.Contains(unreadable, i) {
 				p := replica.Blob(offers[i].Size)
 				p.Copies = offers[i].Sources

@@ -65,6 +65,7 @@ func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (state api.Rebala
 		} else {
 			action, state.Running, state.Cancelled, state.Waiting = "cancel rebalance", false, true, ""
 		}
+		//guard:rebalance-state e.Same()
 		return k.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.PutJSON(rebalanceKey, state), event.Of(ctx, action, event.Node, "all", ""))
 	})
 	return state, err

@@ -88,13 +88,17 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 			return err
 		}
 	}
+	//guard:rehouse-maintained k.files.BothMaintained(k.files.Roster(), next[0].Node, next[1].Node)
 	if k.files.BothMaintained(k.files.Roster(), next[0].Node, next[1].Node) {
 		return errs.Unavailable.Errorf("nodes %d and %d, which are to have the group, are both under maintenance", next[0].Node, next[1].Node)
 	}
 	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.group: {Homes: next, Former: &place.Homes, Rev: place.Rev}})
+	//guard:rehouse-stamp files == 0
 	if files == 0 { // so nothing shows that the new homes have them all
 		ops = append(ops, k.stamp(emptyPrefix, next[0].Node), k.stamp(emptyPrefix, next[1].Node))
 	}
+	//guard:rehouse-first-start starts[0].Same()
+	//guard:rehouse-second-start starts[1].Same()
 	return s.Commit(ctx, append(conds, starts[0].Same(), starts[1].Same()), ops...)
 }
 
@@ -130,8 +134,10 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	switch {
 	case err != nil:
 		return err
+	//guard:rehouse-both-reached len(roles) < replica.Copies
 	case len(roles) < replica.Copies:
 		return errWaiting
+	//guard:rehouse-all-copied result.unreached > 0
 	case result.unreached > 0:
 		return errs.Unavailable.Errorf("%d of its files could not be copied, though they may not be lost", result.unreached)
 	}
@@ -160,13 +166,16 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 			stopped = true // it is being retired, and may never start again
 			continue
 		case !k.files.Reachable(roster, home.Node):
+			//guard:rehouse-awaits-home return 0, errWaiting => continue
 			return 0, errWaiting
 		}
 		if err := k.peers.Call(ctx, home.Node, givenPath, givenQuestion{home.Segment, g, try}, &answer); err != nil {
 			return 0, fmt.Errorf("asking node %d whether it has given its files: %w", home.Node, err)
 		} else if answer.NoRoom {
 			return 0, errNoRoom
-		} else if !answer.Done {
+		}
+		//guard:rehouse-all-given !answer.Done
+		if !answer.Done {
 			return 0, errWaiting
 		}
 		files += answer.Files

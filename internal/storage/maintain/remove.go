@@ -18,9 +18,11 @@ func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
 	if vacant, err := k.vacant(ctx, node); !vacant {
 		return false, err
 	}
+	//guard:drain-epoch version.NewEpoch()
 	if err := k.versions.Commit(ctx, nil, version.NewEpoch()); err != nil {
 		return false, err
 	}
+	//guard:drain-second-look return k.vacant(ctx, node) => return true, nil
 	return k.vacant(ctx, node)
 }
 

@@ -339,6 +339,7 @@ func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, di
 // handOver deletes a share that is on neither of its group's homes, file by file as both say that they have them.
 func (k *Keeper) handOver(ctx context.Context, sh share) error {
 	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
 			return version.ErrRaced
 		}
@@ -368,6 +369,7 @@ func (k *Keeper) whileLeaving(ctx context.Context, sh share, work func(place pla
 		return err
 	}
 	place := groups.Of(sh.group)
+	//guard:handover-stray !isStray(place, k.site(sh.segment))
 	if !isStray(place, k.site(sh.segment)) {
 		return version.ErrRaced
 	}

@@ -55,6 +55,8 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 				return err
 			}
 			made = v.Ref()
+			//guard:salvage-record old.Same
+			//guard:salvage-head h.Same
 			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))
 		})
 	})

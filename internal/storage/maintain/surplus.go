@@ -40,6 +40,7 @@ func (k *Keeper) dropSurplus(ctx context.Context, sh share) error {
 			if err != nil {
 				return err
 			}
+			//guard:surplus-reread true
 			for _, reread := range []bool{false, true} { // so that no try reads the files that must stay
 				files = k.surplus(ctx, sh.group, place.Homes, witnesses, files, reread)
 			}
@@ -77,6 +78,8 @@ func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement
 		request := vouchRequest{Segment: site.Segment, Group: g, Reread: reread}
 		var at []int
 		for i, f := range files {
+			//guard:surplus-home homes.Has(site) => true
+			//guard:surplus-other-node nodes[i][0] != site.Node => true
 			if len(nodes[i]) == 0 && homes.Has(site) || len(nodes[i]) == 1 && nodes[i][0] != site.Node {
 				l, _ := parseLabel(f.Label)
 				request.Files, at = append(request.Files, l), append(at, i)
@@ -93,6 +96,7 @@ func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement
 		}
 	}
 	for i, f := range files {
+		//guard:surplus-two len(nodes[i]) == replica.Copies => len(nodes[i]) > 0
 		if len(nodes[i]) == replica.Copies {
 			spare = append(spare, f)
 		}
@@ -116,6 +120,7 @@ func (k *Keeper) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) 
 	if seg == nil {
 		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
 	}
+	//guard:vouch-leaving share{r.Segment, r.Group}
 	if _, leaving := k.leaving.Load(share{r.Segment, r.Group}); leaving {
 		return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", r.Segment, r.Group)
 	}

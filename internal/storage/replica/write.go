@@ -157,6 +157,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		}
 		if len(p.Copies) < wanted && (complete == nil && monotonic.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
 			err := s.cannotWrite(to, attempts)
+			//guard:withdraw-spares-notes !to.essential => true
 			if !to.essential { // a note is small, and even one copy of it helps lost+found
 				s.Withdraw(ctx, made)
 			}

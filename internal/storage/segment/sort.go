@@ -143,6 +143,7 @@ func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
 
 // Discard removes a file that the catalog does not need, or moves it to lost+found if its owner AwaitsSorting.
 func (s *Segment) Discard(ctx context.Context, name Name, restore int64) error {
+	//guard:discard-sorted s.AwaitsSorting(name.Owner, restore)
 	if s.AwaitsSorting(name.Owner, restore) {
 		return s.SetAside(name)
 	}

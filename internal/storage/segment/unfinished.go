@@ -21,6 +21,7 @@ func (s *Segment) endClaim(c *claim, failed bool) {
 	}
 	s.renaming.Lock()
 	defer s.renaming.Unlock()
+	//guard:failed-write-owns-path holder == c => true
 	if holder, _ := s.unfinished.Load(c.path); holder == c {
 		_ = s.disk.Remove(c.path) // else it is collected after the next start
 		s.unfinished.CompareAndDelete(c.path, c)

@@ -50,6 +50,7 @@ func (u *Upgrader) completeResult(ctx context.Context, ref signal.Ref) error {
 	} else if v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart && slices.Equal(v.Sources, sources) {
 		return nil
 	}
+	//guard:upgrade-complete-record v.Same
 	return u.versions.Commit(ctx, []catalog.Cond{v.Same}, v.Put())
 }
 

@@ -23,6 +23,7 @@ func (u *Upgrader) saveTail(ctx context.Context, w *version.Mover, o *old, tail 
 			}
 			ops = append(ops, catalog.Put(version.BatchKey(w.Owner, tail[0].Index), value))
 		}
+		//guard:upgrade-tail-record o.Same
 		if err := u.versions.Commit(ctx, []catalog.Cond{o.Same}, ops...); err != nil {
 			return err
 		}

@@ -256,6 +256,8 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		ops = append(ops, catalog.Put(version.RefKey(version.HurtPrefix, v.Ref()), nil))
 	}
 	keep := u.versions.KeepOldNames(&o.Record, held)
+	//guard:upgrade-extent same
+	//guard:upgrade-record o.Same
 	return w.Commit(ctx, v.All(), append(same, o.Same), append(ops, keep, v.Put(), held.Put())...)
 }
 

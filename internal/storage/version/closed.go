@@ -39,6 +39,7 @@ func (s *Store) checkOpen(ctx context.Context, caller api.Caller, sig api.Signal
 
 // Reopen lets embargoes alone decide who may read what.
 func (s *Store) Reopen(ctx context.Context) error {
+	//guard:reopen-closed catalog.Exists(catalog.ClosedKey)
 	_, err := s.Catalog.Commit(ctx, []catalog.Cond{catalog.Exists(catalog.ClosedKey)}, catalog.Delete(catalog.ClosedKey), event.Of(ctx, "reopen", event.Catalog, "", ""))
 	if errors.Is(err, errs.Conflict) {
 		return nil

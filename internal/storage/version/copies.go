@@ -44,6 +44,8 @@ func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []cata
 			if err != nil {
 				return err
 			}
+			//guard:copy-head h.Same
+			//guard:copy-log edit.end.Same()
 			outcome = s.Commit(ctx, slices.Concat(conds, same, own, []catalog.Cond{h.Same, edit.end.Same()}), slices.Concat(ops(), rest, edit.ops(), []catalog.Op{h.Put().IfRoom(), v.Put()})...)
 			if !errors.Is(outcome, ErrRaced) {
 				return nil

@@ -122,6 +122,7 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 			return MustOwn(t.caller, h.Owner, h.name)
 		}
 		for _, d := range covering {
+			//guard:drop-seen v.UnchangedSince(d.Seen)
 			if err := v.UnchangedSince(d.Seen); err != nil {
 				return err
 			}
@@ -207,6 +208,7 @@ func (w *smallDrop) version(_ context.Context, same catalog.Cond, early, ops []c
 	if w.full() {
 		return errTooLarge
 	}
+	//guard:drop-record same
 	w.add([]catalog.Cond{same}, append(ops, early...)...)
 	return nil
 }
@@ -215,6 +217,7 @@ func (w *smallDrop) head(_ context.Context, h Head, latest int64) error {
 	if h.Latest == latest {
 		w.kept = append(w.kept, h)
 	} else {
+		//guard:drop-head h.Same
 		w.add([]catalog.Cond{h.Same}, h.Put())
 	}
 	return nil
@@ -236,9 +239,12 @@ func (w *smallDrop) commit(ctx context.Context, s *Store, with []catalog.Op) err
 			var now Head
 			if err := e.Decode(&now); err != nil {
 				return err
-			} else if now.Latest != w.kept[i].Latest && now.Latest <= w.kept[i].Last {
+			}
+			//guard:drop-kept-latest now.Latest != w.kept[i].Latest
+			if now.Latest != w.kept[i].Latest && now.Latest <= w.kept[i].Last {
 				return ErrRaced
 			}
+			//guard:drop-kept-head e.Same()
 			w.add([]catalog.Cond{e.Same()}, catalog.Put(e.Key, e.Value))
 		}
 	}

@@ -26,6 +26,7 @@ func (s *Store) noteFreed(ctx context.Context, owner uint64) ([]catalog.Cond, []
 		return nil, nil, err
 	}
 	owners = append(owners[max(0, len(owners)+1-freedInBucket):], owner)
+	//guard:freed-bucket e.Same()
 	return []catalog.Cond{e.Same()}, []catalog.Op{catalog.PutJSON(e.Key, owners)}, nil
 }
 

@@ -94,6 +94,7 @@ func (s *Store) SetPlaces(ctx context.Context, places map[placement.Group]placem
 func PlaceChanges(places map[placement.Group]placement.Place) (conds []catalog.Cond, ops []catalog.Op) {
 	for g, place := range places {
 		key := groupPrefix + g.String()
+		//guard:place catalog.Cond{Key: key, Rev: place.Rev}
 		conds, ops = append(conds, catalog.Cond{Key: key, Rev: place.Rev}), append(ops, catalog.PutJSON(key, place))
 	}
 	return conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil))

@@ -122,6 +122,7 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 	}
 	for {
 		h, err := s.Holding(ctx, id)
+		//guard:free-unused h.Refs > 0
 		if err != nil || h.Refs > 0 {
 			return err
 		}
@@ -129,6 +130,7 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		if err != nil {
 			return err
 		}
+		//guard:free-holding h.Same
 		conds = append(conds, h.Same)
 		ops = append(ops, catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.Delete(id.key(commonPrefix)),
 			catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner}))
@@ -144,6 +146,7 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		if err != nil {
 			return err
 		}
+		//guard:free-parent parent.Same
 		err = s.Commit(ctx, append(conds, parent.Same), append(ops, parent.Release()...)...)
 		if errors.Is(err, ErrRaced) { // with a sibling
 			id = h.ID

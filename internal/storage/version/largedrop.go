@@ -53,6 +53,7 @@ func (w *largeDrop) begin(ctx context.Context, names []string) error {
 	locks := make([]string, len(names))
 	for i, name := range names {
 		locks[i] = lockKey(name)
+		//guard:stage-unlocked {Key: locks[i]}
 		w.add([]catalog.Cond{{Key: locks[i]}}, catalog.PutJSON(locks[i], staged{Drop: w.id}))
 	}
 	if err := w.store.awaitUnlocked(ctx, locks); err != nil {
@@ -79,6 +80,7 @@ func (w *largeDrop) stage(ctx context.Context, key string, early, ops []catalog.
 
 // write commits what has been added, if the claim still holds.
 func (w *largeDrop) write(ctx context.Context) error {
+	//guard:stage-claim w.claim
 	w.add([]catalog.Cond{w.claim})
 	return w.flush(ctx, w.store)
 }
@@ -90,6 +92,8 @@ func (w *largeDrop) decide(ctx context.Context, with []catalog.Op) error {
 	}
 	s, ops := w.store, append(with, catalog.Delete(w.claim.Key), catalog.Put(decidedKey, []byte(w.id)))
 	for {
+		//guard:decide-claim w.claim
+		//guard:decide-alone {Key: decidedKey}
 		if err := s.Commit(ctx, []catalog.Cond{w.claim, {Key: decidedKey}}, ops...); !errors.Is(err, ErrRaced) {
 			return err
 		}

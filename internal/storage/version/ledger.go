@@ -55,6 +55,7 @@ func addUp[T comparable](ctx context.Context, s *Store, ledger string, add func(
 		var conds []catalog.Cond
 		var ops []catalog.Op
 		for _, e := range entries {
+			//guard:ledger-entry e.Same()
 			conds, ops = append(conds, e.Same()), append(ops, catalog.Delete(e.Key))
 		}
 		if sum != *new(T) {

@@ -84,6 +84,7 @@ func (s *Store) SecureLoad(ctx context.Context, l *Loading) error {
 		}
 		secured, err := s.Files.Secure(ctx, segment.Background, l.Writer, page.Pieces, true)
 		if err == nil && !slices.EqualFunc(secured, page.Pieces, func(a, b replica.Piece) bool { return slices.Equal(a.Copies, b.Copies) }) {
+			//guard:load-secure-piece e.Same()
 			err = s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Put(e.Key, (&manifest.Page{Pieces: secured}).Encode()))
 		}
 		if err != nil {
@@ -127,5 +128,6 @@ func (s *Store) secureLoadedTree(ctx context.Context, l *Loading, have loaded) e
 	if have.Tree, err = b.Flush(); err != nil {
 		return err
 	}
+	//guard:load-secure-tree have.same
 	return s.Commit(ctx, []catalog.Cond{have.same}, catalog.PutJSON(have.same.Key, have))
 }

@@ -90,6 +90,7 @@ func (s *Store) ReleaseLoad(ctx context.Context, l *Loading) error {
 // SaveLoaded enters the files of a load's index-th piece. It returns ErrRaced if the load has ended.
 func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts []replica.Piece) error {
 	page := &manifest.Page{Pieces: parts} // as JSON, a result's gaps might not fit a transaction
+	//guard:load-piece-live catalog.Exists(LiveKey(l.Writer))
 	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer))}, catalog.Put(l.pieceKey(index), page.Encode()).IfRoom(), s.renewLoad(l))
 }
 
@@ -138,6 +139,8 @@ func (s *Store) FoldLoaded(ctx context.Context, l *Loading) error {
 	for range unfolded {
 		ops, have.Count = append(ops, catalog.Delete(l.pieceKey(have.Count))), have.Count+1
 	}
+	//guard:load-fold-live catalog.Exists(LiveKey(l.Writer))
+	//guard:load-fold-tree have.same
 	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), have.same}, append(ops, catalog.PutJSON(have.same.Key, have))...)
 }
 
@@ -171,13 +174,16 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 	v.Begin(h, v.Access)
 	v.Embargoes = append(v.Embargoes, inherited...)
 	s.embargoes.apply(&v)
+	//guard:load-head h.Same
 	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
 	if v.Made == nil {
 		same, grown, err := s.Grow(ctx, &v, v.Bytes)
+		//guard:load-extent same
 		return &v, append(conds, same...), append(ops, grown...), err
 	}
 	v.Charge = Charge{User: v.Owner, Bytes: ResultBytes(v.Meta)}
 	fits, err := s.affordNow(ctx, v.Owner, v.Charge.Bytes)
+	//guard:load-quota fits
 	return &v, append(conds, fits...), append(ops, v.Charge.enter(v.Charge.Bytes)), err
 }
 
@@ -235,6 +241,9 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 			return ErrNotWhole
 		}
 		ops = append(ops, v.Put(), v.NewHolding().Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
+		//guard:load-live catalog.Exists(LiveKey(l.Writer))
+		//guard:load-tree have.same
+		//guard:load-epoch InEpoch(groups)
 		return s.Commit(ctx, append(conds, catalog.Exists(LiveKey(l.Writer)), have.same, InEpoch(groups)), append(ops, endLoad(l.Writer)...)...)
 	})
 	return cmp.Or(err, ended)

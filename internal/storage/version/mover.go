@@ -74,6 +74,7 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	if w.base, err = w.store.Holding(ctx, base); err != nil {
 		return err
 	}
+	//guard:mover-base-held w.base.Refs == 0
 	if w.base.Refs == 0 {
 		return ErrRaced
 	}
@@ -181,6 +182,8 @@ func (w *Mover) commitBy(ctx context.Context, page *manifest.Page, commit func(o
 			}
 		}
 		tried = groups
+		//guard:mover-live {Key: LiveKey(w.Owner), Rev: w.registered}
+		//guard:mover-epoch InEpoch(groups)
 		return commit([]catalog.Cond{{Key: LiveKey(w.Owner), Rev: w.registered}, InEpoch(groups)})
 	})
 	return cmp.Or(err, outcome)
@@ -201,6 +204,8 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			return err
 		}
 		for i, p := range pieces {
+			//guard:mover-copies-fit !w.Fit(p, found[i])
+			//guard:mover-group-unmoved groups.Of(placement.GroupOf(p)).Rev != 0
 			if !w.Fit(p, found[i]) || groups.Of(placement.GroupOf(p)).Rev != 0 {
 				return ErrRaced
 			}
@@ -221,6 +226,7 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 	if err != nil {
 		return err
 	}
+	//guard:mover-extent-and-base same
 	return w.Commit(ctx, page, slices.Concat(conds, same), append(slices.Concat(ops, rest), v.Put())...)
 }
 
@@ -242,6 +248,7 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	held.OldNames = w.OldNames
 	if base := w.base; base != nil {
 		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true
+		//guard:mover-base base.Same
 		conds, ops = append(conds, base.Same), append(ops, base.Put())
 	}
 	return &manifest.Page{Children: held.Tree}, conds, append(ops, held.Put(), catalog.Delete(LiveKey(w.Owner))), nil

@@ -92,6 +92,7 @@ func (s *Store) forgetOldNames(ctx context.Context, key string) error {
 
 // expireOldNames spares a version that lacks copies. A disk that missed the conversion may have the last ones, under their old names alone.
 func (s *Store) expireOldNames(ctx context.Context, e catalog.Entry) error {
+	//guard:old-names-hurt err != nil || hurt
 	if hurt, err := s.anyHurt(ctx, RefIn(e.Key).Name); err != nil || hurt {
 		return err
 	}

@@ -144,6 +144,8 @@ func (s *Store) logEach(ctx context.Context, lineages []string, change func(*log
 					return err
 				}
 			}
+			//guard:old-copies-unlogged done.Same()
+			//guard:old-copies-log edit.end.Same()
 			return s.Commit(ctx, []catalog.Cond{done.Same(), edit.end.Same()}, edit.ops()...)
 		}); err != nil {
 			return err

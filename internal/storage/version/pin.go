@@ -95,6 +95,8 @@ func (s *Store) ReleasePins(ctx context.Context) error {
 // Hold keeps a version readable, even if it is dropped, until Unhold. The
 // conditions fail if it has been dropped already. ref must have its number.
 func Hold(holder string, ref signal.Ref) ([]catalog.Cond, catalog.Op) {
+	//guard:pin-exists catalog.Exists(RefKey(RecordPrefix, ref))
+	//guard:pin-undropped {Key: RefKey(dropPrefix, ref)}
 	conds := []catalog.Cond{catalog.Exists(RefKey(RecordPrefix, ref)), {Key: RefKey(dropPrefix, ref)}}
 	return conds, catalog.Put(pinsOf(ref)+holder, nil)
 }

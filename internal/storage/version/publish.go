@@ -116,6 +116,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 			return err
 		}
 		live, epoch, restored, limit, heads := entries[0], entries[1], entries[2], entries[3], entries[4:]
+		//guard:publish-live live.Rev == 0
 		if live.Rev == 0 {
 			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
 		}
@@ -124,6 +125,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 			return err
 		}
 		for _, e := range entries {
+			//guard:publish-unchanged e.Same()
 			ours = append(ours, e.Same())
 		}
 		if slices.Equal(ours, refused) { // so the cause was the caller's conditions, or a lock that has gone
@@ -139,6 +141,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		}
 		changes := make([][]catalog.Op, len(results))
 		versions = make([]int64, len(results))
+		//guard:publish-looks-again epoch.Rev > max(live.Rev, verified)
 		audited := epoch.Rev > max(live.Rev, verified)
 		group, each := errgroup.WithContext(ctx)
 		group.SetLimit(publishWidth)
@@ -174,6 +177,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
+		//guard:publish-callers conds
 		return s.Commit(ctx, slices.Concat(ours, conds), all...)
 	})
 	if err != nil {

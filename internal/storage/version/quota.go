@@ -71,6 +71,7 @@ func (s *Store) quota(ctx context.Context, user string, limit catalog.Entry) (q 
 		last = max(last, e.Rev)
 	}
 	q.Used, err = sumOf(lists[0], addBytes)
+	//guard:quota-unspent catalog.Unchanged(spentBy(user), last)
 	return q, catalog.Unchanged(spentBy(user), last), err
 }
 
@@ -87,6 +88,7 @@ func (s *Store) affordNow(ctx context.Context, user string, bytes int64) ([]cata
 		return nil, err
 	}
 	fits, err := s.afford(ctx, user, limit, bytes)
+	//guard:quota-limit limit.Same()
 	return append(fits, limit.Same()), err
 }
 

@@ -12,6 +12,7 @@ import (
 // ReleaseWriters ends every writer, if guard holds. One that a restore with loss
 // has brought back to life must not have its later files taken for its own rubbish.
 func (s *Store) ReleaseWriters(ctx context.Context, guard catalog.Cond) error {
+	//guard:release-writers-once guard
 	_, err := s.Catalog.Commit(ctx, []catalog.Cond{guard}, catalog.DeletePrefix(livePrefix), catalog.DeletePrefix(loadPrefix))
 	return err
 }
@@ -37,6 +38,8 @@ func (s *Store) RenewTrash(ctx context.Context, restored catalog.Entry, guard ca
 			continue // another node has just renewed it
 		}
 		l.Expires = expires
+		//guard:renew-trash-once guard
+		//guard:renew-trash-record l.Same
 		err = s.Commit(ctx, []catalog.Cond{guard, l.Same}, catalog.Delete(e.Key), catalog.Put(trashKey(&l.Record), nil), l.Put())
 		if err != nil {
 			return err

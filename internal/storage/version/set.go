@@ -123,6 +123,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 		if err := t.changeRecords(ctx, owner); err != nil {
 			return terms, err
 		}
+		//guard:set-head t.head.Same
 		t.conds = append(t.conds, t.head.Same)
 	}
 	t.subject.Embargoes = append(t.subject.Embargoes, after)
@@ -135,6 +136,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.unfinished {
 		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
 	}
+	//guard:set-log t.edit.end.Same()
 	return terms, t.Commit(ctx, append(t.conds, t.edit.end.Same()), t.ops...)
 }
 
@@ -323,6 +325,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		if err != nil {
 			return err
 		}
+		//guard:set-quota fits
 		t.conds = append(t.conds, fits...)
 	}
 	size := 0
@@ -340,6 +343,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		if err != nil {
 			return err
 		}
+		//guard:set-record v.Same
 		t.conds, t.ops, size = append(t.conds, v.Same), append(t.ops, catalog.Put(v.Same.Key, text)), size+len(text)
 	}
 	if t.unfinished {
@@ -351,6 +355,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		if err != nil {
 			return err
 		}
+		//guard:set-extent same
 		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil

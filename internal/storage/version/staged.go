@@ -217,10 +217,12 @@ func (s *Store) settle(ctx context.Context, prefix string) error {
 				if err := change.backdate(decided.Rev); err != nil {
 					return err
 				}
+				//guard:settle-decided e.Same()
 				p.add([]catalog.Cond{e.Same()}, append(change.Ops, catalog.Delete(e.Key))...)
 			} else if gone, err := s.isAbandoned(ctx, change.Drop, abandoned); err != nil {
 				return err
 			} else if gone {
+				//guard:settle-abandoned e.Same()
 				p.add([]catalog.Cond{e.Same()}, catalog.Delete(e.Key))
 			}
 			if p.full() {
@@ -230,6 +232,7 @@ func (s *Store) settle(ctx context.Context, prefix string) error {
 			}
 		}
 		if prefix == stagedPrefix && decided.Rev != 0 {
+			//guard:settle-end decided.Same()
 			p.add([]catalog.Cond{decided.Same()}, catalog.Delete(decidedKey))
 		}
 		return p.flush(ctx, s)

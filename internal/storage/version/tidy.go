@@ -36,6 +36,7 @@ func (s *Store) Tidy(ctx context.Context) error {
 // purge forgets a dropped version that nothing pins. No new pin can be taken.
 func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	ref := RefIn(e.Key)
+	//guard:purge-skips-pinned err != nil || pinned
 	if pinned, err := s.Pinned(ctx, ref); err != nil || pinned {
 		return err
 	}
@@ -45,6 +46,8 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	} else if err != nil {
 		return err
 	}
+	//guard:purge-record v.Same
+	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
 	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
 	if v.Ingest != nil {
@@ -53,6 +56,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 			return err
 		}
 		if shrunk != nil { // or the versions of one recording would race to be purged
+			//guard:purge-extent same
 			conds, ops = append(conds, same...), append(ops, shrunk...)
 		}
 	}
@@ -68,6 +72,8 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	if err != nil {
 		return err
 	}
+	//guard:purge-holding held.Same
+	//guard:purge-hurt marked
 	return s.Commit(ctx, append(conds, held.Same, marked), slices.Concat(ops, marks, held.Release())...)
 }
 
@@ -76,6 +82,7 @@ const noticeOwners = 4000
 
 func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 	now, _, err := s.Clock.Bounds(ctx)
+	//guard:expire-two-clocks e.Key >= timeKey(expiryPrefix, now)
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}

@@ -31,6 +31,7 @@ func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog
 	locks := locksOf(conds)
 	conds = slices.Clip(conds)
 	for _, lock := range locks {
+		//guard:commit-unlocked catalog.Cond{Key: lock}
 		conds = append(conds, catalog.Cond{Key: lock})
 	}
 	if _, err := s.Catalog.Commit(ctx, conds, ops...); !errors.Is(err, errs.Conflict) {

@@ -46,6 +46,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 	if err != nil {
 		return false, err
 	}
+	//guard:undrop-head h.Same
 	conds, refusal, reply, size := []catalog.Cond{h.Same}, NotInTrash(ref), api.Dropped{Name: ref.Name, Versions: slices.Clone(back.Versions)}, 0
 	var ops []catalog.Op
 	// The newest goes first, so that the name never stands for an old version on the way.
@@ -79,6 +80,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 		}
 		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
 		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}
+		//guard:undrop-record e.Same()
 		conds, ops, size, reply.Versions = append(conds, e.Same()), append(ops, v.Put()), size+len(e.Value), append(reply.Versions, v.Version)
 	}
 	if slices.Sort(reply.Versions); len(reply.Versions) == 0 {
@@ -108,6 +110,7 @@ func (s *Store) holdsRecording(ctx context.Context, h Head) (bool, error) {
 // expireTrash purges the version that a key of the trash names, once two nodes' clocks agree that it is due.
 func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 	now, _, err := s.Clock.Bounds(ctx)
+	//guard:trash-two-clocks e.Key >= timeKey(trashPrefix, now)
 	if err != nil || e.Key >= timeKey(trashPrefix, now) {
 		return err
 	}
@@ -118,6 +121,8 @@ func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 		return err
 	}
 	ops := append(l.condemn(), event.OfSignal(ctx, "expire", l.Ref(), "owner "+l.Owner+"; its time in the trash was up"))
+	//guard:trash-timer e.Same()
+	//guard:trash-record l.Same
 	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, ops...); err != nil {
 		return err
 	}

@@ -34,8 +34,10 @@ func (s *Store) Renew(owner uint64) catalog.Op {
 // releaseIdle ends a writer whose term is over. A wrong clock can only cost a
 // batch a second try, since batches are fenced by the live key.
 func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry, owner uint64, w writer) error {
+	//guard:release-when-due s.Clock.Now().Before(w.Until)
 	if s.Clock.Now().Before(w.Until) {
 		return nil
 	}
+	//guard:release-idle e.Same()
 	return s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key), catalog.DeletePrefix(loadOf(owner)))
 }
