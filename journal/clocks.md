@@ -46,5 +46,5 @@ Certificates are now valid from 1970 to 9999, so they depend on no clock. Those 
 
 ## Not covered
 
-Two wrong clocks among three neighbours. A user's `created` and a backup's time come from one machine, and are only shown or
+Several wrong clocks [came later](bugs/136-wrong-clocks-outlasted-their-fault.md). A user's `created` and a backup's time come from one machine, and are only shown or
 compared for equality.

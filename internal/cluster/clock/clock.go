@@ -1,10 +1,11 @@
-// Package clock gives a node the cluster's time of day, which no one wrong clock can move.
+// Package clock gives a node the cluster's time of day, which neither one wrong clock nor one wrong rack among three can move.
 //
-// That time is the median of three clocks: this node's and two others'. Use it for every time that
+// That time is the median of five clocks: this node's, and four that are spread over the cluster. Use it for every time that
 // is stored or sent to another node. Use package monotonic only to measure intervals within one process.
 package clock
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -21,14 +22,14 @@ import (
 
 const (
 	path = rpc.Prefix + "clock"
-	// Clocks are compared every syncEvery, or every retryEvery while fewer than three answer.
+	// Clocks are compared every syncEvery, or every retryEvery while they have no majority.
 	syncEvery, retryEvery = 10 * time.Second, time.Second
-	// asked is how many other nodes are asked at once. The first two answers count.
+	// asked is how many other nodes are asked at once.
 	asked = 4
-	// askLimit is how long to wait for the first answer, and secondLimit for the next.
+	// askLimit is how long to wait for the first answer, and secondLimit for the rest.
 	askLimit, secondLimit = 5 * time.Second, 250 * time.Millisecond
-	// warnAbove is the error of this node's own clock that is logged.
-	warnAbove = time.Second
+	// tolerance is the most by which two clocks differ if they agree.
+	tolerance = time.Second
 )
 
 // Routes answers other nodes with this machine's time, as wall gives it.
@@ -46,7 +47,8 @@ type Clock struct {
 		sync.Mutex
 		// agreed was the cluster's time at the monotonic reading at. Both are zero until another node has answered.
 		agreed, at time.Time
-		outvoted   bool // whether this machine's clock was then wrong
+		earliest   time.Time // the lower of that comparison's Bounds
+		outvoted   bool      // whether this machine's clock was then wrong
 	}
 }
 
@@ -54,7 +56,7 @@ type Clock struct {
 func New(wall func() time.Time, peers *rpc.Peers, members *member.View) *Clock {
 	return &Clock{
 		wall:   wall,
-		others: func() []int { return neighbours(peers, members) },
+		others: func() []int { return panel(peers, members) },
 		ask: func(ctx context.Context, node int) (t time.Time, err error) {
 			err = peers.Call(ctx, node, path, struct{}{}, &t)
 			return t, err
@@ -62,17 +64,31 @@ func New(wall func() time.Time, peers *rpc.Peers, members *member.View) *Clock {
 	}
 }
 
-// neighbours lists the nodes after this one, those likely to answer first. Asking the same few saves connections.
-func neighbours(peers *rpc.Peers, members *member.View) []int {
+// panel lists the nodes to ask, those likely to answer first. Asking the same few saves connections.
+func panel(peers *rpc.Peers, members *member.View) []int {
 	var likely, rest []int
-	for i, n := 1, len(members.Nodes()); i < n; i++ {
-		if node := (peers.Self() + i) % n; members.Live(node) && !peers.Suspect(node) {
+	nodes := members.Nodes()
+	for node := range nodes {
+		if node == peers.Self() || members.Live(node) && !peers.Suspect(node) {
 			likely = append(likely, node)
 		} else if members.Addr(node) != "" {
 			rest = append(rest, node)
 		}
 	}
-	return append(likely, rest...)
+	slices.SortStableFunc(likely, func(a, b int) int { return cmp.Compare(nodes[a].Rack, nodes[b].Rack) })
+	return append(spread(likely, peers.Self()), rest...)
+}
+
+// spread returns the nodes that, with self, divide a ring into five equal parts.
+// Neighbours may share a time server, and any run of up to two fifths of the ring then has at most two of the five.
+func spread(ring []int, self int) (others []int) {
+	at := slices.Index(ring, self)
+	for i := 1; i <= asked && at >= 0; i++ {
+		if node := ring[(at+i*len(ring)/(asked+1))%len(ring)]; node != self {
+			others = append(others, node)
+		}
+	}
+	return slices.Compact(others)
 }
 
 // Now returns the cluster's time, in UTC, without a call. It runs on the monotonic
@@ -92,9 +108,9 @@ func (c *Clock) Since(t time.Time) time.Duration { return c.Now().Sub(t) }
 // Local turns a cluster's time into one for time.Since, time.Until and timers in this process.
 func (c *Clock) Local(t time.Time) time.Time { return monotonic.Now().Add(-c.Since(t)) }
 
-// Bounds compares clocks afresh, for decisions that delete something. If at most one clock is wrong, a right
+// Bounds compares clocks afresh, for decisions that delete something. If at most half the clocks that answer are wrong, a right
 // one has reached earliest, and a right one has not passed latest. So a lifetime runs from latest, and is over
-// when earliest is past its end. The two differ only if just one other node answers. If none does, the error is errs.Unavailable.
+// when earliest is past its end. The two differ only if their number is even. If no other answers, the error is errs.Unavailable.
 func (c *Clock) Bounds(ctx context.Context) (earliest, latest time.Time, err error) {
 	answers := c.askOthers(ctx)
 	if len(answers) == 0 {
@@ -108,19 +124,35 @@ func (c *Clock) Bounds(ctx context.Context) (earliest, latest time.Time, err err
 		clocks = append(clocks, a.nearest(own, at))
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
-	earliest, latest = clocks[len(clocks)-2], clocks[1]
+	earliest, latest = clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
 
 	// Between two clocks, the last agreement decides. Without one, the later is safer: what it stamps is kept longer.
 	agreed := latest
 	if carried := c.mu.agreed.Add(at.Sub(c.mu.at)); !c.mu.at.IsZero() && carried.Before(latest) {
 		agreed = slices.MaxFunc([]time.Time{carried, earliest}, time.Time.Compare)
 	}
-	outvoted := own.Sub(agreed).Abs() > warnAbove
+	outvoted := own.Sub(agreed).Abs() > tolerance
 	if outvoted && !c.mu.outvoted {
 		slog.Warn("this machine's clock differs from the cluster's time, which is used instead", "seconds_ahead", own.Sub(agreed).Seconds())
 	}
-	c.mu.agreed, c.mu.at, c.mu.outvoted = agreed, at, outvoted
+	c.mu.agreed, c.mu.at, c.mu.earliest, c.mu.outvoted = agreed, at, earliest, outvoted
 	return earliest, latest, nil
+}
+
+// Reached reports whether most clocks agree that a time has come. It makes no call if the last comparison says so,
+// and is recent. No earlier one counts, so a wrong answer does not outlast the wrong clocks.
+func (c *Clock) Reached(ctx context.Context, t time.Time) (bool, error) {
+	if t.After(c.Now()) {
+		return false, nil
+	}
+	c.mu.Lock()
+	known := time.Since(c.mu.at) < syncEvery && !t.After(c.mu.earliest)
+	c.mu.Unlock()
+	if known {
+		return true, nil
+	}
+	earliest, _, err := c.Bounds(ctx)
+	return err == nil && !t.After(earliest), err
 }
 
 // answer is another node's clock, which it read at some point between two monotonic times.
@@ -138,7 +170,7 @@ func (a answer) nearest(own, at time.Time) time.Time {
 	return own
 }
 
-// askOthers returns up to two other nodes' clocks.
+// askOthers returns other nodes' clocks. Once two agree with this node's, the rest can't move the median.
 func (c *Clock) askOthers(ctx context.Context) (answers []answer) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
@@ -155,13 +187,17 @@ func (c *Clock) askOthers(ctx context.Context) (answers []answer) {
 			}
 		}()
 	}
-	for range nodes {
-		if a := <-replies; a != nil {
-			if answers = append(answers, *a); len(answers) == 2 {
-				break
-			}
-			defer time.AfterFunc(secondLimit, cancel).Stop()
+	agreeing := 0
+	for i := 0; i < len(nodes) && agreeing < asked/2; i++ {
+		a := <-replies
+		if a == nil {
+			continue
 		}
+		answers = append(answers, *a)
+		if own := c.wall().UTC(); a.nearest(own, monotonic.Now()).Sub(own).Abs() <= tolerance {
+			agreeing++
+		}
+		defer time.AfterFunc(secondLimit, cancel).Stop()
 	}
 	return answers
 }
@@ -170,7 +206,7 @@ func (c *Clock) askOthers(ctx context.Context) (answers []answer) {
 func (c *Clock) Run(ctx context.Context) error {
 	for pause := retryEvery; sleep.For(ctx, pause); {
 		pause = syncEvery
-		if earliest, latest, err := c.Bounds(ctx); err != nil || !earliest.Equal(latest) {
+		if earliest, latest, err := c.Bounds(ctx); err != nil || latest.Sub(earliest) > tolerance {
 			pause = retryEvery
 		}
 	}

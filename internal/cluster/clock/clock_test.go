@@ -96,3 +96,49 @@ func TestAClockThatIsCenturiesOutIsOutvoted(t *testing.T) {
 		})
 	}
 }
+
+func TestARunOfWrongClocksIsOutvotedOnEveryNode(t *testing.T) {
+	for nodes := 3; nodes <= 40; nodes++ {
+		synctest.Test(t, func(t *testing.T) {
+			ring := make([]int, nodes)
+			for node := range ring {
+				ring[node] = node
+			}
+			wall := func(node int) time.Time {
+				if node < nodes*2/5 {
+					return time.Now().Add(fortyDays)
+				}
+				return time.Now()
+			}
+			for self := range nodes {
+				c := &Clock{
+					wall:   func() time.Time { return wall(self) },
+					others: func() []int { return spread(ring, self) },
+					ask: func(_ context.Context, node int) (time.Time, error) {
+						time.Sleep(time.Duration(node) * time.Millisecond) // so the wrong ones answer first
+						return wall(node), nil
+					},
+				}
+				if earliest, _, err := c.Bounds(t.Context()); err != nil || time.Until(earliest).Abs() > tolerance {
+					t.Errorf("node %d of %d took %v for %v: %v", self, nodes, earliest, time.Now(), err)
+				}
+			}
+			time.Sleep(time.Second) // for the answers that were not awaited
+		})
+	}
+}
+
+func TestADateHasNotComeOnceWrongClocksArePutRight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := machines{skew: [5]time.Duration{fortyDays, fortyDays, fortyDays, fortyDays, fortyDays}}
+		c, date := m.clock(), time.Now().Add(fortyDays/2)
+		if reached, err := c.Reached(t.Context(), date); !reached || err != nil {
+			t.Fatalf("every clock has passed the date, and Reached gave %t, %v", reached, err)
+		}
+		m.skew = [5]time.Duration{}
+		time.Sleep(syncEvery)
+		if reached, err := c.Reached(t.Context(), date); reached || err != nil {
+			t.Errorf("the clocks are right, and Reached gave %t, %v", reached, err)
+		}
+	})
+}

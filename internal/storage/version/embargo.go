@@ -248,7 +248,11 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 		if sig.Made == nil { // an earlier release may have logged the owner of its copy or its original
 			e.Owner = sig.Owner
 		}
-		if caller.Owns(e.Owner) || s.knownPast(e.PublicFrom) {
+		if caller.Owns(e.Owner) {
+			continue
+		}
+		past, unknown := s.past(ctx, e.PublicFrom)
+		if past {
 			continue
 		}
 		project, err := user.FindProject(ctx, s.Catalog, e.Project)
@@ -256,11 +260,8 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 			return err
 		} else if slices.Contains(project.Members, caller.Name) {
 			continue
-		}
-		if past, err := s.past(ctx, e.PublicFrom); err != nil {
-			return err
-		} else if past {
-			continue
+		} else if unknown != nil {
+			return unknown
 		}
 		what := sig.Ref().String()
 		if name := nameOf(e.Signal); sig.Made != nil && name != sig.Name {
@@ -271,22 +272,12 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 	return nil
 }
 
-func (s *Store) knownPast(d api.Date) bool {
-	reached := s.reached.Load()
-	return !d.IsZero() && reached != nil && !d.After(*reached)
-}
-
-// past reports whether two nodes' clocks agree that a date has come.
+// past reports whether a date has come.
 func (s *Store) past(ctx context.Context, d api.Date) (bool, error) {
-	if d.IsZero() || d.After(s.Clock.Now()) {
+	if d.IsZero() {
 		return false, nil
 	}
-	earliest, _, err := s.Clock.Bounds(ctx)
-	if err != nil {
-		return false, err
-	}
-	s.reached.Store(&earliest)
-	return !d.After(earliest), nil
+	return s.Clock.Reached(ctx, d.Time)
 }
 
 // CheckTerms refuses an owner or a project that does not exist. Either may be empty.

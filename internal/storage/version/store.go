@@ -72,8 +72,6 @@ type Store struct {
 	sizingTrash singleflight.Group
 	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.
 	mayBeClosed atomic.Bool
-	// reached is a time that two nodes' clocks have passed.
-	reached atomic.Pointer[time.Time]
 }
 
 // New returns a Store without asking the catalog.
