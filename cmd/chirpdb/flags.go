@@ -2,8 +2,7 @@ package main
 
 import (
 	"errors"
-	"regexp"
-	"slices"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -29,39 +28,23 @@ func (s *sizeFlag) Set(text string) error {
 	return nil
 }
 
-// decimalFlag is an integer whose leading zeros mean nothing. pflag's own would take it for octal.
-type decimalFlag struct{ pflag.Value }
-
-var leadingZeros = regexp.MustCompile(`^([+-]?)0[0_]*([0-9])`)
-
-func (d decimalFlag) Set(text string) error {
-	return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2"))
-}
-
-// readDecimals makes decimalFlags of the integers of a command, and of all those under it.
-func readDecimals(cmd *cobra.Command) {
-	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
-		if slices.Contains([]string{"int", "int64", "uint64"}, f.Value.Type()) {
-			f.Value = decimalFlag{f.Value}
+// headerFlag is a list of KEY=VALUE. Keys are stored in upper case.
+func headerFlag(header *map[string]string) listValue {
+	return listFunc{settingsType, func(items []string) error {
+		*header = map[string]string{}
+		for _, item := range items {
+			key, value, ok := strings.Cut(item, "=")
+			key, value = strings.ToUpper(strings.TrimSpace(key)), strings.TrimSpace(value)
+			if !ok || len(strings.Fields(key)) != 1 {
+				return fmt.Errorf("write %q as KEY=VALUE", item)
+			}
+			if earlier, ok := (*header)[key]; ok && earlier != value {
+				return fmt.Errorf("%s can't be both %q and %q", key, earlier, value)
+			}
+			(*header)[key] = value
 		}
-	})
-	for _, sub := range cmd.Commands() {
-		readDecimals(sub)
-	}
-}
-
-// listFlag is items with commas between. Each use of the flag adds some.
-type listFlag string
-
-func (l *listFlag) Type() string   { return "string" }
-func (l *listFlag) String() string { return string(*l) }
-
-func (l *listFlag) Set(text string) error {
-	if *l != "" && text != "" {
-		*l += ","
-	}
-	*l += listFlag(text)
-	return nil
+		return nil
+	}}
 }
 
 // positiveFlag is a number above 0.

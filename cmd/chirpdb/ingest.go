@@ -47,6 +47,7 @@ restores any of its rows that the cluster has lost.`,
 		}),
 	}
 	overrides.Flags(cmd.Flags())
+	cmd.Flags().Var(headerFlag(&overrides.Header), "header", "set header `keys`, as in SOURCE=B1937+21,TELESCOPE=GBT")
 	distributionFlags(cmd.Flags(), &options.Distribution)
 	cmd.Flags().Var((*nonEmpty)(&options.Project), "project", "let only the owner, this `project`'s members and administrators read the samples")
 	dateFlag(cmd.Flags(), &options.PublicFrom)

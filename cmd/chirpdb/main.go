@@ -41,7 +41,7 @@ func main() {
 	root.PersistentFlags().IntSliceVar(&global.via, "via", nil, "talk only to these `nodes`")
 	root.SetFlagErrorFunc(flagError)
 	showUsage(root)
-	readDecimals(root)
+	applyFlagRules(root)
 
 	// The first signal asks the command to stop; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -73,19 +73,23 @@ func (s *submission) checkInputs(_ *cobra.Command, names []string) error {
 
 // listOrRange is a list of numbers that also takes LO:HI:STEP.
 type listOrRange struct {
-	pflag.Value
+	listValue
 	span *string
 }
 
-func (l listOrRange) Set(text string) error {
-	if !strings.Contains(text, ":") {
-		return l.Value.Set(text)
+func (l listOrRange) Replace(items []string) error {
+	var numbers []string
+	for _, item := range items {
+		switch {
+		case !strings.Contains(item, ":"):
+			numbers = append(numbers, item)
+		case *l.span != "" && *l.span != item:
+			return errs.Invalid.Errorf("a job takes one range")
+		default:
+			*l.span = item
+		}
 	}
-	if *l.span != "" {
-		return errs.Invalid.Errorf("a job takes one range")
-	}
-	*l.span = text
-	return nil
+	return l.listValue.Replace(numbers)
 }
 
 // addOption makes an option's flag. That of a file holds its path until the job is sent.
@@ -94,7 +98,7 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	switch field := o.Field.(type) {
 	case *string:
 		if o.As == api.AsList {
-			f.Var((*listFlag)(field), name, help)
+			f.Var(listFunc{"string", func(items []string) error { *field = strings.Join(items, ","); return nil }}, name, help)
 		} else {
 			f.StringVar(field, name, "", help)
 		}
@@ -107,7 +111,7 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	case *[]float64:
 		if f.Float64SliceVar(field, name, nil, help); o.Range != nil {
 			flag := f.Lookup(name)
-			flag.Value, flag.DefValue = listOrRange{flag.Value, o.Range}, ""
+			flag.Value = listOrRange{flag.Value.(listValue), o.Range}
 		}
 	case *float64:
 		switch o.As {

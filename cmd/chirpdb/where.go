@@ -43,7 +43,8 @@ func whereFlags(f *pflag.FlagSet, w *client.Where, except ...string) {
 			f.Var((*nonEmpty)(fields[flag[0]]), flag[0], flag[1])
 		}
 	}
-	f.StringArrayVar(&w.Header, "header", nil, "only those whose header has `KEY=PATTERN`, or KEY at all; may be repeated")
+	f.Var(listFunc{settingsType, func(items []string) error { w.Header = items; return nil }},
+		"header", "only those whose header has `KEY=PATTERN`, or KEY at all; may be repeated")
 }
 
 // listAll returns every page of a listing.

@@ -41,7 +41,7 @@ type Overrides struct {
 	Header  map[string]string
 }
 
-// Flags binds the overrides to the options that this package's errors name.
+// Flags binds the overrides to the options that this package's errors name, but for --header.
 func (o *Overrides) Flags(f *pflag.FlagSet) {
 	f.Float64Var(&o.FreqMHz, "freq", 0, "centre of the whole band in `MHz`")
 	f.Float64Var(&o.BWMHz, "bw", 0, "width of the whole band in `MHz`, negative for lower sideband")
@@ -51,7 +51,6 @@ func (o *Overrides) Flags(f *pflag.FlagSet) {
 	f.IntVar(&o.NPol, "npol", 0, "VDIF: 2 if neighbouring threads, or a lone thread's channels, are two polarisations; 1 if all are sub-bands")
 	f.IntSliceVar(&o.Threads, "threads", nil, "VDIF: the thread `ids` to take, in order of sub-band and polarisation; one that was lost is a gap")
 	f.StringVar(&o.Kind, "kind", "", ".npy: voltage or spectrum")
-	f.StringToStringVar(&o.Header, "header", nil, "set header keys, as in SOURCE=B1937+21,TELESCOPE=GBT")
 }
 
 // allow refuses the format-specific options that are set but not named, since

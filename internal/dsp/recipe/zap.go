@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -214,12 +215,13 @@ func (r *Recipe) listTimes() error {
 }
 
 // parseRanges reads a list like A:B,C:D, whose ends may have colons of their own.
-func parseRanges(option, list, form string, parse func(string) (float64, error)) (ranges []Range[float64], _ error) {
+func parseRanges(option, written, form string, parse func(string) (float64, error)) (ranges []Range[float64], _ error) {
 	const longest = 100
-	if list == "" {
-		return nil, nil
+	items, err := list.Split(written)
+	if err != nil {
+		return nil, errs.Invalid.Errorf("%s: %w; give %s", option, err, form)
 	}
-	if n := strings.Count(list, ",") + 1; n > MaxZapRanges {
+	if n := len(items); n > MaxZapRanges {
 		return nil, errs.Invalid.Errorf("%s has %d ranges, and may have %d: join some", option, n, MaxZapRanges)
 	}
 	end := func(text string) float64 {
@@ -229,7 +231,7 @@ func parseRanges(option, list, form string, parse func(string) (float64, error))
 		}
 		return math.NaN()
 	}
-	for text := range strings.SplitSeq(list, ",") {
+	for _, text := range items {
 		var r Range[float64]
 		for i := 0; i < len(text) && len(text) <= longest && !(r.From < r.To); i++ {
 			if text[i] == ':' {

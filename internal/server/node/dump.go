@@ -5,11 +5,11 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/ingest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -127,14 +127,15 @@ func (s *services) sendDumpPart(c *call) (any, error) {
 func (s *services) beginLoad(c *call) (any, error) {
 	o := api.LoadOptions{Name: c.query.Get("name"), Owner: c.query.Get("owner")}
 	o.Key, o.Mirrors = c.query.Get("distributed_by"), c.query.Get("mirrors")
-	o.OnSegments = param(c, "on_segments", nil, func(list string) (segments []int, _ error) {
-		for text := range strings.SplitSeq(list, ",") {
+	o.OnSegments = param(c, "on_segments", nil, func(written string) (segments []int, _ error) {
+		items, err := list.Split(written)
+		for _, text := range items {
 			n, err := strconv.Atoi(text)
 			if segments = append(segments, n); err != nil {
 				return nil, err
 			}
 		}
-		return segments, nil
+		return segments, err
 	})
 	if c.bad != nil {
 		return nil, c.bad

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
@@ -91,8 +92,17 @@ type (
 	textList string
 )
 
-// unbraced takes apart the text of an array, as drivers send a list, if its items need no quotes or spaces.
-var unbraced = strings.NewReplacer("{", "", "}", "", `"`, "", " ", "")
+// itemsOf takes apart a list, or the text of an array, as which drivers send one.
+func itemsOf(text string) []string {
+	if strings.HasPrefix(text, "{") {
+		text = strings.NewReplacer("{", "", "}", "").Replace(text)
+	}
+	items, err := list.Split(text)
+	if err != nil {
+		pg.BadParameter.Raise("%s", err)
+	}
+	return items
+}
 
 // listOrRange is a list of numbers that may be written as LO:HI:STEP.
 type listOrRange struct {
@@ -115,15 +125,11 @@ func assign(field any, text string) {
 	case *numberOrWord:
 		*field = numberOrWord(text)
 	case *textList:
-		if *field = textList(text); strings.HasPrefix(text, "{") {
-			*field = textList(unbraced.Replace(text))
-		}
+		*field = textList(strings.Join(itemsOf(text), ","))
 	case *instant: // SQL writes a space before the time of day
 		*field = instant(strings.Replace(strings.TrimSuffix(text, secondsUnit), " ", "T", 1))
 	case *[]string: // of users' names
-		if *field = append([]string{}, *field...); unbraced.Replace(text) != "" {
-			assignEach(field, unbraced.Replace(text))
-		}
+		*field = slices.Insert(itemsOf(text), 0, *field...) // never nil, which would mean no change
 	case *bool:
 		*field = pg.Bool.Parse(text).(bool)
 	case *int:
@@ -171,13 +177,14 @@ func isNumber(text string) bool {
 	return !errors.Is(err, strconv.ErrSyntax)
 }
 
-func assignEach[T any](list *[]T, text string) {
-	if strings.HasPrefix(text, "{") {
-		text = unbraced.Replace(text)
+func assignEach[T any](numbers *[]T, text string) {
+	items := itemsOf(text)
+	if len(items) == 0 {
+		pg.BadParameter.Raise("a list of numbers is empty: give some, or leave the option out")
 	}
-	for item := range strings.SplitSeq(text, ",") {
+	for _, item := range items {
 		var value T
 		assign(&value, item)
-		*list = append(*list, value)
+		*numbers = append(*numbers, value)
 	}
 }
