@@ -36,10 +36,12 @@ func (a Access) String() string {
 	switch {
 	case a.Project == "":
 		return "public"
-	case a.PublicFrom.IsZero():
-		return "private to project " + a.Project
+	case !a.PublicFrom.IsZero():
+		return fmt.Sprintf("%s until %s", Access{Project: a.Project}, a.PublicFrom)
+	case a.Project == OwnerOnly:
+		return "private to its owner"
 	}
-	return fmt.Sprintf("private to project %s until %s", a.Project, a.PublicFrom)
+	return "private to project " + a.Project
 }
 
 // Embargo is the Access of one signal, which also binds every result that is made from it.
@@ -139,6 +141,9 @@ type ProjectList struct {
 
 // NoProject takes a signal out of its project. No project has this name.
 const NoProject = "none"
+
+// OwnerOnly is a project that always exists, and can have no members.
+const OwnerOnly = "@owner"
 
 var projectName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.+-]{0,63}$`)
 

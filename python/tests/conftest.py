@@ -33,24 +33,26 @@ class LocalCluster:
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
-    local = LocalCluster(tmp_path_factory.mktemp("a cluster"))
-    local.start()
-    yield local
-    local.run("cluster", "stop")
+def new_cluster(tmp_path_factory):
+    def started():
+        local = LocalCluster(tmp_path_factory.mktemp("a cluster"))
+        local.start()
+        yield local
+        local.run("cluster", "stop")
+
+    return started
+
+
+@pytest.fixture(scope="session")
+def cluster(new_cluster):
+    """It holds no private data."""
+    yield from new_cluster()
 
 
 @pytest.fixture(scope="session")
 def db(cluster):
     with chirpdb.connect(cluster.directory) as client:
         yield client
-
-
-@pytest.fixture(autouse=True)
-def new_program():
-    """Each test starts as a program that has read no private samples."""
-    chirpdb.private._remove_directory()
-    chirpdb.private._read.clear()
 
 
 @pytest.fixture

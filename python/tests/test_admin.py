@@ -1,8 +1,5 @@
 """Quotas, projects and lost+found."""
 
-from datetime import UTC, date, datetime
-
-import numpy as np
 import pytest
 
 import chirpdb
@@ -39,49 +36,6 @@ def test_maintenance_and_rebalance(db):
     with pytest.raises(chirpdb.Invalid, match="7 days"):
         db.maintain(1, "8d")
     assert not db.rebalance()["running"]
-
-
-def test_a_project_keeps_samples_private(cluster, db, name, noise):
-    guest = chirpdb.connect(cluster.run("user", "add", "guest")["dir"])
-    db.add_project("P1")
-    signal = db.ingest(name, noise(4096), freq_mhz=1400, bw_mhz=16, project="P1", public_from=date(2999, 1, 1))
-    result = db.fft(signal, into=f"{name}.fft").result
-    part = db.ingest(f"{name}.part", signal[:100])
-    for private in (signal, result, part):
-        assert (private.project, private.public_from) == ("P1", "2999-01-01T00:00:00Z")
-        with pytest.raises(chirpdb.Denied, match="private"):
-            guest[private.ref][:10]
-    assert db.ingest(f"{name}.shown", signal[:100], project="none").project is None
-
-    assert db.set_project("P1", add="guest") == db.projects()["P1"] == ["guest"]
-    guest[result.ref][:10]
-    db.remove_project("P1")
-    with pytest.raises(chirpdb.Denied):
-        guest.fft(name)
-    assert db.set(signal, owner="guest", public_from=datetime(2020, 1, 1, 12, tzinfo=UTC))["owner"] == "guest"
-    guest.fft(name)
-    used = next(user for user in db.usage() if user["name"] == "guest")
-    assert (used["recording_bytes"], used["jobs"]) == (8 * 4096, 1)
-
-
-def test_an_array_stays_as_private_as_its_sources(db, name, noise):
-    db.add_project("Q1")
-    db.add_project("Q2")
-    soon = db.ingest(f"{name}.soon", noise(64), project="Q1", public_from=np.datetime64("2998-01-01"))
-    late = db.ingest(f"{name}.late", noise(64), project="Q1", public_from="2999-01-01")
-    other = db.ingest(f"{name}.other", noise(64), project="Q2")
-    public = db.ingest(f"{name}.public", noise(64))
-
-    scaled = db.ingest(f"{name}.scaled", 2 * soon[:], like=soon)
-    assert (scaled.project, scaled.public_from) == ("Q1", "2998-01-01T00:00:00Z")
-    assert db.ingest(f"{name}.both", soon[:], like=late).public_from == late.public_from
-    assert db.ingest(soon.name, soon[:8], append=True).project == "Q1"
-    with pytest.raises(chirpdb.Exists, match="is public"):
-        db.ingest(public.name, soon[:8], append=True)
-    with pytest.raises(chirpdb.Invalid, match="Q1 and Q2"):
-        db.ingest(f"{name}.shared", db.filter(soon, other).result)
-    assert len(db[public.name]) == 64
-    assert f"{name}.shared" not in db
 
 
 def test_an_empty_name_neither_publishes_nor_matches_everything(db, name, noise):

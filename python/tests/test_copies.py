@@ -1,30 +1,15 @@
 """What samples keep when they are fetched and stored again."""
 
 import io
-import multiprocessing
-import os
-import pickle
 import re
-import subprocess
-import sys
-import time
 
-import astropy.units as u
-import dask.array
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import chirpdb
-from chirpdb import private
 
 BAND = {"freq_mhz": 1400, "bw_mhz": 16, "start": "2025-01-01T00:00:00"}
-
-
-@pytest.fixture(scope="module")
-def project(db):
-    db.add_project("copies")
-    return "copies"
 
 
 def test_an_append_of_equal_samples_says_how_to_store_them(db, name, noise):
@@ -36,24 +21,6 @@ def test_an_append_of_equal_samples_says_how_to_store_them(db, name, noise):
     (start,) = re.findall("start='(.*)'", str(refusal.value))
     for _ in range(2):  # with a start, a repeat is known for one
         assert len(db.ingest(name, zeros, append=True, start=start)) == 4800
-
-
-@pytest.mark.parametrize("then", ["kept", "dropped", "purged"])
-def test_a_copy_is_private_if_its_signal_has_become_so(db, name, noise, project, then):
-    opened = db.ingest(name, noise(64), **BAND)
-    early = opened[...]
-    db.set(name, project=project)
-    samples = opened[:8] if then == "purged" else early
-    if then != "kept":
-        db.drop(name, purge=then == "purged")
-    assert db.ingest(f"{name}.copy", samples).project == project
-
-
-def test_samples_that_are_private_for_good_join_no_signal_with_a_date(db, name, noise, project):
-    secret = db.ingest(f"{name}.secret", noise(64), project=project)
-    db.ingest(name, noise(64, seed=2), project=project, public_from="2020-01-01")
-    with pytest.raises(chirpdb.Exists, match="until 2020"):
-        db.ingest(name, secret[...], append=True)
 
 
 def test_a_copy_of_a_listed_signal_keeps_its_gaps(db, name, noise):
@@ -215,235 +182,12 @@ def test_an_exported_part_of_a_channel_keeps_the_values_in_its_gaps(cluster, db,
     assert_allclose(on_copy, on_band, atol=1e-5 * abs(on_band).max())
 
 
-COPIES = {
-    "copy": lambda s: s[...].copy(),
-    "scaled": lambda s: 2 * s[:32],
-    "in_place": lambda s: s[...].copy().__imul__(2),
-    "joined": lambda s: np.concatenate([np.zeros((4, 1, 1)), s[:8]]),
-    "transformed": lambda s: np.fft.fft(s[:, 0, 0]),
-    "chosen": lambda s: np.asarray(s[...][[1, 5, 7]]),
-    "widened": lambda s: np.asarray(s, np.complex128),
-    "pickled": lambda s: pickle.loads(pickle.dumps(s[:8])),
-    "listed": lambda s: [s[0], s[1]],
-    "dask": lambda s: 2 * s.to_dask(16),
-    "computed": lambda s: s.to_dask(16).compute(),
-    "xarray": lambda s: s.to_xarray()[:8],
-    "loaded": lambda s: s.to_xarray().load(),
-    "ufunc": np.abs,
-    "weights": lambda s: s.weights[...],
-    "lazy_weights": lambda s: s.weights.to_dask(16),
-    "persisted": lambda s: s.to_xarray().persist(),
-    "chunked": lambda s: dask.array.from_array(s[...], 16) + 1,
-    "written_out": lambda s: np.concatenate([s[:8], s[:8]], out=np.empty((16, 1, 1), s.dtype)),
-    "copied_to": lambda s: (np.copyto(plain := np.empty(s.shape, s.dtype), s[...]), plain)[1],
-    "added_to": lambda s: np.zeros(s.shape, s.dtype).__iadd__(s),
-    "lazy_part": lambda s: s.to_dask(16)[8:40],
-    "array": lambda s: np.array(s[...]),
-    "function_of_the_signal": lambda s: np.fft.fft(s, axis=0),
-    "numbers": lambda s: s[:, 0, 0].tolist(),
-    "bytes": lambda s: np.frombuffer(s[...].tobytes(), s.dtype),
-}
-
-GUESSED = "this program has read private samples"
-
-
-@pytest.mark.filterwarnings(f"ignore:{GUESSED}")
-@pytest.mark.parametrize("way", COPIES)
-def test_what_is_made_of_private_samples_is_private(db, name, noise, project, way):
-    signal = db.ingest(name, noise(64), project=project, public_from="2999-01-01")
-    copy = db.ingest(f"{name}.copy", COPIES[way](signal))
-    assert (copy.project, copy.public_from) == (project, signal.public_from)
-
-
-def power_of(db, name):
-    return np.array(abs(db[name][...]) ** 2)
-
-
-def store(db, name, array):
-    return db.ingest(name, array).project
-
-
-@pytest.mark.filterwarnings(f"ignore:{GUESSED}", "ignore:.*use of fork")
-@pytest.mark.parametrize("start", ["fork", "spawn", "forkserver"])
-def test_a_program_and_its_workers_know_what_each_has_read(db, name, noise, project, start):
-    db.ingest(name, noise(64), project=project)
-    context = multiprocessing.get_context(start)
-    with context.Pool(1) as reader, context.Pool(1) as writer:
-        power = reader.apply(power_of, (db, name))
-        assert writer.apply(store, (db, f"{name}.by_worker", power)) == project
-    assert store(db, f"{name}.by_parent", power) == project
-
-
-def test_a_signal_that_is_sent_away_counts_as_read(db, name, noise, project):
-    pickle.dumps(db.ingest(name, noise(64), project=project))
-    with pytest.warns(match=GUESSED):
-        assert store(db, f"{name}.copy", noise(8)) == project
-
-
-def test_an_array_is_public_until_the_program_reads_private_samples(cluster, db, name, noise, project, tmp_path):
-    secret = db.ingest(f"{name}.secret", noise(64), project=project)
-    db.list(), secret.gaps(), db.fft(secret)
-    public = db.ingest(name, noise(64))
-    assert public.project is store(db, f"{name}.scaled", 2 * public[...]) is None
-
-    secret[0]
-    with pytest.warns(match='project="none"'):
-        assert store(db, f"{name}.new", noise(64)) == project
-    with pytest.warns(match=GUESSED):
-        assert db.ingest(f"{name}.like", noise(64), like=public).project == project
-    with pytest.warns(match=GUESSED), pytest.raises(chirpdb.Exists, match="is public"):
-        db.ingest(name, noise(8), append=True)
-    assert db.ingest(f"{name}.shown", noise(64), project="none").project is None
-    assert len(db.ingest(name, noise(8), append=True, project="none")) == 72
-
-    another = "import chirpdb, sys; db = chirpdb.connect(sys.argv[1]); db.ingest(sys.argv[2], [1]); db[sys.argv[3]][0]"
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "TMPDIR": str(tmp_path)}
-    arguments = cluster.directory, f"{name}.other", secret.ref
-    subprocess.run([sys.executable, "-c", another, *arguments], env=environment, check=True)
-    assert db[f"{name}.other"].project is None
-    assert not list(tmp_path.iterdir())
-
-
-def test_fetched_samples_keep_their_own_terms_unless_they_are_written_to(db, name, noise, project):
-    public = db.ingest(name, noise(64, 3, 2))
-    secret = db.ingest(f"{name}.secret", noise(64, 3, 2, seed=2), project=project)[...]
-    part = public[40:8:-3, 1:]
-    for i, same in enumerate([public, public.to_dask(), part, part[2:], np.asarray(public, np.complex128)]):
-        assert store(db, f"{name}.{i}", same) is None
-    part[0, 0, 0] += secret[0, 0, 0]
-    with pytest.warns(match=GUESSED):
-        assert store(db, f"{name}.mixed", part) == project
-
-
-def test_a_program_that_reads_two_projects_says_whose_an_array_is(db, name, noise, project):
-    db.add_project("others")
-    signals = [db.ingest(f"{name}.{each}", noise(64), project=each) for each in (project, "others")]
-    for signal in signals:
-        assert store(db, f"{signal.name}.cut", signal[:8]) == signal.project
-        assert db.ingest(f"{signal.name}.scaled", 2 * signal[...], like=signal).project == signal.project
-    with pytest.raises(chirpdb.Invalid, match="copies and others: give the one project"):
-        db.ingest(name, signals[0][...] + signals[1][...])
-
-
-def test_samples_stay_private_to_a_project_that_does_not_exist(cluster, db, name, noise, tmp_path):
-    with pytest.raises(chirpdb.Invalid, match="name"):
-        db.ingest(f"{name}.malformed", noise(8), header={"CHIRPDB_PROJECT": "x" * 1000})
-    db.add_project("removed")
-    signal = db.ingest(name, noise(64), project="removed")
-    db.remove_project("removed")
-    assert store(db, f"{name}.cut", signal[:8]) == "removed"
-    with pytest.warns(match=GUESSED):
-        assert store(db, f"{name}.new", noise(8)) == "removed"
-    cluster.run("export", name, "-o", tmp_path / "file.npy")
-    assert cluster.run("ingest", f"{name}.file", tmp_path / "file.npy")["project"] == "removed"
-    with pytest.raises(chirpdb.NotFound, match="no project"):
-        db.ingest(f"{name}.named", noise(8), project="removed")
-
-
-def test_an_array_joins_a_signal_that_is_as_private_as_all_that_was_read(db, name, noise, project):
-    early, late = (db.ingest(f"{name}.{y}", noise(64), project=project, public_from=f"{y}-01-01") for y in (2998, 2999))
-    assert len(db.ingest(late.name, 2 * early[:8], append=True)) == 72
-    assert len(db.ingest(late.name, early[8:16], append=True)) == 80
-    with pytest.warns(match=GUESSED), pytest.raises(chirpdb.Exists, match="until 2998"):
-        db.ingest(early.name, 2 * late[:8], append=True)
-
-
-def test_a_signal_whose_date_has_passed_is_as_any_public_one(db, name, noise, project):
-    released = db.ingest(f"{name}.released", noise(64), project=project, public_from="2020-01-01")
-    opened_early = db.ingest(f"{name}.early", noise(64), project=project)
-    db.set(opened_early.name, public_from="2020-01-01")
-    pickle.dumps(released), released[0], opened_early[0]
-    assert store(db, name, noise(64)) is None
-    for part in noise(8, seed=2), released[:8]:
-        assert db.ingest(name, part, append=True).project is None
-
-    secret = db.ingest(f"{name}.secret", noise(64, seed=2), project=project)
-    with pytest.warns(match=GUESSED):
-        stack = db.ingest(f"{name}.stack", released[...] + secret[...], like=released)
-    assert (stack.project, stack.public_from) == (project, None)
-
-
-def test_a_date_that_has_come_since_the_read_binds_nothing(cluster, name, noise, project):
-    chirpdb.private.note_read({chirpdb.private.Embargo(project, "2020-01-01T00:00:00Z")})
-    with chirpdb.connect(cluster.directory) as unused:
-        assert store(unused, name, noise(8)) is None
-
-
-def test_a_fast_clock_in_the_client_ends_no_embargo(db, name, noise, project, monkeypatch):
-    secret = db.ingest(name, noise(64), project=project, public_from="2999-01-01")
-    monkeypatch.setattr("time.time", lambda: 1e11)
-    with pytest.warns(match=GUESSED):
-        assert store(db, f"{name}.copy", 2 * secret[...]) == project
-
-
-ENDING = """
-import atexit, multiprocessing.util, sys
-atexit.register(lambda: __name__ == "__main__" and store("at_exit", samples))
-import chirpdb
-
-def store(who, array, ending=None):
-    if ending:
-        ending.recv()
-    chirpdb.connect(sys.argv[1]).ingest(f"{sys.argv[2]}.{who}", 2 * array)
-
-if __name__ == "__main__":
-    samples = chirpdb.connect(sys.argv[1])[sys.argv[2]][...]
-    context = multiprocessing.get_context("spawn")
-    ending, sender = context.Pipe()
-    context.Process(target=store, args=("worker", samples, ending)).start()
-    multiprocessing.util.Finalize(None, sender.send, ("ending",), exitpriority=1)  # just before the worker is joined
-"""
-
-
-def test_a_program_remembers_what_it_has_read_while_it_ends(cluster, db, name, noise, project, tmp_path):
-    db.ingest(name, noise(64), project=project)
-    (script := tmp_path / "ending.py").write_text(ENDING)
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "TMPDIR": str(tmp_path)}
-    subprocess.run([sys.executable, script, cluster.directory, name], env=environment, check=True, timeout=120)
-    assert [db[f"{name}.{who}"].project for who in ("worker", "at_exit")] == [project, project]
-    assert list(tmp_path.iterdir()) == [script]
-
-
-@pytest.mark.parametrize("date", [None, "2999-01-01", "2020-01-01"])
-def test_an_array_mapped_from_an_exported_file_is_as_private_as_that(cluster, db, name, noise, project, date, tmp_path):
-    signal = db.ingest(name, noise(64), project=project, public_from=date)
-    cluster.run("export", name, "-o", tmp_path / "file.npy")
-    mapped = np.load(tmp_path / "file.npy", mmap_mode="r")
-    terms = (None, None) if date == "2020-01-01" else (project, signal.public_from)
-    for i, part in enumerate([mapped, mapped[8:40:2, 0].real, np.asarray(mapped)]):
-        copy = db.ingest(f"{name}.{i}", part)
-        assert (copy.project, copy.public_from) == terms
-    assert db.ingest(f"{name}.shown", mapped, project="none").project is None
-    np.save(tmp_path / "other.npy", noise(8))
-    assert store(db, f"{name}.other", np.load(tmp_path / "other.npy", mmap_mode="r")) is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues: samples that come by a file")
-def test_an_array_from_an_exported_file_is_private(cluster, db, name, noise, project, tmp_path):
-    db.ingest(name, noise(64), project=project)
-    cluster.run("export", name, "-o", tmp_path / "file.npy")
-    assert store(db, f"{name}.copy", np.load(tmp_path / "file.npy")) == project
-
-
-def test_private_samples_leave_quantities_their_units(db, name, project):
-    fetched = db.ingest(name, [1, -1], project=project)[:, 0, 0]
-    assert_allclose(np.where(fetched > 0, 1 * u.V, 500 * u.mV).to_value(u.V), [1, 0.5])
-
-
 def test_an_equal_append_is_refused_though_its_model_has_no_start(db, name, noise):
     block = db.ingest(f"{name}.block", noise(64))
     db.ingest(name, noise(64, seed=2))
     db.ingest(name, block, append=True)
     with pytest.raises(chirpdb.Exists, match="already ends"):
         db.ingest(name, block, append=True)
-
-
-def test_private_samples_compute_as_any_array_does(db, name, noise, project):
-    data = noise(64, 2, 2)
-    fetched = db.ingest(name, data, project=project)[...]
-    for compute in np.mean, np.std, np.argmax, np.shape, lambda x: np.divmod(x.real, 2), lambda x: x[:, 0].T @ x[:, 1]:
-        assert_allclose(compute(fetched), compute(data), rtol=1e-5)
-    assert type(fetched) is np.ndarray
 
 
 def test_lazy_samples_keep_their_dm(db, name, noise):
@@ -557,31 +301,11 @@ def test_a_band_implies_the_kind_and_rate_of_what_is_appended(db, name, noise, o
     assert_array_equal(relabelled[64:], unusual[:8])
 
 
-def test_an_embargo_ends_at_midnight_utc_in_every_time_zone(monkeypatch):
-    try:
-        monkeypatch.setenv("TZ", "AEDT-11")
-        time.tzset()
-        assert private.Embargo("p", "1970-01-02").end == private.Embargo("p", "1970-01-02T00:00:00Z").end == 86400
-    finally:
-        monkeypatch.undo()
-        time.tzset()
-
-
 def test_weights_do_not_pass_for_their_signal(db, name, noise):
     weights = db.ingest(name, noise(64)).weights
     for call in db.fft, db.drop, lambda response: db.filter(name, response):
         with pytest.raises(TypeError, match="weights"):
             call(weights)
-
-
-@pytest.mark.parametrize("kind", ["npy", "dada"])
-def test_an_exported_file_is_private_when_it_is_ingested(cluster, db, name, noise, project, kind, tmp_path):
-    signal = db.ingest(name, noise(4096), project=project, public_from="2999-01-01", **BAND)
-    cluster.run("export", name, "-o", file := tmp_path / f"file.{kind}")
-    copy = cluster.run("ingest", f"{name}.copy", file)
-    assert (copy["project"], copy["public_from"]) == (project, signal.public_from)
-    assert "CHIRPDB_PROJECT" not in copy.get("header", {})
-    assert "project" not in cluster.run("ingest", f"{name}.shown", file, "--project", "none")
 
 
 def test_an_exported_profile_keeps_its_length(cluster, db, name, noise, tmp_path):

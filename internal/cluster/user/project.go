@@ -97,7 +97,7 @@ func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name 
 		if err != nil || absent == nil && slices.Equal(p.Members, was.Members) {
 			return was, err
 		}
-		conds := []catalog.Cond{same}
+		conds, ops := []catalog.Cond{same}, putProject(ctx, action, p)
 		for _, member := range p.Members {
 			if slices.Contains(was.Members, member) {
 				continue
@@ -105,9 +105,9 @@ func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name 
 			if err := MustExist(ctx, r.catalog, member); err != nil {
 				return was, err
 			}
-			conds = append(conds, catalog.Exists(prefix+member))
+			conds, ops = append(conds, catalog.Exists(prefix+member)), append(ops, Entrust(member))
 		}
-		if _, err = r.catalog.Commit(ctx, conds, putProject(ctx, action, p)...); !errors.Is(err, errs.Conflict) {
+		if _, err = r.catalog.Commit(ctx, conds, ops...); !errors.Is(err, errs.Conflict) {
 			return p, err
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -123,18 +124,6 @@ func checkProcessing(m signal.Meta) error {
 	return nil
 }
 
-// takeAccess keeps the embargo that an exported file's header names, unless two nodes' clocks have passed its date.
-func (in *Ingester) takeAccess(ctx context.Context, r *api.IngestRequest) error {
-	if r.Meta.Header[api.ProjectKey] == "" {
-		return nil
-	}
-	reached, _, err := in.versions.Clock.Bounds(ctx)
-	if err != nil {
-		return err
-	}
-	return r.TakeAccess(reached)
-}
-
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
@@ -159,9 +148,13 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if r.RestoreFrom > 0 {
 		return in.offerHealing(ctx, caller, r, errs.Exists.Errorf("no later scan of %s is like this source and has lost rows", r.Name))
 	}
+	private, err := in.mayBePrivate(ctx, caller, r)
+	if err != nil {
+		return api.Ingest{}, err
+	}
 	var v *version.Version
-	err := version.UntilSettled(ctx, func() (err error) {
-		v, err = in.begin(ctx, caller, r)
+	err = version.UntilSettled(ctx, func() (err error) {
+		v, err = in.begin(ctx, caller, r, private)
 		return err
 	})
 	if last, ok := errors.AsType[otherLast](err); ok {
@@ -204,7 +197,8 @@ type otherLast int64
 
 func (otherLast) Error() string { return "the name has had other versions" }
 
-func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*version.Version, error) {
+// begin is one try of BeginIngest. private says that only their owner may read the samples.
+func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest, private bool) (*version.Version, error) {
 	s := in.versions
 	h, err := s.Head(ctx, r.Name)
 	if err != nil {
@@ -246,6 +240,10 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
 		}
+		if private && base.Access != ownerOnly {
+			return nil, errs.Exists.Errorf("%s is %s, and these samples may have been made from more private ones: give the project %q to append them all the same",
+				r.Name, base.Access, cmp.Or(base.Project, api.NoProject))
+		}
 		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
 			return nil, err
 		}
@@ -274,23 +272,14 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	}
 	if first {
 		h.Owner = cmp.Or(r.Owner, h.Owner)
+		if private {
+			r.Project = api.OwnerOnly
+		}
 		v.Begin(h, r.Access())
 	}
 	h.Open, v.Ingest.Asked = true, v.Distribution
 	v.Name, v.Version, v.Owner, v.Open, v.Created = r.Name, h.Latest, h.Owner, true, s.Clock.Now()
 	return v, in.open(ctx, v, base, h)
-}
-
-// sameTerms refuses to go on with a signal under another owner or access than it has, which its caller would take to have been set.
-func (in *Ingester) sameTerms(sig api.Signal, r api.IngestRequest) error {
-	asked := r.Access()
-	if cmp.Or(r.Owner, sig.Owner) != sig.Owner || r.Project != "" && asked.Project != sig.Project || r.PublicFrom != nil && !asked.PublicFrom.Equal(sig.PublicFrom.Time) {
-		return errs.Exists.Errorf("%s belongs to %s and is %s, and an ingest changes neither: use `chirpdb set` for that", sig.Name, sig.Owner, sig.Access)
-	}
-	if ended := !sig.PublicFrom.IsZero() && sig.PublicFrom.Before(in.versions.Clock.Now()); ended && asked.Project != "" && r.PublicFrom == nil {
-		return errs.Exists.Errorf("%s has been public since %s, so these samples would not be private: choose another name, or give that date too", sig.Name, sig.PublicFrom)
-	}
-	return nil
 }
 
 // open commits a new ingest, which continues base if that is not nil.
@@ -303,6 +292,9 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 	//guard:begin-head h.Same
 	conds := []catalog.Cond{h.Same}
 	ops := []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access))}
+	if v.Project != "" {
+		ops = append(ops, user.Entrust(v.Owner))
+	}
 	v.Held = v.NewHolding()
 	if base != nil {
 		parent, err := s.Holding(ctx, base.Holding)

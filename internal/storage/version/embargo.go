@@ -256,7 +256,7 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 			continue
 		}
 		project, err := user.FindProject(ctx, s.Catalog, e.Project)
-		if err != nil && !errors.Is(err, errs.NotFound) {
+		if err != nil && e.Project != api.OwnerOnly && !errors.Is(err, errs.NotFound) {
 			return err
 		} else if slices.Contains(project.Members, caller.Name) {
 			continue
@@ -285,7 +285,7 @@ func (s *Store) CheckTerms(ctx context.Context, owner, project string) (err erro
 	if owner != "" {
 		err = user.MustExist(ctx, s.Catalog, owner)
 	}
-	if err == nil && project != "" {
+	if err == nil && project != "" && project != api.OwnerOnly {
 		_, err = user.FindProject(ctx, s.Catalog, project)
 	}
 	return err

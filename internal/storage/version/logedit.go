@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
 // logEdit is one transaction's changes to the log of embargoes. Commit them while end is the same.
@@ -46,6 +47,12 @@ func (edit *logEdit) ops() (ops []catalog.Op) {
 		// The node's copy may be ahead of end, and then the transaction will fail.
 		if replaced := edit.log.entry(lineage).number; replaced != 0 && replaced <= edit.last {
 			ops = append(ops, catalog.Delete(embargoKey(replaced)))
+		}
+	}
+	owners := map[string]bool{}
+	for _, e := range edit.changed {
+		if e.Project != "" && !owners[e.Owner] {
+			ops, owners[e.Owner] = append(ops, user.Entrust(e.Owner)), true
 		}
 	}
 	if last > edit.last {

@@ -32,7 +32,7 @@ from .ingest import (
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
-from .origin import access_for, origin_of, wrong_phase
+from .origin import origin_of, wrong_phase
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor
@@ -312,8 +312,8 @@ class Client:
         The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
         Signal or the array fetched from one. A part of such an array keeps only the DM.
 
-        Without a `project`, a part of a private signal, or an array `like` one, keeps its project and date. Once this
-        program has read private samples, so does any array that could have been made from them.
+        Without a `project`, the array is private to its owner if you have ever been able to read private samples,
+        or if `like` is private. The project "none" makes it public.
         """
         origin = origin_of(data)
         fetched_from, whole = origin.signal, origin.whole
@@ -343,12 +343,7 @@ class Client:
                 turned = wrong_phase(data, origin, 0)
             elif not appended_to.open and "start" not in described and options.get("start") is None:
                 turned = wrong_phase(data, origin, len(appended_to))
-        inherited = {}
-        if options.get("project") is None:
-            options.pop("project", None)
-            options = access_for(self._cluster, name, origin, given_like, appended_to) | options
-            if "project" in options and options["project"] not in self.projects():  # removed, or lost+found
-                inherited = {"inherited": True}
+        privacy = {"unknown_origin": True, "like": None if given_like is None else given_like.ref}
         if model is None and whole:
             model = fetched_from
         if model is not None and model.shape == (source.samples, source.nchan, source.npol):
@@ -359,7 +354,7 @@ class Client:
             except errors.NotFound:
                 warnings.warn(f"{model.ref} has been dropped, so {name} cannot keep its gaps", stacklevel=2)
         with reporter(f"ingest {name}", progress) as report:
-            request = request_for(name, source, described, options) | inherited | {"append": append}
+            request = request_for(name, source, described, options) | privacy | {"append": append}
             if turned:
                 return Signal(self._cluster, restore_append(self._cluster, request, source, refusal=turned))
             return Signal(self._cluster, ingest(self._cluster, request, source, report))

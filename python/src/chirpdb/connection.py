@@ -11,7 +11,6 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
-from email.utils import parsedate_to_datetime
 from pathlib import Path
 from threading import Semaphore
 from typing import Any, cast
@@ -142,11 +141,6 @@ class Connections:
         self._tls.load_cert_chain(credentials / "user.pem", credentials / "user.key")
         # By process too: a forked child that used its parent's connection would take the parent's replies.
         self._idle: defaultdict[tuple[int, str], deque[_Connection]] = defaultdict(deque)
-        self._reply_date: str | None = None
-
-    def time_reached(self) -> float:
-        """Return a time that has come by this machine's clock and a node's, so that one fast clock does no harm."""
-        return min(time.time(), parsedate_to_datetime(self._reply_date).timestamp()) if self._reply_date else 0
 
     def close(self) -> None:
         """Close the connections that are not in use."""
@@ -211,7 +205,6 @@ class Connections:
             with suppress(ConnectionError, ssl.SSLEOFError):
                 connection.request(method, path, body, {"Content-Length": str(sum(map(len, body)))})
             with connection.getresponse() as reply:
-                self._reply_date = reply.getheader("Date", self._reply_date)
                 failure = None if reply.status == http.client.OK else _failure(address, reply)
                 if failure is None:
                     yield reply, stream

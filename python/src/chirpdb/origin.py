@@ -1,18 +1,11 @@
-"""Which signal an array that is to be stored came from, and so how private it must be."""
+"""Which signal an array that is to be stored came from, and so how it is described."""
 
-import time
-import warnings
-from collections.abc import Set
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import errors, lazy
-from .cluster import Cluster
-from .exported import embargoes_of_mapped
-from .ingest import IngestOptions
-from .private import Embargo, embargoes_read, in_force, strictest
 from .signal import Fetch, Signal, fetch_behind
 
 
@@ -23,19 +16,17 @@ class Origin(NamedTuple):
     """Whether it is a stretch of time with every channel, and so has the signal's band and rate."""
     fetch: Fetch | None = None
     """The fetch of which the array is a view. The program may have written to it since."""
-    exported: Set[Embargo] = frozenset()
-    """The embargoes of the exported file from which the array is mapped."""
 
 
 def origin_of(data: object) -> Origin:
-    """Know a Signal, a view of an array fetched from one or mapped from its export, and any lazy slice of one."""
+    """Know a Signal, a view of an array fetched from one, and any lazy slice of one."""
     data = lazy.unwrapped(data)
     if isinstance(data, Signal):
         return Origin(data, whole=True, stretch=True)
     if isinstance(data, np.ndarray):
         if fetch := fetch_behind(data):
             return Origin(fetch.signal, fetch.is_all(data), fetch.is_stretch(data), fetch)
-        return Origin(exported=embargoes_of_mapped(data))
+        return Origin()
     match lazy.selection_of(data):
         case [Signal(_path="/v1/samples") as signal], whole:
             return Origin(signal, whole, stretch=whole or _is_lazy_stretch(data, signal))
@@ -76,51 +67,3 @@ def wrong_phase(data: Any, origin: Origin, place: int) -> errors.Invalid | None:
         f"this part of {signal.ref} begins at bin {first % bins} of {bins}, so its bins would get the wrong "
         f"phases: take a part that begins at bin {place % bins}"
     )
-
-
-def access_for(
-    cluster: Cluster, name: str, origin: Origin, like: Signal | None, appended_to: Signal | None
-) -> IngestOptions:
-    """Return the project and date for an array that was given no project.
-
-    Call it once the array is computed, since that may read private samples.
-    """
-    modelled = like._embargoes_now() if like is not None else set()
-    inherited = origin.signal._embargoes_now() if origin.signal is not None else set(origin.exported)
-    modelled, inherited, read = _still_in_force(cluster, modelled, inherited, embargoes_read())
-    needed, why = strictest(modelled | inherited), ""
-    with_all_read = strictest(modelled | inherited | read)
-    if with_all_read != needed and not modelled and not _is_unchanged(origin):
-        needed, why = with_all_read, "this program has read private samples, and the array may be made from them"
-    if not needed or (appended_to is not None and _covers(appended_to, needed)):
-        return {}
-    projects = " and ".join(embargo.project for embargo in needed)
-    if len(needed) > 1:
-        raise errors.Invalid(
-            f"{why or 'its samples are private'}, so {name} would be private to {projects}: "
-            'give the one project to keep it, or project="none" to make it public'
-        )
-    if why:
-        warnings.warn(
-            f'{why}, so {name} must be private to {projects}: give a project, or project="none" to make it public',
-            stacklevel=3,
-        )
-    return {"project": needed[0].project, "public_from": needed[0].public_from}
-
-
-def _still_in_force(cluster: Cluster, *groups: set[Embargo]) -> list[set[Embargo]]:
-    """Leave out the embargoes whose dates have come."""
-    if any(embargo.end <= time.time() for group in groups for embargo in group):
-        cluster.call("GET", "/v1/withdrawn")  # for the node's time
-    now = cluster.connections.time_reached()
-    return [in_force(group, now) for group in groups]
-
-
-def _is_unchanged(origin: Origin) -> bool:
-    return origin.fetch.is_unchanged() if origin.fetch else origin.signal is not None
-
-
-def _covers(signal: Signal, embargoes: list[Embargo]) -> bool:
-    """Report whether a signal is at least as private as some embargoes ask."""
-    own = signal._embargoes_known()
-    return strictest([*own, *embargoes]) == strictest(own)

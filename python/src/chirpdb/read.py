@@ -4,7 +4,6 @@ Nodes send samples stream by stream. The result is laid out in the same way, so 
 to their place.
 """
 
-import json
 import math
 import mmap
 import random
@@ -45,8 +44,6 @@ class Read:
     def __init__(
         self, cluster: Cluster, info: dict[str, Any], streams: NDArray[np.intp], times: range, path: str
     ) -> None:
-        self.access: dict[str, str] | None = None
-        """The signal's project and date, if any part was private when it was fetched."""
         self._path = path
         coding = info["coding"]
         self._cluster, self._ref = cluster, f"{info['name']}@{info['version']}"
@@ -130,11 +127,9 @@ class Read:
             return self._cluster.connections.fetch(address, path, into, self._receiving, check)
 
         if node is None:  # a lone part, which has no others to be compared with
-            headers = self._cluster.retry(READING, None, fetch)
+            self._cluster.retry(READING, None, fetch)
         else:
-            headers = self._cluster.paced(self._pace, READING, node, len(into), fetch)
-        if access := headers["Chirpdb-Access"]:
-            self.access = json.loads(access)
+            self._cluster.paced(self._pace, READING, node, len(into), fetch)
         if direct:
             return
         if span > len(streams):

@@ -8,9 +8,8 @@ from typing import Any, NamedTuple, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import errors, lazy
-from .cluster import BRIEF, Cluster
-from .private import Embargo, in_force, note_read
+from . import lazy
+from .cluster import Cluster
 from .read import Read
 
 Index = SupportsIndex | slice | EllipsisType | None
@@ -43,7 +42,6 @@ class Signal:
         """Everything that the node said of the version. A listing leaves out its gaps and its placement."""
         # Of one from `list`: the catalog's revision then, and whether it was in the trash.
         self._listed: tuple[int, bool] | None = None
-        self._access_when_read: dict[str, str] | None = None
         self.name: str = info["name"]
         self.version: int = info["version"]
         self.kind: str = info["kind"]
@@ -99,27 +97,6 @@ class Signal:
             if "next" not in page:
                 return gaps
 
-    def _embargoes_now(self) -> set[Embargo]:
-        """Return the embargoes that bind the version, or if it has gone, all that it is known to have had."""
-        after = f"{self.name}@{self.version - 1}" if self.version > 1 else None
-        for trash in False, True:
-            query = {"name": self.name, "versions": True, "trash": trash, "after": after, "limit": 1}
-            for info in self._cluster.call("GET", "/v1/signals", None, BRIEF, **query)["signals"]:
-                if info["version"] == self.version:
-                    return set(map(Embargo.of, info.get("embargoes", ())))
-        return self._embargoes_known()
-
-    def _embargoes_known(self) -> set[Embargo]:
-        return set(map(Embargo.of, [*self.info.get("embargoes", ()), *filter(None, [self._access_when_read])]))
-
-    def __getstate__(self) -> dict[str, Any]:
-        """Count a private signal as read, since a worker on another machine may send its samples back."""
-        note_read(self._in_force(self._embargoes_known()))
-        return self.__dict__
-
-    def _in_force(self, embargoes: set[Embargo]) -> set[Embargo]:
-        return in_force(embargoes, self._cluster.connections.time_reached())
-
     def _whole_info(self) -> dict[str, Any]:
         """Return `info` with what a listing leaves out."""
         return self.info if "segments" in self.info else self._cluster.call("GET", "/v1/signal", name=self.ref)
@@ -164,13 +141,7 @@ class Signal:
         if 0 in shape:
             return np.empty(shape, self.dtype).transpose(2, 0, 1)
         streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
-        read = Read(self._cluster, self.info, streams, times, self._path)
-        rows = read.run().reshape(shape)
-        if read.access:
-            self._access_when_read = read.access
-            if self._in_force({Embargo.of(read.access)}):  # it is the one that lasts longest
-                note_read(self._in_force(self._embargoes_known()))
-        return rows.transpose(2, 0, 1)
+        return Read(self._cluster, self.info, streams, times, self._path).run().reshape(shape).transpose(2, 0, 1)
 
     def _remember(self, samples: NDArray[Any], *chosen: range) -> NDArray[Any]:
         """Note that a new array, and so any view of it, is from this signal."""
@@ -207,20 +178,6 @@ class Fetch(NamedTuple):
         owner, times = self.owner(), self.chosen[0]
         assert owner is not None
         return times[(view.ctypes.data - owner.ctypes.data) // owner.itemsize % len(times)]
-
-    def is_unchanged(self) -> bool:
-        """Fetch the samples again, and report whether the array still holds them. False if they can't be read."""
-        owner, (times, channels, pols) = self.owner(), self.chosen
-        assert owner is not None
-        held = np.lib.stride_tricks.as_strided(owner, tuple(map(len, self.chosen)), self.strides)
-        step = max(1, lazy.CHUNK_BYTES // max(1, held[:1].nbytes))
-        try:
-            return all(
-                np.array_equal(held[at : at + step], self.signal._read(times[at : at + step], channels, pols))
-                for at in range(0, len(times), step)
-            )
-        except (errors.NotFound, errors.Denied):
-            return False
 
 
 def fetch_behind(view: NDArray[Any]) -> Fetch | None:
