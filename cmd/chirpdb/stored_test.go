@@ -53,11 +53,11 @@ type storedVersion struct {
 // TestStoredClustersOpenWhole upgrades a cluster of each release to this one.
 func TestStoredClustersOpenWhole(t *testing.T) {
 	t.Parallel()
-	takeTurnAtPorts(t)
+	takeTurnAtPorts(t, storedPort)
 	if *store && !t.Run("store", storeCluster) {
 		return
 	}
-	archives, _ := filepath.Glob(filepath.Join(storedDir, "*.tar.gz"))
+	archives := archivesIn(storedDir)
 	if len(archives) == 0 {
 		t.Fatal("there is no stored cluster")
 	}
@@ -66,10 +66,15 @@ func TestStoredClustersOpenWhole(t *testing.T) {
 	}
 }
 
+func archivesIn(dir string) []string {
+	archives, _ := filepath.Glob(filepath.Join(dir, "*.tar.*"))
+	return archives
+}
+
 // takeTurnAtPorts keeps apart runs of the test on one machine.
-func takeTurnAtPorts(t *testing.T) {
+func takeTurnAtPorts(t *testing.T, first int) {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		turn, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(storedPort-1))
+		turn, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(first-1))
 		if err == nil {
 			t.Cleanup(func() { turn.Close() })
 			return
@@ -247,10 +252,14 @@ func storeCluster(t *testing.T) {
 	succeed(t, os.WriteFile(filepath.Join(c.Dir, contentsFile), readContents(t, c.Client()).text(t), 0o600))
 	execute(t, clustertest.Binary(t), "catalog", "backup", filepath.Join(c.Dir, backupFile), "--cluster", c.Dir)
 	succeed(t, c.Stop(t.Context(), c.Nodes...))
+	pack(t, c.Dir, archive)
+}
+
+func pack(t *testing.T, dir, archive string) {
 	// The catalog's files are mostly zeros, set aside for it to grow into.
 	sparse := t.TempDir()
-	execute(t, "cp", "-r", "--sparse=always", c.Dir+"/.", sparse)
-	execute(t, "tar", "-C", sparse, "--sparse", "--owner=0", "--group=0", "--numeric-owner", "--exclude=node.log", "-czf", archive, ".")
+	execute(t, "cp", "-a", "--sparse=always", dir+"/.", sparse)
+	execute(t, "tar", "-C", sparse, "--sparse", "--owner=0", "--group=0", "--numeric-owner", "--exclude=node.log", "-caf", archive, ".")
 }
 
 // fill makes one of each thing that is stored.
