@@ -81,7 +81,11 @@ func (s *slots) give(top *slot) {
 // Commit makes all the changes if all the conditions hold, and returns the
 // revision of the keys it wrote. On errs.Conflict a condition failed, and on errs.Overloaded
 // there was no room: nothing changed. On errs.Unavailable, or if ctx ends, the outcome is unknown.
-func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, error) {
+func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (rev int64, err error) {
+	if t, ok := ctx.Value(tracerKey{}).(Tracer); ok {
+		done := t.Commit(slices.Clone(ops))
+		defer func() { done(err) }()
+	}
 	if err := validate(conds, ops); err != nil {
 		return 0, err
 	}
@@ -99,7 +103,7 @@ func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, e
 		}
 		ops[i].lease = lease.id
 	}
-	rev, err := c.commitInTurn(ctx, conds, ops)
+	rev, err = c.commitInTurn(ctx, conds, ops)
 	if lease != nil && errors.Is(err, errSessionLost) {
 		lease.end()
 	}

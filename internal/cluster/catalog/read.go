@@ -45,6 +45,9 @@ func (c *Catalog) Get(ctx context.Context, key string) (Entry, error) {
 
 // GetMany returns the entries of up to MaxOps keys, in order and at one revision.
 func (c *Catalog) GetMany(ctx context.Context, keys ...string) ([]Entry, error) {
+	if t, ok := ctx.Value(tracerKey{}).(Tracer); ok {
+		t.Get(slices.Clone(keys))
+	}
 	var gets []*pb.RequestOp
 	for _, key := range keys {
 		gets = append(gets, get(key))

@@ -54,6 +54,11 @@ func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *
 
 // newClusterOn has a node for each machine, of which the zero value is this one.
 func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...time.Duration) *testCluster {
+	return newClusterUnder(t.Context(), t, machines, memory, skews...)
+}
+
+// newClusterUnder runs the nodes and their drivers under a context.
+func newClusterUnder(ctx context.Context, t *testing.T, machines []load.Config, memory int64, skews ...time.Duration) *testCluster {
 	nodes := len(machines)
 	skews = append(skews, make([]time.Duration, nodes)...)
 	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes), diskDelays: make([]atomic.Int64, nodes)}
@@ -75,6 +80,7 @@ func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...t
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,
 			Clock: agreed, Seats: func() []int { return nil }, Memory: memory, SpillDirs: []string{t.TempDir()},
 		})
+		s.life, s.end = context.WithCancel(context.WithoutCancel(ctx))
 		picture.Routes(link.Mux)
 		jobs := http.NewServeMux()
 		store.Routes(jobs)
@@ -86,7 +92,7 @@ func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...t
 				jobs.ServeHTTP(w, r)
 			}
 		})
-		ctx, stop := context.WithCancel(t.Context())
+		ctx, stop := context.WithCancel(ctx)
 		for _, run := range []func(context.Context) error{store.Run, monitor.Run, s.Run} {
 			running.Go(func() { _ = run(ctx) })
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
+//proves:failed-write-owns-path
 func TestAWriteThatFailsLateSparesTheCopyThatTookItsPlace(t *testing.T) {
 	s, name, data := open(segment.Dir(t.TempDir())), segment.Name{Owner: 1}, noise(100)
 	from, link := io.Pipe()

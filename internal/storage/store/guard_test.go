@@ -23,6 +23,7 @@ func (c *cluster) looked() context.Context {
 	return catalog.AsOf(c.ctx, page.Revision)
 }
 
+//proves:drop-seen
 func TestALateRequestTakesNothingThatHasChanged(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3).withProjects(), tiny(1)

@@ -154,6 +154,7 @@ func TestNothingListedDependsOnLostAndFound(t *testing.T) {
 	}
 }
 
+//proves:collect-forgotten
 func TestFilesThatTheCatalogForgetsAreKept(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
@@ -262,6 +263,7 @@ func TestDisksThatLostAndFoundDoesWithoutStaySoAfterARestart(t *testing.T) {
 	c.drainAndRemove(4)
 }
 
+//proves:collect-linked
 func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
 	keepsAllWithout(t, []int{2, 6})
 }

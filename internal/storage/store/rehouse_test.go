@@ -98,6 +98,8 @@ func TestARebuildIsShownUntilItsLastFileHasArrived(t *testing.T) {
 }
 
 // The home that stays has lost half its files, and does its part before the one that leaves has begun.
+//
+//proves:rehouse-all-given
 func TestAMoveWaitsForTheFilesOfBothHomes(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 4), small(1)
@@ -119,6 +121,7 @@ func TestAMoveWaitsForTheFilesOfBothHomes(t *testing.T) {
 	c.must(errors.Join(c.settled(), c.reads("x", src)))
 }
 
+//proves:rehouse-all-copied
 func TestAMoveWaitsForFilesThatAreOnlyOutOfReach(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 4), small(1)

@@ -196,6 +196,8 @@ func TestHalfCopiesOnTwoDisksHoldUpNoRebuild(t *testing.T) {
 }
 
 // The rot is silent, so only a read shows it.
+//
+//proves:surplus-reread
 func TestAHalfCopyKeepsTheFilesThatLackTwoSoundCopies(t *testing.T) {
 	t.Parallel()
 	c := newWedge(t)
@@ -490,6 +492,7 @@ func TestStraysMakeRoomForAGroupToLeaveAFullHome(t *testing.T) {
 	c.must(c.reads("x", src))
 }
 
+//proves:surplus-home surplus-other-node surplus-two
 func TestASurplusCopyGoesOnlyOnTheWordOfAHomeAndAnotherNode(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -520,6 +523,7 @@ func TestASurplusCopyGoesOnlyOnTheWordOfAHomeAndAnotherNode(t *testing.T) {
 	}
 }
 
+//proves:vouch-leaving
 func TestTwoStraysDoNotCountOnEachOther(t *testing.T) {
 	t.Parallel()
 	c, _ := newPlanted(t)

@@ -48,6 +48,7 @@ func (c *cluster) twice(ref string) error {
 	return err
 }
 
+//proves:collect-unread
 func TestALostPageHoldsUpNoOtherResultOfItsJob(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), tiny(1)
@@ -249,6 +250,7 @@ func TestLinksToOneFileAreCopiedOnce(t *testing.T) {
 	}
 }
 
+//proves:old-names-hurt
 func TestDisksThatReturnAfterAnUpgradeGiveBackTheirRows(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 2), newSource(1, signal.Int8, 1, 2000)

@@ -10,6 +10,8 @@ import (
 )
 
 // A rebalance waits at each of its steps for the nodes that say that files are about to leave them.
+//
+//proves:handover-unreadable
 func TestFilesThatCannotBeHandedOverAreNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)

@@ -112,12 +112,14 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 		switch {
 		case v.Dropped && (!v.InTrash || !purged):
 			continue
+		//guard:purge-owner !t.caller.Owns(v.Owner)
 		case v.InTrash && !t.caller.Owns(v.Owner):
 			denied = MustOwn(t.caller, v.Owner, v.Ref().String())
 			continue
 		case len(covering) == 0:
 			spared = v
 			continue
+		//guard:drop-owner !t.caller.Owns(h.Owner)
 		case !v.InTrash && !t.caller.Owns(h.Owner):
 			return MustOwn(t.caller, h.Owner, h.name)
 		}

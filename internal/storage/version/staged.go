@@ -246,6 +246,7 @@ func (s *Store) isAbandoned(ctx context.Context, drop string, known map[string]b
 		if err != nil {
 			return false, err
 		}
+		//guard:settle-only-abandoned found[0].Rev == 0 => true
 		known[drop] = found[0].Rev == 0 && string(found[1].Value) != drop
 	}
 	return known[drop], nil

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+//proves:collect-held
+func TestTheCollectorKeepsTheFilesThatItHasLabelled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withScans(1)
+	c.collect()
+	c.collect()
+	c.must(second(c.safe()))
+}
+
+//proves:collect-live
+func TestTheCollectorKeepsABatchThatIsAboutToBeCommitted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	_, batch := c.pauseBatch(small(1))
+	c.collect()
+	c.must(batch.finish())
+	c.must(second(c.safe()))
+}
+
+//proves:collect-skips-live+collect-live
+func TestTheCollectorKeepsTheRowsOfARunningJob(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	job := c.pausePublish("job", "x")
+	c.collect()
+	c.must(job.finish())
+	c.must(second(c.safe()))
+}
+
+//proves:collect-notes
+func TestTheCollectorKeepsTheNotesOfAnIdleIngest(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.leaveOpen(tiny(1), tiny(1).request("x", api.Distribution{}))
+	c.releaseAndCollect()
+	if notes := c.notes(); len(notes) < replica.Copies {
+		t.Errorf("the notes are %v", notes)
+	}
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+//proves:upgrade-record upgrade-extent
+func TestWhatAConversionDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 2)
+		return c.pause(changing(version.RecordPrefix), c.stores[0].upgrader.Step)
+	}, version.RecordPrefix, "table/extent/")
+}
+
+//proves:upgrade-tail-record
+func TestWhatTheConversionOfAnOpenIngestsBatchesDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 0, 0)
+		return c.pause(changing("table/tail/"), c.stores[0].upgrader.Step)
+	}, version.RecordPrefix)
+}
+
+//proves:upgrade-complete-record
+func TestWhatCompletingAConvertedResultDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		input := c.ingest("input", tiny(2), api.Distribution{})
+		v, err := c.withScans(1).stores[0].Resolve(c.ctx, "x")
+		c.must(err)
+		v.Lineage, v.Ingest, v.Made = "", nil, &api.Provenance{Input: input.Ref()}
+		c.commit(v.Put())
+		return c.pause(changing(version.RecordPrefix), c.stores[0].upgrader.Step)
+	}, version.RecordPrefix)
+}
+
+//proves:collect-old
+func TestTheCollectorKeepsFilesThatHaveYetToBeConverted(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2), newSource(1, signal.Int8, 1, 2000)
+	c.storeOld("x", src, 2)
+	stored := c.onDisk()
+	c.collect()
+	c.must(c.holdsJust(stored))
+}
