@@ -149,7 +149,6 @@ func TestReadOnlyDiskIsReadButNeverListed(t *testing.T) {
 	}
 }
 
-//proves:discard-sorted
 func TestOldDirectoryThatReturnsAfterARestoreIsSorted(t *testing.T) {
 	const restore = 5
 	newer, older, unknown := segment.Dir(t.TempDir()), segment.Dir(t.TempDir()), segment.Name{Owner: 1}

@@ -206,7 +206,6 @@ func TestAResultThatCouldNotBeReadBackIsRefused(t *testing.T) {
 	c.must(second(c.stores[0].List(c.ctx, api.ListRequest{})))
 }
 
-//proves:expire-two-clocks
 func TestOneWrongClockDropsNothingEarly(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {

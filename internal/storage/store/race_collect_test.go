@@ -46,3 +46,16 @@ func TestTheCollectorKeepsTheNotesOfAnIdleIngest(t *testing.T) {
 		t.Errorf("the notes are %v", notes)
 	}
 }
+
+//proves:discard-sorted
+func TestAFileThatIsDiscardedBeforeItsSegmentIsSortedGoesToLostAndFound(t *testing.T) {
+	t.Parallel()
+	const restore = 5
+	c := newCluster(t, 2).withScans(1)
+	file := c.pieces("x")[0].Copies[0]
+	seg := c.stores[file.Node].Files.Local()[file.Segment]
+	c.must(seg.Discard(c.ctx, file.File, restore))
+	if !seg.IsLost(file.File) {
+		t.Error("the file has been deleted")
+	}
+}

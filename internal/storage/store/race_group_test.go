@@ -148,7 +148,7 @@ func TestAShareThatIsBeingHandedOverAnswersNoOffer(t *testing.T) {
 	c.pauseHandOver()
 	g, _ := c.place()
 	offer := map[string]any{"group": g, "to": replica.Site{Segment: 2, Node: 1}}
-	c.refused(errs.Unavailable, c.nets[0].Peers.Call(c.ctx, 1, offerPath, offer, nil))
+	c.refused(errs.Unavailable, c.nets[0].Call(c.ctx, 1, offerPath, offer, nil))
 }
 
 // pauseJanitor makes node 0 the janitor, and pauses the first of its duties to change a key with a prefix. No other node does background work.

@@ -253,9 +253,7 @@ func TestWhatAnAppendDependsOn(t *testing.T) {
 func TestAWriterIsNotReleasedDuringItsTerm(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
-	c.skew = aWeek
-	c.leaveOpen(tiny(1), tiny(1).request("x", api.Distribution{}))
-	c.skew = nil
+	c.withSmallX().loadOfX()
 	c.must(c.stores[0].Tidy(c.ctx))
 	c.expectSome("table/live/")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -13,7 +14,7 @@ import (
 func (c *cluster) pausePublish(job, name string) *paused {
 	c.t.Helper()
 	c.commit(version.Register(job))
-	results := []version.Result{c.result(job, name, tiny(1), 0)}
+	results := []version.Result{c.result(job, name, tiny(1), 1)}
 	return c.pause(changing(version.RecordPrefix), func(ctx context.Context) error {
 		return second(c.stores[0].Publish(ctx, job, results, []catalog.Cond{catalog.Empty("cancelled")}, nil))
 	})
@@ -30,16 +31,14 @@ func TestAJobThatIsReleasedAsItCommitsMakesNoVersion(t *testing.T) {
 }
 
 //proves:publish-looks-again
-func TestAResultIsNotCommittedToANodeThatHasBeenDrained(t *testing.T) {
+func TestAJobCommitsNoCopyThatARestartHasLost(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
+	c := newCluster(t, 4)
 	job := c.pausePublish("job", "x")
-	c.drain(0)
-	if drained, err := c.stores[0].Drained(c.ctx, 0); !drained {
-		t.Fatalf("a node with no committed rows is not drained: %v", err)
-	}
+	c.wipe(1)
+	c.commit(maintain.AskAudit(1)...)
 	c.must(job.finish())
-	c.must(second(c.safe(0)))
+	c.must(second(c.safe()))
 }
 
 //proves:publish-callers

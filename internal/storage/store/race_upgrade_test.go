@@ -19,7 +19,7 @@ func TestWhatAConversionDependsOn(t *testing.T) {
 //proves:upgrade-tail-record
 func TestWhatTheConversionOfAnOpenIngestsBatchesDependsOn(t *testing.T) {
 	dependsOn(t, func(c *cluster) *paused {
-		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 0, 0)
+		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 0, 1)
 		return c.pause(changing("table/tail/"), c.stores[0].upgrader.Step)
 	}, version.RecordPrefix)
 }
@@ -44,4 +44,15 @@ func TestTheCollectorKeepsFilesThatHaveYetToBeConverted(t *testing.T) {
 	stored := c.onDisk()
 	c.collect()
 	c.must(c.holdsJust(stored))
+}
+
+//proves:old-names-hurt
+func TestAVersionThatLacksCopiesKeepsItsOldNames(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 2)
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.commit(version.MarkHurt(c.peek("x").Ref()))
+	c.aWeekLater()
+	c.expectSome("table/use/")
 }

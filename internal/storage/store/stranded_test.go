@@ -250,7 +250,6 @@ func TestLinksToOneFileAreCopiedOnce(t *testing.T) {
 	}
 }
 
-//proves:old-names-hurt
 func TestDisksThatReturnAfterAnUpgradeGiveBackTheirRows(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 2), newSource(1, signal.Int8, 1, 2000)

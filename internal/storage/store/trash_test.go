@@ -64,7 +64,6 @@ func TestAnIngestOnFullDisksLeavesTheTrashAndSaysWhatItHolds(t *testing.T) {
 	c.must(c.reads("old", src))
 }
 
-//proves:trash-two-clocks
 func TestTheTrashIsEmptiedAfterSevenDaysByMoreThanOneClock(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
