@@ -44,7 +44,7 @@ func newReading(key, text string, hz float64) reading {
 	}
 	value, _ := strconv.ParseFloat(decimalText(text), 64)
 	value, unit := math.Abs(value), precision(text)
-	if exact := r.oddPart < 10 || unit >= 1 && r.digits <= 4; !exact {
+	if whole := unit >= 1 && r.digits <= 4; !whole {
 		r.slack += min(0.501*unit/value, 0.01)
 	}
 	if r.digits >= 8 && r.oddPart > 1e4 && math.Abs(float64(float32(value))-value) <= unit { // it went through a float32
@@ -52,9 +52,6 @@ func newReading(key, text string, hz float64) reading {
 	}
 	return r
 }
-
-// irregular reports whether the number has five or more digits, and few factors of 2 and 5 in them, as nearly any rounded one does.
-func (r reading) irregular() bool { return r.oddPart > max(1e4, math.Pow10(r.digits-3)) }
 
 // mayBe reports whether the number may be a rounding of one that implies some rate.
 func (r reading) mayBe(hz float64) bool { return math.Abs(hz/r.hz-1) <= r.slack }
@@ -68,22 +65,35 @@ func (r reading) mayBeCutFrom(hz float64) bool {
 	return r.digits >= 4 && dropped > 0 && dropped < 1.99*r.slack
 }
 
-// lastPlaceAllows is like mayBe for an interval of three decimals or more, however exact it looks: 0.0005 may be all that is left of 0.000482.
+// lastPlaceAllows is like mayBe for an interval of two decimals or more, however coarse it is: 0.0005 may be all that is left of 0.000482.
 func (r reading) lastPlaceAllows(hz float64) bool {
 	value, _ := strconv.ParseFloat(decimalText(r.text), 64)
 	mantissa, _, _ := strings.Cut(decimalText(r.text), "E")
-	return r.interval && precision(mantissa) < 0.01 && math.Abs(value*r.hz/hz-value) <= 0.501*precision(r.text)
+	return r.interval && precision(mantissa) < 0.1 && math.Abs(value*r.hz/hz-value) <= 0.501*precision(r.text)
 }
 
-// roundRate reports whether the rate is a number of one digit, but for factors of 2 and 5. A bandwidth's own digits
-// may hide that, by the number of channels and their oversampling.
-func (r reading) roundRate() bool {
-	return newReading("", strconv.FormatFloat(r.hz, 'e', 13, 64), r.hz).oddPart < 10
+// roundness is the lesser odd part of the number and of its rate. A bandwidth's own digits
+// may hide a round rate, by the number of channels and their oversampling.
+func (r reading) roundness() float64 {
+	return min(r.oddPart, newReading("", strconv.FormatFloat(r.hz, 'e', 13, 64), r.hz).oddPart)
 }
 
-// agreesClosely reports whether two numbers are so long, and so near, that either will do.
-func (r reading) agreesClosely(other reading) bool {
-	return min(r.digits, other.digits) >= 10 && math.Abs(r.hz/other.hz-1) <= 1e-10
+// borneOut reports whether a number is known to be exact, or so long that it does not matter, given another that may be its rounding.
+// Being short is no proof: 0.427 is what is left of 875/2048. The digits must go on for so long that nothing as round would fit them by chance.
+func (r reading) borneOut(other reading) bool {
+	// Within a share s of any rate lie about density*s*q numbers whose odd part is q or less.
+	const density, mostChance = 5, 0.02
+	value, _ := strconv.ParseFloat(decimalText(r.text), 64)
+	lastPlace := max(r.slack, 0.5*precision(r.text)/math.Abs(value)) // a whole number has no slack
+	switch slack := min(lastPlace, other.slack); {
+	case r.key == "--bw", !r.interval && math.Mod(value, 0.5) == 0: // bands are made in whole or half MHz
+		return true
+	case slack <= 1e-9 || density*slack*r.roundness() < mostChance:
+		return true
+	case r.key == other.key:
+		return r.oddPart < 10
+	}
+	return math.Abs(r.hz/other.hz-1) <= floatNoise
 }
 
 // exactOf returns the reading of which the other is a rounding.
@@ -98,10 +108,10 @@ func exactOf(a, b reading) (_ reading, ok bool) {
 		return a, b.mayBeCutFrom(a.hz)
 	case !a.mayBe(b.hz):
 		return a, true
-	case !b.mayBe(a.hz) || 10*b.oddPart < a.oddPart:
+	case !b.mayBe(a.hz) || b.roundness() < a.roundness() && b.borneOut(a):
 		return b, true
 	}
-	return a, 10*a.oddPart < b.oddPart || a.roundRate()
+	return a, true
 }
 
 // clockRate returns a rate that fits some readings, and is a number of three digits divided by a power of two; or 0.
@@ -178,7 +188,7 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 			m.Rate = interval.quotient // the factor is only inferred, and this is what earlier releases stored
 			return
 		}
-		if ok || exact.agreesClosely(other) {
+		if ok {
 			if m.Rate = f.unrounded(exact, other); m.Rate != scaled.hz {
 				m.BWMHz = math.Copysign(m.Rate/factor*float64(m.NChan)*float64(m.Coding.Values())/2/1e6, m.BWMHz)
 			}
@@ -193,20 +203,18 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 		width.key, width.text, width.hz*oversampled, interval.key, interval.text, interval.hz, both)
 }
 
-// unrounded returns the rate of the better of two readings. That too may be rounded: with ten digits
-// it surely is, if a clock's rate fits them, and with six it probably is. So is a shorter one, if the clock fits the other too.
-// With no clock to fit, an irregular number is taken for rounded, unless either number is long enough for that not to matter.
+// unrounded returns the rate of the better of two readings, and refuses it if that too may be rounded.
+// One of ten digits surely is, if a clock's rate fits them.
 func (f *fields) unrounded(better, other reading) float64 {
 	hz := clockRate(better, other)
+	nearClock := hz != 0 && math.Abs(hz/better.hz-1) > 1e-15
 	switch {
-	case hz == 0 && better.irregular() && better.key != other.key && better.key != "--bw" && min(better.slack, other.slack) > 1e-9:
-		f.failf("%s %s and %s %s both look rounded, from about %.9g samples a second; give the true rate with --sample-rate HZ", better.key, better.text, other.key, other.text, better.hz)
-	case hz == 0 || math.Abs(hz/better.hz-1) <= 1e-15:
-	case better.digits < 6 && (better.key == other.key || better.key == "--bw"):
-	case better.digits >= 10:
+	case nearClock && better.digits >= 10:
 		return hz
-	case better.key != "--bw" || other.key != "--bw":
+	case nearClock && better.digits >= 6 && (better.key != "--bw" || other.key != "--bw"):
 		f.failf("%s %s implies %.15g samples a second, but looks rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, hz)
+	case !better.borneOut(other):
+		f.failf("%s %s implies %.15g samples a second, but may be rounded, and no other key has the digits to tell; give the true rate with --sample-rate HZ", better.key, better.text, better.hz)
 	}
 	return better.hz
 }

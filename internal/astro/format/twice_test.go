@@ -5,8 +5,6 @@ import (
 	"math"
 	"strconv"
 	"testing"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // These tests are of headers that give one quantity twice.
@@ -108,16 +106,42 @@ func TestACoarseIntervalDoesNotChooseAnOversampling(t *testing.T) {
 	}
 }
 
-// A bandwidth of exactly 0.427 MHz would give the same header.
-func TestTwoShortNumbersThatAreBothRoundedGiveNoWrongRate(t *testing.T) {
-	const mhz = 875.0 / 2048
-	k := keys{"BW": fmt.Sprintf("%.3f", mhz), "TSAMP": fmt.Sprintf("%.3f", 0.75/mhz), "OS_FACTOR": "4/3"}
-	got, err := read(save(t, dadaBytes(randomCodes(1, 8, 1, 1, 2, 8).dadaKeys().with(k), make([]byte, 16))), Overrides{}, 8)
-	var broken error
-	if want := mhz * 1e6 / 0.75; err == nil && math.Abs(got.Rate/want-1) > 1e-9 {
-		broken = fmt.Errorf("%v gave %v Hz; want %v", k, got.Rate, want)
+func TestShortNumbersThatAreBothRoundedGiveNoWrongRate(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 8)
+	for _, clock := range []float64{187.5, 544, 700, 856, 875} {
+		for divisor := 64.0; divisor <= 8192; divisor *= 2 {
+			for name, factor := range map[string]float64{"1/1": 1, "4/3": 4.0 / 3, "32/27": 32.0 / 27} {
+				for _, format := range []string{"%.3f", "%.4f", "%.4g"} {
+					mhz := clock / divisor
+					k := keys{"BW": fmt.Sprintf(format, mhz), "TSAMP": fmt.Sprintf(format, 1/mhz/factor), "OS_FACTOR": name}
+					got, err := read(save(t, dadaBytes(c.dadaKeys().with(k), make([]byte, 16))), Overrides{}, 8)
+					if want := mhz * 1e6 * factor; err == nil && math.Abs(got.Rate/want-1) > 1e-9 {
+						t.Errorf("%v gave %v Hz; want %v", k, got.Rate, want)
+					}
+				}
+			}
+		}
 	}
-	knownbug.Expect(t, "A header whose rounded numbers look exact gives a wrong sample rate", broken)
+	wantRefusal(t, save(t, dadaBytes(c.dadaKeys().with(keys{"BW": "0.427", "TSAMP": nil}), make([]byte, 16))), Overrides{}, "--sample-rate")
+}
+
+func TestTheRatesOfRealBandsAreReadAsRecordersPrintThem(t *testing.T) {
+	for _, band := range []struct {
+		mhz      float64
+		channels int
+	}{
+		{856, 1}, {856, 1024}, {53.5, 1}, {544, 4096}, {875, 1024}, {187.5, 64}, {400, 1024}, {800, 512}, {300, 1}, {128, 1}, {48, 1},
+		{1.28, 128}, {30.72, 1}, {30.72, 24}, {19.6, 1}, {51.2, 1}, {2.4, 1}, {2.048, 1}, {0.1953125, 1}, {23.828125, 122},
+	} {
+		c := randomCodes(1, 8, band.channels, 1, 2, 8)
+		for _, format := range []string{"%f", "%g", "%.10f", "%.15g", "%v"} {
+			hz := band.mhz * 1e6 / float64(band.channels)
+			k := keys{"BW": fmt.Sprintf(format, band.mhz), "TSAMP": fmt.Sprintf(format, 1e6/hz), "BYTES_PER_SECOND": fmt.Sprintf(format, 2e6*band.mhz)}
+			if got, err := read(save(t, dadaBytes(c.dadaKeys().with(k), make([]byte, 16*band.channels))), Overrides{}, 8); err != nil || math.Abs(got.Rate/hz-1) > 1e-15 {
+				t.Errorf("%v gave %v Hz, %v; want %v", k, got.Rate, err, hz)
+			}
+		}
+	}
 }
 
 func TestOtherKeysThatGiveTheRate(t *testing.T) {
