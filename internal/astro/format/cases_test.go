@@ -23,7 +23,7 @@ func TestRecordingsWithAwkwardTraits(t *testing.T) {
 		{"guppi-zeroed.raw", "guppi-zeroed", Overrides{}, "01:00:00Z", 512},
 		{"guppi-pktsize0.raw", "guppi", Overrides{}, "01:00:00Z", 0},
 		{"guppi-junk.raw", "guppi", Overrides{}, "01:00:00Z", 0},
-		{"dada-lowcbf.dada", "dada-lowcbf", Overrides{}, "05:06:07Z", 0},
+		{"dada-lowcbf.dada", "dada-lowcbf", Overrides{Layout: "lowcbf"}, "05:06:07Z", 0},
 		{"dada-boreas.dada", "dada-boreas", Overrides{}, "05:06:07Z", 0},
 		{"dada-lfaasp.dada", "dada-lfaasp", Overrides{}, "05:06:07Z", 0},
 		{"dada-order.dada", "dada-order", Overrides{Layout: "time-pol-channel"}, "05:06:07Z", 0},

@@ -190,8 +190,10 @@ func (d *dadaReader) checkFollows(before, file dadaFile) error {
 	if !file.header.has(epoch) && !before.header.has(epoch) {
 		epoch = "MJD_START"
 	}
-	if key, ok := file.header.differs(before.header, epoch, "PICOSECONDS", "SOURCE", "TELESCOPE", "FREQ", "BW", "TSAMP", "OS_FACTOR", "NANT", "NBEAM",
-		"NBIT", "NDIM", "NPOL", "NCHAN", "STATE", "INSTRUMENT", "ORDER", "ENCODING", "ENDIAN", "DSB", keyDM, keyReference); ok {
+	keys := slices.Concat([]string{epoch, "PICOSECONDS", "SOURCE", "TELESCOPE", "FREQ", "BW", "TSAMP", "OS_FACTOR",
+		"NBIT", "NDIM", "NPOL", "NCHAN", "STATE", "INSTRUMENT", "ORDER", "ENCODING", "ENDIAN", "DSB", "BYTES_PER_SECOND", keyDM, keyReference},
+		before.header.antennaKeys(), file.header.antennaKeys())
+	if key, ok := file.header.differs(before.header, keys...); ok {
 		return file.errorf("%s is %q, but %q in %s; ingest different observations as separate signals",
 			key, file.header.values[key], before.header.values[key], before.label())
 	}

@@ -147,10 +147,12 @@ func dadaMeta(f *fields, o Overrides) signal.Meta {
 	if o.Rate == 0 {
 		dadaRate(f, &m, o)
 	}
-	for _, key := range []string{"NANT", "NBEAM"} {
-		// A beam's header may count the antennas that were added, or the beams in other files.
-		if f.integer(key, 1, 0, math.MaxInt32) > 1 && !(math.Abs(byteRate(f, m)/cmp.Or(o.Rate, m.Rate)-1) < 0.01) {
-			f.failf("%s is %s, and a file of several antennas or beams cannot be read; split one out first, or if it holds only one, give --header %[1]s=1", key, f.values[key])
+	// A beam's header may count the antennas that were added, or the beams in other files. Its byte rate then shows that it holds one.
+	if rate := cmp.Or(o.Rate, m.Rate); !byteRateFits(f, m, rate) {
+		f.requireOneAntenna(m.NPol)
+		if stated := byteRate(f, m); stated > 0 && rate > 0 {
+			f.failf("BYTES_PER_SECOND %s is %.7g times what the sample rate, NBIT, NDIM, NPOL and NCHAN imply, so the file may hold other streams than those; correct the wrong key with --header KEY=VALUE, or if it is this one, give --header BYTES_PER_SECOND=",
+				f.values["BYTES_PER_SECOND"], stated/rate)
 		}
 	}
 	if f.has(keyDM) {
@@ -178,6 +180,14 @@ func dadaRate(f *fields, m *signal.Meta, o Overrides) {
 		return
 	}
 	f.settleRate(m, f.bandwidth("BW", *m, o), interval, signal.Oversampling(f.values))
+}
+
+// byteRateFits reports whether the header has a BYTES_PER_SECOND that was worked out from a sample rate, or from a TSAMP that may be rounded.
+func byteRateFits(f *fields, m signal.Meta, rate float64) bool {
+	const sixDigits = 1e-5 // as %g or float32 leaves
+	lenient, hz := &fields{values: f.values}, byteRate(f, m)
+	slack := sixDigits + min(precision(f.values["BYTES_PER_SECOND"])/lenient.number("BYTES_PER_SECOND"), 0.01)
+	return hz > 0 && (math.Abs(hz/rate-1) <= slack || math.Abs(hz*lenient.number("TSAMP")/1e6-1) <= slack)
 }
 
 // byteRate returns the sample rate that BYTES_PER_SECOND implies, or 0.

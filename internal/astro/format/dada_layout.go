@@ -88,6 +88,8 @@ func (d *dadaReader) chooseWeave(f *fields) weave {
 		f.failf("there is no layout %q; give --layout with one of %s", name, dadaLayoutNames())
 	case layout.bits != nil && (!slices.Contains(layout.bits, m.Coding.Bits) || m.Coding.Complex == (name == "caspsr")), layout.run == 0 && m.Coding.SampleBits() < 8:
 		f.failf("the %s layout does not go with NBIT %d and NDIM %d; give --layout with one of %s", name, m.Coding.Bits, m.Coding.Values(), dadaLayoutNames())
+	case name == "lowcbf" && d.overrides.Layout == "":
+		f.failf("SKA-Low keeps each packet's scale and flags in a separate weights file, which cannot be read; apply them first, or if all the scales are equal and no packet was lost, give --layout lowcbf")
 	case name == "lowcbf":
 		d.notef("the scales and flags that SKA-Low keeps in a separate weights file are not applied")
 	}

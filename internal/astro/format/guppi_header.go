@@ -92,9 +92,6 @@ func cardValue(text string) string {
 
 // guppiMeta reads all but the start time and the meaning of codes.
 func guppiMeta(f *fields, o Overrides) signal.Meta {
-	if f.integer("NANTS", 1, 1, math.MaxInt32) > 1 {
-		f.failf("the file holds %s antennas (NANTS); form a beam or split out one antenna first", f.values["NANTS"])
-	}
 	if f.values["PKTFMT"] == "FAST4K" {
 		f.failf("PKTFMT FAST4K is detected power, not voltages, so it cannot be coherently dedispersed; if the header is wrong, give --header PKTFMT=1SFA")
 	}
@@ -117,6 +114,7 @@ func guppiMeta(f *fields, o Overrides) signal.Meta {
 		BWMHz:   f.numberUnless(o.BWMHz, "OBSBW"),
 		Header:  f.descriptive(guppiStructure),
 	}
+	f.requireOneAntenna(m.NPol)
 	for card, name := range guppiNames {
 		if value, ok := m.Header[card]; ok {
 			m.Header[name] = value

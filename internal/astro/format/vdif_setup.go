@@ -31,11 +31,19 @@ func (w *setupWatch) see(s vdifSetup) {
 	}
 }
 
-// checkSetups refuses a chosen thread whose set-up changes.
+// checkSetups refuses a chosen thread whose set-up changes, and threads of several stations unless they were named.
 func (v *vdifReader) checkSetups() error {
+	before := -1 // the last thread that was checked
 	for thread := range v.tally.setups {
 		w := &v.tally.setups[thread]
-		if !w.conflict || v.slots[thread] == 0 {
+		if !w.settled || v.slots[thread] == 0 {
+			continue
+		}
+		if before >= 0 && len(v.overrides.Threads) == 0 && w.first.station != v.tally.setups[before].first.station {
+			return v.inputs[0].errorf("threads %d and %d are of different stations; name those of one antenna with --threads", before, thread)
+		}
+		before = thread
+		if !w.conflict {
 			continue
 		}
 		what := "sideband or width"
