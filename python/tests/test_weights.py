@@ -149,7 +149,6 @@ def test_a_copy_keeps_a_swept_gap_that_the_listing_cuts(cluster, db, lossy, name
         np.testing.assert_allclose(copy.weights[...], weights, atol=1e-6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a weight is a share of the band, and not of its power")
 def test_a_gap_that_sweeps_across_a_bandpass_leaves_the_level(db, name, noise):
     white = noise(1 << 20).ravel()
     sloped = np.fft.ifft(np.fft.fft(white) * np.sqrt(1 + 0.4 * np.fft.fftfreq(len(white))))

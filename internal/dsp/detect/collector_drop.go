@@ -31,10 +31,9 @@ func (s *Sums) findDropped(ctx context.Context) error {
 	return nil
 }
 
-// runs cuts some of a channel's frames into runs, and yields each with whether it is dropped.
-func (ch *channelSums) runs(frames span) iter.Seq2[span, bool] {
+// splitBy cuts some frames into runs, and yields each with whether it is among others, which are in order and apart.
+func splitBy(all []weight.Frames, frames span) iter.Seq2[span, bool] {
 	return func(yield func(span, bool) bool) {
-		all := ch.dropped
 		for _, d := range all[sort.Search(len(all), func(i int) bool { return all[i].To > frames.from }):] {
 			run := frames.clip(span{d.From, d.To})
 			if run.len() == 0 {

@@ -119,7 +119,7 @@ func (c *Collector) reduce(ctx context.Context, task flow.Task, env flow.Env, su
 		weigh(&t, c.form(), mark(c.seed, p.result, int(outputs.from)+i, -1), samples.from, sums)
 		means(c.recipe.Results[p.result].Detection, values[i*c.Products*n:], weights[min(i*n, len(weights)):], sums, c.width, 1)
 	}
-	return t.encode(), store(ctx, env, p.result, c.recipe.Results[p.result].Meta, box, out)
+	return t.encode(), store(ctx, env, c.recipe, p.result, box, out)
 }
 
 // Check takes the proofs of all the program's tasks. It returns errs.Corrupt unless

@@ -139,7 +139,7 @@ func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (po
 	c, ch := s.c, s.channel(result, int64(output))
 	s.tally.covered += mark(c.seed, result, output, first+int64(to-from)) - mark(c.seed, result, output, first)
 	if len(ch.dropped) > 0 {
-		for run, dropped := range ch.runs(span{first, first + int64(to-from)}) {
+		for run, dropped := range splitBy(ch.dropped, span{first, first + int64(to-from)}) {
 			if dropped {
 				power += p.drop(from+int(run.from-first), from+int(run.to-first))
 			}
@@ -313,7 +313,7 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 			for fine, loss := range invalid.Losses(channel, firstFine, endFine) {
 				ch := s.channel(result, first+int64(fine))
 				from, to := loss.Span()
-				for run, dropped := range ch.runs(span{max(from, 0), max(to, 0)}.cover(frame).clip(ch.frames)) {
+				for run, dropped := range splitBy(ch.dropped, span{max(from, 0), max(to, 0)}.cover(frame).clip(ch.frames)) {
 					if !dropped {
 						lose(int64(fine), run, loss.Of)
 					}

@@ -67,7 +67,7 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 		}
 	}
 	var t tally
-	samples, m := int(cells.samples.len()), d.recipe.Results[result].Meta
+	samples := int(cells.samples.len())
 	box := signal.Box{
 		Stream: int(cells.groups.from) * d.Products, Streams: int(cells.groups.len()) * d.Products,
 		From: cells.samples.from, To: cells.samples.to,
@@ -82,14 +82,17 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 		weigh(&t, d.form(), mark(d.seed, result, int(cells.groups.from)+i, -1), cells.samples.from, group)
 		means(d.recipe.Results[result].Detection, out[i*d.Products*samples:], out[values+i*perGroup:][:perGroup], group, d.width, d.Group)
 	}
-	return t.encode(), store(ctx, env, result, m, box, out)
+	return t.encode(), store(ctx, env, d.recipe, result, box, out)
 }
 
 // store writes the rows of a box. In out they may be followed by those of its weights.
-func store(ctx context.Context, env flow.Env, result int, m signal.Meta, box signal.Box, out []float32) error {
+func store(ctx context.Context, env flow.Env, r *recipe.Recipe, result int, box signal.Box, out []float32) error {
 	values := box.Streams * int(box.Len())
 	if len(out) > values {
-		stored, weights := lowered(m.WeightsOf(box), out[values:])
+		if err := clearImbalanced(ctx, r, result, box, out[:values], out[values:]); err != nil {
+			return err
+		}
+		stored, weights := lowered(r.Results[result].Meta.WeightsOf(box), out[values:])
 		switch {
 		case stored.Stream == box.Stream+box.Streams && stored.Len() == box.Len(): // one file holds both
 			box.Streams, values = box.Streams+stored.Streams, len(out)

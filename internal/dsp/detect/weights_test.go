@@ -184,7 +184,7 @@ func TestVoltagesPassOnTheirGaps(t *testing.T) {
 }
 
 // Dedispersed voltages have swept gaps, which may overlap their ends and their own gaps.
-// What is lost in two ways must count once.
+// What is lost in two ways must count once. Definition 2 shows all of the ramps, however imbalanced.
 func TestWeightsOfDedispersedVoltagesFollowTheDefinition(t *testing.T) {
 	const n, done, average, channels = 6000, 9, 25, 2
 	swept := []signal.Gap{{From: -700, To: 150}, {From: 2500, To: 2900}, {From: n - 100, To: n + 300}}
@@ -197,7 +197,7 @@ func TestWeightsOfDedispersedVoltagesFollowTheDefinition(t *testing.T) {
 	within := func(g signal.Gap, at float64) bool { return at >= float64(g.From) && at < float64(g.To) }
 	for _, edges := range []string{recipe.Trim, recipe.Pad, recipe.Wrap} {
 		for _, dm := range []float64{done, 0, 14} {
-			made := in.run(t, bySubbands, recipe.Args{DMs: []float64{dm}, Edges: edges, Output: signal.Filterbank, Channels: channels, Average: average})
+			made := in.run(t, bySubbands, recipe.Args{DMs: []float64{dm}, Edges: edges, Output: signal.Filterbank, Channels: channels, Average: average, Definition: 2})
 			_, weights := made.rows()
 			first, samples := made.Meta.Start.Sub(in.Meta.Start)*1e6, int(made.Meta.Samples)
 			for i, got := range weights {

@@ -14,8 +14,10 @@ import (
 const (
 	// FirstDefinition is that of release 0.2.0, whose records state none.
 	FirstDefinition = 1
+	// balancedDefinition is the first that limits a value's imbalance.
+	balancedDefinition = 3
 	// Definition is the one that a request gets unless it names another.
-	Definition = 2
+	Definition = 3
 )
 
 func (a Args) settleDefinition() (int, error) {

@@ -18,6 +18,8 @@ type channelSums struct {
 	powers  []float64  // by product, then sample
 	weights []float64  // by sample
 	dropped []stretch  // frames, in order
+
+	misplaced []float64 // by sample, or nil: see job.misplaced
 }
 
 func (s *channelSums) drops(frame int64) bool {
@@ -102,7 +104,10 @@ func (j *job) addFrames(ctx context.Context, channel, fine int, pols []*series, 
 	}
 	err := j.sumFrames(ctx, first, end, pols, start, total)
 	if err == nil && j.recipe.Weighted() {
-		j.loseGaps(channel, fine, total)
+		valid := j.loseGaps(channel, fine, j.result.Detection.Passband(fine), total)
+		if j.filters() {
+			j.loseNotches(channel, fine, valid, total)
+		}
 	}
 	return err
 }
@@ -169,6 +174,9 @@ func (s *sampler) of(frame int64) int64 {
 // handOut gives the means of consecutive channels of the result to out.
 func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, out sink) error {
 	m := j.result.Meta
+	for i, total := range totals {
+		total.misplaced = j.misplaced(channel + i)
+	}
 	streams := len(totals) * m.NPol
 	for from, most := int64(0), max(1, maxChunk/int64(streams)); from < m.Samples; from += most {
 		box := signal.Box{Stream: channel * m.NPol, Streams: streams, From: from, To: min(from+most, m.Samples)}
@@ -192,7 +200,7 @@ func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, o
 }
 
 // settleWeights zeroes, within a box, the sums of weights that are too small to divide
-// by, and compares them all with those of any stored result.
+// by or too imbalanced, and compares them all with those of any stored result.
 func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*channelSums) error {
 	d, n := j.result.Detection, int(box.Len())
 	unit := float64(d.Group * max(d.Average, 1))
@@ -215,6 +223,12 @@ func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*chann
 			// Rounding may put a weight on either side of the least.
 			if borderline := math.Abs(want/d.LeastWeight()-1) < 1e-5; borderline && got == 0 || !borderline && want < d.LeastWeight() {
 				sums[i], want = 0, 0
+			}
+			if total.misplaced != nil && want > 0 {
+				over := total.misplaced[box.From+int64(i)] / sum / j.recipe.MostImbalance(&j.result, box.Stream/d.Products+c, sum)
+				if borderline := math.Abs(over-1) < 1e-4; borderline && got == 0 || !borderline && over > 1 {
+					sums[i], want = 0, 0
+				}
 			}
 			wrong, norm = wrong+(got-want)*(got-want), norm+want*want
 		}

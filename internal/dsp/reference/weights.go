@@ -64,17 +64,15 @@ func union(all []stretch) (out []stretch) {
 	return out
 }
 
-// loseGaps takes from the weights of a channel's frames what arrived in a gap or
-// beyond the ends. A swept gap takes only what those have left.
-func (j *job) loseGaps(channel, fine int, total *channelSums) {
+// loseGaps takes from the weights of a channel's frames the share of a band that arrived in a gap or
+// beyond the ends. A swept gap takes only what those have left, which it returns.
+func (j *job) loseGaps(channel, fine int, band recipe.Passband, total *channelSums) (valid []stretch) {
 	r, npol := j.recipe, j.recipe.Input.NPol
 	plain := append(j.counted(j.gapsOf(channel*npol, npol, false)), stretch{-far, 0}, stretch{r.InputSamples(), far})
 	if j.filters() {
 		plain = append(plain, j.counted(slices.Clone(j.leftOut[channel].blanks))...)
 	}
 	plain, input := union(plain), j.arrivals(channel, fine, r.Input.Dedispersed)
-	band := j.result.Detection.Passband(fine)
-	var valid []stretch
 	for i, g := range plain {
 		if r.Args.Edges == recipe.Wrap {
 			g = stretch{max(g.from, 0), min(g.to, r.Length)}
@@ -85,9 +83,7 @@ func (j *job) loseGaps(channel, fine int, total *channelSums) {
 			j.loseSwept(channel, fine, band, 1, total, seen{valid[i-1], input})
 		}
 	}
-	if j.filters() {
-		j.loseNotches(channel, fine, valid, total)
-	}
+	return valid
 }
 
 // loseSwept takes from the weights of a channel a share of what its swept gaps have of a valid stretch, within a band.

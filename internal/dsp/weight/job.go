@@ -113,30 +113,39 @@ func Blanked(g signal.Gap, npol int) signal.Gap {
 // Losses yields what the channels [first, end) of those made from one input channel lose,
 // each with its number from first. A channel's losses add up: a negative one undoes what is counted twice.
 func (v Invalid) Losses(channel, first, end int) iter.Seq2[int, Loss] {
-	npol, d := v.recipe.Input.NPol, v.result.Detection
-	plain := ofStream(v.plain, channel*npol) // they are in every polarisation
+	plain := v.plainOf(channel)
 	return func(yield func(int, Loss) bool) {
-		for _, g := range plain {
-			for fine := first; fine < end; fine++ {
-				if !yield(fine-first, newLoss(g.From, g.To, v.result.ChirpOf(channel, fine), d.Passband(fine), 1)) {
-					return
-				}
+		if v.gapLosses(channel, first, end, plain, v.result.Detection.Passband, yield) && v.bites != nil {
+			v.notchLosses(channel, first, end, plain, yield)
+		}
+	}
+}
+
+// plainOf returns an input channel's gaps that are not swept. They are in every polarisation.
+func (v Invalid) plainOf(channel int) []signal.Gap {
+	return ofStream(v.plain, channel*v.recipe.Input.NPol)
+}
+
+// gapLosses yields what gaps and ends take from a band of each of those channels, and reports whether to go on.
+func (v Invalid) gapLosses(channel, first, end int, plain []signal.Gap, band func(fine int) recipe.Passband, yield func(int, Loss) bool) bool {
+	for _, g := range plain {
+		for fine := first; fine < end; fine++ {
+			if !yield(fine-first, newLoss(g.From, g.To, v.result.ChirpOf(channel, fine), band(fine), 1)) {
+				return false
 			}
 		}
-		if v.bites != nil && !v.notchLosses(channel, first, end, plain, yield) {
-			return
-		}
-		for gap, valid := range v.swept(channel, plain) {
-			for fine := first; fine < end; fine++ {
-				gap.chirp, valid.chirp = v.result.SweepOf(channel, fine), v.result.ChirpOf(channel, fine)
-				for loss := range overlap(valid, gap, d.Passband(fine), 1/float64(npol)) {
-					if !yield(fine-first, loss) {
-						return
-					}
+	}
+	for gap, valid := range v.swept(channel, plain) {
+		for fine := first; fine < end; fine++ {
+			gap.chirp, valid.chirp = v.result.SweepOf(channel, fine), v.result.ChirpOf(channel, fine)
+			for loss := range overlap(valid, gap, band(fine), 1/float64(v.recipe.Input.NPol)) {
+				if !yield(fine-first, loss) {
+					return false
 				}
 			}
 		}
 	}
+	return true
 }
 
 // swept pairs each swept gap of a channel's polarisations with each stretch of its lap that is not lost already.

@@ -1,0 +1,176 @@
+package detect
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+)
+
+// byPart has a quantity for each part of a channel's band.
+type byPart [recipe.BandParts]float64
+
+// balance finds the values of one channel of a result whose imbalance is over recipe.MostImbalance.
+type balance struct {
+	recipe          *recipe.Recipe
+	result, channel int
+	*recipe.Detection
+	dead map[int]bool // nil until it is needed
+}
+
+// clearImbalanced sets to 0 each value of a box, and its weight, whose imbalance is too great. The rows of weights are one for each channel.
+func clearImbalanced(ctx context.Context, r *recipe.Recipe, result int, box signal.Box, values, weights []float32) error {
+	const samplesAtOnce = 4096
+	res := &r.Results[result]
+	d, n, step := res.Detection, box.Len(), int64(samplesAtOnce)
+	if d.Fold != nil {
+		step = fft.CeilDiv(step, int64(d.Fold.Bins)) * int64(d.Fold.Bins)
+	}
+	for row := range int64(box.Streams / d.Products) {
+		b := balance{recipe: r, result: result, channel: box.Stream/d.Products + int(row), Detection: d}
+		if !r.ChecksBalance(res, b.channel) {
+			continue
+		}
+		for from := box.From / step * step; from < box.To; from += step {
+			samples := span{from, from + step}.clip(span{box.From, box.To})
+			found, err := b.imbalanced(ctx, samples, weights[row*n+samples.from-box.From:][:samples.len()])
+			if err != nil {
+				return err
+			}
+			for _, sample := range found {
+				weights[row*n+sample-box.From] = 0
+				for product := range int64(d.Products) {
+					values[(row*int64(d.Products)+product)*n+sample-box.From] = 0
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// imbalanced returns those of some samples that are to be cleared, given their weights.
+func (b *balance) imbalanced(ctx context.Context, samples span, weights []float32) (found []int64, _ error) {
+	around, bins := samples, int64(1)
+	if b.Fold != nil {
+		bins = int64(b.Fold.Bins)
+		subints := samples.cover(bins)
+		around = span{subints.from * bins, subints.to * bins}
+	} else if !slices.ContainsFunc(weights, func(w float32) bool { return w > 0 && w < 1 }) {
+		return nil, nil
+	}
+	excess, err := b.excessLosses(ctx, around)
+	if excess == nil {
+		return nil, err
+	}
+	for first := around.from; first < around.to; first += bins {
+		// What all of a sub-integration's bins share only moves its baseline.
+		cells, shared := excess[first-around.from:][:bins], byPart{}
+		for i := 0; i < len(cells) && b.Fold != nil; i++ {
+			for cut, frames := range cells[i] {
+				shared[cut] += frames / float64(bins)
+			}
+		}
+		for sample := max(first, samples.from); sample < min(first+bins, samples.to); sample++ {
+			var own, unshared float64
+			for cut, frames := range cells[sample-first] {
+				own, unshared = max(own, math.Abs(frames)), max(unshared, math.Abs(frames-shared[cut]))
+			}
+			valid := float64(weights[sample-samples.from]) * float64(b.Group*max(b.Average, 1))
+			if worst := min(own, unshared); worst > 0 && valid > 0 && worst/valid > b.recipe.MostImbalance(&b.recipe.Results[b.result], b.channel, valid) {
+				found = append(found, sample)
+			}
+		}
+	}
+	return found, nil
+}
+
+// excessLosses returns, for each of some samples, how many more frames than their share the parts up to each cut have lost.
+// A profile's samples are whole sub-integrations. It returns nil if none has lost any.
+func (b *balance) excessLosses(ctx context.Context, samples span) (_ []byPart, err error) {
+	r, frame := b.recipe, int64(b.Frame)
+	frames := span{samples.from * int64(b.Average), samples.to * int64(b.Average)}
+	if f := b.Fold; f != nil {
+		frames = span{samples.from / int64(f.Bins) * f.Subint, min(samples.to/int64(f.Bins)*f.Subint, r.Results[b.result].Samples/frame)}
+	}
+	if b.dead == nil {
+		if b.dead, err = weight.DeadChannels(ctx, r, b.channel); err != nil {
+			return nil, err
+		}
+	}
+	streams := b.Group * r.Input.NPol
+	invalid, err := weight.Find(ctx, r, b.result, signal.Box{Stream: b.channel / b.Frame * streams, Streams: streams, From: frames.from * frame, To: frames.to * frame})
+	if err != nil {
+		return nil, err
+	}
+	return b.sumExcess(ctx, invalid.Parts(b.channel, b.dead), samples, frames)
+}
+
+// sumExcess is excessLosses, given the channel's parts and the samples' frames.
+func (b *balance) sumExcess(ctx context.Context, parts []weight.Part, samples, frames span) ([]byPart, error) {
+	if !slices.ContainsFunc(parts, func(p weight.Part) bool { return len(p.Losses) > 0 }) {
+		return nil, nil
+	}
+	frame, blackouts := int64(b.Frame), b.blackouts(parts)
+	share := float64(b.Group) / float64(len(parts)*b.Frame) // of an input channel's frame, in one sample of a part
+	var widths byPart
+	lost := make([]byPart, samples.len())
+	for i, part := range parts {
+		place := i * recipe.BandParts / len(parts)
+		if part.Live {
+			widths[place]++
+		}
+		kept := b.kept(part).clip(frames)
+		for _, loss := range part.Losses {
+			from, to := loss.Span()
+			for run, blackout := range splitBy(blackouts, span{max(from, 0), max(to, 0)}.cover(frame).clip(kept)) {
+				for at := (cursor{frame: run.from, average: int64(b.Average), fold: b.Fold}); !blackout && at.frame < run.to; {
+					sample, n := at.next(run.to - at.frame)
+					lost[sample-samples.from][place] += loss.Of((at.frame-n)*frame, at.frame*frame) * share
+				}
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	widths.accumulate()
+	const last = recipe.BandParts - 1
+	for i := range lost {
+		lost[i].accumulate()
+		for cut := range lost[i] {
+			lost[i][cut] -= lost[i][last] * widths[cut] / widths[last]
+		}
+	}
+	return lost, nil
+}
+
+// blackouts returns frames that every part has lost whole. They add no excess, so the length of a gap need cost nothing.
+func (b *balance) blackouts(parts []weight.Part) (all []weight.Frames) {
+	frame, keptByAll := int64(b.Frame), span{0, math.MaxInt64}
+	for _, part := range parts {
+		keptByAll = keptByAll.clip(b.kept(part))
+	}
+	for _, out := range weight.Blackouts(parts) {
+		if whole := keptByAll.clip(span{fft.CeilDiv(max(out.From, 0), frame), out.To / frame}); whole.len() > 0 {
+			all = append(all, weight.Frames{From: whole.from, To: whole.to})
+		}
+	}
+	return all
+}
+
+// kept returns the frames that count in a part.
+func (b *balance) kept(part weight.Part) (s span) {
+	s.from, s.to = b.recipe.Results[b.result].Frames(part.Channel, part.Fine)
+	return s
+}
+
+// accumulate replaces each quantity by the sum up to and including it.
+func (p *byPart) accumulate() {
+	for i := 1; i < len(p); i++ {
+		p[i] += p[i-1]
+	}
+}
