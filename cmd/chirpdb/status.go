@@ -170,7 +170,7 @@ func (s clusterStatus) print(w io.Writer) {
 			name += ", in the trash,"
 		}
 		if r.Unconverted {
-			fmt.Fprintf(w, "%s is of an earlier release, and can't be converted or read yet; `chirpdb check %s` says why.\n", name, r.Ref)
+			fmt.Fprintf(w, "%s is of an earlier release, and can't be converted or read yet: %s.\n", name, r.Problem)
 		} else {
 			fmt.Fprintf(w, "%s has %d rows with only one copy and %d with none within reach; they lack nodes %v.\n", name, r.SingleRows, r.UnavailableRows, r.Nodes)
 		}
@@ -185,6 +185,8 @@ func (s clusterStatus) print(w io.Writer) {
 		fmt.Fprintln(w, "Some files in lost+found may have fewer than two copies within reach.")
 	}
 	switch {
+	case s.Storage.Migration != nil:
+		fmt.Fprintf(w, "The cluster is being upgraded: %s.\n", s.Storage.Migration)
 	case s.Storage.Partial:
 		fmt.Fprintln(w, "More versions may lack copies: there were too many to look at them all.")
 	case len(s.Storage.Auditing) > 0:
@@ -200,6 +202,9 @@ func (s clusterStatus) print(w io.Writer) {
 func (s clusterStatus) verdict() error {
 	if s.Storage == nil {
 		return errs.Unavailable.Errorf("the number of copies is unknown: %s", s.Problem)
+	}
+	if s.Storage.Migration != nil {
+		return errs.Unavailable.Errorf("only administration is served until the upgrade has finished")
 	}
 	for _, r := range s.Storage.AtRisk {
 		if r.UnavailableRows > 0 {

@@ -154,16 +154,17 @@ func openStored(t *testing.T, archive string) {
 	}
 }
 
-// expectEarlierReleasesShutOut looks for what 0.2.0 refuses: settings of any format but 1, and a segment with a second marker.
+// expectEarlierReleasesShutOut looks for what releases up to 0.3.0 refuse: settings of a format above 2, and a segment with a marker, but not the one that they wrote.
 func expectEarlierReleasesShutOut(t *testing.T, c *config.Cluster) {
 	for _, n := range c.Nodes {
 		dir, err := config.OpenNode(c.NodeDir(n.ID))
-		if succeed(t, err); dir.Format == 1 {
-			t.Errorf("0.2.0 could still run node %d, or restore a catalog on it", n.ID)
+		if succeed(t, err); dir.Format <= 2 {
+			t.Errorf("0.3.0 could still run node %d, or restore a catalog on it", n.ID)
 		}
 		for _, segment := range n.Segments {
-			if markers, _ := filepath.Glob(fmt.Sprintf("%s/segment-%d/segment-*", dir.Dir, segment)); len(markers) < 2 {
-				t.Errorf("0.2.0 could still mount segment %d, and delete its files", segment)
+			markers, _ := filepath.Glob(fmt.Sprintf("%s/segment-%d/segment-*", dir.Dir, segment))
+			if _, err := os.Stat(fmt.Sprintf("%s/segment-%d/segment-%[2]d", dir.Dir, segment)); err == nil || len(markers) == 0 {
+				t.Errorf("an earlier release could still mount segment %d, and delete its files", segment)
 			}
 		}
 	}

@@ -153,6 +153,8 @@ type StorageHealth struct {
 	LostAndFound bool `json:"lost_and_found,omitempty"`
 	// Converting says that versions of an earlier release have yet to be converted.
 	Converting bool `json:"converting,omitempty"`
+	// Migration is set during an upgrade, when nothing else is known.
+	Migration *Migration `json:"migration,omitempty"`
 	// Auditing lists nodes whose files are being compared with the catalog.
 	Auditing       []int `json:"auditing,omitempty"`
 	FailedSegments []int `json:"failed_segments,omitempty"`
@@ -173,6 +175,8 @@ type AtRisk struct {
 	InTrash         bool  `json:"in_trash,omitempty"`
 	// Unconverted says that the version is of an earlier release, and can't be read until it has been converted.
 	Unconverted bool `json:"unconverted,omitempty"`
+	// Problem is why it has not been.
+	Problem string `json:"problem,omitempty"`
 }
 
 // SegmentStatus is the state of one segment's disk.

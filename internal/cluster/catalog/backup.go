@@ -33,7 +33,8 @@ func (c *Catalog) Incarnation(ctx context.Context) (string, error) {
 // Lasts reports whether a key outlasts a restore. Pins and claims are fleeting.
 func Lasts(key string, fleeting bool) bool { return !fleeting && !strings.HasPrefix(key, OwnPrefix) }
 
-const backupFormat = 1
+// backupFormat differs from 1 only in its number, which shuts out the releases that do not look for migrations among the keys.
+const backupFormat = 2
 
 // BackupInfo is the first line of a backup. A backup is gzipped JSON lines:
 // this, one for each key, and an empty object that shows it to be whole.
@@ -78,17 +79,18 @@ func ReadBackup(r io.Reader) (BackupInfo, iter.Seq2[Entry, error], error) {
 	var info BackupInfo
 	unpacked, err := gzip.NewReader(r)
 	in := json.NewDecoder(unpacked)
-	if err != nil || in.Decode(&info) != nil || info.Format == 0 {
+	if err != nil || in.Decode(&info) != nil || info.Format < 1 {
 		return info, nil, errs.Invalid.Errorf("this is not a catalog backup: name a file written by `chirpdb catalog backup`")
 	}
-	if info.Format != backupFormat {
+	if info.Format > backupFormat {
 		return info, nil, errs.Invalid.Errorf("the backup has format %d, and this program reads format %d: use the release that wrote it", info.Format, backupFormat)
 	}
 	return info, func(yield func(Entry, error) bool) {
 		var line backupLine
 		err := in.Decode(&line)
 		for ; err == nil && line.Key != nil; err = in.Decode(&line) {
-			if !yield(Entry{Key: string(line.Key), Value: line.Value}, nil) {
+			unknown := checkMigration("the backup", string(line.Key))
+			if !yield(Entry{Key: string(line.Key), Value: line.Value}, unknown) || unknown != nil {
 				return
 			}
 			line = backupLine{}

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
@@ -102,7 +103,8 @@ func (c *Catalog) connectLocked(members []Member) error {
 }
 
 // Protocol starts the user agent of every client. Raise its number when nodes of the last release can't safely work beside this one's.
-const Protocol = "chirpdb/3"
+// A new migration changes it too.
+var Protocol = "chirpdb/4-" + migration.Digest()
 
 func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	creds := insecure.NewCredentials()

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -34,6 +35,8 @@ type NodeDir struct {
 	ID        int         `json:"node"`
 	Nodes     []Node      `json:"nodes"` // by number
 	FirstUser api.Account `json:"first_user"`
+	// Migrations are those of the last build with which the node joined its cluster.
+	Migrations []string `json:"migrations,omitempty"`
 
 	Dir      string          `json:"-"`
 	Identity *trust.Identity `json:"-"`
@@ -66,7 +69,7 @@ func (c *Cluster) writeNode(node int, fresh bool) error {
 		return err
 	}
 	return writeSettings(filepath.Join(c.NodeDir(node), nodeFile), NodeDir{
-		header: header{format}, Cluster: c.ID, ID: node, Nodes: c.Nodes, FirstUser: c.FirstUser,
+		header: header{nodeFormat}, Cluster: c.ID, ID: node, Nodes: c.Nodes, FirstUser: c.FirstUser,
 	})
 }
 
@@ -87,6 +90,9 @@ func OpenNode(dir string) (*NodeDir, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := migration.Check(dir, d.Migrations...); err != nil {
+		return nil, err
+	}
 	if d.Identity, err = trust.NewIdentity(own, nodesCert, usersCert); err != nil {
 		return nil, err
 	}
@@ -96,16 +102,16 @@ func OpenNode(dir string) (*NodeDir, error) {
 	return d, nil
 }
 
-// HasJoined reports whether the node has joined its cluster from this very directory, with this release.
-func (d *NodeDir) HasJoined() bool { return d.Format == joinedFormat }
+// HasJoined reports whether the node has joined its cluster from this very directory.
+func (d *NodeDir) HasJoined() bool { return len(d.Migrations) > 0 || d.Format == joinedFormat }
 
 // ShutOutEarlierReleases marks the directory as this release's. Call it once the catalog has been converted, since until then they may return.
 func (d *NodeDir) ShutOutEarlierReleases() error {
-	if d.HasJoined() {
+	if slices.Equal(d.Migrations, migration.Known) {
 		return nil
 	}
 	marked := *d
-	marked.Format = joinedFormat
+	marked.Format, marked.Migrations = nodeFormat, migration.Known
 	return writeSettings(filepath.Join(d.Dir, nodeFile), marked)
 }
 

@@ -27,9 +27,10 @@ import (
 // format is the version of every settings file.
 const format = 1
 
-// joinedFormat is that of a node's settings once it has joined the cluster with this release. Only the number differs.
-// Earlier releases refuse it, and so can neither run the node nor restore a catalog on it. They would delete files that they don't understand.
-const joinedFormat = 2
+// nodeFormat is that of a node's settings, which list its build's migrations once it has joined the cluster. Releases that don't read that list
+// refuse the number, and so can neither run the node nor restore a catalog on it. They would delete files that they don't understand.
+// joinedFormat is how 0.3.0 marked a node that had joined.
+const nodeFormat, joinedFormat = 3, 2
 
 // DefaultPort is the first port on each host. It is below the ranges from
 // which systems pick the ports of outgoing connections.
@@ -132,7 +133,7 @@ func readSettings(path string, v any) error {
 	}
 	text = []byte(strings.TrimPrefix(string(text), "\ufeff"))
 	var h header
-	if err := json.Unmarshal(text, &h); err == nil && h.Format != format && (h.Format != joinedFormat || filepath.Base(path) != nodeFile) {
+	if err := json.Unmarshal(text, &h); err == nil && h.Format != format && (h.Format < format || h.Format > nodeFormat || filepath.Base(path) != nodeFile) {
 		return errs.Invalid.Errorf("%s has format %d, and this program reads format %d: use the release that wrote it", path, h.Format, format)
 	}
 	if err := json.Unmarshal(text, v); err != nil {

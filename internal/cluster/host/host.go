@@ -194,6 +194,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	var roster *catalog.Follower
 	var seated bool
 	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
+		if _, err := h.catalog.Migrations(ctx); err != nil { // before this build writes to a later one's catalog
+			return err
+		}
 		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 
 // The paths name the protocol, so a node of another release seems to be down. It then has no part in a recovery,
 // which would give it a member of its own, and by that a way into the catalog.
-const (
+var (
 	recoveryPrefix = rpc.Prefix + catalog.Protocol + "/catalog/"
 
 	greetPath   = recoveryPrefix + "status"

@@ -101,7 +101,7 @@ func Seed(ctx context.Context, c *catalog.Catalog, nodes []Node) error {
 	if first, err := c.Get(ctx, nodeKey(0)); err != nil || first.Rev != 0 {
 		return err
 	}
-	var ops []catalog.Op
+	ops := catalog.BornMigrated()
 	for _, n := range nodes {
 		ops = append(ops, catalog.PutJSON(nodeKey(n.ID), n))
 	}

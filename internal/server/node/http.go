@@ -173,6 +173,11 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	var stop func()
 	c.ctx, stop = s.users.Guard(c.r.Context(), peer.Name, peer.Serial)
 	defer stop()
+	if !ungated[r.Pattern] {
+		if err := s.passGate(c.ctx); err != nil {
+			return errs.Unavailable.Errorf("%v", err) //nolint:errorlint // whatever the cause, another try may pass
+		}
+	}
 	reply, err := h(c)
 	if err != nil && c.ctx.Err() != nil {
 		err = context.Cause(c.ctx)

@@ -1,9 +1,9 @@
 // Package node makes one process of a cluster out of the other packages, and
 // gives it its HTTP API.
 //
-// A node starts in two steps. It first answers only the calls on which the
+// A node starts in three steps. It first answers only the calls on which the
 // catalog depends. Once it has joined, and so has an up-to-date view of the
-// cluster, it serves everything.
+// cluster, it serves administration. Once its gate is open, it serves everything.
 package node
 
 import (
@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,6 +75,7 @@ type services struct {
 	metrics  *metrics
 	routes   *http.ServeMux
 	readRoom *spool.Budget
+	gate     chan struct{} // closed once the gate is open
 }
 
 // node is what exists from the start of the process.
@@ -167,7 +169,7 @@ func addrsOf(a config.Address) member.Addrs {
 // work joins the cluster, and runs the node's services until ctx ends.
 func (n *node) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux()}
+	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), gate: make(chan struct{})}
 	cat := n.host.Catalog()
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
@@ -205,8 +207,14 @@ func (n *node) work(ctx context.Context) (err error) {
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
 	})
-	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
-		return err
+	// With nothing to migrate, the node does not say that it serves until it serves everything.
+	migration, err := s.store.Migrating(ctx)
+	migrating := migration != nil || err != nil
+	openGate := sync.OnceValue(func() error { return s.openGate(ctx, migrating) })
+	if !migrating {
+		if err := openGate(); err != nil {
+			return err
+		}
 	}
 	s.metrics = newMetrics(s)
 
@@ -219,8 +227,16 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
-	for _, run := range []func(context.Context) error{s.clock.Run, s.store.Run, s.monitor.Run, s.jobs.Run, s.openSQL(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
+	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
+	}
+	for _, run := range []func(context.Context) error{s.store.Run, s.jobs.Run} {
+		group.Go(func() error {
+			if err := openGate(); err != nil {
+				return err
+			}
+			return run(ctx)
+		})
 	}
 	n.joined.Store(s)
 	slog.Info("serving", "address", n.Self().Address, "segments", n.disks.Dirs)

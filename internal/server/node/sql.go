@@ -21,7 +21,7 @@ func (s *services) openSQL() (run func(context.Context) error) {
 		Maintain: s.Maintain, EndMaintenance: s.EndMaintenance, Machines: s.machines,
 		Memory: s.jobMemory(), SetAside: s.jobs.SetAside,
 	})
-	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live})
+	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live, Gate: s.passGate})
 	server.Routes(s.routes)
 	listener, err := s.Env.listenSQL(s.Listen.SQL())
 	return func(ctx context.Context) error {

@@ -108,6 +108,9 @@ func (c *conn) login(ctx context.Context) error {
 	if err := c.authenticate(ctx, name); err != nil {
 		return err
 	}
+	if err := c.server.Gate(ctx); err != nil {
+		return err
+	}
 	if err := c.account.MustNotBeMonitor(); err != nil {
 		return err
 	}

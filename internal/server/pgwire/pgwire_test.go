@@ -64,7 +64,7 @@ func start(t testing.TB) *ports {
 		l, err := Listen("127.0.0.1:0")
 		must(t, err)
 		live := func(node int) bool { return node < len(p.servers) }
-		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(bytes int64) { p.setAside.Add(bytes) }}), Peers: link.Peers, Live: live})
+		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(bytes int64) { p.setAside.Add(bytes) }}), Peers: link.Peers, Live: live, Gate: context.Cause})
 		s.Routes(link.Mux)
 		p.servers[i], p.addrs[i] = s, l.Addr().String()
 		serving.Go(func() { s.Serve(ctx, l) })

@@ -33,6 +33,8 @@ type Config struct {
 	Peers    *rpc.Peers
 	// Live reports whether a node exists and is up.
 	Live func(node int) bool
+	// Gate refuses a login while the cluster is being upgraded.
+	Gate func(context.Context) error
 }
 
 // Server is one node's SQL port.

@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -146,7 +147,7 @@ func TestPgxRefusesAWithdrawnNode(t *testing.T) {
 	r, ctx := newReplaced(t), t.Context()
 	users, err := user.New(ctx, catalogtest.Client(t, 0, catalogtest.Start(t)), r.FirstUser)
 	must(t, err)
-	server := pgwire.New(pgwire.Config{Identity: r.Identity, Peers: rpctest.New(t, 1)[0].Peers, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(int64) {}})})
+	server := pgwire.New(pgwire.Config{Identity: r.Identity, Gate: context.Cause, Peers: rpctest.New(t, 1)[0].Peers, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(int64) {}})})
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(ctx, r.port) })
 	t.Cleanup(serving.Wait)

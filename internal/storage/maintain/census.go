@@ -146,9 +146,6 @@ func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped [
 		if err != nil {
 			return errors.Join(err, surveys.Wait())
 		}
-		if r.Format != version.Format { // its conversion looks at every file
-			continue
-		}
 		surveys.Go(func() error {
 			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt)
 			if err == nil && (risk.UnavailableRows > 0 || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {

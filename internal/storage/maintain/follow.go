@@ -122,13 +122,13 @@ func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *vers
 		}
 		return old, nearest.Version, nil
 	}
-	if old.IsOldAppend() {
+	if old.Ingest != nil && old.Ingest.Base > 0 {
 		base, err = k.formerBase(ctx, old)
 	}
 	return old, base, err
 }
 
-// formerBase returns the kept version that an append of format 1 continues, if the two are placed alike. No holding
+// formerBase returns the kept version that an append with files of its own continues, if the two are placed alike. No holding
 // links them, so their rows' checksums must show it. The append is to give up its own copies, so those of the base must be sound.
 func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.Version, error) {
 	for ref, err := range k.versions.Before(ctx, v.Ref()) {

@@ -34,12 +34,10 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		return health, err
 	}
 	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
-	hurt, _, err1 := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
-	upgraded, err2 := k.versions.Upgraded(ctx)
-	if err := cmp.Or(err1, err2); err != nil {
+	hurt, _, err := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
+	if err != nil {
 		return health, err
 	}
-	health.Converting = !upgraded
 	if health.LostAndFound, err = k.lostInDoubt(ctx, d); err != nil {
 		return health, err
 	}
@@ -57,9 +55,13 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	for _, e := range hurt {
 		refs[version.RefIn(e.Key)], sorted = true, append(sorted, version.RefIn(e.Key))
 	}
-	partial, err1 := k.addExposed(ctx, d, refs)
-	unwalked, err2 := k.addUngrouped(ctx, refs, d.blind(), health.Converting)
-	if err := cmp.Or(err1, err2); err != nil {
+	partial, err := k.addExposed(ctx, d, refs)
+	if err == nil && d.blind() {
+		var unwalked bool
+		unwalked, err = k.addAll(ctx, refs)
+		partial = partial || unwalked
+	}
+	if err != nil {
 		return health, err
 	}
 	for _, ref := range sorted {
@@ -89,9 +91,8 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		})
 	}
 	err = group.Wait()
-	health.Partial = partial || unwalked || len(sorted) > maxAssessed || cut.Load()
-	unknowable := d.blind() || health.Converting && len(d.out()) > 0
-	health.MayBeUnavailable = health.Partial && unknowable || hurtCut.Load() || len(hurt) > maxAssessed
+	health.Partial = partial || len(sorted) > maxAssessed || cut.Load()
+	health.MayBeUnavailable = health.Partial && d.blind() || hurtCut.Load() || len(hurt) > maxAssessed
 	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return r.SingleRows+r.UnavailableRows == 0 })...)
 	return health, err
 }
@@ -118,19 +119,14 @@ func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]
 	return found.Partial, nil
 }
 
-// addUngrouped adds the versions that no node's groups would show: all of them, or those that have yet to be converted.
-func (k *Keeper) addUngrouped(ctx context.Context, refs map[signal.Ref]bool, all, unconverted bool) (partial bool, _ error) {
-	if !all && !unconverted {
-		return false, nil
-	}
+// addAll adds every version, for when no node's groups may show those at risk.
+func (k *Keeper) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
 	walked := 0
 	for r, err := range k.versions.Records(ctx, "") {
 		if walked++; err != nil || len(refs) > maxAssessed || walked > maxSurveyed {
 			return true, err
 		}
-		if all || r.Format != version.Format {
-			refs[r.Ref()] = true
-		}
+		refs[r.Ref()] = true
 	}
 	return false, nil
 }
@@ -146,21 +142,13 @@ type assessment struct {
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
 func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk assessment, files int, _ error) {
-	v, err := k.versions.LoadIfUpgraded(ctx, ref)
-	converted := v != nil
-	if err == nil && !converted {
-		v, err = k.versions.LoadOld(ctx, ref)
-	}
-	if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && !v.InTrash {
+	v, err := k.versions.Load(ctx, ref)
+	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
 	} else if err != nil {
 		return risk, 0, err
 	}
-	risk.AtRisk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Unconverted: !converted, Nodes: []int{}}
-	if !converted { // so none of it can be read
-		risk.UnavailableRows = max(1, v.Rows)
-		return risk, 0, nil
-	}
+	risk.AtRisk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Nodes: []int{}}
 	add := func(pieces []replica.Piece, found [][]replica.Condition) api.AtRisk {
 		some := replica.Assess(ref, pieces, found)
 		risk.Nodes = slices.Compact(slices.Sorted(slices.Values(append(risk.Nodes, some.Nodes...))))

@@ -132,15 +132,26 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+preservePath, rpc.JSON(k.preserveHere))
 }
 
-// Run does the node's background work until ctx ends. While this node is the janitor, it also runs each duty at every tick.
-func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context) error) {
+// Duties are steps of background work, by what they do.
+type Duties map[string]func(context.Context) error
+
+// WatchDisks tells the cluster what becomes of this node's disks, until ctx ends. It is the only part of Run that may come before the migrations.
+func (k *Keeper) WatchDisks(ctx context.Context) {
+	k.repeat(ctx, k.versions.Pace, "watching disks", (&diskWatch{Keeper: k, announce: true}).step)
+}
+
+// Run does the node's background work until ctx ends. At every tick it also runs its own duties, and the janitor's while it is that.
+func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	s := k.versions
 	var tasks sync.WaitGroup
 	every := func(what string, step func(context.Context) error) {
 		tasks.Go(func() { k.repeat(ctx, s.Pace, what, step) })
 	}
+	for what, step := range own {
+		every(what, step)
+	}
 	every("releasing pins", s.ReleasePins)
-	every("watching disks", (&diskWatch{Keeper: k, announce: true}).step)
+	tasks.Go(func() { k.WatchDisks(ctx) })
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("keeping two copies of lost+found", k.lost.step)
@@ -154,13 +165,13 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k, notes: newNoteKeeper(k)}
-		all := map[string]func(context.Context) error{
+		all := Duties{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
 			"renewing the notes of open ingests": j.notes.step, "resuming collection after a restore": k.linker.release,
 			"recording what lost+found does without": j.recordSpared, "splitting groups that fit nowhere": (&splitter{Keeper: k}).step,
 		}
-		maps.Copy(all, duties)
+		maps.Copy(all, janitors)
 		var leading sync.WaitGroup
 		for what, step := range all {
 			leading.Go(func() { k.repeat(ctx, s.Pace, what, step) })

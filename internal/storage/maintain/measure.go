@@ -83,9 +83,6 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	if err := k.steady(roster); err != nil {
 		return w, err
 	}
-	if done, err := s.Upgraded(ctx); !done {
-		return w, cmp.Or(err, errs.Unavailable.Errorf("versions of an earlier release are being converted"))
-	}
 	if err := k.tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}

@@ -35,9 +35,6 @@ func (k *Keeper) GiveUp(ctx context.Context, node int) error {
 }
 
 func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
-	if done, err := k.versions.Upgraded(ctx); !done {
-		return false, err
-	}
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return false, err

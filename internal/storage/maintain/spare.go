@@ -29,11 +29,6 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	}
 	away := without(union(maintained, d.down), node)
 	starting := without(d.unproven(), away...)
-	if done, err := k.versions.Upgraded(ctx); err != nil {
-		return err
-	} else if !done && len(away) > 0 {
-		return errs.Conflict.Errorf("node %d may not be safe to stop: nodes %v are away, and versions of an earlier release have yet to be converted. %s", node, away, BringThemBack)
-	}
 	refuse := func(q exposure, why string, args ...any) error {
 		ref, err := k.anyExposed(ctx, d, q)
 		if err != nil || ref == nil {

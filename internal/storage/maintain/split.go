@@ -58,9 +58,6 @@ func (s *splitter) step(ctx context.Context) error {
 	if time.Since(s.since) < retryPaces*s.versions.Pace { // room may be coming, from caches or from files that are being deleted
 		return nil
 	}
-	if done, err := s.versions.Upgraded(ctx); !done {
-		return err
-	}
 	firsts, err := s.dependents(ctx)
 	if err != nil {
 		return err

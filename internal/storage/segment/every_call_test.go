@@ -70,7 +70,7 @@ func TestNoCallWaitsForADiskThatIsFoundHung(t *testing.T) {
 func arguments(t *testing.T, method reflect.Method, s *segment.Segment, name segment.Name) (args []reflect.Value) {
 	values := []any{
 		s, name, []segment.Name{name}, int64(10), name.Owner, noise(10), []segment.Span{{To: 10}}, map[segment.Name]segment.Label{name: {Group: "g"}},
-		func(segment.Name) bool { return false }, disk.Scratch(nil), t.Context(), io.Discard, strings.NewReader("ten bytes."),
+		func(segment.Name) bool { return false }, func() error { return nil }, disk.Scratch(nil), t.Context(), io.Discard, strings.NewReader("ten bytes."),
 	}
 	for in := range method.Type.Ins() {
 		if i := slices.IndexFunc(values, func(v any) bool { return reflect.TypeOf(v).AssignableTo(in) }); i >= 0 {

@@ -13,11 +13,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,11 +27,6 @@ import (
 )
 
 const (
-	// markerPrefix and the segment's number name a small file. Another's
-	// presence shows that disks have been mixed up.
-	markerPrefix = "segment-"
-	// fence is a second marker, which 0.2.0 takes for another segment's. It would otherwise mount the directory, and delete every file of format 2.
-	fence = markerPrefix + "of-a-later-release"
 	// probePrefix starts the name of one that each mount makes anew. Its absence shows that
 	// the directory has been emptied, unmounted or mounted over under a running node.
 	// That name also starts those of drafts, which are to replace other files.
@@ -110,32 +103,11 @@ func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	return s
 }
 
-// mount proves that the disk is this segment's, and takes writes. It lists only a directory that is new to the segment.
+// mount proves that the disk is this segment's, and takes writes.
 func (s *Segment) mount() (probe string, err error) {
-	marker := s.marker()
 	for i, d := range directories(s.disk) {
-		if _, err := d.Size(marker); err == nil || i > 0 && !errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		other := ""
-		err := d.Walk("", func(name string) {
-			if strings.HasPrefix(name, markerPrefix) && name != marker && name != fence {
-				other = name[len(markerPrefix):]
-			}
-		})
-		if other != "" { // its files would look unneeded here, so they must not be indexed
-			return "", fmt.Errorf("its directory holds segment %s: put each disk back in its own place", other)
-		}
-		if err == nil {
-			err = touch(d, marker)
-		}
-		if err != nil && i == 0 {
+		if err := s.claimDir(d); err != nil && (i == 0 || errors.Is(err, errHolds)) {
 			return "", err
-		}
-	}
-	for _, d := range directories(s.disk) {
-		if _, err := d.Size(fence); err != nil {
-			_ = touch(d, fence) // a full disk must still be read, and the probe finds one that has failed
 		}
 	}
 	probe = probePrefix + "-" + rand.Text()
@@ -143,19 +115,9 @@ func (s *Segment) mount() (probe string, err error) {
 	s.nextProbe = probe
 	s.mu.Unlock()
 	if err = touch(s.disk, probe); noSpace(err) {
-		return marker, nil
+		return s.markerIn(directories(s.disk)[0])
 	}
 	return probe, err
-}
-
-func (s *Segment) marker() string { return markerPrefix + strconv.Itoa(s.ID) }
-
-// answering returns those of some of the segment's directories that are in their places.
-func (s *Segment) answering(dirs []Disk) []Disk {
-	return slices.DeleteFunc(slices.Clone(dirs), func(d Disk) bool {
-		_, err := d.Size(s.marker())
-		return err != nil && !shortage(err)
-	})
 }
 
 func (s *Segment) olderDirs() []Disk {

@@ -225,7 +225,7 @@ func TestEarlierDirectoryPutBackIsNoticed(t *testing.T) {
 		t.Fatalf("the first one again: %v, %+v", err, s.Status())
 	}
 	awaitIndex() // making it removes the earlier probe
-	if names, err := os.ReadDir(dir); err != nil || len(names) != 5 /* two markers, one probe, and the index with its log */ || s.Probe() || s.Status().Failure != nil {
+	if names, err := os.ReadDir(dir); err != nil || len(names) != 4 /* the marker, one probe, and the index with its log */ || s.Probe() || s.Status().Failure != nil {
 		t.Errorf("it holds %v: %v, %+v", names, err, s.Status())
 	}
 }

@@ -138,7 +138,12 @@ func (c *cluster) run(nodes ...int) *cluster {
 		}
 		ctx, cancel := context.WithCancel(c.ctx)
 		done := make(chan error)
-		go func() { done <- s.Run(ctx) }()
+		go func() {
+			if err := s.Migrate(ctx); err != nil && ctx.Err() == nil {
+				c.t.Error(err)
+			}
+			done <- s.Run(ctx)
+		}()
 		c.halts[node] = func() { cancel(); c.must(<-done) }
 	}
 	return c

@@ -26,15 +26,22 @@ func observed(pulsar string, mhz, seconds float64) *source {
 // storeOldResult stores a result of format 1, which is later than all before it.
 func (c *cluster) storeOldResult(name string, src *source, input string) {
 	c.storeOld(name, src, 1)
-	v, err := c.stores[0].LoadOld(c.ctx, signal.Ref{Name: name, Version: 1})
+	v, err := c.stores[0].LoadRecord(c.ctx, signal.Ref{Name: name, Version: 1})
 	c.must(err)
 	v.Ingest, v.Made, v.Created = nil, &api.Provenance{Input: signal.Ref{Name: input, Version: 1}}, time.Now()
-	c.commit(v.Put())
+	c.commit(c.putOld(v))
 }
 
 // withCutChain has, in format 1, the chain raw, first, middle, last, without middle. It has other signals too, each like raw but in one way.
-func withCutChain(t *testing.T) *cluster {
+func withCutChain(t *testing.T, jobs ...api.Job) *cluster {
 	c := newCluster(t, 2).withProjects()
+	c.stores[0].upgrader.Jobs = func(context.Context) iter.Seq2[api.Job, error] {
+		return func(yield func(api.Job, error) bool) {
+			for _, job := range jobs {
+				yield(job, nil)
+			}
+		}
+	}
 	for name, src := range map[string]*source{
 		"raw": observed("B1937", 1400, 10), "twin": observed("B1937", 1400, 10),
 		"earlier": observed("B1937", 1400, 9.999), "later": observed("B1937", 1400, 11), "low": observed("B1937", 430, 10), "crab": observed("B0531", 1400, 10),
@@ -47,6 +54,7 @@ func withCutChain(t *testing.T) *cluster {
 	c.storeOldResult("sibling", trimmed, "middle")
 	c.storeOldResult("last", trimmed, "middle")
 	c.commit(catalog.PutJSON("table/name/middle", version.Head{Owner: ann.Name, Last: 1}))
+	c.upgrade()
 	return c
 }
 
@@ -72,14 +80,7 @@ func TestAResultOfAnEarlierReleaseFollowsAnInputBeyondADroppedOne(t *testing.T) 
 
 func TestTheJobThatMadeADroppedInputSaysWhatItCameFrom(t *testing.T) {
 	t.Parallel()
-	c := withCutChain(t)
-	for _, s := range c.stores {
-		s.upgrader.Jobs = func(context.Context) iter.Seq2[api.Job, error] {
-			return func(yield func(api.Job, error) bool) {
-				yield(api.Job{State: api.Done, Request: api.JobRequest{Input: "first", Response: "crab@1"}, Results: []api.JobResult{{Signal: "middle", Version: 1}}}, nil)
-			}
-		}
-	}
+	c := withCutChain(t, api.Job{State: api.Done, Request: api.JobRequest{Input: "first", Response: "crab@1"}, Results: []api.JobResult{{Signal: "middle", Version: 1}}})
 	c.expectBound("last", map[string]bool{"raw": true, "first": true, "crab": true, "twin": false, "bandpass": false})
 }
 
@@ -94,7 +95,7 @@ func TestAChainThatAnEarlierReleaseLeftCutIsMended(t *testing.T) {
 		v.Sources = sources
 		c.commit(v.Put())
 	}
-	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.upgrade()
 	for _, name := range []string{"last", "heir"} {
 		c.expectBound(name, map[string]bool{"raw": true, "later": false})
 	}
@@ -116,7 +117,7 @@ func TestALaterResultFollowsTheRecordingOfAResponseWhoseChainIsCut(t *testing.T)
 		}
 		c.commit(v.Put())
 	}
-	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.upgrade()
 	for _, name := range []string{"filtered", "heir"} {
 		c.expectBound(name, map[string]bool{"raw": true, "crab": true, "later": false})
 	}
@@ -147,6 +148,7 @@ func TestTheNameOfADroppedInputSaysWhatItCameFrom(t *testing.T) {
 	for name := range deleted {
 		c.commit(catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Last: 1}))
 	}
+	c.upgrade()
 	c.expectBound("last", deleted)
 }
 
@@ -157,6 +159,7 @@ func TestAResultOfAnEarlierReleaseFollowsADeletedRecordingBeyondADeletedResult(t
 	for _, name := range []string{"raw", "middle"} { // this is all that is left of them
 		c.commit(catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Last: 1}))
 	}
+	c.upgrade()
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("bob")}))
 	var broken error
 	if c.mayRead(1, eve, "last") {

@@ -127,6 +127,7 @@ func TestHealthCountsVersionsThatCannotBeConverted(t *testing.T) {
 	away := max(pieces[0].Copies[0].Node, pieces[0].Copies[1].Node)
 	c.maintain(away, time.Hour) // or it would soon be lost, and no longer waited for
 	c.stop(away)
+	c.upgrade()
 	if health, err := c.stores[0].Health(c.ctx); err != nil || health.Clear() || len(health.AtRisk) != 1 {
 		t.Errorf("health is %+v, %v", health, err)
 	}

@@ -257,12 +257,13 @@ func TestResultsOfAnEarlierReleaseFollowTheirInputs(t *testing.T) {
 	names := []string{"raw", "first", "second"}
 	for i, name := range names {
 		if c.storeOld(name, src, 1); i > 0 {
-			v, err := c.stores[0].LoadOld(c.ctx, signal.Ref{Name: name, Version: 1})
+			v, err := c.stores[0].LoadRecord(c.ctx, signal.Ref{Name: name, Version: 1})
 			c.must(err)
 			v.Ingest, v.Made = nil, &api.Provenance{Input: signal.Ref{Name: names[i-1], Version: 1}}
-			c.commit(v.Put())
+			c.commit(c.putOld(v))
 		}
 	}
+	c.upgrade()
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("bob")}))
 	for _, name := range slices.Backward(names) {
 		if c.mayRead(1, eve, name) || !c.mayRead(1, bob, name) {

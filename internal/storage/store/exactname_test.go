@@ -167,6 +167,7 @@ func TestTheNumberOfAnAppendIsNoExactName(t *testing.T) {
 	c.refused(errs.NotFound, c.setProject(root, "scan@(scan@2)", "ann"))
 
 	c.storeOld("old", observed("B1937", 1400, 10), 1)
+	c.upgrade()
 	c.refused(errs.NotFound, c.setProject(root, "old@(old@1)", "ann"))
 }
 

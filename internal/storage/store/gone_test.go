@@ -72,7 +72,9 @@ func TestSetOnADeletedRecordingOfFormat1ReachesAResultThatIsNotYetConverted(t *t
 	c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
 	// Another signal has taken the name since, under a release that kept no earlier owner.
 	c.commit(catalog.PutJSON("table/name/scan", version.Head{Owner: bob.Name, Last: 2, Lineage: "scan@2"}))
+	c.upgradeWithoutManifests()
 	c.must(c.setProject(root, "scan@1", "ann"))
+	c.convertRest()
 	c.expectReaders(eve, map[string]bool{"result": false})
 }
 
@@ -82,6 +84,7 @@ func TestAResultThatIsNotYetConvertedShowsItsInputsEmbargo(t *testing.T) {
 	c.storeOld("scan", src, 1)
 	c.storeOldResult("result", src, "scan")
 	c.storeOldResult("further", src, "result")
+	c.upgradeWithoutManifests()
 	c.must(c.setProject(ann, "scan", "ann"))
 	list, err := c.stores[1].List(c.ctx, api.ListRequest{})
 	c.must(err)

@@ -51,7 +51,7 @@ func TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName(t *testing.T) 
 			c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
 			w := c.oldWriter(observed("B0531", 1400, 99))
 			c.commit(w.version(later.Name, later.Version, 0, []replica.Piece{w.piece(0)}, false)...)
-			v, err := c.stores[0].LoadOld(c.ctx, later)
+			v, err := c.stores[0].LoadRecord(c.ctx, later)
 			c.must(err)
 			switch how {
 			case "that has lost its first version":
@@ -59,12 +59,13 @@ func TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName(t *testing.T) 
 			case "that is a result":
 				v.Ingest, v.Made = nil, &api.Provenance{Input: signal.Ref{Name: "crab", Version: 1}}
 			default:
+				c.upgrade()
 				v, err = c.stores[0].Resolve(c.ctx, "result")
 				c.must(err)
 				v.Sources = []string{"scan"}
 			}
-			c.commit(v.Put())
-			c.must(c.stores[0].upgrader.Step(c.ctx))
+			c.commit(c.putOld(v))
+			c.upgrade()
 
 			c.must(c.lockedOut(eve, "result"))
 			c.must(c.setProject(ann, "scan", "bob"))
@@ -89,6 +90,7 @@ func TestAConvertedResultStaysWithALaterSignalThatItMayNeed(t *testing.T) {
 			c.storeOldResult("heir", src, "result")
 			w := c.oldWriter(observed("B0531", 1400, 99))
 			c.commit(w.version("scan", 3, 0, []replica.Piece{w.piece(0)}, false)...)
+			c.upgrade()
 			for name, sources := range map[string][]string{"result": {"scan"}, "heir": {"result", "scan"}} {
 				v, err := c.stores[0].Resolve(c.ctx, name)
 				c.must(err)
@@ -100,7 +102,7 @@ func TestAConvertedResultStaysWithALaterSignalThatItMayNeed(t *testing.T) {
 			if why == "it is private" {
 				c.must(c.setProject(ann, "scan", "bob"))
 			}
-			c.must(c.stores[0].upgrader.Step(c.ctx))
+			c.upgrade()
 			c.must(c.setProject(ann, "scan", "bob"))
 			c.expectReaders(eve, map[string]bool{"result": why == "nothing", "heir": why == "nothing"})
 		})

@@ -42,7 +42,9 @@ func TestAnOldBackupOutlastsRemovals(t *testing.T) {
 				c.drainAndRemove(node)
 			}
 
-			c.acceptLoss(backup)
+			restored := c.restoreWithLoss(backup)
+			c.commit(unmigrated)
+			c.run(restored...).found()
 			c.eventually(func() error { return c.reads("x", src) })
 			c.eventually(func() error { return second(c.safe(test.removed...)) })
 			c.awaitAllClear()
@@ -67,7 +69,8 @@ func TestAVersionThatCannotBeConvertedDoesNotHaveOthersCompletedAgain(t *testing
 	c.stop(2)
 	c.stop(3)
 	s := c.stores[0]
-	failedPass := func() { c.eventually(func() error { return errIf(s.upgrader.Step(c.ctx) == nil) }) }
+	c.upgrade()
+	failedPass := func() { c.eventually(func() error { return errIf(s.upgrader.ConvertRest(c.ctx) == nil) }) }
 	markOf := func(name string) int64 {
 		mark, err := s.Catalog.Get(c.ctx, version.RefKey(version.BehindPrefix, signal.Ref{Name: name, Version: 1}))
 		c.must(err)
@@ -80,5 +83,7 @@ func TestAVersionThatCannotBeConvertedDoesNotHaveOthersCompletedAgain(t *testing
 	}
 	c.start(2)
 	c.start(3)
-	c.eventually(func() error { return errors.Join(s.upgrader.Step(c.ctx), errIf(markOf("stuck") == 0)) })
+	c.eventually(func() error {
+		return errors.Join(s.upgrader.ConvertRest(c.ctx), second(s.Peek(c.ctx, "stuck")), errIf(markOf("stuck") == 0))
+	})
 }

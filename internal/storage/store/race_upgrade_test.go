@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -24,16 +25,16 @@ func TestWhatTheConversionOfAnOpenIngestsBatchesDependsOn(t *testing.T) {
 	}, version.RecordPrefix)
 }
 
-//proves:upgrade-complete-record
+//proves:migration-record migration-fence
 func TestWhatCompletingAConvertedResultDependsOn(t *testing.T) {
 	dependsOn(t, func(c *cluster) *paused {
 		input := c.ingest("input", tiny(2), api.Distribution{})
 		v, err := c.withScans(1).stores[0].Resolve(c.ctx, "x")
 		c.must(err)
 		v.Lineage, v.Ingest, v.Made = "", nil, &api.Provenance{Input: input.Ref()}
-		c.commit(v.Put())
+		c.commit(unmigrated, v.Put())
 		return c.pause(changing(version.RecordPrefix), c.stores[0].upgrader.Step)
-	}, version.RecordPrefix)
+	}, version.RecordPrefix, catalog.MigrationPrefix+"provenance")
 }
 
 //proves:collect-old

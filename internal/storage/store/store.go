@@ -61,10 +61,10 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	s.Keeper.Routes(mux)
 }
 
-// Run does the node's background work until ctx ends.
+// Run does the node's background work until ctx ends. Call it after Migrate.
 func (s *Store) Run(ctx context.Context) error {
 	ctx = event.By(ctx, event.Actor{Now: s.Clock.Now})
-	s.Keeper.Run(ctx, map[string]func(context.Context) error{"converting versions of an earlier release": s.upgrader.Step})
+	s.Keeper.Run(ctx, maintain.Duties{"migrating disks": s.upgrader.MigrateDisks}, maintain.Duties{"converting versions of an earlier release": s.upgrader.ConvertRest})
 	return nil
 }
 

@@ -73,11 +73,11 @@ func TestSetOnADeletedAppendOfFormat1IsNotConfirmedWithoutTheResultsOfItsBase(t 
 	c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
 	c.storeOldResult("of-base", src, "scan")
 	c.storeOldResult("of-append", src, "scan")
-	v, err := c.stores[0].LoadOld(c.ctx, signal.Ref{Name: "of-append", Version: 1})
+	v, err := c.stores[0].LoadRecord(c.ctx, signal.Ref{Name: "of-append", Version: 1})
 	c.must(err)
 	v.Made.Input.Version = 2
 	w := c.oldWriter(observed("B0531", 1400, 99))
-	c.commit(append(w.version("scan", 3, 0, []replica.Piece{w.piece(0)}, false), v.Put())...)
+	c.commit(append(w.version("scan", 3, 0, []replica.Piece{w.piece(0)}, false), c.putOld(v))...)
 	c.must(c.stores[0].upgrader.Step(c.ctx))
 
 	c.refused(errs.Invalid, c.setProject(root, "scan@2", "ann"))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +20,57 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
+
+// unmigrated makes the catalog an earlier release's.
+var unmigrated = catalog.DeletePrefix(catalog.MigrationPrefix)
+
+// upgrade runs every migration, whether or not it has run before.
+func (c *cluster) upgrade() {
+	c.t.Helper()
+	c.commit(unmigrated)
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+}
+
+// upgradeWithoutManifests upgrades while no file can be opened, so no version is converted until convertRest.
+func (c *cluster) upgradeWithoutManifests() {
+	for _, disk := range c.disks {
+		disk.Intercept(func(op string) error { return map[string]error{"open": syscall.EMFILE}[op] })
+		defer disk.Intercept(nil)
+	}
+	c.upgrade()
+	if health, err := c.stores[0].Health(c.ctx); err != nil || !health.Converting {
+		c.t.Fatalf("health is %+v, %v", health, err)
+	}
+}
+
+func (c *cluster) convertRest() {
+	c.eventually(func() error {
+		u := c.stores[0].upgrader
+		failure := u.ConvertRest(c.ctx)
+		left, err := u.Unconverted(c.ctx, 1)
+		return errors.Join(failure, err, errIf(len(left) > 0))
+	})
+}
+
+// oldRecord is a record of format 1.
+type oldRecord struct {
+	version.Record
+	Manifest replica.Piece `json:"manifest,omitzero"`
+	Owners   []uint64      `json:"owners,omitempty"`
+}
+
+func (r oldRecord) put() catalog.Op {
+	return catalog.PutJSON(version.RefKey(version.RecordPrefix, r.Ref()), r)
+}
+
+// putOld saves a record that a test has changed, with any fields of format 1 that it had.
+func (c *cluster) putOld(v *version.Version) catalog.Op {
+	var r oldRecord
+	e, err := c.stores[0].Catalog.Get(c.ctx, v.Same.Key)
+	c.must(errors.Join(err, e.Decode(&r)))
+	r.Record = v.Record
+	return r.put()
+}
 
 // oldWriter stores a source of one 8-bit stream as format 1 did, in pieces of 1,000 samples.
 type oldWriter struct {
@@ -54,9 +106,10 @@ func (w *oldWriter) piece(i int64) replica.Piece {
 
 // version returns the changes that make a name's latest version of some pieces. Its own ingest began at sample base.
 func (w *oldWriter) version(name string, number, base int64, pieces []replica.Piece, open bool) []catalog.Op {
-	r := version.Record{Format: 1, Ingest: &version.Ingest{Source: "old", Base: base, BatchSamples: 1000, Writer: w.owner}}
+	r := oldRecord{Record: version.Record{Format: 1, Ingest: &version.Ingest{Source: "old", Base: base, BatchSamples: 1000, Writer: w.owner}}}
 	r.Signal = api.Signal{Name: name, Version: number, Owner: ann.Name, Meta: w.src.meta, Open: open}
-	r.Distribution, r.Samples, r.Owners = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, int64(len(pieces))*1000, []uint64{w.owner}
+	r.Distribution, r.Samples = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, int64(len(pieces))*1000
+	r.Owners = []uint64{w.owner}
 	for _, p := range pieces {
 		if owner := p.Copies[0].File.Owner; !slices.Contains(r.Owners, owner) {
 			r.Owners = append(r.Owners, owner)
@@ -66,7 +119,7 @@ func (w *oldWriter) version(name string, number, base int64, pieces []replica.Pi
 	text, err := json.Marshal(map[string]any{"version": r, "pieces": pieces})
 	w.must(err)
 	r.Manifest = w.write(replica.Blob(int64(len(text))), text)
-	ops := []catalog.Op{r.Put(), catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Latest: number, Last: number, Open: open})}
+	ops := []catalog.Op{unmigrated, r.put(), catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Latest: number, Last: number, Open: open})}
 	for _, owner := range r.Owners {
 		ops = append(ops, catalog.Put(version.RefKey(fmt.Sprintf("table/use/%016x/", owner), r.Ref()), nil))
 	}
@@ -74,7 +127,7 @@ func (w *oldWriter) version(name string, number, base int64, pieces []replica.Pi
 }
 
 func (w *oldWriter) batch(name string, index int64, p replica.Piece) catalog.Op {
-	return catalog.PutJSON(fmt.Sprintf("%s%012d", version.OldBatchesOf(signal.Ref{Name: name, Version: 1}), index), []replica.Piece{p})
+	return catalog.PutJSON(fmt.Sprintf("%s/%012d", version.RefKey("table/batch/", signal.Ref{Name: name, Version: 1}), index), []replica.Piece{p})
 }
 
 // storeOld stores some pieces in a manifest, and then some as batches.
@@ -121,6 +174,7 @@ func TestPowerCutAtEveryStepOfAnUpgrade(t *testing.T) {
 	cuts.ack("expiry")
 	cuts.each(func(crash) error {
 		c.chores()
+		c.commit(unmigrated)
 		c.must(c.stores[1].upgrader.Step(c.ctx))
 		c.aWeekLater()
 		if snap := c.peek("open"); snap.Samples != 2000 {
@@ -144,20 +198,30 @@ func TestOldVersionsInTroubleAreConvertedOrDropped(t *testing.T) {
 	away := pieces[0].Copies[1].Node
 	c.maintain(away, time.Hour) // or it would soon be lost, and no longer waited for
 	c.stop(away)
+	c.upgrade()
 	c.refused(errs.Unavailable, second(s.Peek(c.ctx, "hurt")))
 	if list, err := s.List(c.ctx, api.ListRequest{}); err != nil || list.Signals[0].Rows != 3 {
 		t.Errorf("before the upgrade, the list is %+v, %v", list, err)
 	}
 	c.start(away)
-	c.eventually(func() error { return second(s.Peek(c.ctx, "hurt")) })
+	c.eventually(func() error { return errors.Join(s.upgrader.ConvertRest(c.ctx), second(s.Peek(c.ctx, "hurt"))) })
 	snap := c.peek("hurt")
 	c.must(matches(c.ctx, snap, src, snap.Range(0, 2000)))
 	if health, err := s.Health(c.ctx); err != nil || len(health.AtRisk) != 1 || health.AtRisk[0].UnavailableRows != 1 || health.AtRisk[0].SingleRows != 0 {
 		t.Errorf("health is %+v, %v", health, err)
 	}
 
-	c.storeOld("unwanted", src, 1, 1)
+	unwanted := c.oldWriter(src)
+	unwanted.on = [2]int{1, 2}
+	c.commit(append(unwanted.version("unwanted", 1, 1000, []replica.Piece{unwanted.piece(0)}, true), unwanted.batch("unwanted", 1, unwanted.piece(2)))...)
+	c.stop(1)
+	c.stop(2)
+	c.upgrade()
 	c.must(errors.Join(second(s.Purge(c.ctx, ann, "unwanted", 0)), second(s.Purge(c.ctx, ann, "hurt", 0))))
+	c.start(1)
+	c.start(2)
+	c.chores()
+	c.must(c.stores[1].upgrader.ConvertRest(c.ctx))
 	if c.chores(); len(c.onDisk()) > 0 {
 		t.Errorf("%d files outlast their versions", len(c.onDisk()))
 	}

@@ -27,7 +27,7 @@ func TestAnOldVersionConvertsWithoutTwoLostNodesAndIsWholeWhenTheyReturn(t *test
 	c.commit(old.version("x", 1, 0, pieces, false)...)
 	c.stop(3)
 	c.stop(4)
-	c.eventually(func() error { return second(c.stores[0].Peek(c.ctx, "x")) })
+	c.eventually(func() error { c.upgrade(); return second(c.stores[0].Peek(c.ctx, "x")) })
 	snap := c.peek("x")
 	c.must(matches(c.ctx, snap, src, snap.Range(0, 1000)))
 
@@ -108,10 +108,8 @@ func TestOldAppendsComeToShareTheirFiles(t *testing.T) {
 				c.commit(old.version("x", i+1, 1000*i, pieces, false)...)
 			}
 			if converted {
-				for i := range appends {
-					c.peek(fmt.Sprint("x@", i+1))
-				}
-				c.commit(catalog.Put(version.UpgradedKey, nil))
+				c.upgrade()
+				c.commit(unmigrated, catalog.DeletePrefix(version.BehindPrefix))
 			}
 			links := func(p replica.Piece) (n int) {
 				for file := range c.onDisk() {
@@ -151,7 +149,7 @@ func TestAConvertedProfileGetsTheStartOfItsOwnInputOnly(t *testing.T) {
 		v.Made.Request.Period = 0.01
 		c.commit(v.Put())
 	}
-	c.must(s.upgrader.Step(c.ctx))
+	c.upgrade()
 	if made := c.peek("home").Made; made.InputStart == nil || *made.InputStart != input.Start || made.InputChecksum != input.Checksum {
 		t.Errorf("the profile that was made here has %+v", made)
 	}
@@ -170,8 +168,7 @@ func TestANodeThatMissedTheUpgradeHandsOverItsRowsBeforeItIsRemoved(t *testing.T
 	c.commit(old.version("x", 1, 0, pieces, false)...)
 	c.stop(3)
 	c.stop(4)
-	c.eventually(func() error { return second(c.stores[0].Peek(c.ctx, "x")) })
-	c.commit(catalog.Put(version.UpgradedKey, nil))
+	c.eventually(func() error { c.upgrade(); return second(c.stores[0].Peek(c.ctx, "x")) })
 	c.start(4)
 	c.drain(4)
 	c.must(c.stores[4].Collect(c.ctx))

@@ -77,7 +77,7 @@ func (u *Upgrader) predates(ctx context.Context, r *version.Record, name string)
 		if ref.Name == "" || ref.Name == name && old.retaken(ref) {
 			continue
 		}
-		input, err := u.versions.LoadOld(ctx, ref)
+		input, err := u.versions.LoadRecord(ctx, ref)
 		if errors.Is(err, errs.NotFound) {
 			return false, nil
 		} else if err != nil {
@@ -169,7 +169,7 @@ func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Reco
 	if t.seen[ref] = true; ref.Version == 0 {
 		return t.followName(ctx, ref.Name, heir)
 	}
-	if v, err := t.versions.LoadOld(ctx, ref); err == nil && v.Lineage == "" {
+	if v, err := t.versions.LoadRecord(ctx, ref); err == nil && v.Lineage == "" {
 		t.add(ref.Name)
 		t.add(v.Sources...)
 		return t.inputs(ctx, &v.Record)

@@ -135,16 +135,6 @@ func (v *embargoView) apply(ctx context.Context, r *Record) error {
 	return nil
 }
 
-// show is apply for a record that may not have been converted. Only the log can have an embargo that binds such a one.
-func (v *embargoView) show(ctx context.Context, r *Record) error {
-	if v.last > 0 {
-		if err := v.store.traceOld(ctx, r); err != nil {
-			return err
-		}
-	}
-	return v.apply(ctx, r)
-}
-
 // entry returns a lineage's entry, whose number is 0 if the log has none.
 func (log *embargoLog) entry(lineage string) loggedEmbargo {
 	if logged, ok := log.byLineage.Load(lineage); ok {

@@ -89,9 +89,6 @@ func (s *Store) tracesOf(ctx context.Context, ref signal.Ref, h Head) (left trac
 		return true
 	}
 	for r, err := range s.Records(ctx, "") {
-		if err == nil {
-			err = s.traceOld(ctx, r)
-		}
 		if err != nil {
 			return left, err
 		}

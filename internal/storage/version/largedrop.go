@@ -102,7 +102,7 @@ func (w *largeDrop) decide(ctx context.Context, with []catalog.Op) error {
 		} else if claim.Rev == 0 {
 			return ErrRaced
 		}
-		if err := s.settleAll(ctx); err != nil {
+		if err := s.SettleDrops(ctx); err != nil {
 			return err
 		}
 	}
@@ -113,7 +113,7 @@ func (w *largeDrop) end(ctx context.Context) {
 	release := catalog.Delete(stagingPrefix + w.id)
 	if w.store.Commit(ctx, nil, release) != nil {
 		w.store.deleteSoon(release)
-	} else if err := w.store.settleAll(ctx); err != nil && ctx.Err() == nil {
+	} else if err := w.store.SettleDrops(ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("the janitor will tidy up after a large drop", "cause", err)
 	}
 }

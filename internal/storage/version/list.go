@@ -95,7 +95,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 				err = s.complete(ctx, v, known)
 			}
 			if err == nil {
-				err = embargoes.show(ctx, v)
+				err = embargoes.apply(ctx, v)
 			}
 			if err != nil {
 				return list, err
@@ -168,13 +168,8 @@ func (s *Store) beforeLatest(ctx context.Context, key string) (string, error) {
 func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map[signal.Ref]*Record) error {
 	var open []int
 	for i, sig := range signals {
-		if !sig.Open {
-			continue
-		}
-		if records[sig.Ref()].Format == Format {
+		if sig.Open && records[sig.Ref()].Format == Format {
 			open = append(open, i)
-		} else if err := s.count(ctx, &signals[i]); err != nil {
-			return err
 		}
 	}
 	for some := range slices.Chunk(open, openAtOnce) {
@@ -197,7 +192,7 @@ func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map
 	return nil
 }
 
-// count is countOpen for one signal of either format, as it is now.
+// count is countOpen for one signal, as it is now.
 func (s *Store) count(ctx context.Context, sig *api.Signal) error {
 	if !sig.Open {
 		return nil
@@ -205,7 +200,7 @@ func (s *Store) count(ctx context.Context, sig *api.Signal) error {
 	v, err := s.Load(ctx, sig.Ref())
 	if err == nil {
 		*sig, _ = v.Visible()
-	} else if !errors.Is(err, errs.NotFound) && !errors.Is(err, errNotUpgraded) {
+	} else if !errors.Is(err, errs.NotFound) && !errors.Is(err, ErrUnconverted) {
 		return err
 	}
 	return nil
@@ -217,15 +212,6 @@ func (s *Store) Describe(ctx context.Context, asked signal.Ref) (api.Signal, err
 	v, err := s.find(ctx, asked, s.record)
 	if err != nil {
 		return api.Signal{}, err
-	}
-	if v.Format != Format {
-		embargoes, err := s.embargoesNow(ctx)
-		if err == nil {
-			err = embargoes.show(ctx, &v.Record)
-		}
-		if err != nil {
-			return api.Signal{}, err
-		}
 	}
 	err = s.count(ctx, &v.Signal)
 	return v.Signal, err

@@ -16,7 +16,14 @@ func NotFound(ref signal.Ref) error {
 	return errs.NotFound.Errorf("there is no signal %s: `chirpdb list` shows those that exist", ref)
 }
 
-// record reads only the record of a numbered version, dropped or not, and of either format.
+// ErrUnconverted is in the chain of the error for a version that an upgrade has yet to give a holding.
+var ErrUnconverted = errors.New("it was stored by an earlier release, and can't be converted yet: `chirpdb cluster status` says why")
+
+// LoadRecord reads only the record of a numbered version, dropped or not, and even if it is unconverted.
+func (s *Store) LoadRecord(ctx context.Context, ref signal.Ref) (*Version, error) {
+	return s.record(ctx, ref)
+}
+
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	entries, err := s.getMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey, catalog.ClosedKey)
 	if err != nil {
@@ -67,8 +74,7 @@ func (s *Store) load(ctx context.Context, ref signal.Ref, ifOpen func(context.Co
 		case err != nil:
 			return err
 		case v.Format != Format:
-			ctx = catalog.ReadingAt(ctx, 0) // no earlier revision has it converted
-			return cmp.Or(s.upgrade(ctx, ref), ErrRaced)
+			return errs.Unavailable.Errorf("%s: %w", ref, ErrUnconverted)
 		case v.Open:
 			return ifOpen(ctx, v)
 		}

@@ -41,7 +41,6 @@ type Record struct {
 	Common *CommonRef `json:"common,omitempty"`
 	// Since is set only for saving, by OnlyMoved.
 	Since int64 `json:"since,omitempty"`
-	OldRecord
 
 	// changed is the last revision that did more to the version than move its rows.
 	changed int64
@@ -100,7 +99,7 @@ func Count(sig *api.Signal, t manifest.Totals) {
 // Finish writes the top page of a version whose pieces b has been given, and sets the record's counts and root.
 // The page repeats the record, so that a version which the catalog has lost can be brought back.
 func (r *Record) Finish(b *manifest.Builder) error {
-	r.Format, r.Root, r.Common, r.OldRecord = Format, manifest.Child{}, nil, OldRecord{}
+	r.Format, r.Root, r.Common = Format, manifest.Child{}, nil
 	Count(&r.Signal, b.Totals())
 	// A record that could be written but not read, such as one that starts after
 	// the year 9999, could never be dropped, and would stop every listing.

@@ -20,7 +20,7 @@ func (s *Store) ReleaseWriters(ctx context.Context, guard catalog.Cond) error {
 // RenewTrash starts the term of everything in the trash again, while guard holds.
 // It may have been brought back in the history that a restore has lost.
 func (s *Store) RenewTrash(ctx context.Context, restored catalog.Entry, guard catalog.Cond) error {
-	if err := s.settleAll(ctx); err != nil {
+	if err := s.SettleDrops(ctx); err != nil {
 		return err
 	}
 	for e, err := range s.Catalog.All(ctx, trashPrefix, catalog.ListOptions{KeysOnly: true}) {

@@ -154,9 +154,6 @@ func (t *setting) choose(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if r.Format != Format { // a conversion would overwrite the change
-			return cmp.Or(t.upgrade(ctx, r.Ref()), ErrRaced)
-		}
 		if !r.Dropped || r.InTrash {
 			t.versions = append(t.versions, &Version{Record: *r, Same: e.Same()})
 		}

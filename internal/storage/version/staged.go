@@ -195,7 +195,8 @@ func (s *Store) awaitUnlocked(ctx context.Context, locks []string) error {
 // stagedPage is how many staged entries are read at once.
 const stagedPage = 256
 
-func (s *Store) settleAll(ctx context.Context) error { return s.settle(ctx, stagedPrefix) }
+// SettleDrops finishes the large drop that has been decided, and clears away those that were abandoned.
+func (s *Store) SettleDrops(ctx context.Context) error { return s.settle(ctx, stagedPrefix) }
 
 // settle makes the decided drop's changes under stagedPrefix, or under one name's part of it, and deletes those of abandoned drops.
 // Any number may do so at once.

@@ -19,14 +19,12 @@ package version
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -57,10 +55,6 @@ type Config struct {
 // Store is one node's access to the versions. Any node can do anything.
 type Store struct {
 	Config
-	// Upgrade converts a version of format 1. It must be set before the first use.
-	Upgrade func(context.Context, signal.Ref) error
-	// Trace gives a result of format 1 the sources that Upgrade would, and stores nothing. It is set with Upgrade.
-	Trace func(context.Context, *Record) error
 
 	groups    atomic.Pointer[placement.Groups]
 	pages     pageCache

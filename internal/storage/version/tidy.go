@@ -15,7 +15,7 @@ import (
 func (s *Store) Tidy(ctx context.Context) error {
 	now := s.Clock.Now()
 	return errors.Join(
-		s.settleAll(ctx),
+		s.SettleDrops(ctx),
 		s.Catalog.ForgetOutcomes(ctx, now),
 		s.EachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
@@ -60,8 +60,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 			conds, ops = append(conds, same...), append(ops, shrunk...)
 		}
 	}
-	if v.Format != Format {
-		ops = append(append(ops, oldNames{ref, v.Owners}.forget()...), catalog.DeletePrefix(OldBatchesOf(ref)))
+	if v.Format != Format { // it has no holding, and the upgrade frees its files
 		return s.Commit(ctx, conds, ops...)
 	}
 	held, err := s.Holding(ctx, v.Holding)

@@ -1,57 +1,56 @@
 package upgrade
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// completedKey exists once every version has been converted, and completeAll has been through them.
-const completedKey = "table/upgrade-completed"
-
-// completeAll does what converting each version by itself leaves undone, whichever release converted it.
-// A recording's versions each have links to all their pieces, so the janitor is asked to have them share files, as appends do.
-// And a result that has no record of its input's start is given one, and any result the sources of format 1 that it lacks, in place of any that are wrong.
+// completeAll gives the records what format 1 left to be looked up, whether or not an earlier release has converted them.
+// A result that has no record of its input's start is given one, and any result the sources of format 1 that it lacks, in place of any that are wrong.
+// A recording's versions each get links to all their pieces, so the janitor is asked to have them share files, as appends do.
 func (u *Upgrader) completeAll(ctx context.Context) error {
 	marked := "" // the janitor goes on from a name's first mark to its later versions
-	for r, err := range u.versions.Records(ctx, "") {
-		switch {
+	return u.rewriteOld(ctx, func(e catalog.Entry) ([]catalog.Op, error) {
+		var r version.Record
+		switch err := e.Decode(&r); {
 		case err != nil:
-		case r.Format != version.Format:
-		case r.IsOldAppend() && r.Name != marked:
-			marked, err = r.Name, u.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, r.Ref()), nil))
+			return nil, err
+		case r.Lineage == "" && r.Ingest != nil && r.Ingest.Base > 0 && r.Name != marked:
+			marked = r.Name
+			return []catalog.Op{catalog.Put(version.RefKey(version.BehindPrefix, r.Ref()), nil)}, nil
 		case r.Made != nil && (r.Made.RecordingStart == nil || slices.ContainsFunc(r.Sources, version.IsOldLineage)):
-			err = version.UntilSettled(ctx, func() error { return u.completeResult(ctx, r.Ref()) })
+			return u.completeResult(ctx, &r)
 		}
-		if err != nil && !errors.Is(err, errs.NotFound) {
-			return err
-		}
-	}
-	return nil
+		return nil, nil
+	})
 }
 
-func (u *Upgrader) completeResult(ctx context.Context, ref signal.Ref) error {
-	v, err := u.versions.LoadOld(ctx, ref)
+func (u *Upgrader) completeResult(ctx context.Context, r *version.Record) ([]catalog.Op, error) {
+	v, err := u.versions.LoadRecord(ctx, r.Ref())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	was, sources := *v.Made, v.Sources
-	if was.RecordingStart == nil {
+	was := v.Put()
+	if v.Format != version.Format {
+		err = u.measureProfile(ctx, &v.Record)
+	}
+	if err == nil && v.Made.RecordingStart == nil {
 		err = u.traceInput(ctx, &v.Record)
 	}
 	if err := cmp.Or(err, u.traceSources(ctx, &v.Record), u.dropSuccessors(ctx, &v.Record)); err != nil {
-		return err
-	} else if v.Made.InputChecksum == was.InputChecksum && v.Made.RecordingStart == was.RecordingStart && slices.Equal(v.Sources, sources) {
-		return nil
+		return nil, err
 	}
-	//guard:upgrade-complete-record v.Same
-	return u.versions.Commit(ctx, []catalog.Cond{v.Same}, v.Put())
+	if now := v.Put(); !bytes.Equal(now.Value(), was.Value()) {
+		return []catalog.Op{now}, nil
+	}
+	return nil, nil
 }
 
 // traceInput notes in a result what format 1 left to be looked up: its input's checksum and start, and its recording's start.
@@ -81,7 +80,7 @@ func (u *Upgrader) inputOf(ctx context.Context, r *version.Record) (*version.Rec
 	if r.Made == nil {
 		return nil, nil //nolint:nilnil // it is a recording
 	}
-	input, err := u.versions.LoadOld(ctx, r.Made.Input)
+	input, err := u.versions.LoadRecord(ctx, r.Made.Input)
 	if errors.Is(err, errs.NotFound) || err == nil && r.Lineage != "" && input.Checksum != r.Made.InputChecksum {
 		return nil, nil //nolint:nilnil // it has gone
 	} else if err != nil {

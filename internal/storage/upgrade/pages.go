@@ -1,25 +1,13 @@
-// Package upgrade converts versions of format 1, and is the only reader of its manifests.
-//
-// A version is converted as a move that only makes hard links, so no sample is copied, and one
-// transaction switches to the result. A crash wastes at most the versions in hand. The janitor
-// goes through them all, and a version that is asked for before its turn is converted at once.
 package upgrade
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -29,103 +17,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Upgrader converts versions.
-type Upgrader struct {
-	// Jobs yields the jobs that are still kept. Set it before the first use.
-	Jobs func(context.Context) iter.Seq2[api.Job, error]
-
-	versions *version.Store
-	evidence evidence
-	// listedInLost returns a version's pieces as a manifest in lost+found lists them, or nil.
-	listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)
-
-	done bool
-	due  time.Time // of the next pass, after one that failed
-	// left is the versions that could not be converted at the last pass, or nil before the first.
-	left []signal.Ref
-	// completedBut is how many were left when completeAll last succeeded, or 0.
-	completedBut int
-}
-
-// New returns an Upgrader, and has versions use it.
-func New(versions *version.Store, listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)) *Upgrader {
-	u := &Upgrader{versions: versions, listedInLost: listedInLost}
-	u.evidence.old.reading, u.evidence.jobs.reading = make(chan struct{}, 1), make(chan struct{}, 1)
-	versions.Upgrade, versions.Trace = u.convert, u.traceSources
-	return u
-}
-
-// Step is the janitor's duty. It converts every version that is left, and then completes them. After that it does nothing.
-func (u *Upgrader) Step(ctx context.Context) error {
-	const retryPaces = 15
-	s := u.versions
-	if u.done || monotonic.Now().Before(u.due) {
-		return nil
-	}
-	completed, err := s.Catalog.Get(ctx, completedKey)
-	if u.done = completed.Rev != 0; u.done || err != nil {
-		return err
-	}
-	// A version that can't be converted yet must not hold up the others.
-	if err = u.convertAll(ctx); len(u.left) == 0 || len(u.left) != u.completedBut {
-		incomplete := u.completeAll(ctx)
-		if err = errors.Join(err, incomplete); incomplete == nil {
-			u.completedBut = len(u.left)
-		}
-	}
-	if err != nil {
-		u.due = monotonic.Now().Add(retryPaces * s.Pace)
-		return err
-	}
-	if err := s.DeleteStrayTails(ctx); err != nil {
-		return err
-	}
-	return s.Commit(ctx, nil, catalog.Put(completedKey, nil))
-}
-
-// convertAll tries every version that is left. Only the first pass walks the records.
-func (u *Upgrader) convertAll(ctx context.Context) error {
-	const width = 16
-	s := u.versions
-	done, err := s.Upgraded(ctx)
-	if err != nil {
-		return err
-	} else if done {
-		u.left = nil
-		return nil
-	}
-	if u.left == nil {
-		var old []signal.Ref
-		for r, err := range s.Records(ctx, "") {
-			if err != nil {
-				return err
-			} else if r.Format != version.Format {
-				old = append(old, r.Ref())
-			}
-		}
-		u.left = old
-	}
-	failures := make([]error, len(u.left))
-	var group errgroup.Group
-	group.SetLimit(width)
-	for i, ref := range u.left {
-		group.Go(func() error {
-			failures[i] = version.UntilSettled(ctx, func() error { return u.convert(ctx, ref) })
-			return failures[i]
-		})
-	}
-	err = group.Wait()
-	left := []signal.Ref{}
-	for i, ref := range u.left {
-		if failures[i] != nil {
-			left = append(left, ref)
-		}
-	}
-	if u.left = left; err != nil {
-		return err
-	}
-	return s.Commit(ctx, nil, catalog.Put(version.UpgradedKey, nil))
-}
+// A version of format 1 is converted as a move that only makes hard links, so no sample is copied, and one
+// transaction switches to the result. A crash wastes at most the versions in hand.
 
 // Decode parses a manifest of format 1.
 func Decode(data []byte) (*version.Record, *manifest.Page, error) {
@@ -143,13 +36,13 @@ func Decode(data []byte) (*version.Record, *manifest.Page, error) {
 // old is a version of format 1, whole.
 type old struct {
 	*version.Version
+	unconverted
 	listed  []replica.Piece
 	batches []version.Batch
 }
 
 // list returns the pieces of a version's manifest. If that is out of reach, the one that an earlier conversion wrote may be in lost+found.
-func (u *Upgrader) list(ctx context.Context, v *version.Version) ([]replica.Piece, error) {
-	file := v.Manifest
+func (u *Upgrader) list(ctx context.Context, v *version.Version, file replica.Piece) ([]replica.Piece, error) {
 	if file.Size == 0 {
 		return nil, nil
 	}
@@ -167,14 +60,14 @@ func (u *Upgrader) list(ctx context.Context, v *version.Version) ([]replica.Piec
 	return page.Pieces, nil
 }
 
-func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
-	listed, err := u.list(ctx, v)
+func (u *Upgrader) read(ctx context.Context, v *version.Version, fields unconverted) (*old, error) {
+	listed, err := u.list(ctx, v, fields.Manifest)
 	if err != nil {
 		return nil, err
 	}
-	o := &old{Version: v, listed: listed}
+	o := &old{Version: v, unconverted: fields, listed: listed}
 	var entries []catalog.Entry // nothing adds to them any more
-	for e, err := range u.versions.Catalog.All(ctx, version.OldBatchesOf(v.Ref()), catalog.ListOptions{}) {
+	for e, err := range u.versions.Catalog.All(ctx, oldBatchesOf(v.Ref()), catalog.ListOptions{}) {
 		if err != nil {
 			return nil, err
 		}
@@ -184,16 +77,19 @@ func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
 	return o, err
 }
 
-// convert does nothing if the version has been converted, or has gone.
-func (u *Upgrader) convert(ctx context.Context, ref signal.Ref) error {
-	s := u.versions
-	v, err := s.LoadOld(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && v.Format == version.Format {
-		return nil
-	} else if err != nil {
+// convert takes a version off the list, by converting it, or by freeing its files if it has been purged.
+func (u *Upgrader) convert(ctx context.Context, ref signal.Ref, fields unconverted) error {
+	s, key := u.versions, version.RefKey(unconvertedPrefix, ref)
+	v, err := s.LoadRecord(ctx, ref)
+	if errors.Is(err, errs.NotFound) {
+		if listed, err := s.Catalog.Get(ctx, key); err != nil || listed.Rev == 0 {
+			return err // another node converted it first, so its holding has the old names
+		}
+		return s.Commit(ctx, nil, append(version.ReleaseOldNames(ref, fields.Owners), catalog.DeletePrefix(oldBatchesOf(ref)), catalog.Delete(key))...)
+	} else if err != nil || v.Format == version.Format {
 		return err
 	}
-	o, err := u.read(ctx, v)
+	o, err := u.read(ctx, v, fields)
 	if err != nil {
 		return err
 	}
@@ -218,10 +114,10 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		}
 	}
 	v := &version.Version{Record: o.Record}
-	v.Format, v.OldRecord, v.Holding = version.Format, version.OldRecord{}, version.HoldingID{Owner: w.Owner}
-	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(version.OldBatchesOf(v.Ref()))}
+	v.Format, v.Holding = version.Format, version.HoldingID{Owner: w.Owner}
+	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(oldBatchesOf(v.Ref())), catalog.Delete(version.RefKey(unconvertedPrefix, v.Ref()))}
 	same, grown, err := u.versions.Grow(ctx, &v.Record, v.Bytes)
-	if err := cmp.Or(err, u.traceSources(ctx, &v.Record), u.measureProfile(ctx, &v.Record), u.traceInput(ctx, &v.Record)); err != nil {
+	if err != nil {
 		return err
 	}
 	if ops = append(ops, grown...); !v.Open {
@@ -255,7 +151,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	if !whole {
 		ops = append(ops, catalog.Put(version.RefKey(version.HurtPrefix, v.Ref()), nil))
 	}
-	keep := u.versions.KeepOldNames(&o.Record, held)
+	keep := u.versions.KeepOldNames(o.Owners, held)
 	//guard:upgrade-extent same
 	//guard:upgrade-record o.Same
 	return w.Commit(ctx, v.All(), append(same, o.Same), append(ops, keep, v.Put(), held.Put())...)

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+)
+
+// A node's gate is shut from its start until the catalog has been migrated, and any restore settled.
+// Meanwhile it answers other nodes, and of the API only the calls in ungated.
+
+// ungated is the calls that read no version and change no job. They are enough to watch an upgrade, and to mend a cluster whose upgrade is stuck.
+var ungated = map[string]bool{
+	"GET /v1/health": true, "GET /v1/cluster": true, "GET /v1/status": true,
+	"GET /v1/nodes": true, "PUT /v1/nodes/{id}": true, "DELETE /v1/nodes/{id}/maintain": true,
+	"GET /v1/users": true, "POST /v1/users": true, "DELETE /v1/users": true,
+	"GET /v1/catalog": true, "GET /v1/catalog/backup": true, "POST /v1/catalog/backup": true,
+	"GET /debug/pprof/": true, "GET /debug/pprof/profile": true, "GET /debug/pprof/trace": true,
+}
+
+// gateWait is how long a call waits at the gate. Clients then repeat it, as they do while nodes start.
+const gateWait = 5 * time.Second
+
+// openGate returns once it has done so.
+func (s *services) openGate(ctx context.Context, migrating bool) error {
+	for migrating && !s.seatsAreShut(ctx) {
+		if !sleep.For(ctx, time.Second/10) {
+			return ctx.Err()
+		}
+	}
+	if err := s.store.Migrate(ctx); err != nil {
+		return err
+	}
+	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
+		return err
+	}
+	close(s.gate)
+	return nil
+}
+
+// seatsAreShut reports whether at least half of the catalog's seats serve, and so have marked their directories as this build's.
+// The rest are then too few for an earlier build to start the catalog. A majority is running already, so this waits for no dead node.
+func (s *services) seatsAreShut(ctx context.Context) bool {
+	seats, serving := s.host.Roster().Seats, 0
+	for _, seat := range seats {
+		var status api.NodeStatus
+		if s.members.Live(seat.Node) && s.peers.Call(ctx, seat.Node, config.StatusPath, struct{}{}, &status) == nil && status.Serving {
+			serving++
+		}
+	}
+	return 2*serving >= len(seats)
+}
+
+// passGate waits a while for the gate to open. Failing that, it says how far the upgrade has got.
+func (s *services) passGate(ctx context.Context) error {
+	select {
+	case <-s.gate:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(gateWait):
+	}
+	migration, err := s.store.Migrating(ctx)
+	if err != nil {
+		return err
+	} else if migration == nil {
+		return errs.Unavailable.Errorf("node %d is finishing an upgrade: try again shortly", s.ID)
+	}
+	return migration.Refusal()
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+)
+
+// The Keeper knows nothing of migrations, or of the versions that they could not convert, whose files are in no group.
+// So this file adds them to each of its all-clears.
+
+// Migrating describes the migration that the gate waits for, or returns nil.
+func (s *Store) Migrating(ctx context.Context) (*api.Migration, error) {
+	return s.upgrader.Progress(ctx)
+}
+
+// Migrate returns once the catalog has been migrated, and those of this node's disks that can be. Until then, call only Migrating and Health.
+func (s *Store) Migrate(ctx context.Context) error {
+	ctx, stop := context.WithCancel(event.By(ctx, event.Actor{Now: s.Clock.Now}))
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	if migration, _ := s.Migrating(ctx); migration != nil { // Await meets any error
+		watching.Go(func() { s.WatchDisks(ctx) }) // so that no migration waits for one that has failed or hung
+	}
+	if err := s.upgrader.Await(ctx); err != nil {
+		return err
+	}
+	if err := s.upgrader.MigrateDisks(ctx); err != nil {
+		slog.Warn("a disk could not be migrated, and will be tried again", "error", err)
+	}
+	return nil
+}
+
+// Health says which versions have rows with one copy within reach, or none. During a migration it says only how far that has got.
+func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
+	const mostUnconverted = 500
+	if migration, err := s.Migrating(ctx); migration != nil || err != nil {
+		return api.StorageHealth{AtRisk: []api.AtRisk{}, Converting: true, Migration: migration}, err
+	}
+	// These come first, so that a version which is converted meanwhile is in one answer or the other.
+	unconverted, err := s.upgrader.Unconverted(ctx, mostUnconverted)
+	if err != nil {
+		return api.StorageHealth{}, err
+	}
+	health, err := s.Keeper.Health(ctx)
+	health.AtRisk, health.Converting = append(health.AtRisk, unconverted...), len(unconverted) > 0
+	health.Partial = health.Partial || len(unconverted) == mostUnconverted
+	return health, err
+}
+
+// Drained is the Keeper's, but no node is while any version is unconverted.
+func (s *Store) Drained(ctx context.Context, node int) (bool, error) {
+	if unconverted, err := s.upgrader.Unconverted(ctx, 1); len(unconverted) > 0 || err != nil {
+		return false, err
+	}
+	return s.Keeper.Drained(ctx, node)
+}
+
+// Spare is the Keeper's, but only one node may be away while any version is unconverted.
+func (s *Store) Spare(ctx context.Context, node int, maintained []int) error {
+	unconverted, err := s.upgrader.Unconverted(ctx, 1)
+	if err != nil {
+		return err
+	}
+	roster := s.Files.Roster()
+	for other := range roster.Nodes {
+		away := slices.Contains(maintained, other) || !roster.Is(other, member.Removed) && !s.Files.Reachable(roster, other)
+		if len(unconverted) > 0 && other != node && away {
+			return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, other, maintain.BringThemBack)
+		}
+	}
+	return s.Keeper.Spare(ctx, node, maintained)
+}

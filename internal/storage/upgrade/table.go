@@ -1,0 +1,33 @@
+// Package upgrade brings what earlier releases stored up to date. It is the only package that knows their formats.
+//
+// The table lists the migrations. One elected node runs those that the catalog lacks, while every node keeps its gate shut: it serves
+// only administration, and runs no job, repair or collection. So a migration has the catalog to itself, and no other code sees a record
+// that has not been migrated. A restored catalog goes through the same gate.
+package upgrade
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Migration is one change to what is stored. Its steps are optional: the name alone shuts out earlier builds.
+// A step may be cut short anywhere, and is then run again from its start, so it must skip what it has done.
+type Migration struct {
+	// Name must also be in migration.Known.
+	Name string
+	// Catalog runs on one node, behind the gate. It writes through commit or rewrite. It must not depend on any
+	// one node or disk, since the gate stays shut until it succeeds.
+	Catalog func(*Upgrader, context.Context) error
+	// Disk runs on each segment, after every Catalog step and before its node's gate opens.
+	// If the disk is away or the step fails, the gate opens all the same, and the step is run when it can be.
+	Disk func(*Upgrader, context.Context, *segment.Segment) error
+}
+
+// table is every migration, in the order in which they run.
+var table = []Migration{
+	{Name: "old-manifests", Catalog: (*Upgrader).listUnconverted},
+	{Name: "provenance", Catalog: (*Upgrader).completeAll},
+	// This stays last. Its top pages repeat the records, which must be in today's form by then.
+	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
+}
