@@ -45,7 +45,7 @@ type Config struct {
 	Disk    Disk
 	Network Network
 	Raft    Raft
-	// Changed is told of each newer roster, with the addresses that its nodes have now. It gets one call at a time.
+	// Changed is told of each newer roster, and of each change in Seats. It gets one call at a time.
 	Changed func(Roster, []Seat)
 	Log     *slog.Logger
 }
@@ -60,6 +60,7 @@ type Node struct {
 	loaded time.Time
 
 	adopting sync.Mutex // orders the calls of Changed, and is taken before mu
+	told     []Seat     // what Changed was last given; guarded by adopting
 	mu       struct {
 		sync.Mutex
 		roster Roster
@@ -108,6 +109,7 @@ func New(cfg Config) *Node {
 	n.mu.backups = map[int]int64{cfg.Self.Node: cfg.Backup}
 	n.mu.callers = map[int]Seat{}
 	n.mu.unused = newID(cfg.Self.Node)
+	n.told = n.Seats()
 	return n
 }
 
@@ -150,11 +152,15 @@ func (n *Node) Roster() (r Roster) {
 	return r
 }
 
-// Seats returns the roster's seats, each with the address that its node last gave.
+// Seats returns where to look for the catalog: the roster's seats, each with the address that its node last gave, and
+// this node while it runs a member. A restore may keep no former seat, and its roster can then be read nowhere else.
 func (n *Node) Seats() []Seat {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	seats := slices.Clone(n.mu.roster.All())
+	if n.mu.member != nil && !holds(seats, n.cfg.Self.Node) {
+		seats = append(seats, n.cfg.Self)
+	}
 	for i, s := range seats {
 		if addrs, ok := n.mu.moved[s.Node]; ok {
 			seats[i].Addrs = addrs
@@ -206,7 +212,7 @@ func (n *Node) Confirm(ctx context.Context) (Roster, error) {
 func (n *Node) learn(from Seat, r Roster, yields func(own, r Roster) bool) {
 	n.adopting.Lock()
 	defer n.adopting.Unlock()
-	before, newer := n.Seats(), false
+	newer := false
 	n.locked(func() {
 		if newer = yields(n.mu.roster, r); newer {
 			for _, s := range r.All() {
@@ -218,7 +224,8 @@ func (n *Node) learn(from Seat, r Roster, yields func(own, r Roster) bool) {
 		}
 		n.mu.moved[from.Node], n.mu.moved[n.cfg.Self.Node] = from.Addrs, n.cfg.Self.Addrs
 	})
-	if seats := n.Seats(); newer || !slices.Equal(before, seats) {
+	if seats := n.Seats(); newer || !slices.Equal(n.told, seats) {
+		n.told = seats
 		n.cfg.Changed(n.Roster(), seats)
 		n.Wake()
 	}

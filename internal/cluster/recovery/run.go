@@ -87,6 +87,7 @@ func (l *loop) backOff() {
 // step does the next thing needed, and reports whether more may follow soon.
 func (l *loop) step(ctx context.Context) (busy bool, err error) {
 	m, r := l.member(), l.Roster()
+	l.Adopt(r) // passes on Seats, if a member has started or stopped
 	if m != nil && m.State().Ended {
 		l.backOff()
 		why := errors.New("its process ended")

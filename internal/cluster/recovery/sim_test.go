@@ -93,6 +93,8 @@ type process struct {
 	node   *Node
 	end    context.CancelFunc
 	member *simMember
+	// dials has the seats at which it looks for the catalog.
+	dials []Seat
 }
 
 type simMember struct {
@@ -160,14 +162,14 @@ func (w *world) start(nodes ...int) {
 			continue
 		}
 		ctx, end := context.WithCancel(context.Background())
-		p := &process{world: w, number: node, end: end}
+		p := &process{world: w, number: node, end: end, dials: m.roster.All()}
 		p.node = New(Config{
 			Self: seats(node)[0], Roster: m.roster, Restore: m.restore, Timing: func() Timing { return Timing(election) },
 			Disk: simDisk{p}, Network: simNetwork{p}, Raft: simRaft{p}, Log: slog.New(slog.DiscardHandler),
-			Changed: func(r Roster, _ []Seat) {
+			Changed: func(r Roster, dials []Seat) {
 				w.do(func() {
 					if p.alive() {
-						m.roster = r
+						m.roster, p.dials = r, dials
 					}
 				})
 			},
@@ -451,11 +453,16 @@ type simRaft struct{ *process }
 
 func (r simRaft) on(f func(*simCluster)) error {
 	c := r.serving()
-	if c == nil || r.machines[r.number].cut {
+	if !r.finds(c) {
 		return errDown
 	}
 	f(c)
 	return nil
+}
+
+// finds reports whether the process dials any node of an incarnation, which may be nil.
+func (p *process) finds(c *simCluster) bool {
+	return c != nil && !p.machines[p.number].cut && slices.ContainsFunc(c.Replicas, func(r Replica) bool { return holds(p.dials, r.Node()) })
 }
 
 func (r simRaft) read(f func(*simCluster)) (err error) {
@@ -515,7 +522,7 @@ func (w *world) tend(want []Seat) (whole bool) {
 	var leader *process
 	w.do(func() {
 		for _, m := range w.machines {
-			if m.process != nil && !m.cut {
+			if m.process != nil && m.process.finds(w.serving()) {
 				leader = m.process
 			}
 		}
