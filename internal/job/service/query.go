@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
@@ -67,6 +69,39 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 	}
 }
 
+// WithProgress brings a job that was read from the catalog up to date, but for its state.
+// If its driver does not answer, it has the tasks of its last checkpoint.
+func (s *Service) WithProgress(ctx context.Context, job api.Job) api.Job {
+	if job.State.Ended() {
+		return job
+	}
+	var live progress
+	if job.State == api.Running && s.reachable(job.Driver) && s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: job.ID}, &live) == nil {
+		if live.Job.State == job.State {
+			job = live.Job
+		} else { // it has ended since it was read
+			job.Tasks, job.TasksDone = live.Job.Tasks, live.Job.TasksDone
+		}
+	}
+	job.Seconds = s.Clock.Since(job.Submitted).Seconds()
+	return job
+}
+
+// ListWithProgress is List for those who show the jobs to a user.
+func (s *Service) ListWithProgress(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
+	const atOnce = 32
+	jobs, err := s.List(ctx, filter)
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for i := range jobs {
+		asking.Go(func() error {
+			jobs[i] = s.WithProgress(ctx, jobs[i])
+			return nil
+		})
+	}
+	return jobs, cmp.Or(err, asking.Wait())
+}
+
 // inquiry asks a driver how its job is going.
 type inquiry struct {
 	ID    string        `json:"id"`
@@ -110,7 +145,7 @@ func (s *Service) Timeline(ctx context.Context, id string) ([]api.Span, error) {
 	return s.keptTimeline(ctx, id)
 }
 
-// List returns the unfinished jobs and the latest ended ones, newest first.
+// List returns the unfinished jobs and the latest ended ones, newest first, without live progress.
 func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
 	var jobs []api.Job
 	usual := 100

@@ -14,7 +14,7 @@ func (s *services) listJobs(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	jobs, err := s.jobs.List(c.ctx, filter)
+	jobs, err := s.jobs.ListWithProgress(c.ctx, filter)
 	return api.JobList{Jobs: append([]api.Job{}, jobs...)}, err
 }
 

@@ -184,29 +184,19 @@ func jobColumns() columns[api.Job] {
 	)
 }
 
-// withProgress passes on a job with what its driver knows, if it has not ended.
-func (r *reader) withProgress(job api.Job, each func(api.Job) bool) bool {
-	if !job.State.Ended() {
-		if live, err := r.Jobs.Wait(r.live, job.ID, 0); err == nil && live.State == job.State {
-			job = live
-		}
-	}
-	return each(job)
-}
-
 func jobsView() *view {
 	return newView(query.Table{Name: "jobs", Keys: []string{"job"}}, jobColumns(), func(r *reader, request query.Request, each func(api.Job) bool) error {
 		if id, keyed := request.Args[0].(string); keyed {
 			job, err := r.Jobs.Get(r.fixed, id)
 			if err == nil {
-				r.withProgress(job, each)
+				each(r.Jobs.WithProgress(r.live, job))
 			} else if !errors.Is(err, errs.NotFound) {
 				return err
 			}
 			return nil
 		}
 		for job, err := range r.Jobs.All(r.fixed) {
-			if err != nil || !r.withProgress(job, each) {
+			if err != nil || !each(r.Jobs.WithProgress(r.live, job)) {
 				return err
 			}
 		}
@@ -218,7 +208,7 @@ func queueView() *view {
 	return newView(query.Table{Name: "queue"}, jobColumns(), func(r *reader, _ query.Request, each func(api.Job) bool) error {
 		jobs, err := r.Jobs.List(r.fixed, api.JobFilter{Active: true})
 		for _, job := range slices.Backward(jobs) {
-			if !r.withProgress(job, each) {
+			if !each(r.Jobs.WithProgress(r.live, job)) {
 				break
 			}
 		}
