@@ -14,28 +14,42 @@ import (
 // That is the 5 s that a connection string allows each node.
 const quietSeconds, probes = 3, 2
 
-// Listen opens a SQL port on which the kernel turns clients away while the process is paused. Otherwise it would take their
+// Listen opens a SQL port that turns clients away while the process is paused. Otherwise the kernel would take their
 // connections and say nothing, and asyncpg, which has no time limit for one node, would never try the next.
 //
-// Connections inherit the port's keep-alive probes, and a filter that hides the replies to them. So they seem dead to the
-// kernel, which resets them, unless Accept takes the filter off in time. A client's first message stands in for the last
-// step of TCP's handshake, which the filter hides too.
-func Listen(addr string) (net.Listener, error) {
-	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) {
-			if err := resetUnaccepted(int(fd)); err != nil {
-				slog.Warn("SQL clients will wait for this node while it is paused", "error", err)
-			}
-		})
-	}}
+// A socket filter does that even for a container that is frozen whole. But recent kernels
+// allow one only with CAP_NET_ADMIN, so an unprivileged node runs a watchdog instead.
+func Listen(addr string) (net.Listener, error) { return listen(addr, resetUnaccepted) }
+
+func listen(addr string, filter func(fd int) error) (net.Listener, error) {
+	var config net.ListenConfig
 	config.SetMultipathTCP(false) // which takes no filter
-	l, err := config.Listen(context.Background(), "tcp", addr)
+	port, err := config.Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	return listener{l.(*net.TCPListener)}, nil
+	l := &listener{TCPListener: port.(*net.TCPListener)}
+	if control(l, filter) != nil {
+		if l.watchdog, err = startWatchdog(l.TCPListener); err != nil {
+			slog.Warn("SQL clients will wait for this node while it is paused", "error", err)
+		}
+	}
+	return l, nil
 }
 
+// control calls f with a socket's or a file's descriptor.
+func control(c syscall.Conn, f func(fd int) error) error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = f(int(fd)) })
+	return errors.Join(closed, err)
+}
+
+// resetUnaccepted gives a port's connections keep-alive probes, and a filter that hides the replies to them. So they seem
+// dead to the kernel, which resets them, unless Accept takes the filter off in time. A client's first message stands in
+// for the last step of TCP's handshake, which the filter hides too.
 func resetUnaccepted(fd int) error {
 	const flagsOffset, onlyACK = 13, 0x10 // in TCP's header
 	dropBareACKs := []unix.SockFilter{
@@ -53,15 +67,29 @@ func resetUnaccepted(fd int) error {
 	)
 }
 
-type listener struct{ *net.TCPListener }
+type listener struct {
+	*net.TCPListener
+	watchdog *watchdog // nil if the port has the filter
+}
 
 // Accept returns an ordinary connection: AcceptTCP gives it the usual probes.
-func (l listener) Accept() (net.Conn, error) {
+func (l *listener) Accept() (net.Conn, error) {
 	conn, err := l.AcceptTCP()
 	if err != nil {
 		return nil, err
 	}
-	socket, _ := conn.SyscallConn() // it is open, so these fail only if it has no filter
-	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+	if l.watchdog != nil {
+		l.watchdog.accepted()
+	} else {
+		_ = control(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) }) // it may have none
+	}
 	return conn, nil
+}
+
+// Close returns once the port is free.
+func (l *listener) Close() error {
+	if l.watchdog != nil {
+		l.watchdog.stop()
+	}
+	return l.TCPListener.Close()
 }
