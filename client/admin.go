@@ -36,6 +36,20 @@ const sqlHosts = 5
 // SQLURL returns a PostgreSQL connection string, with the user's password. It names
 // a node that has just answered, and then some others to turn to.
 func (c *Client) SQLURL(ctx context.Context) (string, error) {
+	return c.sqlURL(ctx, func(nodes ...config.Address) (string, error) { return c.credential.URL(nodes...), nil })
+}
+
+// SQLCertificateURL is like SQLURL, but the string has no password: it logs in by the user's certificate.
+func (c *Client) SQLCertificateURL(ctx context.Context) (string, error) {
+	return c.sqlURL(ctx, c.credential.CertificateURL)
+}
+
+// JDBCURL is SQLCertificateURL for PostgreSQL's JDBC driver.
+func (c *Client) JDBCURL(ctx context.Context) (string, error) {
+	return c.sqlURL(ctx, c.credential.JDBCURL)
+}
+
+func (c *Client) sqlURL(ctx context.Context, format func(...config.Address) (string, error)) (string, error) {
 	var first int
 	err := c.retry(ctx, brief, anyNode, func(node int) error {
 		first = node
@@ -46,11 +60,11 @@ func (c *Client) SQLURL(ctx context.Context) (string, error) {
 	}
 	hosts, others := []config.Address{config.Address(c.address(first))}, c.nodes()
 	for _, i := range rand.Perm(len(others)) {
-		if others[i] != first && len(hosts) < sqlHosts {
+		if others[i] != first && len(hosts) < sqlHosts && !c.credential.Predates(others[i]) {
 			hosts = append(hosts, config.Address(c.address(others[i])))
 		}
 	}
-	return c.credential.URL(hosts...), nil
+	return format(hosts...)
 }
 
 // Health says which nodes are up, and which versions lack copies. It does not

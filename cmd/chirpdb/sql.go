@@ -37,7 +37,8 @@ func runSQL(ctx context.Context, c *client.Client, args []string) error {
 	if err != nil {
 		return err
 	}
-	config, err := pgconn.ParseConfig(url)
+	unsetPostgresVariables()
+	config, err := pgconn.ParseConfig(url + "&sslcert=&sslkey=") // or it would read those in ~/.postgresql
 	if err != nil {
 		return err
 	}
@@ -57,6 +58,15 @@ func runSQL(ctx context.Context, c *client.Client, args []string) error {
 		}
 	}
 	return results.Close()
+}
+
+// unsetPostgresVariables hides PGOPTIONS and its kin, which are meant for some other database. pgconn has no option to ignore them.
+func unsetPostgresVariables() {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "PG") {
+			_ = os.Unsetenv(name) // it never fails on Unix
+		}
+	}
 }
 
 func printResult(reader *pgconn.ResultReader) error {

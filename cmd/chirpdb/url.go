@@ -8,16 +8,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func urlCommand() *cobra.Command {
-	var withPassword bool
+	var withPassword, jdbc bool
 	printURL := func(ctx context.Context, c *client.Client, _ []string) error {
-		url, err := c.SQLURL(ctx)
-		if err == nil && !withPassword {
-			url, err = hidePassword(url)
+		format := c.SQLCertificateURL
+		if withPassword {
+			format = c.SQLURL
+		} else if jdbc {
+			format = c.JDBCURL
 		}
+		url, err := format(ctx)
 		if err != nil {
 			return err
 		}
@@ -34,17 +36,8 @@ func urlCommand() *cobra.Command {
 			return connected(printURL)(cmd, args)
 		},
 	}
-	cmd.Flags().BoolVar(&withPassword, "with-password", false, "put your password in the string, not in a private file that it names")
+	cmd.Flags().BoolVar(&withPassword, "with-password", false, "log in by your password, which is then in the string, and not by your certificate")
+	cmd.Flags().BoolVar(&jdbc, "jdbc", false, "print the string for PostgreSQL's JDBC driver")
+	cmd.MarkFlagsMutuallyExclusive("with-password", "jdbc")
 	return cmd
-}
-
-func hidePassword(url string) (string, error) {
-	credential, err := config.OpenCredential(global.cluster)
-	if err != nil {
-		return "", err
-	}
-	if url, err = credential.HidePassword(url); err != nil {
-		return "", fmt.Errorf("saving the password: %w; make that directory writable, or give --with-password", err)
-	}
-	return url, nil
 }

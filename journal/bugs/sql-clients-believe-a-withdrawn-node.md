@@ -1,5 +1,7 @@
 # SQL clients believed a withdrawn node (fixed in part)
 
+What is called open here was [taken up later](149-sql-clients-and-withdrawn-nodes.md).
+
 - **Found by.** What remained of the fix for asyncpg's password.
 - **How it showed.** A replaced machine still answers at its node's address. pgx logged in to it even with the new `ca.pem`. asyncpg gives it the password if the user's `ca.pem` is from before the replacement.
 - **Cause.** Go ignores exclusions of subjects, and obeys only those of DNS names. Every generation of a node had the same ones. Channel binding keeps pgx's password secret, but the machine still has the verifier, and so can complete the login.

@@ -145,9 +145,14 @@ func (c *Cluster) place(node int, host string) (Address, error) {
 	if err != nil {
 		return "", err
 	}
-	if name, _ := address.split(); name == "" {
+	name, port := address.split()
+	if name == "" {
 		return "", errs.Invalid.Errorf("node %d has no host: write HOST or HOST:PORT", node)
 	}
+	if name, err = canonicalHost(name); err != nil {
+		return "", err
+	}
+	address = join(name, port)
 	return address, c.clash(node, address)
 }
 

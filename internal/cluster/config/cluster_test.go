@@ -3,9 +3,11 @@ package config_test
 import (
 	"errors"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,6 +35,28 @@ func TestInitPlacesNodesAndSegments(t *testing.T) {
 	}
 	if _, err := config.Init(c.Dir, []string{"a", "b", "z"}, 2, nil); !errors.Is(err, errs.Exists) {
 		t.Errorf("a second Init: %v", err)
+	}
+}
+
+func TestAHostHasOneSpellingInItsAddressAndItsCertificate(t *testing.T) {
+	const refused = ""
+	for given, want := range map[string]string{
+		"psr1.lab.test.": "psr1.lab.test", "PSR1.Lab.Test.:9000": "psr1.lab.test", "mühle.test": "xn--mhle-0ra.test", "db_1": "db_1", "r1--n2": "r1--n2",
+		"::ffff:192.0.2.1": "192.0.2.1", "[2001:DB8:0::1]:9000": "2001:db8::1", "3c273": "3c273",
+		".": refused, "psr1..": refused, "a..test": refused, ".test": refused, "*.test": refused, "a,b": refused, "a\nb": refused, `"c"`: refused, "-c": refused,
+		"10.1": refused, "192.000.002.001": refused, "0x7f000001": refused, "0.0.0.0": refused, "::": refused, "fe80::1%eth0": refused, strings.Repeat("a", 64): refused,
+	} {
+		c, err := config.Init(t.TempDir(), []string{given, "y", "z"}, 1, nil)
+		if want == refused || err != nil {
+			if want != refused || !errors.Is(err, errs.Invalid) {
+				t.Errorf("%q gives %v", given, err)
+			}
+			continue
+		}
+		host, _, _ := net.SplitHostPort(string(c.Nodes[0].Address))
+		if err := readCert(filepath.Join(c.NodeDir(0), "node.pem")).VerifyHostname(want); host != want || err != nil {
+			t.Errorf("%q becomes %q, and not %q: %v", given, host, want, err)
+		}
 	}
 }
 

@@ -180,7 +180,10 @@ func (c *Cluster) RemakeIfDeleted(node int) error {
 	if last := c.Nodes[node].lastTaken(); last > 0 { // the catalog takes only one certificate of each later generation
 		return c.remake(node, last+1)
 	}
-	return c.writeNode(node, false)
+	if err := c.writeNode(node, false); err != nil {
+		return err
+	}
+	return c.tellUsers()
 }
 
 // spawn starts a node, and sends an error to exits if it ever ends.

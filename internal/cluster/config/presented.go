@@ -16,13 +16,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-// presentedPath has the certificate with which a node that has been replaced was last seen to serve.
+// presentedPath has the certificate with which a node was last seen to serve.
 func (c *Cluster) presentedPath(node int) string {
 	return filepath.Join(c.Dir, "authority", fmt.Sprintf("presented-%d.pem", node))
 }
 
-// NoteCertificates keeps the certificate of each replaced node that is up. Call Save if UsersAreBehind.
-// Users' ca.pem is made with their help, since another copy of this directory, or an earlier release, may have issued them.
+// NoteCertificates keeps the certificate of each node that is up. Call Save if UsersAreBehind.
+// Users' ca.pem is made with their help, since another copy of this directory may have issued them, and a node's own may have been moved away.
 func (c *Cluster) NoteCertificates(ctx context.Context, catalog []api.Node) error {
 	id, err := c.probeIdentity()
 	if err != nil {
@@ -31,15 +31,15 @@ func (c *Cluster) NoteCertificates(ctx context.Context, catalog []api.Node) erro
 	var group errgroup.Group
 	group.SetLimit(256)
 	for _, n := range catalog {
-		if n.Generation == 0 || !n.Up {
+		if !n.Up {
 			continue
 		}
 		group.Go(func() error {
-			if kept, _ := os.ReadFile(c.presentedPath(n.ID)); trust.GenerationOf(kept) == n.Generation { // an unreadable one is written again
+			if kept, _ := os.ReadFile(c.presentedPath(n.ID)); kept != nil && trust.GenerationOf(kept) == n.Generation { // an unreadable one is written again
 				return nil
 			}
 			cert := c.presented(ctx, id, n)
-			if trust.GenerationOf(cert) != n.Generation {
+			if cert == nil || trust.GenerationOf(cert) != n.Generation {
 				return nil // the next command asks again
 			}
 			if err := c.markUsersBehind(); err != nil {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -78,7 +79,7 @@ func (c *Cluster) AddUser(who api.Caller, register func(api.Account) error) erro
 	if err := writeFiles(dir, userFiles(&d.Pair, &nodesCert)); err != nil {
 		return err
 	}
-	if err := writeSettings(filepath.Join(dir, clientFile), credential); err != nil {
+	if err := errors.Join(renewKeyCopies(dir), writeSettings(filepath.Join(dir, clientFile), credential)); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(path), disk.SyncDir(filepath.Dir(path)))
@@ -187,15 +188,15 @@ func (c *Cluster) certForUsers() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	withdrawn, known := withdrawnOf(c.Nodes), map[int][][]byte{}
-	for node := range withdrawn {
+	known := map[int][][]byte{}
+	for node := range c.Nodes {
 		for _, path := range []string{c.presentedPath(node), filepath.Join(c.NodeDir(node), nodeCertFile)} {
 			cert, err := os.ReadFile(path)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
 			}
-			known[node] = append(known[node], cert)
+			known[node] = slices.CompactFunc(append(known[node], cert), bytes.Equal)
 		}
 	}
-	return nodes.Excluding(withdrawn, known)
+	return nodes.Excluding(withdrawnOf(c.Nodes), known)
 }

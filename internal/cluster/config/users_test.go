@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -151,9 +149,7 @@ func TestAnOldCopyOfTheDirectoryExcludesAReplacedNodeThatIsDown(t *testing.T) {
 	if err := byGo(ca, readCert(filepath.Join(c.NodeDir(0), "node.pem"))); err != nil {
 		t.Errorf("the sound node is refused: %v", err)
 	}
-	var broken error
 	if byGo(ca, readCert(filepath.Join(copied.NodeDir(0), "node.pem"))) == nil {
-		broken = errors.New("the machine that was replaced is believed")
+		t.Error("the machine that was replaced is believed")
 	}
-	knownbug.Expect(t, "pgx believes a replaced machine if its ca.pem came from an old copy of D", broken)
 }

@@ -28,11 +28,33 @@ type (
 var nameConstraintsOID = asn1.ObjectIdentifier{2, 5, 29, 30}
 
 // Excluding returns, in PEM, certificates that vouch for the nodes but not for those that are withdrawn. They are for clients that
-// know nothing else of ChirpDB. OpenSSL obeys their exclusions of subjects and of domains, and Go only those of domains.
+// know nothing else of ChirpDB. known has some certificates of each node, in PEM, the likeliest to be in use first.
 //
-// A replaced node may still have the name of its first generation: see generationName. known has some certificates of each node,
-// in PEM, the likeliest to be in use first. Unless they or a dated generation tell which name it has, Go believes its first generation.
+// Java obeys no constraint on an authority that it trusts. So it is given no authority, but the nodes' own certificates.
 func (a Authority) Excluding(withdrawn Withdrawn, known map[int][][]byte) ([]byte, error) {
+	if len(withdrawn) == 0 {
+		return a.Cert, nil
+	}
+	var good [][]byte
+	for _, node := range slices.Sorted(maps.Keys(known)) {
+		for _, cert := range known[node] {
+			if a.signed(cert, node) && GenerationOf(cert) >= withdrawn[node] {
+				good = append(good, cert)
+			}
+		}
+	}
+	javas, err := onlyForJava(good)
+	if err != nil {
+		return nil, err
+	}
+	others, err := a.excludingByName(withdrawn, known)
+	return slices.Concat(javas, others), err
+}
+
+// excludingByName is Excluding for OpenSSL, which obeys exclusions of subjects and of domains, and for Go, which obeys only those of domains.
+//
+// A replaced node may still have the name of its first generation: see generationName. Go then believes it only if its certificate is known.
+func (a Authority) excludingByName(withdrawn Withdrawn, known map[int][][]byte) ([]byte, error) {
 	var domains, subjects, sharedNames []subtree
 	var sharers []byte
 	for _, node := range slices.Sorted(maps.Keys(withdrawn)) {
@@ -48,15 +70,13 @@ func (a Authority) Excluding(withdrawn Withdrawn, known map[int][][]byte) ([]byt
 			subject := pkix.Name{CommonName: NodeName(node), SerialNumber: strconv.Itoa(generation)}
 			subjects = append(subjects, subtree{Subject: subject.ToRDNSequence()})
 		}
+		sharedNames = append(sharedNames, first)
 		i := slices.IndexFunc(known[node], func(cert []byte) bool { return GenerationOf(cert) == good })
 		if i >= 0 && a.signed(known[node][i], node) {
-			sharedNames, sharers = append(sharedNames, first), append(sharers, Encode(parse(known[node][i]))...)
+			sharers = append(sharers, Encode(parse(known[node][i]))...)
 		}
 	}
-	if domains == nil {
-		return a.Cert, nil
-	}
-	if sharers == nil {
+	if sharedNames == nil {
 		return a.constrained(slices.Concat(domains, subjects), forAll)
 	}
 	// Go can't part a node from the machines whose name it shares. So its authority excludes that name, and

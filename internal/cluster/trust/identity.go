@@ -86,6 +86,19 @@ func (p Peer) Generation() int { return p.generation }
 // PeerOf returns who is on a connection accepted with the Server settings.
 func PeerOf(state *tls.ConnectionState) Peer { return peerOf(state.VerifiedChains[0][0]) }
 
+// UserOf returns the user on a connection that asked for a certificate without verifying it, if it was shown a user's.
+func (id *Identity) UserOf(state tls.ConnectionState) (user Peer, ok bool) {
+	if len(state.PeerCertificates) == 0 {
+		return Peer{}, false
+	}
+	cert := state.PeerCertificates[0]
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.callers, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+		return Peer{}, false
+	}
+	user = peerOf(cert)
+	return user, !user.IsNode
+}
+
 // Only a node's certificate has names to serve under, whatever a user is called.
 func peerOf(cert *x509.Certificate) Peer {
 	p := Peer{IsNode: cert.VerifyHostname(AnyNode) == nil, Name: cert.Subject.CommonName, Serial: cert.SerialNumber.Text(16)}

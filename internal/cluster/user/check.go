@@ -75,10 +75,15 @@ func (r *Registry) lookUp(ctx context.Context, name, serial string) (seen sighti
 	r.outage.Store(nil)
 	if err != nil || seen.account.Serial != serial {
 		r.known.Delete(name + "/" + serial)
-		return seen, errs.Denied.Errorf("this credential of user %s has been withdrawn: ask an administrator for a new one", name)
+		return seen, Withdrawn(name)
 	}
 	r.known.Store(name+"/"+serial, seen)
 	return seen, nil
+}
+
+// Withdrawn is the refusal of a credential that is no longer its user's.
+func Withdrawn(name string) error {
+	return errs.Denied.Errorf("this credential of user %s has been withdrawn: ask an administrator for a new one", name)
 }
 
 func (r *Registry) lastSeen(name, serial string) (sighting, bool) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
@@ -144,7 +145,7 @@ func (c *conn) configure(parameters map[string]string) error {
 		}
 	}
 	passed := []string{"user", "database", "options", "client_encoding", "datestyle", "intervalstyle", "timezone",
-		"connect_timeout", "channel_binding"} // options of our URL, which drivers that lack them pass on
+		"connect_timeout", "channel_binding", "sslsni"} // options of our URL, which drivers that lack them pass on
 	for name, value := range parameters {
 		if name = strings.ToLower(name); !slices.Contains(passed, name) && !strings.HasPrefix(name, "_pq_.") {
 			settings[name] = value
@@ -161,14 +162,28 @@ func (c *conn) configure(parameters map[string]string) error {
 // The SCRAM mechanisms, with and without channel binding.
 const bound, unbound = "SCRAM-SHA-256-PLUS", "SCRAM-SHA-256"
 
-// authenticate runs SCRAM. A user who does not exist fails as a wrong password does.
+// authenticate lets a user in by their certificate or, if they show none, by their password.
 func (c *conn) authenticate(ctx context.Context, name string) (err error) {
 	c.account, err = c.server.Users.Account(ctx, name)
-	verifier, exists := c.account.Verifier, err == nil
-	if errors.Is(err, errs.NotFound) {
-		verifier = c.server.Users.Decoy(name)
-	} else if err != nil {
+	exists := err == nil
+	if !exists && !errors.Is(err, errs.NotFound) {
 		return err
+	}
+	holder, certified := c.server.Identity.UserOf(c.socket.(*tls.Conn).ConnectionState())
+	if !certified || holder.Name != name {
+		return c.checkPassword(name, exists)
+	}
+	if !exists || holder.Serial != c.account.Serial {
+		return pg.BadAuthorization.Errorf("%v", user.Withdrawn(name))
+	}
+	return nil
+}
+
+// checkPassword runs SCRAM. A user who does not exist fails as a wrong password does.
+func (c *conn) checkPassword(name string, exists bool) error {
+	verifier := c.account.Verifier
+	if !exists {
+		verifier = c.server.Users.Decoy(name)
 	}
 	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) {
 		factors := scram.KeyFactors{Salt: string(verifier.Salt), Iters: verifier.Iterations}

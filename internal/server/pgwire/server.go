@@ -51,7 +51,8 @@ type Server struct {
 // New returns a server that has no port yet.
 func New(c Config) *Server {
 	s := &Server{Config: c, tls: c.Identity.Server(), sessions: map[uint32]*conn{}, byUser: map[string]int{}}
-	s.tls.ClientAuth, s.tls.NextProtos = tls.NoClientCert, []string{"postgresql"}
+	// A certificate is verified at the login, since libpq may send one that is meant for another database, and then a password.
+	s.tls.ClientAuth, s.tls.NextProtos = tls.RequestClientCert, []string{"postgresql"}
 	return s
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
@@ -62,9 +63,14 @@ func TestAsyncpgPassesOverAPausedNode(t *testing.T) {
 		socket, err := port.(syscall.Conn).SyscallConn()
 		must(t, err)
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		var filtering error
 		must(t, socket.Control(func(fd uintptr) {
-			must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+			filtering = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 		}))
+		if errors.Is(filtering, unix.EPERM) {
+			t.Skip("dropping packets needs CAP_NET_ADMIN")
+		}
+		must(t, filtering)
 		var broken error
 		switch got := connectByAsyncpg(t, admin.URL(silent, c.Nodes[0].Address), 8); got { // the string allows each node 5 s
 		case "TimeoutError":
@@ -85,7 +91,7 @@ type replaced struct {
 	before, after string
 }
 
-func newReplaced(t *testing.T) replaced {
+func newReplaced(t *testing.T, format func(*config.Credential, ...config.Address) (string, error)) replaced {
 	port, address := listenAsNode(t)
 	c, err := config.InitLocal(t.TempDir(), 3, 1, address.Port(), config.Local{})
 	must(t, err)
@@ -97,7 +103,9 @@ func newReplaced(t *testing.T) replaced {
 	urlOf := func(dir string) string {
 		credential, err := config.OpenCredential(dir)
 		must(t, err)
-		return credential.URL(address)
+		url, err := format(credential, address)
+		must(t, err)
+		return url
 	}
 	return replaced{old, port, urlOf(handedOut), urlOf(c.UserDir(config.Admin))}
 }
@@ -126,7 +134,7 @@ func (r replaced) askPassword() string {
 }
 
 func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
-	r := newReplaced(t)
+	r := newReplaced(t, (*config.Credential).CertificateURL)
 	try := func(url string) (outcome, password string) {
 		heard := make(chan string, 1)
 		go func() { heard <- r.askPassword() }()
@@ -135,16 +143,94 @@ func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
 	if outcome, password := try(r.after); outcome != "SSLCertVerificationError" || password != "" {
 		t.Fatalf("with the new ca.pem, asyncpg gives %s, and the password %q", outcome, password)
 	}
-	var broken error
 	if _, password := try(r.before); password != "" {
-		broken = errors.New("with the old ca.pem, asyncpg gave its password")
+		t.Error("with the old ca.pem, asyncpg gave its password")
 	}
-	knownbug.Expect(t, "SQL clients with an old ca.pem believe a withdrawn node", broken)
 }
 
-// Channel binding is no help, since the machine still has what it checked passwords with.
+// connectByJDBC returns a line for each URL, with the session's user or the cause of the failure.
+func connectByJDBC(t *testing.T, urls ...string) string {
+	jar := cmp.Or(os.Getenv("PGJDBC"), "/usr/share/java/postgresql.jar")
+	need(t, "javac", "-version")
+	need(t, "test", "-e", jar)
+	return output(t, "", append([]string{"java", "-cp", jar, "testdata/Connect.java"}, urls...)...)
+}
+
+func TestJDBCRefusesAWithdrawnNode(t *testing.T) {
+	t.Parallel()
+	r := newReplaced(t, (*config.Credential).JDBCURL)
+	go r.askPassword()
+	if got := connectByJDBC(t, r.after); got != "SSLHandshakeException\n" {
+		t.Errorf("with the new ca.pem, JDBC gives %s", got)
+	}
+}
+
+// The user's ca.pem excludes a node, and was copied along with a key that others can read.
+func TestEveryDriverLogsInByCertificate(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 4, 1)
+	chirpdb := func(dir string, args ...string) string {
+		return strings.TrimSpace(output(t, "", append([]string{clustertest.Binary(t), "--cluster", dir}, args...)...))
+	}
+	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "a b&c+d")
+	must(t, os.CopyFS(before, os.DirFS(c.UserDir(config.Admin))))
+	chirpdb(c.Dir, "cluster", "remove", "3")
+	must(t, os.CopyFS(after, os.DirFS(c.UserDir(config.Admin))))
+	must(t, os.Chmod(filepath.Join(after, "user.key"), 0o644))
+	url := chirpdb(after, "cluster", "url")
+
+	t.Run("psql", func(t *testing.T) {
+		need(t, "psql", "--version")
+		contains(t, output(t, "", "psql", url, "-wXAtc", "SELECT current_user"), config.Admin)
+	})
+	t.Run("asyncpg", func(t *testing.T) { contains(t, connectByAsyncpg(t, url, 60), "connected") })
+	t.Run("JDBC", func(t *testing.T) {
+		if got := connectByJDBC(t, chirpdb(after, "cluster", "url", "--jdbc"), chirpdb(before, "cluster", "url", "--jdbc")); got != "admin\nadmin\n" {
+			t.Error(got)
+		}
+	})
+	t.Run("an old directory leaves out the withdrawn node", func(t *testing.T) {
+		old, err := client.Open(before)
+		must(t, err)
+		defer old.Close()
+		url, err := old.SQLCertificateURL(t.Context())
+		must(t, err)
+		parsed, err := pgconn.ParseConfig(url)
+		if must(t, err); len(parsed.Fallbacks) != 2 {
+			t.Errorf("three nodes are left, and the string is %s", url)
+		}
+	})
+
+	byPgx := func(options, want string) {
+		t.Helper()
+		db, err := pgconn.Connect(t.Context(), url+options)
+		if codeOf(err) != want {
+			t.Errorf("with %q pgx gives %v, and not %s", options, err, want)
+		} else if err == nil {
+			must(t, db.Close(t.Context()))
+		}
+	}
+	const accepted, badPassword, withdrawn = "<nil>", "28P01", "28000"
+	other, err := config.Init(t.TempDir(), []string{"a", "b", "c"}, 1, nil)
+	must(t, err)
+	admin, err := config.OpenCredential(after)
+	must(t, err)
+	foreign := fmt.Sprintf("&sslcert=%s/user.pem&sslkey=%[1]s/user.key", other.UserDir(config.Admin))
+	chirpdb(c.Dir, "user", "add", "ann")
+	byPgx("", accepted)
+	byPgx("&user=ann", badPassword)
+	byPgx(fmt.Sprintf("&sslcert=%s/node.pem&sslkey=%[1]s/node.key", c.NodeDir(0)), badPassword)
+	byPgx(foreign, badPassword)
+	t.Run("a password counts beside another database's certificate", func(t *testing.T) { // which libpq sends, unlike pgx
+		need(t, "psql", "--version")
+		contains(t, output(t, "", "psql", url+foreign+"&password="+admin.SQLPassword, "-wXAtc", "SELECT current_user"), config.Admin)
+	})
+	chirpdb(c.Dir, "user", "renew", config.Admin)
+	byPgx("", withdrawn)
+}
+
 func TestPgxRefusesAWithdrawnNode(t *testing.T) {
-	r, ctx := newReplaced(t), t.Context()
+	r, ctx := newReplaced(t, (*config.Credential).CertificateURL), t.Context()
 	users, err := user.New(ctx, catalogtest.Client(t, 0, catalogtest.Start(t)), r.FirstUser)
 	must(t, err)
 	server := pgwire.New(pgwire.Config{Identity: r.Identity, Gate: context.Cause, Peers: rpctest.New(t, 1)[0].Peers, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(int64) {}})})
