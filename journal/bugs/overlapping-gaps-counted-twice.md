@@ -25,9 +25,9 @@
 - **Cause.** One list served two needs. Weights, copies and `verify` need a swept gap whole, since it lies elsewhere at other frequencies. A reader needs each sample once.
 - **Fix.** `signal.Apart` cuts the gaps as they are listed, so nothing stored changes. SQL, Python's `gaps()`, Go's `Gaps` and `info` use it. `/v1/gaps` does so only with
   `apart=true`, because released clients make copies from its reply.
-- **What is left.** A long signal whose inner pages 73ec1df wrote can still have too high a count in `info`: 99,600 of 98,000, after 40 appends with 20 gaps each.
-  A page doesn't say which release summed it, so a fix would read every leaf or rewrite the pages, and was not tried. The README lists it, and
-  `TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce` is expected to fail. Beyond its first 100 gaps, `gap_count` counts them as stored.
+- **Old pages.** A long signal whose inner pages 73ec1df wrote had too high a count in `info`: 99,600 of 98,000, after 40 appends with 20 gaps each. A summary with gaps now ends with a flag.
+  One without it is passed over for its leaves, so `info` of an old signal reads those that have gaps. `TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce` shows it.
+- **What is left.** Beyond its first 100 gaps, `gap_count` counts them as stored.
   Python also lists swept gaps beyond the ends, which `info` doesn't count.
 - **Cost.** One more sweep over the gaps for each listing. It is refused if cutting would add over a million gaps.
 - **Tests.** `TestGapsApartHaveEachSampleOnce`, `TestSQL/gaps`, `test_the_listed_gaps_of_a_result_add_up`, `test_a_copy_keeps_a_swept_gap_that_the_listing_cuts`.

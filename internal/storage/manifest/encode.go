@@ -83,6 +83,11 @@ func (c *codec) summary(s *Summary) {
 	}
 	integers(c, &s.GapCount, &s.GapSamples, &s.LastFrom)
 	c.gaps(&s.Edges)
+	if c.reading && len(c.data) == 0 { // the first summaries had no flags, and some added up their gaps' sizes
+		s.Overcounts = s.GapSamples > 0
+	} else if s.GapSamples > 0 {
+		c.flags(&s.Overcounts)
+	}
 }
 
 func (c *codec) piece(p *replica.Piece) {

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"fmt"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -183,7 +181,8 @@ func TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce(t *testing.T) {
 		for name, data := range s.files {
 			if page := must(Decode(data)); earlier && page.Summary != nil {
 				page.Summary.GapSamples = page.Summary.GapSamples / covered * added
-				s.files[name] = page.Encode()
+				data = page.Encode()
+				s.files[name] = data[:len(data)-1] // it wrote no flags
 			}
 		}
 		tally, all := Tally{Within: signal.Box{Streams: 2, To: math.MaxInt64}, List: 1}, func(Totals) bool { return true }
@@ -193,11 +192,9 @@ func TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce(t *testing.T) {
 	if got := count(false); got != pieces*covered {
 		t.Fatalf("with this release's pages, %d samples are in gaps, want %d", got, pieces*covered)
 	}
-	var broken error
 	if got := count(true); got != pieces*covered {
-		broken = fmt.Errorf("%d samples are in gaps, want %d", got, pieces*covered)
+		t.Errorf("%d samples are in gaps, want %d", got, pieces*covered)
 	}
-	knownbug.Expect(t, "info can count too many samples in the gaps of an earlier release", broken)
 }
 
 // TestSummariesGiveWhatThePiecesWould has gaps that run on from page to page, and pieces that overlap in time.

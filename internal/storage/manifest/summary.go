@@ -20,6 +20,8 @@ type Summary struct {
 	Edges                []signal.Gap
 	// LastFrom is where the last piece starts.
 	LastFrom int64
+	// Overcounts says that GapSamples may count a sample once for each gap that it is in, so it is not to be used.
+	Overcounts bool
 }
 
 // Share is what one group holds.
@@ -57,7 +59,7 @@ func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) err
 		if c.Gapped {
 			t.settle(c.From)
 		}
-		if below.Summary != nil && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List) {
+		if below.Summary != nil && !below.Summary.Overcounts && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List) {
 			t.addSummary(below.Summary)
 		} else if err := t.AddPage(below, open, want, whole); err != nil {
 			return err
