@@ -81,6 +81,10 @@ func Apply(ctx context.Context, m signal.Meta, read signal.GapReader, box signal
 		for _, loss := range gaps.Losses(box.Stream+i, recipe.WholeBand) {
 			for from, to := range box.Clip(loss.Span()).Runs() {
 				run := row[box.Index(from):][:to-from]
+				if m.Kind == signal.Profile { // its weights are counts, and its gaps take whole bins
+					clear(run)
+					continue
+				}
 				for j := range run {
 					sample := from + int64(j)
 					run[j] = max(0, run[j]-float32(loss.Of(sample, sample+1)))
