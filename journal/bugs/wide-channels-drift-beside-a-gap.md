@@ -1,9 +1,9 @@
-# A filterbank with wide channels drifts beside a gap (open)
+# A filterbank with wide channels drifts beside a gap
 
 - **Found by.** A model tester that had written none of the code.
 - **How it showed.** Noise with a bandpass of ±20% and lost files, searched with `--channels 1`: the `.dat` had a 5 ms burst of S/N 42. With 64 channels it had 3.2.
 - **Cause.** A value is the mean power of the part of its channel that was valid. While a swept gap takes the weak part, the mean rises. A weight is a share of the band, and not of its power.
-- **Test.** `test_a_gap_that_sweeps_across_a_bandpass_leaves_the_level` is the expected failure.
+- **Test.** `test_a_gap_that_sweeps_across_a_bandpass_leaves_the_level`, `TestABandpassDoesNotMoveTheLevelBesideAGap` and `TestAProfileOfManyTurnsKeepsAllItsBins`.
 
 ## What was tried
 
@@ -28,7 +28,23 @@ None was kept.
 - Pairing the edges is safe, but mends only a gap that is longer than the sweep and has no other near it. It would have passed the tester's script and left the bug.
 - No correction from the filterbank alone can do both. While one short gap crosses a dip in the bandpass, the values rise just as they do for a burst, and the weights are the same.
 
-## What would fix it
+## The fix
 
-The true bandpass does, as the last row shows, and only the voltages have it. A job with gaps and a DM would measure each channel's bandpass in a pass of its own, and weigh
-what is lost by its power. That changes stored values, so it needs a new definition, in every method and in `verify`'s reference. It was not built: it could not have been tested before the release.
+Definition 3 gives no value where the drift could show. The task that stores a filterbank or profile works out each value's imbalance from the gaps alone (`recipe/imbalance.go`), and clears those over the limit.
+The mean's error is at most the imbalance times the bandpass's total variation, so the limit is set in units of the noise, and assumes nothing about the bandpass's shape.
+The reference finds the same quantity by its own quadrature. It covers padded ends, blanks, profiles, and input channels that are added up, as well as the tester's case.
+
+The other ways were weighed by reasoning, and not built.
+
+| Way | Why not |
+|---|---|
+| Clear every value that a gap touches | One lost packet would cost a whole sweep, and 25 short gaps all of the series |
+| Drop frames before they are added | A fold with a gap in every sweep would be empty, though many turns even the loss out |
+| Raise the least weight | A stop band, a dead channel and a gap within one long sample lower the weight and cause no drift |
+| Add up the parts' absolute differences | Evenly spread blanks score about ten times what they can move the mean by |
+| Measure the bandpass in a pass of its own | It alone keeps a burst that lies on a ramp. It needs a new stage in every method, and makes weights depend on the samples. It is the next step if that loss matters |
+
+- **Wrong guess.** The first build counted each part's loss as a share of the part and not of the channel, 16 times too much. The reference disagreed at once.
+- **Cost.** A wide channel loses up to one sweep at each edge of a gap, with any real burst there, even if its bandpass is flat. More channels keep it. If one of several input channels that are added is lost for a long time,
+  the filterbank has no values then, or if that is most of the time, none while it is there. A job without gaps, blanks or padding does no more work. The added time with them was not measured.
+- **What is left.** Drift under the limit: 3.2 deviations of one value for a slope of ±20%, and in proportion for a steeper one. Stop bands that come and go with `--sk` are not counted.
