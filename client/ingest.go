@@ -50,6 +50,16 @@ type Source struct {
 	mostBatchSamples int64
 	// leadingGap and trailingGap are as in a Recording. A signal that lacks only those samples has all of the source.
 	leadingGap, trailingGap int64
+	// weights is as a Recording's ReadWeights.
+	weights func(dst []byte, from, to int64) error
+}
+
+// rows returns how many rows a batch has.
+func (s Source) rows() int {
+	if s.weights != nil {
+		return s.Meta.StoredStreams()
+	}
+	return s.Meta.Streams()
 }
 
 // OpenRecording reads the headers of one observation's files.
@@ -57,7 +67,7 @@ func OpenRecording(paths []string, o Overrides) (*Recording, error) { return for
 
 // FromRecording returns the samples of a recording.
 func FromRecording(r *Recording) Source {
-	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: r.TrailingGap}
+	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: r.TrailingGap, weights: r.ReadWeights}
 }
 
 // FromBytes returns samples that lie in memory, stream by stream. Equal samples
@@ -121,7 +131,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		source.Fingerprint, remedy = rand.Text(), "this source can't be resumed: close it to keep them, or drop it"
 	}
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
-	r.MostBatchSamples, r.LeadingGap = source.mostBatchSamples, source.leadingGap
+	r.MostBatchSamples, r.LeadingGap, r.Weights = source.mostBatchSamples, source.leadingGap, source.weights != nil
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
 		r.PublicFrom = &o.PublicFrom
 	}
@@ -205,7 +215,7 @@ type batch struct {
 }
 
 func (in *ingest) bytes(samples int64) int64 {
-	return int64(in.source.Meta.Streams()) * in.source.Meta.Coding.Bytes(samples)
+	return int64(in.source.rows()) * in.source.Meta.Coding.Bytes(samples)
 }
 
 func (in *ingest) group(ctx context.Context) (*errgroup.Group, context.Context) {
@@ -276,6 +286,7 @@ func (in *ingest) checkWhole() error {
 
 func (in *ingest) checksum(b batch) string {
 	box, size := in.source.Meta.Range(in.Base+b.from, in.Base+b.from+b.Samples), in.source.Meta.Coding.Bytes(b.Samples)
+	box.Streams = in.source.rows()
 	var sum uint64
 	for row := range box.Streams {
 		sum += box.RowChecksum(row, xxh3.Hash(b.buffer.Bytes[int64(row)*size:][:size]))
@@ -394,9 +405,13 @@ func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (lengt
 }
 
 func (in *ingest) read(from, samples int64) (batch, error) {
-	b := batch{api.Batch{Ref: in.Ref, Index: from / in.BatchSamples}, from, memory.Get(int(in.bytes(samples)))}
+	b := batch{api.Batch{Ref: in.Ref, Index: from / in.BatchSamples, Weights: in.source.weights != nil}, from, memory.Get(int(in.bytes(samples)))}
 	var err error
-	if b.Samples, b.Gaps, err = in.source.Read(b.buffer.Bytes, from, from+samples); err != nil {
+	b.Samples, b.Gaps, err = in.source.Read(b.buffer.Bytes, from, from+samples)
+	if m := in.source.Meta; err == nil && b.Weights {
+		err = in.source.weights(b.buffer.Bytes[m.Coding.BoxBytes(m.Range(0, b.Samples)):], from, from+b.Samples)
+	}
+	if err != nil {
 		b.buffer.Release()
 	}
 	return b, err

@@ -28,7 +28,7 @@ func TestAnIngestRefusesAFoldOrDedispersionThatCannotBe(t *testing.T) {
 		"negative.bins":      func(m *client.Meta) { m.Bins = -1 },
 		"no.bins":            func(m *client.Meta) { m.Kind = client.Profile },
 		"too.many.bins":      func(m *client.Meta) { m.Kind, m.Bins = client.Profile, 1<<30 },
-		"no.constant":        func(m *client.Meta) { m.Dedispersed = &signal.Dedispersion{DM: 10} },
+		"no.constant":        func(m *client.Meta) { m.Kind, m.Dedispersed = client.Filterbank, &signal.Dedispersion{DM: 10} },
 		"negative.reference": func(m *client.Meta) { m.Dedispersed = &signal.Dedispersion{DM: 10, ReferenceMHz: -1, Constant: 4149} },
 	} {
 		source := newNoise(1000, 1).source()

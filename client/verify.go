@@ -61,6 +61,6 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		}
 		defer release()
 	}
-	recipe.InputWeights = input.Made != nil && input.HoldsWeights()
+	recipe.InputWeights = input.HoldsWeights()
 	return reference.VerifyWithGaps(ctx, recipe, s.Made.Result, c.Reader(input.Signal), readResponse, c.Reader(s), c.GapReader(s))
 }

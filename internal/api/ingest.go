@@ -27,6 +27,10 @@ type IngestRequest struct {
 	RestoreFrom int64 `json:"restore_from,omitempty"`
 	// LeadingGap says that so many of the source's first samples are a gap in every stream. It may then restore a scan that was stored without them.
 	LeadingGap int64 `json:"leading_gap,omitempty"`
+	// FirstBin is the phase bin of a profile's first sample. It must be 0, unless they follow a profile that ends in mid-turn.
+	FirstBin int `json:"first_bin,omitempty"`
+	// Weights says that the batches will have weights.
+	Weights bool `json:"weights,omitempty"`
 	// Owner, if it is not the caller, needs an administrator. An append or a resumed
 	// ingest keeps the signal's owner and access, and is refused if it names others.
 	Owner string `json:"owner,omitempty"`
@@ -101,6 +105,8 @@ type Batch struct {
 	// Gaps count from the start of the source, and lie within the batch. Swept ones may
 	// go on beyond it, where they count only if the signal ends there. None is Weighed.
 	Gaps []signal.Gap `json:"gaps,omitempty"`
+	// Weights says that a row of float32 weights for each channel follows the samples, which are a float32 filterbank's or profile's.
+	Weights bool `json:"weights,omitempty"`
 	// Again, in place of Index, marks a stored stretch. It is refused if it
 	// differs from what was stored, and otherwise replaces any rows that are lost.
 	Again *Again `json:"again,omitempty"`

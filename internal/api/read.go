@@ -19,7 +19,7 @@ const maxStride = 1 << 56
 // stored weights.
 func (s Signal) CheckBox(b signal.Box) error {
 	streams := s.Streams()
-	if b.Stream >= streams && s.Made != nil {
+	if b.Stream >= streams {
 		streams = s.StoredStreams()
 	}
 	switch {

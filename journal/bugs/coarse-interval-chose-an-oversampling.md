@@ -8,6 +8,6 @@
   No accepted header changed its rate.
 - **Cost.** 900 that were read rightly are refused. All have oversampling that no key states, and an interval of one or two digits.
 - **What is left.** The 90 are such as `BW 1000` with `TSAMP 0.001` and unstated oversampling. Another 2,712 are out by 2.5e-4 or less, such as `BW 0.427` with `TSAMP 1.755` and `OS_FACTOR 4/3`.
-  In those looked at, one number taken as exact gives the other to its last digit, so an exact header reads the same. The README lists this.
+  In those looked at, one number taken as exact gives the other to its last digit, so an exact header reads the same. [A later rule](139-guessed-descriptions.md) refuses most of those.
 - **Wrong guess.** The first rule took in every short interval, and would have refused `BW 0.75` with `TSAMP 1`.
-- **Tests.** `TestACoarseIntervalDoesNotChooseAnOversampling`, and the expected failure `TestTwoShortNumbersThatAreBothRoundedGiveNoWrongRate`.
+- **Tests.** `TestACoarseIntervalDoesNotChooseAnOversampling`.

@@ -11,7 +11,7 @@
   - To restore, a stored constant of 0 matches any, and a stored reference of 0 matches the band's centre. A signal that was stored with no constant takes an append with the usual one.
     That took three tries. Comparing only the DM took a file with another reference for the original. Doing so only where there was no constant refused a file that stated one, but no reference. Model testers found both.
   - Python sent a stored constant of 0 back, which a node refuses, so it could not append to such a signal or copy it. An append sends the usual one.
-    Copies did too at first, and a model tester showed a wrong answer: the copy kept a reference of 0 that the file had only left out, and a job spread its pulse over 1,452 samples. That part is undone, and copies are still refused.
+    Copies did too at first, and a model tester showed a wrong answer: the copy kept a reference of 0 that the file had only left out, and a job spread its pulse over 1,452 samples. That part is undone. Copies now [keep the constant 0](139-guessed-descriptions.md).
   - A stated reference of 0 can't be told from one that was left out, so the band's centre restores that too. The rows are right, and the signal keeps its description.
 
   Each row must still have its checksum, which covers its place.
@@ -21,4 +21,4 @@
   VDIF that begins with invalid frames and was stored with `--start` restores only if that is moved back by the gap, as the changelog says.
 - **Cost.** None to an ingest that is not refused. A request has one more optional field.
 - **Tests.** `TestAnOriginalRestoresAScanThatWasStoredWithoutItsInvalidEnds`, `TestTheLastBitOfARateMakesNoOtherSignal`, `TestAnUnstatedOversamplingKeepsTheRateThatEarlierReleasesStored`, `TestADedispersionThatWasStoredWithOnlyItsDM`, `TestOnlyAReferenceThatWasLeftOutRestoresAsTheBandsCentre`,
-  `test_a_signal_with_no_dispersion_constant_takes_an_append`, `test_a_copy_is_given_no_reference_that_its_signal_may_not_have_stated`. `test_a_signal_with_no_dispersion_constant_can_be_copied` is expected to fail.
+  `test_a_dedispersion_with_no_constant_is_copied_as_it_is`.

@@ -78,41 +78,43 @@ def test_a_later_profile_is_appended_only_at_phase_zero(db, name, fold):
     assert_array_equal(db.ingest(name, later, append=True)[24:], later[...])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the bin at which the part begins is not checked")
-@pytest.mark.parametrize("way", ["new array", "append with a start"])
-def test_any_part_of_a_profile_keeps_its_phases(db, name, fold, way):
-    profile = fold(0)
-    if way == "new array":
-        part, options = 2 * profile[2:10], {"like": profile}
-    else:
-        db.ingest(name, profile)
-        part, options = profile[2:10], {"append": True, "start": f"{BAND['start']}.01"}
-    with pytest.raises(chirpdb.Invalid):
-        db.ingest(name, part, **options)
+def test_any_part_of_a_profile_keeps_its_phases(cluster, db, name, fold, tmp_path):
+    profile, at = fold(0), f"{BAND['start']}.{{:06}}".format
+    db.ingest(name, profile)
+    for part, options, cause in [
+        (2 * profile[2:10], {"like": profile}, "at which bin"),
+        (2 * profile[2:10], {"like": profile, "start": at(1250)}, "begins at bin 2"),
+        (profile[::2], {"like": profile}, "skips or reorders"),
+        (profile[2:10], {"append": True, "start": at(10_000)}, "begins at bin 2"),
+    ]:
+        with pytest.raises(chirpdb.Invalid, match=cause):
+            db.ingest(name if "append" in options else f"{name}.part", part, **options)
+    assert_array_equal(db.ingest(f"{name}.part", 2 * profile[8:], like=profile, start=at(5000)), 2 * profile[8:])
+
+    cut = db.ingest(f"{name}.cut", profile[:11], like=profile).name
+    cluster.run("export", profile.ref, "-o", tmp_path / "p.npy")
+    with pytest.raises(AssertionError, match="from bin 3 on"):
+        cluster.run("ingest", cut, tmp_path / "p.npy", "--append", "--start", at(11 * 625))
+    assert_array_equal(db.ingest(cut, profile[13:], append=True, start=at(13 * 625))[13:], profile[13:])
 
 
-@pytest.fixture
-def with_no_constant(db, name, noise, monkeypatch):
-    """A dedispersed recording that is described as an earlier release stored DADA which stated no constant."""
-    signal = db.ingest(f"{name}.old", db.dedisperse(db.ingest(name, noise(1 << 14), **BAND), 0.01).result)
-    signal.info["dedispersed"]["constant"] = 0
-    monkeypatch.setattr(chirpdb.Client, "__getitem__", lambda *_: signal)
-    return signal
-
-
-def test_a_signal_with_no_dispersion_constant_takes_an_append(db, noise, with_no_constant):
-    assert len(db.ingest(with_no_constant.name, noise(100), append=True)) == len(with_no_constant) + 100
-
-
-def test_a_copy_is_given_no_reference_that_its_signal_may_not_have_stated(db, name, with_no_constant):
-    with_no_constant.info["dedispersed"]["reference_mhz"] = 0
-    with pytest.raises(chirpdb.Invalid, match="constant 0"):
-        db.ingest(f"{name}.copy", with_no_constant)
-
-
-@pytest.mark.xfail(strict=True, raises=chirpdb.Invalid, reason="a node refuses the constant that was stored")
-def test_a_signal_with_no_dispersion_constant_can_be_copied(db, name, with_no_constant):
-    assert_array_equal(db.ingest(f"{name}.copy", with_no_constant), with_no_constant)
+@pytest.mark.parametrize("dm", [0, 30])
+def test_a_dedispersion_with_no_constant_is_copied_as_it_is(cluster, db, name, noise, dm, tmp_path):
+    """Its reference may have been left out too, so a copy that was given a constant could be dedispersed wrongly."""
+    stated = {"DEDISPERSED_DM": dm, "DEDISPERSED_REFERENCE": 0, "DEDISPERSED_CONSTANT": 0}
+    old = db.ingest(name, noise(1 << 12, 4), header=stated, **BAND)
+    copies = [db.ingest(f"{name}.array", old)]
+    for extension in "npy", "dada":
+        cluster.run("export", name, "-o", tmp_path / f"x.{extension}")
+        cluster.run("ingest", f"{name}.{extension}", tmp_path / f"x.{extension}")
+        copies.append(db[f"{name}.{extension}"])
+    for copy in copies:
+        assert_array_equal(copy, old)
+        assert copy.info["dedispersed"] == {"dm": dm, "reference_mhz": 0, "constant": 0}
+        with pytest.raises(chirpdb.Invalid, match="constant 0"):
+            db.dedisperse(copy, 30.01)
+    db.ingest(name, noise(100, 4), append=True)
+    assert len(db.ingest(name, noise(100, 4, seed=2), append=True, header=old.header)) == len(old) + 200
 
 
 @pytest.fixture
@@ -134,11 +136,28 @@ def test_oversampled_channels_do_not_follow_filtered_real_samples(db, noise, mir
     assert len(db.ingest(oversampled.name, noise(100), append=True)) == 1600
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an append may lack a key of the header")
-def test_filtered_real_samples_do_not_follow_oversampled_channels(db, mirrored_and_oversampled):
+def test_filtered_real_samples_do_not_follow_oversampled_channels(cluster, db, mirrored_and_oversampled, tmp_path):
     mirrored, oversampled = mirrored_and_oversampled
-    with pytest.raises(chirpdb.Invalid):
-        db.ingest(oversampled.name, mirrored, append=True)
+    for samples in mirrored, mirrored[...], mirrored[:500], mirrored.to_dask()[:500]:
+        for options in {}, {"like": mirrored}, {"header": {}}:
+            with pytest.raises(chirpdb.Invalid, match="OS_FACTOR"):
+                db.ingest(oversampled.name, samples, append=True, **options)
+    cluster.run("export", mirrored.ref, "-o", tmp_path / "x.npy")
+    with pytest.raises(AssertionError, match="OS_FACTOR"):
+        cluster.run("ingest", oversampled.name, tmp_path / "x.npy", "--append")
+
+
+def test_a_profile_with_weights_is_not_joined_to_one_without(db, name, fold):
+    profile = fold(0)
+    db.ingest(name, profile)
+    with pytest.raises(chirpdb.Invalid, match="new samples have none"):
+        db.ingest(name, 2 * profile[...], append=True)
+    later = fold(10_000)
+    joined = db.ingest(name, 2 * later[...], like=later, append=True)
+    assert_array_equal(joined.weights, np.concatenate([profile.weights, later.weights]))
+    db.ingest(f"{name}.bare", 2 * profile[:8], like=profile, start=profile.start)
+    with pytest.raises(chirpdb.Invalid, match="has none"):
+        db.ingest(f"{name}.bare", later, append=True)
 
 
 def test_an_appended_profile_keeps_its_length(cluster, db, name, noise, tmp_path):

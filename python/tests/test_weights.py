@@ -87,7 +87,46 @@ def test_a_result_stored_again_keeps_its_gaps(cluster, db, lossy, name, output, 
     assert (weights == 0).any()
     for copy in db[f"{name}.npy"], db.ingest(name, values), db.ingest(f"{name}.like", values.copy(), like=result):
         np.testing.assert_array_equal(copy[...], values)
-        np.testing.assert_allclose(copy.weights[...], weights if output == "voltage" else weights > 0, atol=1e-6)
+        np.testing.assert_allclose(copy.weights[...], weights, atol=1e-6)
+
+
+@pytest.mark.parametrize("output", ["filterbank", "profile"])
+def test_a_part_of_a_result_keeps_its_weights(db, lossy, name, output):
+    options = {"period": 0.1, "bins": 10, "subint": 0.03} if output == "profile" else {"average": 256}
+    result = db.dedisperse(lossy, 30, output=output, channels=8, products=4, **options).result
+    weights = result.weights[10:, 6:1:-2]
+    assert len(np.unique(weights)) > 3
+    for i, whole in enumerate([result, result[...], result.to_dask()]):
+        copy = db.ingest(f"{name}.{i}", whole[10:, 6:1:-2], like=result, distributed_by="stream")
+        np.testing.assert_array_equal(copy.weights, weights)
+
+
+def test_the_weights_of_a_copy_serve_as_a_results_do(cluster, db, lossy, name, tmp_path):
+    result = db.dedisperse(lossy, 30, output="filterbank", channels=8, average=1).result  # of several batches
+    copy, weights = db.ingest(name, result), result.weights[...]
+    assert db.ingest(name, result).ref == copy.ref
+    cluster.run("redistribute", name, "--distributed-by", "stream")
+    cluster.run("check", name)
+    filtered = db.filter(name, db.ingest(f"{name}.ones", np.ones(len(copy)))).result
+    cluster.run("verify", filtered.ref)
+    db.dump(name, tmp_path / "x.dump")
+    for signal in db[name], filtered, db.load(tmp_path / "x.dump", f"{name}.loaded"):
+        np.testing.assert_array_equal(signal.weights, weights)
+    for signal, file in (result, "a.dat"), (copy, "b.dat"):
+        cluster.run("export", signal.ref, "-o", tmp_path / file)
+    assert (tmp_path / "a.dat").read_bytes() == (tmp_path / "b.dat").read_bytes()
+
+
+def test_an_exported_array_needs_its_own_weights(cluster, db, lossy, name, tmp_path):
+    for dm in 30, 31:
+        result = db.dedisperse(lossy, dm, output="filterbank", edges="wrap").result
+        cluster.run("export", result.ref, "-o", tmp_path / f"{dm}.npy")
+    for _ in range(2):
+        cluster.run("ingest", f"{name}.sound", tmp_path / "30.npy")
+    (tmp_path / "31.weights.npy").replace(tmp_path / "30.weights.npy")
+    for dm, cause in (30, "not the weights of"), (31, "keep the two files together"):
+        with pytest.raises(AssertionError, match=cause):
+            cluster.run("ingest", name, tmp_path / f"{dm}.npy")
 
 
 def test_a_gap_beyond_the_end_is_listed_and_kept(cluster, db, lossy, name, tmp_path):

@@ -28,6 +28,8 @@ type description struct {
 	Dedispersed *signal.Dedispersion `json:"dedispersed,omitempty"`
 	Bins        int                  `json:"bins,omitempty"`
 	Folded      float64              `json:"folded_seconds,omitempty"`
+	// Weighted marks a filterbank or profile whose weights are in a file beside it.
+	Weighted bool `json:"weighted,omitempty"`
 	// LacksWeights marks a spectrum whose inverse would be wrong without the weights that it kept.
 	LacksWeights bool `json:"lacks_weights,omitempty"`
 	// LacksBins marks a part of a spectrum, whose bins would be taken to fill the band.
@@ -46,10 +48,10 @@ var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", 
 
 const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
 
-func describeNPY(m signal.Meta, keepsWeights, lacksBins, midTurn bool) (string, error) {
+func describeNPY(m signal.Meta, weighted, keepsWeights, lacksBins, midTurn bool) (string, error) {
 	meaning := maps.Clone(m.Header)
 	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, weighted, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -87,6 +89,7 @@ func (n *npyReader) readDescription(header []byte) error {
 		return n.errorf("this part of a profile begins in mid-turn, so its bins would get the wrong phases; export it with --from, or a multiple of %d for --start", d.Bins)
 	}
 	m := n.meta
+	n.weighted = d.Weighted
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
 	if m.Folded, m.Header = d.Folded, d.Header; d.Project != "" {
 		m.Header = map[string]string{api.ProjectKey: d.Project, api.PublicFromKey: d.PublicFrom}

@@ -3,9 +3,7 @@ package format
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -39,7 +37,7 @@ func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
 	if err := e.write(ctx, w); err != nil {
 		return err
 	}
-	e.path = strings.TrimSuffix(e.path, filepath.Ext(e.path)) + ".weights" + filepath.Ext(e.path)
+	e.path = weightsPath(e.path)
 	if e.KeepsWeights {
 		e.note("the signal is the spectrum of power with weights, which the array lacks, so it can't be ingested again; `chirpdb dump` keeps them")
 	} else if !e.Meta.Kind.Detected() && len(e.filled.gaps) > 0 {
@@ -52,9 +50,10 @@ func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
 		return nil
 	}
 	e.note("each value's weight is in %s; a weight of 0 marks a gap, or a bin that got no data", e.path)
-	e.Meta.Coding, e.filled.gaps = signal.Float32, nil
+	weights := e.Weights
+	e.Meta.Coding, e.filled.gaps, e.Weights = signal.Float32, nil, nil
 	e.Read = func(ctx context.Context, box signal.Box, dst []byte) error {
-		return e.Weights(ctx, box, signal.As[float32](dst))
+		return weights(ctx, box, signal.As[float32](dst))
 	}
 	return e.write(ctx, w)
 }

@@ -64,6 +64,7 @@ type npyReader struct {
 	length     int64
 	fortran    bool
 	bigEndian  bool
+	weighted   bool         // as in description
 	gaps       []signal.Gap // that an export listed after the array
 }
 
@@ -83,6 +84,11 @@ func openNPY(r *Recording) (sampleReader, error) {
 	}
 	if err := n.parse(); err != nil {
 		return nil, err
+	}
+	if n.weighted && o.Kind == "" {
+		if err := r.openWeights(n.length); err != nil {
+			return nil, err
+		}
 	}
 	header := map[string]string{}
 	maps.Copy(header, m.Header) // from an export
@@ -240,7 +246,7 @@ func npyOutput(_ context.Context, e *exporting) (output, error) {
 	if midTurn {
 		e.note("the array begins in mid-turn, so it can't be ingested again")
 	}
-	comment, err := describeNPY(m, e.KeepsWeights, lacksBins, midTurn)
+	comment, err := describeNPY(m, m.Kind.Detected() && e.Weights != nil, e.KeepsWeights, lacksBins, midTurn)
 	if err != nil {
 		return output{}, err
 	}

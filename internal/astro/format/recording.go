@@ -34,6 +34,8 @@ type Recording struct {
 	// LeadingGap and TrailingGap count the samples of the lost frames or blocks with which it begins and ends.
 	// Earlier releases left those out. A pipe's TrailingGap is 0 until its end is reached.
 	LeadingGap, TrailingGap int64
+	// ReadWeights puts the weights of samples [from, to) in dst, as a row of float32 for each channel. It is nil if there are none.
+	ReadWeights func(dst []byte, from, to int64) error
 
 	inputs    []*input
 	overrides Overrides

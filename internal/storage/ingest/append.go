@@ -68,17 +68,18 @@ func difference(a, b signal.Meta) string {
 // sameButForRounding reports whether two numbers may be two calculations of one. Such rates part by 36 ps an hour at most.
 func sameButForRounding(a, b float64) bool { return math.Abs(a-b) <= 1e-14*math.Abs(a) }
 
-// dedispersionOf gives the usual constant to a signal that an earlier release stored with a DM and none.
+// dedispersionOf gives the usual constant to a signal that states a DM and none.
 func dedispersionOf(m signal.Meta) signal.Dedispersion {
 	d := *cmp.Or(m.Dedispersed, new(signal.Dedispersion))
-	if d.DM != 0 && d.Constant == 0 {
+	if m.Dedispersed != nil && d.Constant == 0 {
 		d.Constant = recipe.DispersionConstant
 	}
 	return d
 }
 
 // otherOrigin names a header key by which new samples are not from a signal's source or receiver.
-// They take the signal's header, so they may lack a key, but may not add or change one.
+// They take the signal's header, so they may lack a key, but may not add or change one. OS_FACTOR
+// is the exception: at twice a channel's rate, its absence too says where frequency 0 lies.
 func otherOrigin(stored, added signal.Meta) (key string) {
 	for _, rule := range []struct {
 		key  string
@@ -91,7 +92,7 @@ func otherOrigin(stored, added signal.Meta) (key string) {
 			return rule.key
 		}
 	}
-	if added.Header["OS_FACTOR"] != "" && stored.Mirrored() != added.Mirrored() {
+	if stored.Mirrored() != added.Mirrored() {
 		return "OS_FACTOR"
 	}
 	const wander = 1.0 / 60 // degrees, of a telescope that is tracking
@@ -136,6 +137,32 @@ func missingBefore(v *version.Record, m signal.Meta) (int64, error) {
 	return missing, nil
 }
 
+// checkProfileFollows refuses bins that would get other times or phases if they were stored from
+// a sample on, or whose weights would not compare with those of the bins before.
+func checkProfileFollows(base *version.Record, r api.IngestRequest, first int64) error {
+	if whole := float64(base.Samples) / base.Rate; base.Folded != 0 && base.Folded < whole*(1-1e-9) {
+		return errs.Invalid.Errorf("%s ends in a short sub-integration, which nothing can follow: choose another name", base.Ref())
+	}
+	if base.Kind != signal.Profile || base.Bins <= 0 {
+		return nil
+	}
+	if bin := int(first % int64(base.Bins)); bin != r.FirstBin {
+		return wrongPhase(r, bin)
+	}
+	switch counted := base.Root.Streams > base.Streams(); {
+	case counted && !r.Weights:
+		return errs.Invalid.Errorf("the weights of %s count each bin's spectra, and the new samples have none: in Python, give like= the profile that they were made from, or else ingest them under another name", base.Ref())
+	case r.Weights && !counted:
+		return errs.Invalid.Errorf("the weights of the new samples count each bin's spectra, and %s has none: store it again with its weights, or ingest them under another name", base.Ref())
+	}
+	return nil
+}
+
+// wrongPhase is the refusal of a profile whose first sample would be stored as another bin than its own.
+func wrongPhase(r api.IngestRequest, bin int) error {
+	return errs.Invalid.Errorf("this profile begins at bin %d of %d, and would be stored from bin %d on, so its bins would get the wrong phases: take whole sub-integrations, and start them where one does", r.FirstBin, r.Meta.Bins, bin)
+}
+
 // follow makes v the continuation of base. The two share base's files.
 // If the new samples start later than base ends, v.Ingest.Base lies beyond v.Samples.
 func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster) error {
@@ -152,8 +179,8 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	if err != nil {
 		return err
 	}
-	if bins := int64(base.Bins); base.Kind == signal.Profile && missing > 0 && bins > 0 && (base.Samples+missing)%bins != 0 {
-		return errs.Invalid.Errorf("the new samples start part of the way through a sub-integration of %s, so their bins would get the wrong phases: ingest them under another name", base.Ref())
+	if err := checkProfileFollows(base, r, base.Samples+missing); err != nil {
+		return err
 	}
 	v.Meta, v.Key, v.Mirrors = base.Meta, cmp.Or(v.Key, base.Key), cmp.Or(v.Mirrors, base.Mirrors)
 	if len(v.OnSegments) == 0 {

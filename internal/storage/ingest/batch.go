@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -14,6 +15,22 @@ import (
 
 // A batch's record repeats a gap for each piece that it touches.
 const maxSplitGaps = 2 * api.MaxBatchGaps
+
+var errNoWeights = errs.Invalid.Errorf("only a filterbank or profile of real float32 values can keep weights: convert the samples to that")
+
+func takesWeights(m signal.Meta) bool {
+	return m.Kind.Detected() && m.Coding.Bits == 32 && !m.Coding.Complex
+}
+
+// checkWeights refuses rows of weights of which one is negative or not finite.
+func checkWeights(rows []byte) error {
+	for _, w := range signal.As[float32](rows) {
+		if !(w >= 0 && w <= math.MaxFloat32) {
+			return errs.Invalid.Errorf("a weight is %g, but must be finite and not negative", w)
+		}
+	}
+	return nil
+}
 
 // describe checks a batch, and returns it as one piece in the signal's numbering.
 func describe(v *version.Record, b api.Batch) (replica.Piece, error) {
@@ -40,6 +57,12 @@ func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, e
 		return replica.Piece{}, errs.Invalid.Errorf("batch %d has %d gaps, and at most %d can be kept, so the ingest can't be completed: drop %s", b.Index, len(b.Gaps), api.MaxBatchGaps, b.Ref)
 	}
 	p := replica.Piece{Box: v.Range(base+from, base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: v.Ingest.Scan}
+	if b.Weights {
+		if !takesWeights(v.Meta) {
+			return replica.Piece{}, errNoWeights
+		}
+		p = p.Part(0, v.StoredStreams())
+	}
 	for _, g := range b.Gaps {
 		first, end := from, from+b.Samples
 		if g.Swept {
@@ -73,6 +96,9 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 	sent := whole.Gaps
 	whole.Gaps = signal.WithoutOverlaps(sent, api.MaxBatchGaps)
 	return s.Files.ReceiveBatch(ctx, fmt.Sprint("batch ", b.Index), whole.Size, body, func(data []byte) error {
+		if err := checkWeights(data[whole.RowSize()*int64(state.Streams()):]); err != nil {
+			return err
+		}
 		batch := &saving{Batch: b, whole: whole, sentGaps: sent, data: data}
 		if b.Again != nil {
 			return s.MakeRoom(ctx, in.heal(ctx, batch))

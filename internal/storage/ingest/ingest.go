@@ -59,7 +59,7 @@ const (
 func batchSamples(m signal.Meta) int64 {
 	const usual, least, most, leastRow = 8 << 20, 256 << 10, 64 << 20, 16 << 10
 	const small, fewBatches, leastBatches, leastLarge = 1 << 20, 8, 64, 4096
-	perEight := int64(m.Streams()) * m.Coding.Bytes(8)
+	perEight := int64(m.StoredStreams()) * m.Coding.Bytes(8)
 	size := int64(usual)
 	if total := min(m.Samples/8, most*leastLarge/perEight+1) * perEight; m.Samples > 0 {
 		size = max(least, min(small, total/fewBatches), min(usual, total/leastBatches), total/leastLarge)
@@ -92,6 +92,10 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 		return errs.Invalid.Errorf("the frequency (%g MHz) and bandwidth (%g MHz) must be finite, and the sample rate (%g Hz) positive", m.FreqMHz, m.BWMHz, m.Rate)
 	case m.Folded < 0:
 		return errs.Invalid.Errorf("a profile can't have %g s folded into it", m.Folded)
+	case r.FirstBin != 0 && !r.Append:
+		return wrongPhase(r, 0)
+	case r.Weights && !takesWeights(m):
+		return errNoWeights
 	case header > headerRoom:
 		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, headerRoom)
 	}
@@ -112,12 +116,13 @@ func checkShortBatches(r api.IngestRequest) error {
 }
 
 // checkProcessing refuses a fold or a dedispersion that no job could have made.
+// Voltages may have the constant 0, which means that it is not known, and no job will then dedisperse them.
 // Dumps are not held to it, since earlier releases stored such signals.
 func checkProcessing(m signal.Meta) error {
 	switch d := m.Dedispersed; {
 	case m.Bins < 0 || m.Bins > recipe.MaxBins || m.Kind == signal.Profile && m.Bins == 0:
 		return errs.Invalid.Errorf("a %s can't have %d phase bins: give 1 to %d for a profile, and otherwise none", m.Kind, m.Bins, recipe.MaxBins)
-	case d != nil && (d.Constant <= 0 || d.ReferenceMHz < 0):
+	case d != nil && (d.Constant < 0 || d.Constant == 0 && m.Kind.Detected() || d.ReferenceMHz < 0):
 		return errs.Invalid.Errorf("a dedispersion can't have the constant %g and the reference %g MHz: give a positive constant, such as %g, and a reference that is positive, or 0 for each channel's centre",
 			d.Constant, d.ReferenceMHz, recipe.DispersionConstant)
 	}
@@ -249,9 +254,6 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		}
 	}
 	if base != nil {
-		if whole := float64(base.Samples) / base.Rate; base.Folded != 0 && base.Folded < whole*(1-1e-9) {
-			return nil, errs.Invalid.Errorf("%s ends in a short sub-integration, which nothing can follow: choose another name", base.Ref())
-		}
 		v.Folded = 0
 		if r.Meta.Folded > 0 {
 			v.Folded = float64(v.Ingest.Base)/v.Rate + r.Meta.Folded

@@ -6,7 +6,6 @@ import operator
 import os
 import secrets
 import time
-import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import date, timedelta
 from pathlib import Path
@@ -16,6 +15,7 @@ from numpy.typing import ArrayLike
 
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
+from .copies import inherit
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import (
@@ -23,16 +23,13 @@ from .ingest import (
     Source,
     description,
     description_of_append,
-    gaps_of_copy,
     ingest,
     request_for,
-    restore_append,
     share_a_clock,
-    with_constant,
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
-from .origin import origin_of, wrong_phase
+from .origin import origin_of
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor
@@ -309,8 +306,8 @@ class Client:
         real and imaginary parts. After a failure, the same call sends only what is missing. With `append`, the
         samples follow those of the latest version, in a new one.
 
-        The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
-        Signal or the array fetched from one. A part of such an array keeps only the DM.
+        The kind, band, rate, start, header, DM, gaps and weights are by default those of `like`, or of `data` if
+        that is a Signal or the array fetched from one. A part of such an array keeps only the DM.
 
         Without a `project`, the array is private to its owner if you have ever been able to read private samples,
         or if `like` is private. The project "none" makes it public.
@@ -334,29 +331,23 @@ class Client:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
-        if appended_to is not None:
-            described = with_constant(described, appended_to.info)
+        if append and options.get("header") is not None and "OS_FACTOR" in described.get("header", ()):
+            options["header"] = {"OS_FACTOR": described["header"]["OS_FACTOR"], **options["header"]}
         source = Source(data)
-        turned = None
-        if (options.get("kind") or described.get("kind")) == "profile":
-            if appended_to is None:
-                turned = wrong_phase(data, origin, 0)
-            elif not appended_to.open and "start" not in described and options.get("start") is None:
-                turned = wrong_phase(data, origin, len(appended_to))
         privacy = {"unknown_origin": True, "like": None if given_like is None else given_like.ref}
         if model is None and whole:
             model = fetched_from
-        if model is not None and model.shape == (source.samples, source.nchan, source.npol):
-            if "folded_seconds" in model.info and "bins" in described:
-                described["folded_seconds"] = model.info["folded_seconds"]
-            try:
-                source.gaps = gaps_of_copy(model)
-            except errors.NotFound:
-                warnings.warn(f"{model.ref} has been dropped, so {name} cannot keep its gaps", stacklevel=2)
+        if (
+            model is not None
+            and len(model) == source.samples
+            and "folded_seconds" in model.info
+            and "bins" in described
+        ):
+            described["folded_seconds"] = model.info["folded_seconds"]
+        kind = options.get("kind") or described.get("kind", "voltage")
+        inherit(source, data, origin, model, kind, options.get("start"))
         with reporter(f"ingest {name}", progress) as report:
             request = request_for(name, source, described, options) | privacy | {"append": append}
-            if turned:
-                return Signal(self._cluster, restore_append(self._cluster, request, source, refusal=turned))
             return Signal(self._cluster, ingest(self._cluster, request, source, report))
 
     def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:

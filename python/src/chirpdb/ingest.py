@@ -24,8 +24,6 @@ PARALLEL, MEMORY = 12, 256 << 20
 CHUNK_BYTES, TILE_BYTES = 8 << 20, 512 << 10
 # A node takes no more gaps with one batch.
 BATCH_GAPS = 1 << 14
-# What a job uses unless it is given another.
-DISPERSION_CONSTANT = 1 / 2.41e-4
 
 
 class IngestOptions(TypedDict, total=False):
@@ -75,6 +73,9 @@ class Source:
         self.coding = {"bits": min(32, 8 * self._stored.itemsize), "complex": pairs or kind == "c"}
         self.step_bytes: int = self._array[0].size * self._stored.itemsize
         self.gaps: list[dict[str, Any]] = []
+        self.weights: NDArray[Any] | None = None
+        """Those of a filterbank or profile, by time and channel."""
+        self.first_bin = 0
 
     def gaps_in(self, start: int, stop: int) -> list[dict[str, Any]]:
         """Return the gaps that go with some samples. Those at an end take any that lie beyond it."""
@@ -146,7 +147,10 @@ def _check_exact(given: NDArray[Any], stored: NDArray[Any]) -> None:
 def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
     """Return what samples take from a signal: all but their shape, or only what an append shares with it."""
     shared = ["kind", "freq_mhz", "bw_mhz", "sample_rate_hz", "dedispersed", "bins"]
-    return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
+    described = {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
+    if not whole and "OS_FACTOR" in info.get("header", ()):  # which says where in the band frequency 0 lies
+        described["header"] = {"OS_FACTOR": info["header"]["OS_FACTOR"]}
+    return described
 
 
 def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole: bool) -> dict[str, Any]:
@@ -163,18 +167,9 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
         if _is_dated(signal) and _is_dated(origin):
             described["start"] = origin["start"]
     header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
+    if "bw_mhz" not in theirs:
+        header = described.get("header", {}) | header
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}
-
-
-def with_constant(described: dict[str, Any], signal: dict[str, Any]) -> dict[str, Any]:
-    """Give an append the usual dispersion constant, if an earlier release stored its signal with none.
-
-    The signal keeps its own description. A copy must not get one so, since its reference may have been left out too.
-    """
-    dedispersed = described.get("dedispersed")
-    if dedispersed and not dedispersed.get("constant") and dedispersed == signal.get("dedispersed"):
-        return described | {"dedispersed": dedispersed | {"constant": DISPERSION_CONSTANT}}
-    return described
 
 
 def _has_start(info: dict[str, Any]) -> bool:
@@ -210,42 +205,16 @@ def _default_rate(bw_mhz: float, nchan: int, is_complex: bool) -> float:
     return abs(bw_mhz) * 1e6 / nchan * (1 if is_complex else 2) or 1
 
 
-def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
-    """Return the gaps to store with a signal's samples. They are marked as inherited, which keeps the values in them.
-
-    A copy stores no weights, so those of a filterbank or profile give it a gap wherever they are 0.
-    """
-    info = signal._whole_info()
-    if signal.kind not in ("filterbank", "profile"):
-        listed = signal._gaps() if info.get("has_gaps") else []
-        if info.get("keeps_weights") or any(gap.get("weighed") for gap in listed):
-            raise errors.Invalid(
-                f"{signal.ref} is the spectrum of power with weights, which an array lacks: copy it with dump and "
-                "load, or store np.array(samples) with no like, which has no gaps"
-            )
-        return [gap | {"inherited": True} for gap in listed]
-    if not info.get("weighted"):
-        return []
-    lost = np.asarray(signal.weights).reshape(len(signal), -1).T == 0
-    edges = np.argwhere(np.diff(lost, prepend=False, append=False)).reshape(-1, 4).tolist()
-    gaps: list[dict[str, Any]] = []
-    latest: dict[tuple[int, int], dict[str, Any]] = {}
-    for stream, start, _, stop in edges:
-        if (gap := latest.get((start, stop))) and gap["stream"] + gap["streams"] == stream:
-            gap["streams"] += 1
-        else:
-            latest[start, stop] = {"stream": stream, "streams": 1, "from": start, "to": stop, "inherited": True}
-            gaps.append(latest[start, stop])
-    return gaps
-
-
 def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
     """Return the request that stores a source. Equal samples are the same source unless their starts differ."""
     request = _request(name, source, described, options)
     if len(source.gaps) > BATCH_GAPS:
         request["most_batch_samples"] = source.most_batch_samples()
     identity = [request["meta"].get(key) for key in ("coding", "nchan", "npol", "start")]
-    return request | {"source": source.fingerprint(identity + source.gaps)}
+    if source.weights is not None:
+        request["weights"] = True
+        identity.append(Source(source.weights).fingerprint(None))
+    return request | {"source": source.fingerprint(identity + source.gaps), "first_bin": source.first_bin}
 
 
 def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Report) -> dict[str, Any]:
@@ -271,14 +240,6 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
         raise
     info: dict[str, Any] = cluster.call("POST", "/v1/ingest/close", version | {"samples": source.samples}, LASTING)
     return info
-
-
-def restore_append(cluster: Cluster, request: dict[str, Any], source: Source, refusal: Exception) -> dict[str, Any]:
-    """Add nothing, but restore the lost rows of an earlier append that a source repeats. Raise refusal if none are."""
-    try:
-        return _restore_any(cluster, request, source, cluster.call("POST", "/v1/ingest", request | {"restore_from": 1}))
-    except errors.Exists:
-        raise refusal from None
 
 
 def _restore_any(cluster: Cluster, request: dict[str, Any], source: Source, begun: dict[str, Any]) -> dict[str, Any]:
@@ -343,7 +304,11 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
 
 def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int, pace: Pace) -> None:
     batch = batch | {"samples": stop - start, "gaps": source.gaps_in(start, stop)}
-    cluster.deliver(pace, node, "/v1/ingest/batch", [json_line(batch), source.rows(start, stop)])
+    rows = [source.rows(start, stop)]
+    if source.weights is not None:
+        batch["weights"] = True
+        rows.append(Source(source.weights).rows(start, stop))
+    cluster.deliver(pace, node, "/v1/ingest/batch", [json_line(batch), *rows])
 
 
 def _send_lost(cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any]) -> None:

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from . import errors, lazy
+from . import lazy
 from .signal import Fetch, Signal, fetch_behind
 
 
@@ -50,20 +50,12 @@ def _is_lazy_stretch(array: Any, signal: Signal) -> bool:
     return bool(np.all(np.diff(places.ravel()) == 1))
 
 
-def wrong_phase(data: Any, origin: Origin, place: int) -> errors.Invalid | None:
-    """Return the refusal of a part of a profile whose bins would get other phases, if stored from some sample on."""
+def places_in_origin(data: Any, origin: Origin) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Return the sample and the channel of its signal that each time and channel of an array came from."""
     signal, data = origin.signal, lazy.unwrapped(data)
-    if signal is None or signal.kind != "profile" or origin.whole:
-        return None
+    assert signal is not None
     if origin.fetch:
-        first = origin.fetch.first_sample(data)
-    else:
-        corner = data[(slice(1),) * data.ndim]
-        first = lazy.compute_from(corner, _Places(signal._cluster, signal.info)).item() // signal.shape[1]
-    bins = signal.info.get("bins", 1)
-    if first % bins == place % bins:
-        return None
-    return errors.Invalid(
-        f"this part of {signal.ref} begins at bin {first % bins} of {bins}, so its bins would get the wrong "
-        f"phases: take a part that begins at bin {place % bins}"
-    )
+        return origin.fetch.places(data)
+    first_pol = data[(slice(None), slice(None), 0, 0)[: data.ndim]]
+    places = lazy.compute_from(first_pol, _Places(signal._cluster, signal.info))
+    return np.divmod(places.reshape(len(places), -1).astype(np.int64), signal.shape[1])

@@ -173,11 +173,15 @@ class Fetch(NamedTuple):
         axes = zip(view.shape[:2], view.strides, self.strides, strict=False)
         return all(size == 1 or stride == fetched for size, stride, fetched in axes)
 
-    def first_sample(self, view: NDArray[Any]) -> int:
-        """Return the sample of the signal at which a view begins. Each stream was fetched as one row."""
-        owner, times = self.owner(), self.chosen[0]
+    def places(self, view: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Return the signal's sample and channel at each time and channel of a view. Each stream is one row."""
+        owner, (times, channels, pols) = self.owner(), self.chosen
         assert owner is not None
-        return times[(view.ctypes.data - owner.ctypes.data) // owner.itemsize % len(times)]
+        view = view[(...,) + (None,) * (2 - view.ndim)]
+        along, across = (np.arange(view.shape[axis]) * view.strides[axis] for axis in (0, 1))
+        elements = (view.ctypes.data - owner.ctypes.data + np.add.outer(along, across)) // owner.itemsize
+        row, column = np.divmod(elements, len(times))
+        return times.start + times.step * column, channels.start + channels.step * (row // len(pols))
 
 
 def fetch_behind(view: NDArray[Any]) -> Fetch | None:
