@@ -3,6 +3,7 @@
 //	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts, where scale 100 is a year's metadata
 //	go run ./bench/year bin/chirpdb DIR slow               ingest and reads beside slow clients
 //	go run ./bench/year bin/chirpdb DIR rebuild            the rates of a rebuild and of a scrub
+//	go run ./bench/year bin/chirpdb DIR upgrade            the migrations, in a DIR that an earlier release's sizes has filled
 //
 // Scale 100 needs about 25 GB of disk. SCALE/N keeps the versions to N, and 100/320000 needs 10 GB.
 package main
@@ -31,9 +32,9 @@ func main() {
 		nodes   int
 		options []string
 		measure func(*site, []string)
-	}{"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "rebuild": {6, []string{"--repair-after=6s", "--tick=200ms"}, rebuild}}
+	}{"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "upgrade": {3, nil, upgrade}, "rebuild": {6, []string{"--repair-after=6s", "--tick=200ms"}, rebuild}}
 	if len(os.Args) < 4 || modes[os.Args[3]].nodes == 0 {
-		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild")
+		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild|upgrade")
 	}
 	mode := modes[os.Args[3]]
 	s := start(must(filepath.Abs(os.Args[1])), must(filepath.Abs(os.Args[2])), mode.nodes, mode.options...)
@@ -44,7 +45,9 @@ func main() {
 func start(program, scratch string, nodes int, options ...string) *site {
 	s := &site{program: program, scratch: scratch, dir: filepath.Join(scratch, "cluster")}
 	check(os.MkdirAll(scratch, 0o700))
+	began := time.Now()
 	s.run(append([]string{"cluster", "start", "--nodes", strconv.Itoa(nodes), "--segments-per-node=1", "--memory=256MiB"}, options...)...)
+	s.startedIn = time.Since(began)
 	s.Cluster, s.admin = must(config.Open(s.dir)), must(client.Open(s.dir))
 	return s
 }
@@ -66,6 +69,7 @@ type site struct {
 	*config.Cluster
 	program, scratch, dir string
 	admin                 *client.Client
+	startedIn             time.Duration
 }
 
 func (s *site) run(args ...string) string {

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
@@ -105,7 +108,8 @@ func startCommand() *cobra.Command {
 		if err := startNodes(cmd.Context(), dir); err != nil {
 			return err
 		}
-		statuses, err := dir.Status(cmd.Context())
+		unlock.Close() // other commands may be needed during a long upgrade
+		statuses, err := awaitUpgrade(cmd.Context(), dir)
 		if err != nil {
 			return err
 		}
@@ -150,6 +154,23 @@ func startNodes(ctx context.Context, dir *config.Cluster, nodes ...config.Node) 
 		return err
 	}
 	return dir.Start(ctx, program, nodes...)
+}
+
+// awaitUpgrade returns the nodes' statuses once none is upgrading. It shows the progress meanwhile.
+func awaitUpgrade(ctx context.Context, dir *config.Cluster) ([]config.Status, error) {
+	const poll, pollsPerReport = time.Second / 10, 50
+	for polls := 1; ; polls++ {
+		statuses, err := dir.Status(ctx)
+		if err != nil || !slices.ContainsFunc(statuses, func(s config.Status) bool { return s.Upgrading }) {
+			return statuses, err
+		}
+		if polls%pollsPerReport == 0 {
+			if s, err := statusOf(ctx, dir); err == nil && s.Storage != nil && s.Storage.Migration != nil {
+				fmt.Fprintf(os.Stderr, "Upgrading: %s.\n", s.Storage.Migration)
+			}
+		}
+		sleep.For(ctx, poll)
+	}
 }
 
 func stopCommand() *cobra.Command {

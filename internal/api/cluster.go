@@ -60,6 +60,8 @@ type NodeList struct {
 type NodeStatus struct {
 	// Serving is false until the node has caught up with the catalog.
 	Serving bool `json:"serving"`
+	// Upgrading says that it serves only administration so far.
+	Upgrading bool `json:"upgrading,omitempty"`
 	// Sees is how many nodes it takes to be up, itself included.
 	Sees     int             `json:"sees"`
 	Kernels  string          `json:"kernels"`

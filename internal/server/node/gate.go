@@ -16,7 +16,7 @@ import (
 
 // ungated is the calls that read no version and change no job. They are enough to watch an upgrade, and to mend a cluster whose upgrade is stuck.
 var ungated = map[string]bool{
-	"GET /v1/health": true, "GET /v1/cluster": true, "GET /v1/status": true,
+	"GET /v1/health": true, "GET /v1/cluster": true, "GET /v1/status": true, "GET /v1/jobs": true,
 	"GET /v1/nodes": true, "PUT /v1/nodes/{id}": true, "DELETE /v1/nodes/{id}/maintain": true,
 	"GET /v1/users": true, "POST /v1/users": true, "DELETE /v1/users": true,
 	"GET /v1/catalog": true, "GET /v1/catalog/backup": true, "POST /v1/catalog/backup": true,
@@ -24,7 +24,8 @@ var ungated = map[string]bool{
 }
 
 // gateWait is how long a call waits at the gate. Clients then repeat it, as they do while nodes start.
-const gateWait = 5 * time.Second
+// It is shorter than any SQL driver waits for a login, so that those show the reason too.
+const gateWait = time.Second
 
 // openGate returns once it has done so.
 func (s *services) openGate(ctx context.Context, migrating bool) error {
@@ -54,6 +55,15 @@ func (s *services) seatsAreShut(ctx context.Context) bool {
 		}
 	}
 	return 2*serving >= len(seats)
+}
+
+func (s *services) gateIsShut() bool {
+	select {
+	case <-s.gate:
+		return false
+	default:
+		return true
+	}
 }
 
 // passGate waits a while for the gate to open. Failing that, it says how far the upgrade has got.

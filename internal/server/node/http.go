@@ -174,11 +174,12 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	c.ctx, stop = s.users.Guard(c.r.Context(), peer.Name, peer.Serial)
 	defer stop()
 	if !ungated[r.Pattern] {
-		if err := s.passGate(c.ctx); err != nil {
-			return errs.Unavailable.Errorf("%v", err) //nolint:errorlint // whatever the cause, another try may pass
-		}
+		err = s.passGate(c.ctx)
 	}
-	reply, err := h(c)
+	var reply any
+	if err == nil {
+		reply, err = h(c)
+	}
 	if err != nil && c.ctx.Err() != nil {
 		err = context.Cause(c.ctx)
 	}

@@ -68,6 +68,7 @@ func (s *services) collect(metrics chan<- prometheus.Metric) {
 	out.emit(prometheus.CounterValue, "wire_bytes_total", "Bodies of this node's calls to others, both ways.", float64(s.peers.WireBytes()))
 	out.emit(prometheus.CounterValue, "jobs_failed_total", "Jobs that failed while this node drove them.", float64(s.jobs.Failures()))
 	out.gauge("nodes_up", "Nodes that this one takes to be up, itself included.", float64(status.Sees))
+	out.gauge("upgrading", "1 while this node serves only administration, because of an upgrade.", oneIf(status.Upgrading))
 	out.gauge("tasks", "Tasks of jobs under way.", float64(report.Tasks))
 	out.gauge("job_memory_bytes", "Memory that jobs hold.", float64(report.MemoryUsed))
 	out.gauge("job_memory_budget_bytes", "Memory that jobs may hold.", float64(report.MemoryBudget))

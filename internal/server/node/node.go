@@ -274,7 +274,7 @@ func (c Config) status() api.NodeStatus {
 
 func (s *services) status() api.NodeStatus {
 	status := s.Config.status()
-	status.Serving, status.Segments = true, s.store.Files.Segments()
+	status.Serving, status.Upgrading, status.Segments = true, s.gateIsShut(), s.store.Files.Segments()
 	busy := s.monitor.Report()
 	status.NodeLoad = api.NodeLoad{Tasks: busy.Tasks, MemoryUsed: busy.MemoryUsed, CPUShare: busy.CPU, DiskShare: busy.Disk, NetworkShare: busy.Network}
 	for _, other := range s.members.Nodes() {

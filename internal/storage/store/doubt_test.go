@@ -123,10 +123,13 @@ func TestANodeThatDoesNotAnswerIsADoubt(t *testing.T) {
 func TestHealthCountsVersionsThatCannotBeConverted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	pieces := c.storeOld("old", newSource(1, signal.Int8, 1, 3000), 3)
-	away := max(pieces[0].Copies[0].Node, pieces[0].Copies[1].Node)
-	c.maintain(away, time.Hour) // or it would soon be lost, and no longer waited for
-	c.stop(away)
+	old := c.oldWriter(newSource(1, signal.Int8, 1, 3000))
+	old.on = [2]int{1, 2}
+	c.commit(old.version("old", 1, 0, []replica.Piece{old.piece(0)}, false)...)
+	for _, away := range old.on {
+		c.maintain(away, time.Hour) // or it would soon be lost
+		c.stop(away)
+	}
 	c.upgrade()
 	if health, err := c.stores[0].Health(c.ctx); err != nil || health.Clear() || len(health.AtRisk) != 1 {
 		t.Errorf("health is %+v, %v", health, err)

@@ -57,3 +57,15 @@ func TestAVersionThatLacksCopiesKeepsItsOldNames(t *testing.T) {
 	c.aWeekLater()
 	c.expectSome("table/use/")
 }
+
+//proves:upgrade-purged
+func TestAVersionThatAnotherNodeHasJustConvertedKeepsItsOldNames(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 2)
+	c.upgradeWithoutManifests()
+	p := c.pause(changing(version.RecordPrefix), c.stores[1].upgrader.ConvertRest)
+	c.convertRest()
+	c.must(p.finish())
+	c.expectSome("table/use/")
+}

@@ -195,16 +195,12 @@ func TestOldVersionsInTroubleAreConvertedOrDropped(t *testing.T) {
 	for _, file := range append(pieces[2].Copies, pieces[1].Copies[0]) {
 		c.must(c.disks[file.Segment].Remove(file.File.String()))
 	}
-	away := pieces[0].Copies[1].Node
-	c.maintain(away, time.Hour) // or it would soon be lost, and no longer waited for
-	c.stop(away)
-	c.upgrade()
+	c.upgradeWithoutManifests()
 	c.refused(errs.Unavailable, second(s.Peek(c.ctx, "hurt")))
 	if list, err := s.List(c.ctx, api.ListRequest{}); err != nil || list.Signals[0].Rows != 3 {
 		t.Errorf("before the upgrade, the list is %+v, %v", list, err)
 	}
-	c.start(away)
-	c.eventually(func() error { return errors.Join(s.upgrader.ConvertRest(c.ctx), second(s.Peek(c.ctx, "hurt"))) })
+	c.convertRest()
 	snap := c.peek("hurt")
 	c.must(matches(c.ctx, snap, src, snap.Range(0, 2000)))
 	if health, err := s.Health(c.ctx); err != nil || len(health.AtRisk) != 1 || health.AtRisk[0].UnavailableRows != 1 || health.AtRisk[0].SingleRows != 0 {

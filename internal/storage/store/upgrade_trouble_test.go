@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -107,8 +109,8 @@ func TestOldAppendsComeToShareTheirFiles(t *testing.T) {
 				pieces = append(pieces, old.piece(i))
 				c.commit(old.version("x", i+1, 1000*i, pieces, false)...)
 			}
-			if converted {
-				c.upgrade()
+			c.upgrade()
+			if c.convertRest(); converted {
 				c.commit(unmigrated, catalog.DeletePrefix(version.BehindPrefix))
 			}
 			links := func(p replica.Piece) (n int) {
@@ -182,4 +184,65 @@ func TestANodeThatMissedTheUpgradeHandsOverItsRowsBeforeItIsRemoved(t *testing.T
 	})
 	c.retire(4)
 	c.must(errors.Join(c.reads("x", src), second(c.safe())))
+}
+
+func TestAnOldVersionIsReadWhileOneOfItsNodesIsDown(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{true, false} {
+		t.Run(fmt.Sprint("it returns=", returns), func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 4), newSource(1, signal.Int8, 1, 2000)
+			old := c.oldWriter(src)
+			old.on = [2]int{2, 3}
+			c.commit(old.version("x", 1, 0, []replica.Piece{old.piece(0), old.piece(1)}, false)...)
+			c.maintain(3, time.Hour) // or it would soon be lost
+			c.stop(3)
+			c.upgrade()
+			c.convertRest()
+			c.must(c.reads("x", src))
+			if risk := c.riskOf("x"); risk.SingleRows != 2 || risk.UnavailableRows != 0 {
+				t.Errorf("the risk is %+v", risk)
+			}
+			c.run(0, 1, 2)
+			c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 2, []int{3}))
+			if !returns {
+				c.maintain(3, -time.Hour)
+				c.eventually(func() error { return errors.Join(c.reads("x", src), second(c.safe(3))) })
+				return
+			}
+			c.start(3)
+			c.run(3).eventually(func() error { return errors.Join(c.reads("x", src), second(c.safe()), c.healthy()) })
+		})
+	}
+}
+
+func TestNoNodeIsGivenUpWhileAVersionIsUnconverted(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), newSource(1, signal.Int8, 1, 1000)
+	old := c.oldWriter(src)
+	old.on = [2]int{0, 1}
+	pieces := []replica.Piece{old.piece(0)}
+	old.on = [2]int{2, 3}
+	c.commit(old.version("x", 1, 0, pieces, false)...)
+	c.stop(2)
+	c.stop(3)
+	c.upgrade()
+	s := c.stores[0]
+	if err := s.Spare(c.ctx, 1, []int{2}); !errors.Is(err, errs.Conflict) || !strings.Contains(err.Error(), "converted") {
+		t.Errorf("stopping a holder of its rows gave %v", err)
+	}
+	if risk := c.riskOf("x"); !risk.Unconverted || !strings.Contains(risk.Problem, "start its nodes") {
+		t.Errorf("the risk is %+v", risk)
+	}
+	c.start(2)
+	c.start(3)
+	c.drain(1)
+	c.chores()
+	c.eventually(func() error { // no group has its files
+		drained, err := s.Keeper.Drained(c.ctx, 1)
+		return errors.Join(err, errIf(!drained))
+	})
+	if drained, err := s.Drained(c.ctx, 1); drained || err != nil {
+		t.Errorf("with a copy of its rows on node 1, drained is %v, %v", drained, err)
+	}
 }

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,8 @@ type old struct {
 	unconverted
 	listed  []replica.Piece
 	batches []version.Batch
+	// patient says to wait for a node that is down, as it may be only starting. hurt says that some copy has been left behind.
+	patient, hurt bool
 }
 
 // list returns the pieces of a version's manifest. If that is out of reach, the one that an earlier conversion wrote may be in lost+found.
@@ -78,22 +81,35 @@ func (u *Upgrader) read(ctx context.Context, v *version.Version, fields unconver
 }
 
 // convert takes a version off the list, by converting it, or by freeing its files if it has been purged.
-func (u *Upgrader) convert(ctx context.Context, ref signal.Ref, fields unconverted) error {
-	s, key := u.versions, version.RefKey(unconvertedPrefix, ref)
-	v, err := s.LoadRecord(ctx, ref)
-	if errors.Is(err, errs.NotFound) {
-		if listed, err := s.Catalog.Get(ctx, key); err != nil || listed.Rev == 0 {
-			return err // another node converted it first, so its holding has the old names
-		}
-		return s.Commit(ctx, nil, append(version.ReleaseOldNames(ref, fields.Owners), catalog.DeletePrefix(oldBatchesOf(ref)), catalog.Delete(key))...)
-	} else if err != nil || v.Format == version.Format {
+func (u *Upgrader) convert(ctx context.Context, ref signal.Ref, fields unconverted, patient bool) error {
+	s := u.versions
+	v, err := u.loadUnconverted(ctx, ref)
+	if err != nil {
 		return err
+	} else if v == nil {
+		key := version.RefKey(unconvertedPrefix, ref)
+		ops := append(version.ReleaseOldNames(ref, fields.Owners), catalog.DeletePrefix(oldBatchesOf(ref)), catalog.Delete(key))
+		//guard:upgrade-purged catalog.Exists(key)
+		if err := s.Commit(ctx, []catalog.Cond{catalog.Exists(key)}, ops...); !errors.Is(err, version.ErrRaced) {
+			return err
+		}
+		return nil // another node has converted it, so its holding has the old names
 	}
 	o, err := u.read(ctx, v, fields)
 	if err != nil {
 		return err
 	}
+	o.patient = patient
 	return s.AsMover(ctx, func(w *version.Mover) error { return u.convertAs(ctx, w, o) })
+}
+
+// loadUnconverted returns nil if a version has been converted or purged. A load may have taken a purged one's number.
+func (u *Upgrader) loadUnconverted(ctx context.Context, ref signal.Ref) (*version.Version, error) {
+	v, err := u.versions.LoadRecord(ctx, ref)
+	if errors.Is(err, errs.NotFound) || err == nil && v.Format == version.Format {
+		return nil, nil //nolint:nilnil // there is none
+	}
+	return v, err
 }
 
 func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) error {
@@ -103,9 +119,8 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	for ; folded < len(o.batches) && o.batches[folded].Pieces[0].Box.From == end; folded++ {
 		inTree, end = append(inTree, o.batches[folded].Pieces...), o.batches[folded].Pieces[0].Box.To
 	}
-	whole := true
 	for chunk := range slices.Chunk(inTree, version.Chunk) {
-		pieces, err := u.adopt(ctx, w, o, chunk, &whole)
+		pieces, err := u.adopt(ctx, w, o, chunk)
 		if err == nil {
 			err = w.Add(pieces...)
 		}
@@ -138,7 +153,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		}
 		v.Ingest, v.Held, held.Folded = &in, held, int64(folded)
 		for _, b := range o.batches[folded:] {
-			if b.Pieces, err = u.adopt(ctx, w, o, b.Pieces, &whole); err != nil {
+			if b.Pieces, err = u.adopt(ctx, w, o, b.Pieces); err != nil {
 				return err
 			}
 			w.Groups.Enter(b.Pieces)
@@ -148,8 +163,8 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 			return err
 		}
 	}
-	if !whole {
-		ops = append(ops, catalog.Put(version.RefKey(version.HurtPrefix, v.Ref()), nil))
+	if o.hurt {
+		ops = append(ops, version.MarkHurt(v.Ref()))
 	}
 	keep := u.versions.KeepOldNames(o.Owners, held)
 	//guard:upgrade-extent same
@@ -157,49 +172,59 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	return w.Commit(ctx, v.All(), append(same, o.Same), append(ops, keep, v.Put(), held.Put())...)
 }
 
-// adopt links pieces' copies, and replaces those that are lost. If a piece has none within reach, or the disks
-// have no room for its second, it is listed where it was and clears whole. Repair takes it from there.
-func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces []replica.Piece, whole *bool) ([]replica.Piece, error) {
-	found, err := u.versions.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
+// adopt links pieces' copies, and replaces those that are lost. A piece is listed where it was, and left to repair, if it has
+// no copy that still counts, or one of its nodes is down, or the disks have no room for its second.
+func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces []replica.Piece) ([]replica.Piece, error) {
+	files := u.versions.Files
+	found, err := files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
 		return nil, err
 	}
-	orders := make([]replica.Recopy, len(pieces))
-	for i, p := range pieces {
-		// A node that is only starting must not have its files copied.
-		if role := slices.Index(found[i], replica.Away); role >= 0 {
-			return nil, errs.Unavailable.Errorf("node %d is out of reach", p.Copies[role].Node)
-		}
+	pieces = slices.Clone(pieces)
+	var orders []replica.Recopy
+	var ordered, left []int // indexes of pieces
+	for i := range pieces {
+		p := &pieces[i]
 		p.Gen = placement.FirstGen(o.OnSegments)
-		orders[i] = version.InPlace(p, found[i], segment.Interactive) // which may use the room that is kept from results
+		switch away := slices.Index(found[i], replica.Away); {
+		case away < 0:
+			orders, ordered = append(orders, version.InPlace(*p, found[i], segment.Interactive)), append(ordered, i) // which may use the room that is kept from results
+		case o.patient || files.Roster().IsLive(p.Copies[away].Node) || replica.ReadableCopies(found[i]) == 0:
+			return nil, errs.Unavailable.Errorf("node %d is out of reach", p.Copies[away].Node)
+		default: // its files are not copied, since it may soon return
+			left = append(left, i)
+		}
 	}
 	made, failures := w.Adopt(ctx, orders)
-	for i, err := range failures {
-		if err == nil {
-			continue
-		}
-		if !replica.AllGone(found[i]) && !errors.Is(err, errs.Overloaded) {
+	for k, i := range ordered {
+		switch err := failures[k]; {
+		case err == nil:
+			pieces[i] = made[k]
+		case replica.AllGone(found[i]) || errors.Is(err, errs.Overloaded):
+			left = append(left, i)
+		default:
 			return nil, err
 		}
-		if made[i], err = u.leave(ctx, w, orders[i].From, found[i]); err != nil {
-			return nil, err
-		}
-		*whole = false
 	}
-	return made, nil
+	o.hurt = o.hurt || len(left) > 0
+	return pieces, u.leave(ctx, w, pieces, found, left)
 }
 
-// leave gives a piece's copies their new names, and links what it can of them: part of a rotten file may yet be salvaged.
-// A stranded copy gets its new name from repair if its disk returns, since a version that is hurt keeps its old names.
-func (u *Upgrader) leave(ctx context.Context, w *version.Mover, p replica.Piece, found []replica.Condition) (replica.Piece, error) {
-	p.Copies = slices.Clone(p.Copies)
-	for role, c := range p.Copies {
-		if found[role] != replica.Stranded {
-			if err := u.versions.Files.Link(ctx, []replica.Copy{c}, w.Owner)[0]; err != nil && found[role].Readable() {
-				return p, err
+// leave gives the copies of the pieces at some indexes their new names, and links what it can of them: part of a rotten file may yet be salvaged.
+// A copy that is out of reach gets its new name from repair if its disk returns, since a version that is hurt keeps its old names.
+func (u *Upgrader) leave(ctx context.Context, w *version.Mover, pieces []replica.Piece, found [][]replica.Condition, left []int) error {
+	var readable, damaged []replica.Copy
+	for _, i := range left {
+		p := &pieces[i]
+		p.Copies = slices.Clone(p.Copies)
+		for role, c := range p.Copies {
+			if found[i][role].Readable() {
+				readable = append(readable, c)
+			} else if found[i][role] == replica.Gone {
+				damaged = append(damaged, c)
 			}
+			p.Copies[role].File = c.File.As(w.Owner)
 		}
-		p.Copies[role].File = c.File.As(w.Owner)
 	}
-	return p, nil
+	return cmp.Or(u.versions.Files.Link(ctx, slices.Concat(readable, damaged), w.Owner)[:len(readable)]...)
 }

@@ -3,13 +3,15 @@ package upgrade
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // saveTail saves an open ingest's batches ahead of the switch, since they may not fit in one transaction.
-// Nothing reads them until the mover has a holding. If it never gets one, DeleteStrayTails removes them.
+// Nothing reads them until the mover has a holding. If it never gets one, deleteStrayTails removes them.
 func (u *Upgrader) saveTail(ctx context.Context, w *version.Mover, o *old, tail []version.Batch) error {
 	for len(tail) > 0 {
 		var ops []catalog.Op
@@ -29,4 +31,27 @@ func (u *Upgrader) saveTail(ctx context.Context, w *version.Mover, o *old, tail 
 		}
 	}
 	return nil
+}
+
+// deleteStrayTails deletes the batches that interrupted conversions have saved. Call it only once none can still succeed.
+func (u *Upgrader) deleteStrayTails(ctx context.Context) error {
+	const tailPrefix = "table/tail/"
+	s := u.versions
+	for page := (catalog.ListOptions{Limit: 1, KeysOnly: true}); ; {
+		next, _, err := s.Catalog.List(ctx, tailPrefix, page)
+		if err != nil || len(next) == 0 {
+			return err
+		}
+		var owner uint64
+		if _, err := fmt.Sscanf(next[0].Key, tailPrefix+"%x/", &owner); err != nil {
+			return err
+		}
+		if _, err = s.Holding(ctx, version.HoldingID{Owner: owner}); errors.Is(err, version.ErrRaced) {
+			err = s.Commit(ctx, nil, catalog.DeletePrefix(version.TailOf(owner)))
+		}
+		if err != nil {
+			return err
+		}
+		page.After = version.TailOf(owner) + "~"
+	}
 }

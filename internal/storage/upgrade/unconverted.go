@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Converting a version of format 1 needs its nodes, and a little room. The gate waits for neither, so this file keeps a list of
+// Converting a version of format 1 needs its manifest, and a little room. The gate waits for neither, so this file keeps a list of
 // those that are left, which the janitor goes on trying. Their records are like any other, but for having no holding:
 // they can be listed, changed and dropped, and not read.
 
@@ -62,16 +62,16 @@ func (u *Upgrader) listUnconverted(ctx context.Context) error {
 	})
 }
 
-// convertWithinReach converts all that it can. It gives nodes that are only starting a few ticks.
+// convertWithinReach converts all that it can. It gives nodes that are only starting a few ticks, and then does without them.
 func (u *Upgrader) convertWithinReach(ctx context.Context) error {
 	const patiencePaces = 5
 	pace := u.versions.Pace
-	for gained := monotonic.Now(); ; sleep.For(ctx, pace/4) {
-		tried, left, err := u.convertAll(ctx, u.advance)
-		if left < tried {
-			gained = monotonic.Now()
-		}
-		if err != nil || left == 0 || time.Since(gained) > patiencePaces*pace {
+	for began := monotonic.Now(); ; sleep.For(ctx, pace/4) {
+		patient := time.Since(began) < patiencePaces*pace
+		_, left, err := u.convertAll(ctx, patient, u.advance)
+		if err == nil && left == 0 {
+			return u.deleteStrayTails(ctx)
+		} else if err != nil || !patient {
 			return err
 		}
 	}
@@ -90,7 +90,10 @@ func (u *Upgrader) ConvertRest(ctx context.Context) error {
 	if u.retry.done || monotonic.Now().Before(u.retry.due) {
 		return nil
 	}
-	_, left, err := u.convertAll(ctx, func(context.Context) {})
+	tried, left, err := u.convertAll(ctx, false, func(context.Context) {})
+	if err == nil && left == 0 && tried > 0 {
+		err = u.deleteStrayTails(ctx)
+	}
 	paces := min(u.retry.paces+1, mostPaces)
 	u.retry = retry{err == nil && left == 0, paces, monotonic.Now().Add(paces * u.versions.Pace)}
 	if err == nil && left > 0 {
@@ -100,7 +103,7 @@ func (u *Upgrader) ConvertRest(ctx context.Context) error {
 }
 
 // convertAll tries every version on the list, and notes the problems of those that are left.
-func (u *Upgrader) convertAll(ctx context.Context, advance func(context.Context)) (tried, left int64, _ error) {
+func (u *Upgrader) convertAll(ctx context.Context, patient bool, advance func(context.Context)) (tried, left int64, _ error) {
 	const width = 32
 	var failed atomic.Int64
 	var group errgroup.Group
@@ -113,7 +116,7 @@ func (u *Upgrader) convertAll(ctx context.Context, advance func(context.Context)
 		tried++
 		advance(ctx)
 		group.Go(func() error {
-			problem := version.UntilSettled(ctx, func() error { return u.convert(ctx, version.RefIn(e.Key), fields) })
+			problem := version.UntilSettled(ctx, func() error { return u.convert(ctx, version.RefIn(e.Key), fields, patient) })
 			if problem == nil {
 				return nil
 			}
@@ -125,9 +128,6 @@ func (u *Upgrader) convertAll(ctx context.Context, advance func(context.Context)
 		})
 	}
 	err := group.Wait()
-	if err == nil && tried > 0 && failed.Load() == 0 {
-		err = u.versions.DeleteStrayTails(ctx)
-	}
 	return tried, failed.Load(), err
 }
 
@@ -138,11 +138,11 @@ func (u *Upgrader) Unconverted(ctx context.Context, limit int) (risks []api.AtRi
 		if err := cmp.Or(err, e.Decode(&fields)); err != nil {
 			return nil, err
 		}
-		v, err := u.versions.LoadRecord(ctx, version.RefIn(e.Key))
-		if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && !v.InTrash {
-			continue
-		} else if err != nil {
+		v, err := u.loadUnconverted(ctx, version.RefIn(e.Key))
+		if err != nil {
 			return nil, err
+		} else if v == nil || v.Dropped && !v.InTrash {
+			continue
 		}
 		risk := api.AtRisk{Ref: v.Ref(), UnavailableRows: max(1, v.Rows), Nodes: []int{}, InTrash: v.InTrash, Unconverted: true, Problem: fields.Problem}
 		if risks = append(risks, risk); len(risks) == limit {

@@ -2,7 +2,6 @@ package version
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -66,25 +65,4 @@ func (s *Store) deleteOldNames(ctx context.Context, e catalog.Entry) error {
 		return err
 	}
 	return s.Commit(ctx, nil, append(ReleaseOldNames(names.Ref, names.Owners), catalog.Delete(e.Key))...)
-}
-
-// DeleteStrayTails deletes the batches that interrupted conversions have saved. Call it only once none can still succeed.
-func (s *Store) DeleteStrayTails(ctx context.Context) error {
-	for page := (catalog.ListOptions{Limit: 1, KeysOnly: true}); ; {
-		next, _, err := s.Catalog.List(ctx, tailPrefix, page)
-		if err != nil || len(next) == 0 {
-			return err
-		}
-		var owner uint64
-		if _, err := fmt.Sscanf(next[0].Key, tailPrefix+"%x/", &owner); err != nil {
-			return err
-		}
-		if _, err = s.Holding(ctx, HoldingID{Owner: owner}); errors.Is(err, ErrRaced) {
-			err = s.Commit(ctx, nil, catalog.DeletePrefix(TailOf(owner)))
-		}
-		if err != nil {
-			return err
-		}
-		page.After = TailOf(owner) + "~"
-	}
 }
