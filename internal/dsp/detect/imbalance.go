@@ -103,7 +103,7 @@ func (b *balance) excessLosses(ctx context.Context, samples span) (_ []byPart, e
 	}
 	streams := b.Group * r.Input.NPol
 	invalid, err := weight.Find(ctx, r, b.result, signal.Box{Stream: b.channel / b.Frame * streams, Streams: streams, From: frames.from * frame, To: frames.to * frame})
-	if err != nil {
+	if err != nil || !invalid.HasGaps() && len(b.dead) == 0 {
 		return nil, err
 	}
 	return b.sumExcess(ctx, invalid.Parts(b.channel, b.dead), samples, frames)
@@ -111,9 +111,6 @@ func (b *balance) excessLosses(ctx context.Context, samples span) (_ []byPart, e
 
 // sumExcess is excessLosses, given the channel's parts and the samples' frames.
 func (b *balance) sumExcess(ctx context.Context, parts []weight.Part, samples, frames span) ([]byPart, error) {
-	if !slices.ContainsFunc(parts, func(p weight.Part) bool { return len(p.Losses) > 0 }) {
-		return nil, nil
-	}
 	frame, blackouts := int64(b.Frame), b.blackouts(parts)
 	share := float64(b.Group) / float64(len(parts)*b.Frame) // of an input channel's frame, in one sample of a part
 	var widths byPart
@@ -124,7 +121,7 @@ func (b *balance) sumExcess(ctx context.Context, parts []weight.Part, samples, f
 			widths[place]++
 		}
 		kept := b.kept(part).clip(frames)
-		for _, loss := range part.Losses {
+		for loss := range part.Losses {
 			from, to := loss.Span()
 			for run, blackout := range splitBy(blackouts, span{max(from, 0), max(to, 0)}.cover(frame).clip(kept)) {
 				for at := (cursor{frame: run.from, average: int64(b.Average), fold: b.Fold}); !blackout && at.frame < run.to; {

@@ -3,6 +3,7 @@ package weight
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -16,8 +17,13 @@ type Part struct {
 	Channel, Fine int // the input channel that it lies in, and which of those made from that
 	// Live is false in a dead channel, which counts as no part of the band. What that has valid is a negative loss.
 	Live bool
-	// Losses are those to gaps and ends. Stop bands are not among them.
-	Losses []Loss
+	// Losses are those to gaps and ends. Stop bands are not among them. All the parts' may be too many to hold.
+	Losses iter.Seq[Loss]
+}
+
+// HasGaps reports whether any gap or end was found.
+func (v Invalid) HasGaps() bool {
+	return len(v.plain) > 0 || slices.ContainsFunc(v.laps, func(l lap) bool { return len(l.swept) > 0 })
 }
 
 // Parts cuts a channel of the result into recipe.BandParts parts or more, of equal width and in order.
@@ -27,17 +33,14 @@ func (v Invalid) Parts(output int, dead map[int]bool) (parts []Part) {
 	whole := d.Passband(fine)
 	cut := func(i int) float64 { return whole.Low + (whole.High-whole.Low)*float64(i)/float64(each) }
 	for channel := first; channel < first+d.Group; channel++ {
-		plain := v.plainOf(channel)
 		for i := range each {
-			part := Part{Channel: channel, Fine: fine, Live: !dead[channel]}
-			if !part.Live {
-				part.Losses = []Loss{newLoss(-signal.Far, signal.Far, recipe.Chirp{}, recipe.WholeBand, -1)}
-			}
 			band := func(int) recipe.Passband { return recipe.Passband{Low: cut(i), High: cut(i + 1)} }
-			v.gapLosses(channel, fine, fine+1, plain, band, func(_ int, loss Loss) bool {
-				part.Losses = append(part.Losses, loss)
-				return true
-			})
+			part := Part{Channel: channel, Fine: fine, Live: !dead[channel]}
+			part.Losses = func(yield func(Loss) bool) {
+				if part.Live || yield(newLoss(-signal.Far, signal.Far, recipe.Chirp{}, recipe.WholeBand, -1)) {
+					v.gapLosses(channel, fine, fine+1, v.plainOf(channel), band, func(_ int, loss Loss) bool { return yield(loss) })
+				}
+			}
 			parts = append(parts, part)
 		}
 	}
@@ -45,23 +48,40 @@ func (v Invalid) Parts(output int, dead map[int]bool) (parts []Part) {
 }
 
 // Blackouts returns, in order, stretches of samples in which no part has anything valid.
-func Blackouts(parts []Part) (all []recipe.Range[int64]) {
+func Blackouts(parts []Part) []recipe.Range[int64] {
+	all := parts[0].blackouts()
+	for i := 1; i < len(parts) && len(all) > 0; i++ {
+		var both []recipe.Range[int64]
+		for own := parts[i].blackouts(); len(all) > 0 && len(own) > 0; {
+			if from, to := max(all[0].From, own[0].From), min(all[0].To, own[0].To); from < to {
+				both = append(both, recipe.Range[int64]{From: from, To: to})
+			}
+			if all[0].To < own[0].To {
+				all = all[1:]
+			} else {
+				own = own[1:]
+			}
+		}
+		all = both
+	}
+	return all
+}
+
+func (p Part) blackouts() (all []recipe.Range[int64]) {
 	type change struct {
 		at    int64
 		valid float64
 	}
 	var changes []change
-	var valid float64 // in parts, at most
-	for _, part := range parts {
-		if part.Live {
-			valid++
+	for l := range p.Losses {
+		// Every frequency of the loss is lost between its two ramps.
+		if from, to := l.from.at-int64(math.Floor(l.from.delay+l.from.least)), l.to.at-int64(math.Ceil(l.to.delay+l.to.most)); from < to {
+			changes = append(changes, change{from, -l.share}, change{to, l.share})
 		}
-		for _, l := range part.Losses {
-			// Every frequency of the loss is lost between its two ramps.
-			if from, to := l.from.at-int64(math.Floor(l.from.delay+l.from.least)), l.to.at-int64(math.Ceil(l.to.delay+l.to.most)); from < to {
-				changes = append(changes, change{from, -l.share}, change{to, l.share})
-			}
-		}
+	}
+	var valid float64 // the share that is, at most
+	if p.Live {
+		valid = 1
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	for i := 0; i+1 < len(changes); i++ {
