@@ -46,5 +46,7 @@ The other ways were weighed by reasoning, and not built.
 
 - **Wrong guess.** The first build counted each part's loss as a share of the part and not of the channel, 16 times too much. The reference disagreed at once.
 - **Cost.** A wide channel loses up to one sweep at each edge of a gap, with any real burst there, even if its bandpass is flat. More channels keep it. If one of several input channels that are added is lost for a long time,
-  the filterbank has no values then, or if that is most of the time, none while it is there. A job without gaps, blanks or padding does no more work. The added time with them was not measured.
+  the filterbank has no values then, or if that is most of the time, none while it is there. A job without gaps, blanks or padding does no more work.
+  In three alternating runs on 3 cores, 100 blanks in a fold of 2^24 samples to 16 channels took 0.22 to 0.25 s for 0.13 to 0.15, and 1,024 blanks in 1,024 channels made one took 1.5 to 1.7 s for 0.7 to 0.9.
+  Five lighter cases had about the same medians, with single slow runs (1.9 s against 0.4 at worst).
 - **What is left.** Drift under the limit: 3.2 deviations of one value for a slope of ±20%, and in proportion for a steeper one. Stop bands that come and go with `--sk` are not counted.
