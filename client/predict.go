@@ -16,7 +16,10 @@ func (c *Client) prepare(ctx context.Context, r JobRequest) (JobRequest, error) 
 		return r, err
 	}
 	needed, err := call[api.Tempo2Request](ctx, c, brief, post("/v1/tempo2", r))
-	if r.Predictor = needed.Predictor; err == nil && r.Predictor == "" {
+	if err != nil {
+		return r, err
+	}
+	if r.Par, r.Predictor = needed.Par, needed.Predictor; r.Predictor == "" {
 		r.Predictor, err = tempo2.Predict(ctx, r.Par, needed.Pred, needed.AfterLeap)
 	}
 	return r, err

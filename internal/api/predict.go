@@ -2,6 +2,8 @@ package api
 
 // Tempo2Request says how to make the predictor for a job that has only an ephemeris.
 type Tempo2Request struct {
+	// Par is the ephemeris as tempo2 must be given it. The job takes it in place of its own.
+	Par  string `json:"par"`
 	Pred string `json:"pred"` // the argument of tempo2 -f FILE -pred
 	// AfterLeap is that of a second run, if the job spans a leap second. Its predictor follows the first.
 	AfterLeap string `json:"pred_after_leap,omitempty"`

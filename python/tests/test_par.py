@@ -79,3 +79,18 @@ def test_a_byte_order_mark_changes_no_predictor(db: chirpdb.Client, scan: chirpd
         db.dedisperse(scan, par=path, site="pks", into=f"par.{encoding}")
         predictors.append(db.info(f"par.{encoding}")["made_by"]["request"]["predictor"])
     assert predictors[0] == predictors[1]
+
+
+@pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
+def test_the_record_keeps_the_ephemeris_that_tempo2_was_given(cluster, db, scan, name, tmp_path) -> None:
+    (par := tmp_path / "pint.par").write_text(PAR + "TZRMJD 59000\nTZRFRQ inf\nTZRSITE ssb\n")
+    first = db.dedisperse(scan, par=par, site="pks", key=name, into=name)
+    again = cluster.run("dedisperse", scan.ref, "--par", par, "--site", "pks", "--key", name, "--into", name)
+    assert again["job"] == first.id
+    assert db.info(name)["made_by"]["request"]["par"] == par.read_text().replace("ssb", "@")
+
+    predictor = db.info(name)["made_by"]["request"]["predictor"]
+    for given in ({}, {"predictor": predictor}):  # SQL always gives one
+        for line, named in ("PWF0_1 0.002\n", "PWF0_1"), ("BINARY BT\nA1 9\nPB 0.01\nT0 59000\n", "no UNITS"):
+            with pytest.raises(chirpdb.Invalid, match=named):
+                db.dedisperse(scan, par=PAR + line, site="pks", **given)

@@ -83,6 +83,9 @@ func FromEphemeris(ctx context.Context, c Config, par string) (*Pulsar, error) {
 	if err != nil {
 		return nil, err
 	}
+	if par, err = polyco.ForTempo2(par); err != nil {
+		return nil, err
+	}
 	predictor, err := tempo2.Predict(ctx, par, requests...)
 	if err != nil {
 		return nil, err

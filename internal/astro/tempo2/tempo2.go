@@ -59,7 +59,7 @@ func run(ctx context.Context, par, request string) (string, error) {
 	case errors.Is(err, exec.ErrNotFound):
 		return "", errs.Invalid.Errorf("--par needs the program tempo2, which is not on this machine's PATH: install it (conda-forge has it), or give --predictor or --polyco as well")
 	case err != nil || readErr != nil:
-		return "", errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris and the site", request, complaints(string(said), err))
+		return "", errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris, its TZRSITE and the site", request, complaints(string(said), err))
 	}
 	if turns := misfitIn(string(said)) * ephemeris.SpinHz(); turns > worstMisfit {
 		return "", errs.Invalid.Errorf("tempo2's predictor for %q misses the ephemeris by %.2g turns, which would smear the pulse: check the site and the time, since this happens at the horizon, or give a --predictor of your own", request, turns)
@@ -94,4 +94,4 @@ func complaints(said string, failure error) string {
 	return strings.Join(lines[max(0, len(lines)-most):], "; ")
 }
 
-var noise = regexp.MustCompile(`(?i)warning|warranty|free software|GPL`)
+var noise = regexp.MustCompile(`(?i)warning|warranty|free software|GPL|TROP|Calculating|Updating TOA|^[*]{3}`)

@@ -1,14 +1,24 @@
 package tempo2
 
 import (
+	"cmp"
+	"math"
 	"os/exec"
 	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
-func TestAByteOrderMarkChangesNoPredictor(t *testing.T) {
+func needTempo2(t *testing.T) {
+	t.Helper()
 	if _, err := exec.LookPath("tempo2"); err != nil {
 		t.Skip("needs tempo2")
 	}
+}
+
+func TestAByteOrderMarkChangesNoPredictor(t *testing.T) {
+	needTempo2(t)
 	const par = "PSRJ J0900-4500\nRAJ 09:00:30\nDECJ -45:00:30\nF0 640.1\nPEPOCH 59000\nDM 1.25\n"
 	const request = "pks 59001.370 59001.375 1399 1401 12 2 1200"
 	want, err := Predict(t.Context(), par, request)
@@ -17,5 +27,55 @@ func TestAByteOrderMarkChangesNoPredictor(t *testing.T) {
 	}
 	if got, err := Predict(t.Context(), "\ufeff"+par, request); got != want {
 		t.Errorf("got %.100q and %v, want %.100q", got, err, want)
+	}
+}
+
+const pulsar = "PSRJ J1800-2400\nRAJ 18:00:02.2\nDECJ -24:00:37.7\nF0 250\nPEPOCH 55000\nDM 3\nTZRMJD 55000.1\n"
+
+var scan = polyco.Scan{From: signal.FromMJD(60370, 45000), To: signal.FromMJD(60370, 45600), Seconds: 600}
+
+// phases returns those that tempo2 gives an ephemeris, once it is rewritten, at the start and the end of the scan.
+func phases(t *testing.T, par string) (first, last float64) {
+	t.Helper()
+	needTempo2(t)
+	par, errPar := polyco.ForTempo2(par)
+	requests, errRequests := polyco.Requests("gbt", scan.From, scan.To, 1399, 1401)
+	predictor, errRun := Predict(t.Context(), par, requests...)
+	blocks, err := polyco.ParsePredictor(predictor, 1400)
+	if err := cmp.Or(errPar, errRequests, errRun, err); err != nil {
+		t.Fatal(err)
+	}
+	_, first = blocks[0].Phase(scan.From.Sub(blocks[0].Mid))
+	_, last = blocks[0].Phase(scan.To.Sub(blocks[0].Mid))
+	return first, last
+}
+
+func TestEachProgramsSpellingGivesTheSamePhases(t *testing.T) {
+	t.Parallel()
+	want, _ := phases(t, pulsar+"F1 -6.25e-16\nTZRSITE @\nTZRFRQ 1e9\nUNITS TDB\n")
+	for more, later := range map[string]float64{
+		"F1 -6.25e-16\nTZRSITE ssb\nTZRFRQ inf\nDMDATA N\nEFAC -fe P 1.1\nPHOFF 0.25\n": 0.25, // PINT
+		"F1 -6.25D-16\nTZRSITE @\nTZRFRQ 0\nNITS 1\n":                                   0,    // TEMPO
+		"P1 1.0E-20\nTZRSITE @\nTZRFRQ 0\nUNITS TDB\nTYPE HE\n":                         0,    // psrcat
+	} {
+		if got, _ := phases(t, pulsar+more); !(math.Abs(math.Remainder(got+later-want, 1)) < 1e-6) {
+			t.Errorf("%q gives the phase %.7f, want %.7f", more, got, want-later)
+		}
+	}
+}
+
+// The scan is at the orbit's greatest acceleration, so the bound must be near the truth as well as above it.
+func TestTheBoundOnTheDriftBetweenTimeScalesIsTempo2s(t *testing.T) {
+	t.Parallel()
+	for _, orbit := range []string{"", "BINARY ELL1\nA1 0.5\nPB 0.2\nTASC 60370.4743\n"} {
+		firstTDB, lastTDB := phases(t, pulsar+orbit+"UNITS TDB\n")
+		firstTCB, lastTCB := phases(t, pulsar+orbit+"UNITS TCB\n")
+		drift := math.Abs(math.Remainder(lastTDB-firstTDB-(lastTCB-firstTCB), 1))
+		e, _ := polyco.ParseEphemeris(pulsar + orbit)
+		strict, lenient := scan, scan
+		strict.Tolerance, lenient.Tolerance = 0.99*drift, 1.1*drift
+		if e.CheckAsWritten(strict) == nil || e.CheckAsWritten(lenient) != nil {
+			t.Errorf("%q drifts by %.3g turns, and the check says %v and %v", orbit, drift, e.CheckAsWritten(strict), e.CheckAsWritten(lenient))
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// Ephemeris is the parameters of a par file, by their names in upper case. Each has
+// Ephemeris is the parameters of a par file, by tempo2's names in upper case. Each has
 // the first word of its value. Only tempo2 computes phases from one.
 type Ephemeris map[string]string
 
@@ -26,14 +26,17 @@ func ParseEphemeris(text string) (Ephemeris, error) {
 	}
 	e := Ephemeris{}
 	for fields := p.next(); fields != nil; fields = p.next() {
-		if len(fields) < 2 {
+		name := parameterName(fields[0])
+		if name == "TEMPO1" { // which takes no value
+			e[name] = name
+		}
+		if len(fields) < 2 || isComment(name) {
 			continue
 		}
-		name := strings.ToUpper(fields[0])
 		if e[name] = fields[1]; name == "DM" {
 			p.number(fields[1])
 		}
-		if name != "C" && name[0] != '#' && decimalComma.MatchString(fields[1]) {
+		if decimalComma.MatchString(fields[1]) {
 			p.fail(name + " has a decimal comma, at which tempo2 would stop reading it")
 		}
 	}
@@ -46,6 +49,28 @@ func ParseEphemeris(text string) (Ephemeris, error) {
 	return e, nil
 }
 
+func parameterName(word string) string {
+	name := strings.ToUpper(word)
+	return cmp.Or(tempo2Names[name], name)
+}
+
+func isComment(word string) bool { return strings.EqualFold(word, "C") || word[0] == '#' }
+
+var isNumber = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([DdEe][+-]?\d+)?$`).MatchString
+
+// number returns the value of the first of some parameters that is a number other than 0, or else 0.
+func (e Ephemeris) number(names ...string) float64 {
+	for _, name := range names {
+		if v, err := strconv.ParseFloat(fortranExponent.Replace(e[name]), 64); err == nil && v != 0 && isNumber(e[name]) {
+			return v
+		}
+	}
+	return 0
+}
+
+// RM returns the rotation measure, or 0.
+func (e Ephemeris) RM() float64 { return e.number("RM") }
+
 // DM returns the dispersion measure.
 func (e Ephemeris) DM() (float64, error) {
 	dm, err := strconv.ParseFloat(fortranExponent.Replace(e["DM"]), 64)
@@ -57,8 +82,8 @@ func (e Ephemeris) DM() (float64, error) {
 
 // SpinHz returns the turns in a second, whether the file gives those or the period. It is 0 if that is no number.
 func (e Ephemeris) SpinHz() float64 {
-	spin, _ := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["F0"], e["F"])), 64)
-	if period, _ := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["P0"], e["P"])), 64); spin == 0 && period > 0 {
+	spin := e.number("F0", "F")
+	if period := e.number("P0", "P"); spin == 0 && period > 0 {
 		return 1 / period
 	}
 	return spin

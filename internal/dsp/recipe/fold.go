@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
@@ -78,11 +77,15 @@ func fixed(turns wide) uint64 {
 func (r *Recipe) fold() error {
 	a := &r.Args
 	if a.NeedsPredictor() {
-		requests, err := r.tempo2Request()
-		return cmp.Or(err, errs.Invalid.Errorf("nodes don't run tempo2, so an ephemeris needs its predictor too: use the command or Python, which make it, or give as predictor the t2pred.dat of tempo2 -f FILE -pred \"%s\"", strings.Join(requests, `" followed by that of -pred "`)))
+		return r.askForPredictor()
 	}
 	if (a.Period != 0) == a.predicted() || a.Period != 0 && a.Par != "" || a.Polyco != "" && a.Predictor != "" {
 		return errs.Invalid.Errorf("a profile needs the pulsar's phase from one source: give --par, --predictor, or either --period or --polyco")
+	}
+	if a.Par != "" && a.Predictor != "" { // a polyco may be from a program that reads more of it
+		if err := r.checkEphemeris(a.Par); err != nil {
+			return err
+		}
 	}
 	period, rate := a.Period, r.Results[0].Meta.Rate
 	var blocks []polyco.Block

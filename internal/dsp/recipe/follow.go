@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -36,25 +37,65 @@ func (a Args) settleEphemeris() (Args, error) {
 // NeedsPredictor reports whether a client must run tempo2 before it submits the job. Nodes run no other programs.
 func (a Args) NeedsPredictor() bool { return a.Par != "" && !a.predicted() && a.Period == 0 }
 
-// Tempo2Request returns the arguments of tempo2 -pred that make a job's predictor, one for each run.
-func Tempo2Request(args Args, input signal.Meta) ([]string, error) {
+// Tempo2Request returns what tempo2 needs to make a job's predictor: the ephemeris
+// as it must be given, and the argument of -pred for each run.
+func Tempo2Request(args Args, input signal.Meta) (par string, runs []string, err error) {
 	r, err := resolveEdges(args, input, nil)
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	return r.tempo2Request()
 }
 
-func (r *Recipe) tempo2Request() ([]string, error) {
-	// Times are seconds after the input's start, at the band's centre.
-	in, first, last := r.Input, math.Inf(1), math.Inf(-1)
+func (r *Recipe) tempo2Request() (par string, runs []string, err error) {
+	if par = r.Args.Par; r.Args.checksEphemeris() {
+		if par, err = polyco.ForTempo2(par); err != nil {
+			return "", nil, err
+		}
+	}
+	in, scan, half := r.Input, r.scan(), math.Abs(r.Input.BWMHz)/2
+	runs, err = polyco.Requests(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]), scan.From, scan.To, in.FreqMHz-half, in.FreqMHz+half)
+	return par, runs, cmp.Or(err, r.checkEphemeris(par))
+}
+
+// checksEphemeris is false for the definitions that gave tempo2 any ephemeris as it stood.
+func (a Args) checksEphemeris() bool { return a.Definition > 2 }
+
+// checkEphemeris refuses an ephemeris of which tempo2 would make a wrong predictor for the job.
+func (r *Recipe) checkEphemeris(par string) error {
+	ephemeris, err := polyco.ParseEphemeris(par)
+	if err != nil || !r.Args.checksEphemeris() {
+		return err
+	}
+	return ephemeris.CheckAsWritten(r.scan())
+}
+
+// scan returns the times that the job folds, at the band's centre. The phase may drift by a bin, or by less if they are few.
+func (r *Recipe) scan() polyco.Scan {
+	const mostDrift = 0.01                                // turns
+	in, first, last := r.Input, math.Inf(1), math.Inf(-1) // in seconds after the input's start
 	for _, result := range r.Results {
 		start := float64(result.First)/r.rate() + delayTo(result.Meta, in.FreqMHz)
 		first, last = min(first, start), max(last, start+float64(result.Samples)/r.rate())
 	}
-	half := math.Abs(in.BWMHz) / 2
-	return polyco.Requests(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]),
-		in.Start.AddSamples(int64(first), 1), in.Start.AddSamples(int64(last), 1), in.FreqMHz-half, in.FreqMHz+half)
+	return polyco.Scan{
+		From: in.Start.AddSamples(int64(first), 1), To: in.Start.AddSamples(int64(last), 1), Seconds: last - first,
+		Tolerance: min(mostDrift, 1/float64(max(1, cmp.Or(r.Args.Bins, defaultBins)))),
+	}
+}
+
+// askForPredictor refuses a job that has only an ephemeris, and says how to make its predictor.
+func (r *Recipe) askForPredictor() error {
+	par, runs, err := r.tempo2Request()
+	if err != nil {
+		return err
+	}
+	var edits string
+	if lines := polyco.NewLines(r.Args.Par, par); lines != nil {
+		edits = fmt.Sprintf("write %.300q in FILE and in par, in place of the lines for the same, and ", strings.Join(lines, "; "))
+	}
+	return errs.Invalid.Errorf("nodes don't run tempo2, so an ephemeris needs its predictor too: use the command or Python, which make it, or %sgive as predictor the t2pred.dat of tempo2 -f FILE -pred \"%s\"",
+		edits, strings.Join(runs, `" followed by that of -pred "`))
 }
 
 // phaseBlocks returns the polyco's or predictor's blocks for a signal's pulsar and site, in time order.

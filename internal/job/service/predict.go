@@ -21,10 +21,13 @@ func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request 
 	} else if err != nil {
 		return needed, err
 	}
+	if par, err := polyco.ForTempo2(request.Par); err == nil && par == earlier.Request.Par {
+		request.Par = par
+	}
 	if request.Predictor = earlier.Request.Predictor; request.Predictor == "" || !earlier.Request.Same(request) {
 		return needed, failure
 	}
-	needed.Predictor = request.Predictor
+	needed.Par, needed.Predictor = request.Par, request.Predictor
 	return needed, nil
 }
 
@@ -47,8 +50,8 @@ func (s *Service) tempo2Runs(ctx context.Context, caller api.Caller, request api
 	if err != nil {
 		return needed, err
 	}
-	runs, err := recipe.Tempo2Request(request.Args, input.Meta)
-	if err != nil {
+	var runs []string
+	if needed.Par, runs, err = recipe.Tempo2Request(request.Args, input.Meta); err != nil {
 		return needed, err
 	}
 	if needed.Pred = runs[0]; len(runs) > 1 {

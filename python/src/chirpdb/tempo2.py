@@ -12,7 +12,7 @@ from .cluster import Cluster
 
 # tempo2 lengthens its clock tables a row at a time. With glibc's defaults each row is a system call.
 MALLOC_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TOP_PAD_": str(64 << 20)}
-NOISE = re.compile("warning|warranty|free software|GPL", re.IGNORECASE)
+NOISE = re.compile("warning|warranty|free software|GPL|TROP|Calculating|Updating TOA|^[*]{3}", re.IGNORECASE)
 MISFIT = re.compile(r"RMS error = (\S+) s")
 WORST_MISFIT = 0.01  # turns, as a root mean square
 
@@ -22,6 +22,7 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
     if "par" not in request or request.keys() & {"predictor", "polyco", "period"}:
         return request
     needed = cluster.call("POST", "/v1/tempo2", request)
+    request = request | {"par": needed["par"]}
     if "predictor" in needed:  # the request repeats a job
         return request | {"predictor": needed["predictor"]}
     runs = [needed[key] for key in ("pred", "pred_after_leap") if key in needed]
@@ -51,7 +52,9 @@ def _predict(par: str, pred: str, spin_hz: float) -> str:
         made = Path(directory, "t2pred.dat")
         if ran.returncode or not made.exists():
             said = "; ".join([line for line in ran.stdout.splitlines() if line.strip() and not NOISE.search(line)][-4:])
-            raise errors.Invalid(f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris and the site")
+            raise errors.Invalid(
+                f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris, its TZRSITE and the site"
+            )
         misfit = MISFIT.search(ran.stdout)
         if misfit and (turns := float(misfit[1]) * spin_hz) > WORST_MISFIT:
             raise errors.Invalid(
