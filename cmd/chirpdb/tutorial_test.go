@@ -76,6 +76,7 @@ func TestTheTutorial(t *testing.T) {
 		checkResiduals(t, s)
 		checkStokesV(t, s)
 		checkOtherFolds(t, s)
+		checkJoinedRecorders(t, s)
 		for _, spin := range []string{"F0 640.123456789", "P0 0.0015622"} {
 			setting := `sed 's/09:00/12:00/; s/^F0.*/` + spin + `/' pulsar.par > set.par
 				chirpdb generate -o x.dada --samples 99999 --par set.par --telescope pks --start 2021-05-10T02:00:00Z 2>&1 || true`
@@ -180,6 +181,21 @@ func checkOtherFolds(t *testing.T, s terminal) {
 		if r.file == "late" {
 			r.ns += 1e6 / 640.123
 		}
+		if math.Abs(r.ns) > 4*r.error || r.error > 60 {
+			t.Errorf("%s has a residual of %.0f ± %.0f ns", r.file, r.ns, r.error)
+		}
+	}
+}
+
+// checkJoinedRecorders wants true times from each channel of two neighbouring bands that psradd has joined, and from their sum.
+func checkJoinedRecorders(t *testing.T, s terminal) {
+	for _, r := range residualsIn(t, s.run(t, `
+		chirpdb generate -o low.dada --par pulsar.par --telescope parkes --npol 2 --seed 8 --samples 16000000 --bw 32 --freq 1368 --start 2020-06-01T09:00:00Z
+		chirpdb ingest low low.dada
+		for band in low e1; do chirpdb dedisperse $band --par pulsar.par --bins 4096 --channels 2 --into $band.half && chirpdb export $band.half -o $band.half.ar; done
+		psradd -R -o joined low.half.ar e1.half.ar && pam -F -e F joined
+		pat -A FDM -s pulse.std -f tempo2 joined joined.F > joined.tim
+		tempo2 -npsr 1 -nofit -f pulsar.par joined.tim -output general2 -s "residual {file} {pre} {err}\n"`), 4+1) {
 		if math.Abs(r.ns) > 4*r.error || r.error > 60 {
 			t.Errorf("%s has a residual of %.0f ± %.0f ns", r.file, r.ns, r.error)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
 // dadaOutput writes voltages as 8-bit or float DADA.
@@ -59,6 +60,7 @@ func dadaKeys(m signal.Meta) map[string]string {
 			keys[key] = oneLine(value)
 		}
 	}
+	keys["TELESCOPE"] = polyco.Tempo2Site(keys["TELESCOPE"]) // which DSPSR passes to tempo2
 	// A part of an oversampled channel is critically sampled, but earlier releases stored it with the channel's factor.
 	if signal.Oversampling(m.Header) != 1 && math.Abs(m.Rate/criticalRate(m)-1) <= floatNoise {
 		delete(keys, "OS_FACTOR")

@@ -9,32 +9,39 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
 // This file turns a signal's description into the values that exported headers take.
 
 // telescope is an observatory as SIGPROC numbers it and PRESTO names it.
 type telescope struct {
-	id   int32
-	name string
-}
-
-var telescopes = map[string]telescope{
-	"arecibo": {1, "Arecibo"}, "ao": {1, "Arecibo"}, "nancay": {3, "Nancay"}, "parkes": {4, "Parkes"}, "pks": {4, "Parkes"},
-	"jodrell": {5, "Jodrell"}, "jb": {5, "Jodrell"}, "gbt": {6, "GBT"}, "gb": {6, "GBT"}, "gmrt": {7, "GMRT"},
-	"effelsberg": {8, "Effelsberg"}, "eff": {8, "Effelsberg"}, "ata": {9, "ATA"}, "srt": {10, "SRT"}, "lofar": {11, "LOFAR"},
-	"vla": {12, "VLA"}, "chime": {20, "CHIME"}, "fast": {21, "FAST"}, "mwa": {30, "MWA"}, "meerkat": {64, "MeerKAT"},
-	"ooty": {2, "Ooty"}, "ort": {2, "Ooty"}, "kat-7": {65, "KAT-7"}, "kat7": {65, "KAT-7"}, "k7": {65, "KAT-7"},
-	"murriyang": {4, "Parkes"}, "lovell": {5, "Jodrell"}, "ncy": {3, "Nancay"}, "nrt": {3, "Nancay"}, "ugmrt": {7, "GMRT"}, "mk": {64, "MeerKAT"},
+	id          int32
+	name        string
+	barycentric int32 // 1 or 0
 }
 
 // unknownTelescope is an id that SIGPROC's readers show as unknown. They take 0
 // for fake data.
 const unknownTelescope = -1
 
-func telescopeOf(m signal.Meta) telescope {
-	name := m.Header["TELESCOPE"]
-	return cmp.Or(telescopes[strings.ToLower(name)], telescope{unknownTelescope, cmp.Or(name, "Unknown")})
+// telescope returns the signal's, for a file that has either its id or its name. It
+// adds a note if PRESTO could not tell from that where the telescope is.
+func (e *exporting) telescope(byID bool) telescope {
+	name := e.Meta.Stated("TELESCOPE")
+	site := polyco.SearchSiteNamed(name)
+	t := telescope{id: cmp.Or(site.SIGPROC, unknownTelescope), name: cmp.Or(site.PRESTO, polyco.Tempo2Site(name), "Unknown")}
+	const harm = "so it would barycentre this file from the Earth's centre, up to 21 ms out"
+	switch {
+	case site.Barycentric:
+		t.barycentric = 1
+	case name == "":
+	case site.PRESTO == "":
+		e.note("PRESTO does not know the telescope %.40q, %s: give it -nobary", name, harm)
+	case byID && site.SIGPROC == 0:
+		e.note("SIGPROC has no number by which to tell PRESTO of the telescope %.40q, %s: export to .sf or .dat, which name it", name, harm)
+	}
+	return t
 }
 
 // pointing returns a signal's position, or 0, 0 if it has none.

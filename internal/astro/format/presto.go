@@ -29,7 +29,8 @@ func prestoOutput(_ context.Context, e *exporting) (output, error) {
 	if err := requireMJD(prestoEpoch(m), m.Rate); err != nil {
 		return output{}, err
 	}
-	info := func() []byte { return prestoInfo(m, filepath.Base(base), &e.filled) }
+	site := e.telescope(false)
+	info := func() []byte { return prestoInfo(m, site, filepath.Base(base), &e.filled) }
 	return output{samples: m.Samples, stepBytes: 4, sidecar: info, sidecarPath: base + ".inf",
 		encode: func(dst []byte, src rowsOf) {
 			sum, total := signal.As[float32](dst), make([]float32, src.n)
@@ -44,7 +45,7 @@ func prestoOutput(_ context.Context, e *exporting) (output, error) {
 
 // prestoInfo returns an .inf file. PRESTO's C reader goes by line and column, and
 // its Python reader by label, so both are fixed.
-func prestoInfo(m signal.Meta, name string, filled *filling) []byte {
+func prestoInfo(m signal.Meta, site telescope, name string, filled *filling) []byte {
 	var text []byte
 	line := func(label string, value any) {
 		if s, ok := value.(string); ok {
@@ -53,7 +54,7 @@ func prestoInfo(m signal.Meta, name string, filled *filling) []byte {
 		text = fmt.Appendf(text, " %-39s=  %v\n", label, value)
 	}
 	line("Data file name without suffix", name)
-	line("Telescope used", clip(telescopeOf(m).name, 39))
+	line("Telescope used", clip(site.name, 39))
 	line("Instrument used", m.Header["INSTRUMENT"])
 	line("Object being observed", m.Header["SOURCE"])
 	ra, dec := pointing(m).Sexagesimal()
@@ -61,7 +62,7 @@ func prestoInfo(m signal.Meta, name string, filled *filling) []byte {
 	line("J2000 Declination     (dd:mm:ss.ssss)", dec)
 	line("Data observed by", m.Header["OBSERVER"])
 	line("Epoch of observation (MJD)", mjdText(prestoEpoch(m), 86400, 15))
-	line("Barycentered?           (1 yes, 0 no)", 0)
+	line("Barycentered?           (1 yes, 0 no)", site.barycentric)
 	line("Number of bins in the time series", m.Samples)
 	line("Width of each time series bin (sec)", 1/m.Rate)
 	pairs := filled.onOff(m.Samples)

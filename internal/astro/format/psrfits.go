@@ -6,13 +6,12 @@ import (
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
 // This file has what PSRFITS's fold and search modes share.
 
-// psrfitsPrimary returns the primary header, for the mode PSR or SEARCH.
-func psrfitsPrimary(m signal.Meta, mode string) []byte {
+// psrfitsPrimary returns the primary header, for some OBS_MODE.
+func psrfitsPrimary(m signal.Meta, mode, telescope string) []byte {
 	text := func(fallback string, keys ...string) string {
 		for _, key := range keys {
 			if m.Header[key] != "" {
@@ -35,7 +34,7 @@ func psrfitsPrimary(m signal.Meta, mode string) []byte {
 	day, seconds := signal.Time{Unix: m.Start.Unix}.MJD()
 	return fitsHeader("SIMPLE", true, "BITPIX", 8, "NAXIS", 0, "EXTEND", true, "HDRVER", "6.1", "FITSTYPE", "PSRFITS",
 		"OBSERVER", text("unknown", "OBSERVER"), "PROJID", text("unknown", "PROJID", "PID", "PROJECT"),
-		"TELESCOP", polyco.Tempo2Site(text("unknown", "TELESCOPE")), "FRONTEND", text("unknown", "RECEIVER", "FRONTEND"),
+		"TELESCOP", telescope, "FRONTEND", text("unknown", "RECEIVER", "FRONTEND"),
 		"NRCVR", 2, "FD_POLN", basis, "FD_HAND", int(number("FD_HAND", 1)), "FD_SANG", number("FD_SANG", 45), "FD_XYPH", number("FD_XYPH", 0),
 		"BACKEND", text("ChirpDB", "INSTRUMENT", "BACKEND"), "BE_PHASE", 1, "BE_DCC", int(number(signal.SkySignKey, 0)), "BE_DELAY", 0.0,
 		"OBS_MODE", mode, "DATE-OBS", m.Start.UTC().Format("2006-01-02T15:04:05"),
@@ -106,7 +105,7 @@ func (t subintTable) rowBytes() int64 { return fitsRowBytes(t.columns()) }
 func (t subintTable) header(m signal.Meta, rows int64, more ...any) []byte {
 	return fitsTableHeader("SUBINT", t.columns(), rows, append([]any{
 		"INT_TYPE", "TIME", "INT_UNIT", "SEC", "SCALE", "FluxDen", "POL_TYPE", polType(m, int(t.products)), "NPOL", t.products,
-		"NCHAN", t.channels, "CHAN_BW", m.ChannelBW(), "DM", dmOf(m), "RM", 0.0, "NCHNOFFS", 0, "NSUBOFFS", 0, "ZERO_OFF", 0.0, "SIGNINT", 0,
+		"NCHAN", t.channels, "CHAN_BW", m.ChannelBW(), "DM", dmOf(m), "NCHNOFFS", 0, "NSUBOFFS", 0, "ZERO_OFF", 0.0, "SIGNINT", 0,
 	}, more...)...)
 }
 

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -21,13 +23,15 @@ import (
 type archive struct {
 	*exporting
 	timing *recipe.Timing
+	epochs *recipe.Timing // whose bin 0 begins lag turns before the profile's
+	lag    float64
 	table  subintTable
 	at     int64        // of the table's first row in the file
 	empty  atomic.Int64 // bins that were filled
 }
 
-// archiveOutput writes a profile as PSRFITS fold mode. Aligned channels are referred to the band's centre,
-// whatever the job's reference. The job's DM knows no Doppler shift, so only there do they give true times.
+// archiveOutput writes a profile as PSRFITS fold mode. Aligned channels get back their delays from the band's
+// centre, whatever the job's reference. The job's DM knows no Doppler shift, so only there do they give true times.
 func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	m, bins := e.Meta, int64(e.Meta.Bins)
 	switch {
@@ -44,7 +48,10 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 		return output{}, err
 	}
 	e.completeHeader(timing)
-	a := &archive{exporting: e, timing: timing, table: newSubintTable(e.Meta, e.products(m.NPol), bins, 'I')}
+	a := &archive{exporting: e, timing: timing, epochs: timing, table: newSubintTable(e.Meta, e.products(m.NPol), bins, 'I')}
+	if timing.Args.Par == "" { // with no ephemeris, PSRCHIVE joins bands bin by bin, whatever their epochs
+		a.epochs, a.lag = timing.Shared(m.FreqMHz)
+	}
 	header, rows := a.header(), m.Samples/bins
 	a.at = int64(len(header))
 	return output{
@@ -80,16 +87,18 @@ func (e *exporting) completeHeader(timing *recipe.Timing) {
 // header returns all that comes before the first sub-integration.
 func (a *archive) header() []byte {
 	m, t, args := a.Meta, a.table, a.timing.Args
-	rows, aligned := m.Samples/t.length, int16(0)
-	if a.timing.Aligned() {
-		aligned = 1
-	}
+	rows := m.Samples / t.length
 	_, period := a.timing.Epoch(a.From/t.length, m.FreqMHz)
-	parts := [][]byte{psrfitsPrimary(m, "PSR"), fitsTable("HISTORY", []any{
+	mode, rm := observingMode(m, args.Period), 0.0
+	if mode == "PSR" {
+		ephemeris, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
+		rm = cmp.Or(ephemeris.RM(), polyco.Ephemeris(m.Header).RM())
+	}
+	parts := [][]byte{psrfitsPrimary(m, mode, polyco.Tempo2Site(cmp.Or(m.Header["TELESCOPE"], "unknown"))), fitsTable("HISTORY", []any{
 		"DATE_PRO", "UNSET", "PROC_CMD", "chirpdb " + string(args.Op), "SCALE", "FluxDen", "POL_TYPE", fmt.Sprintf("%-8s", polType(m, int(t.products))),
 		"NSUB", int32(rows), "NPOL", int16(t.products), "NBIN", int32(t.length), "NBIN_PRD", int32(t.length), "TBIN", period / float64(t.length),
-		"CTR_FREQ", m.FreqMHz, "NCHAN", int32(m.NChan), "CHAN_BW", m.ChannelBW(), "REF_FREQ", m.FreqMHz, "DM", dmOf(m), "RM", 0.0,
-		"PR_CORR", int16(0), "FD_CORR", int16(0), "BE_CORR", int16(0), "RM_CORR", int16(0), "DEDISP", aligned,
+		"CTR_FREQ", m.FreqMHz, "NCHAN", int32(m.NChan), "CHAN_BW", m.ChannelBW(), "REF_FREQ", m.FreqMHz, "DM", dmOf(m), "RM", rm,
+		"PR_CORR", int16(0), "FD_CORR", int16(0), "BE_CORR", int16(0), "RM_CORR", int16(0), "DEDISP", int16(0),
 		"DDS_MTHD", "coherent", "SC_MTHD", "NONE", "CAL_MTHD", "NONE", "CAL_FILE", "NONE", "RFI_MTHD", "NONE",
 		"RM_MODEL", "NONE", "AUX_RM_C", int16(0), "DM_MODEL", "NONE", "AUX_DM_C", int16(0),
 	})}
@@ -102,8 +111,29 @@ func (a *archive) header() []byte {
 	case args.Polyco != "":
 		parts = append(parts, polycoTable(a.timing.BlocksAt(m.FreqMHz)))
 	}
-	return slices.Concat(append(parts, t.header(m, rows, "EPOCHS", "VALID", "REFFREQ", m.FreqMHz, "TBIN", period/float64(t.length),
+	return slices.Concat(append(parts, t.header(m, rows, "RM", rm, "EPOCHS", "VALID", "REFFREQ", m.FreqMHz, "TBIN", period/float64(t.length),
 		"NBIN", t.length, "NBIN_PRD", t.length, "PHS_OFFS", 0.0, "NBITS", 1, "NSBLK", 1))...)
+}
+
+// observingModes has PSRFITS's OBS_MODE for each word by which a recorder says what it observed.
+var observingModes = map[string]string{
+	"PSR": "PSR", "LEVPSR": "PSR", "CAL": "CAL", "LEV": "CAL", "LEVCAL": "CAL", "POLNCAL": "CAL",
+	"FON": "FON", "FLUXCAL-ON": "FON", "FOF": "FOF", "FLUXCAL-OFF": "FOF",
+}
+
+// observingMode tells a pulsar's scan from a noise diode's. GUPPI's mode is RAW for
+// either, so there a scan is the diode's if it was folded at the diode's period.
+func observingMode(m signal.Meta, period float64) string {
+	for _, key := range []string{"MODE", "OBS_MODE"} {
+		if mode := observingModes[strings.ToUpper(m.Stated(key))]; mode != "" {
+			return mode
+		}
+	}
+	hertz, _ := strconv.ParseFloat(cmp.Or(m.Stated("CAL_FREQ"), m.Stated("CALFREQ")), 64) // 0 if there is none
+	if math.Abs(hertz*period-1) < 1e-4 {
+		return "CAL"
+	}
+	return "PSR"
 }
 
 // polycoTable takes blocks for the frequency of the epochs, since PSRCHIVE takes them at those
@@ -161,8 +191,9 @@ func (a *archive) writeBox(ctx context.Context, file *pending, box signal.Box) e
 		return err
 	}
 	src, hits := rowsOf{values.Bytes, box.From, n, 4 * n}, rowsOf{weights.Bytes, box.From, n, 4 * n}
+	delay := newRotation(int(t.length))
 	for i := range n / t.length {
-		a.encode(t, t.row(encoded.Bytes[i*rowBytes:]), box.Stream/m.NPol, src.part(i*t.length, t.length, 4), hits.part(i*t.length, t.length, 4))
+		a.encode(t, delay, t.row(encoded.Bytes[i*rowBytes:]), box.Stream/m.NPol, src.part(i*t.length, t.length, 4), hits.part(i*t.length, t.length, 4))
 	}
 	at := a.at + box.From/t.length*a.table.rowBytes()
 	if t == a.table {
@@ -187,9 +218,9 @@ func (a *archive) writeBox(ctx context.Context, file *pending, box signal.Box) e
 }
 
 // encode fills a row for the channels from first on. A channel's weight is the mean number of valid spectra in its bins.
-func (a *archive) encode(t subintTable, row subintRow, first int, src, hits rowsOf) {
+func (a *archive) encode(t subintTable, delay *rotation, row subintRow, first int, src, hits rowsOf) {
 	m := a.Meta
-	epoch, period := a.timing.Epoch((a.From+src.first)/t.length, m.FreqMHz)
+	epoch, period := a.epochs.Epoch((a.From+src.first)/t.length, m.FreqMHz)
 	seconds := m.SecondsBefore(src.first+t.length) - m.SecondsBefore(src.first)
 	// Readers add the offset in days of 86400 s.
 	t.putHead(row, seconds, float64(epoch.Unix-m.Start.Unix)+float64(epoch.Picos-m.Start.Picos)/1e12, period)
@@ -202,18 +233,30 @@ func (a *archive) encode(t subintTable, row subintRow, first int, src, hits rows
 		}
 		putFloat64(row.frequencies, channel, m.ChannelFreq(first+int(channel)))
 		putFloat32(row.weights, channel, weight)
+		turns := a.lag + a.removedDelay(first+int(channel))/period
 		partial := weight > 0 && slices.Contains(counts, 0)
 		for product := range t.products {
 			values, stream := src.product(m, int(channel), int(product), int(t.products), total), product*t.channels+channel
 			if partial {
 				empty = fillEmptyBins(values, counts)
 			}
+			delay.apply(values, turns)
 			offset, scale := toInt16s(row.data[2*stream*t.length:], values)
 			putFloat32(row.offsets, stream, offset)
 			putFloat32(row.scales, stream, scale)
 		}
 		a.empty.Add(int64(empty))
 	}
+}
+
+// removedDelay returns the seconds by which a channel lagged the band's centre before the job aligned it, as PSRCHIVE
+// reckons them. They are put back because PSRCHIVE can't join bands that are each aligned to their own centre.
+func (a *archive) removedDelay(channel int) float64 {
+	if !a.timing.Aligned() {
+		return 0
+	}
+	mhz, centre := a.Meta.ChannelFreq(channel), a.Meta.FreqMHz
+	return recipe.DispersionConstant * dmOf(a.Meta) * (1/(mhz*mhz) - 1/(centre*centre))
 }
 
 // fillEmptyBins gives bins with no data the mean of the rest, since an archive has no weights for bins.

@@ -39,13 +39,13 @@ func searchOutput(_ context.Context, e *exporting) (output, error) {
 	if e.Bits == 8 {
 		t.form, width = 'B', 8
 	}
-	keys := []any{"TBIN", 1 / m.Rate, "NBIN", 1, "NBITS", width, "NSBLK", t.length, "NSTOT", m.Samples}
+	keys := []any{"RM", 0.0, "TBIN", 1 / m.Rate, "NBIN", 1, "NBITS", width, "NSBLK", t.length, "NSTOT", m.Samples}
 	if d := m.Dedispersed; d != nil && d.ReferenceMHz != 0 {
 		keys = append(keys, "REFFREQ", d.ReferenceMHz)
 	}
 	rows, rowBytes := (m.Samples+t.length-1)/t.length, t.rowBytes()
 	return output{
-		header:  append(psrfitsPrimary(m, "SEARCH"), t.header(m, rows, keys...)...),
+		header:  append(psrfitsPrimary(m, "SEARCH", e.telescope(false).name), t.header(m, rows, keys...)...),
 		samples: m.Samples, stepSamples: t.length, stepBytes: rowBytes,
 		encode: func(dst []byte, src rowsOf) {
 			for i := int64(0); i < src.n; i, dst = i+t.length, dst[rowBytes:] {

@@ -141,6 +141,7 @@ func TestArchivesHaveTrueEpochsLengthsAndWeights(t *testing.T) {
 		e := detected(signal.Profile, channels, 3*bins)
 		m := &e.Meta
 		m.Bins, m.Rate, m.Folded, e.From = bins, bins, 2.5, 2*bins
+		m.Dedispersed = nil // so that no bin moves
 		if channels == 3 {
 			e.From = bins
 		}

@@ -50,10 +50,11 @@ func filterbankOutput(ctx context.Context, e *exporting) (_ output, err error) {
 	source := strings.Trim(strconv.QuoteToASCII(cmp.Or(m.Header["SOURCE"], "unknown")), `"`)
 	ra, dec := pointing(m).Sexagesimal()
 	day, seconds := m.Start.MJD()
+	site := e.telescope(true)
 	put("HEADER_START",
-		"source_name", source[:min(len(source), 79)], "telescope_id", telescopeOf(m).id, "machine_id", int32(0), "data_type", int32(1),
+		"source_name", source[:min(len(source), 79)], "telescope_id", site.id, "machine_id", int32(0), "data_type", int32(1),
 		"src_raj", packedAngle(ra), "src_dej", packedAngle(dec),
-		"az_start", 0.0, "za_start", 0.0, "barycentric", int32(0), "nbeams", int32(1), "ibeam", int32(1),
+		"az_start", 0.0, "za_start", 0.0, "barycentric", site.barycentric, "nbeams", int32(1), "ibeam", int32(1),
 		"tstart", float64(day)+seconds/86400, "tsamp", 1/m.Rate,
 		"fch1", max(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)), "foff", -math.Abs(m.ChannelBW()),
 		"nchans", int32(m.NChan), "nifs", int32(products), "nbits", int32(bits))

@@ -9,6 +9,16 @@ import (
 	"strings"
 )
 
+// AtOwnFrequency returns a polyco's block as it is, and a predictor's as taken at the middle of its FREQ_RANGE.
+func (b *Block) AtOwnFrequency() *Block {
+	if b.Chebyshev {
+		if again, err := ParsePredictor(Predictor([]Block{*b}), (b.band[0]+b.band[1])/2); err == nil {
+			return &again[0]
+		}
+	}
+	return b
+}
+
 // CentredOn returns the text of a predictor's segment with its FREQ_RANGE centred on some frequency, and the
 // same phases at every frequency. PSRCHIVE takes a predictor at the middle of that range, whatever the archive's band.
 func (b *Block) CentredOn(mhz float64) string {

@@ -72,6 +72,9 @@ func (b *Block) NearestTurn(seconds float64) (at, period float64) {
 	return seconds, period
 }
 
+// Advance adds some turns to every phase. It leaves Text alone.
+func (b *Block) Advance(turns float64) { b.fraction += turns }
+
 // Coefficients returns those of the powers of the minutes since Mid.
 func (b *Block) Coefficients() []float64 { return b.coefficients }
 

@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -72,6 +73,32 @@ func (t *Timing) Epoch(subint int64, mhz float64) (epoch signal.Time, period flo
 	return epoch, period
 }
 
+// Shared returns the timing whose epochs, for a sky frequency, fall at the same phase in every band that the same
+// predictions or period folded. They come some turns earlier than t's, so the profiles must be delayed by as many.
+func (t *Timing) Shared(mhz float64) (_ *Timing, turns float64) {
+	middle := t.profile.Seconds() / 2
+	epoch, period := t.turnNear(middle, mhz)
+	turns = epoch.Sub(t.phaseZero) / period
+	if t.blocks != nil {
+		own := t.blockAt(middle).AtOwnFrequency()
+		_, turns = own.Phase(epoch.Sub(own.Mid))
+	}
+	if turns = math.Remainder(turns, 1); math.Abs(turns) < 1e-6 { // which is only rounding
+		return t, 0
+	}
+	shared := *t
+	shared.phaseZero, shared.blocks = t.phaseZero.AddSeconds(-turns*period), slices.Clone(t.blocks)
+	for i := range shared.blocks {
+		shared.blocks[i].Advance(turns)
+	}
+	return &shared, turns
+}
+
+// blockAt returns the block that folded some seconds after the profile's start.
+func (t *Timing) blockAt(seconds float64) *foldBlock {
+	return &t.blocks[sort.Search(len(t.blocks)-1, func(i int) bool { return float64(t.blocks[i].end) > seconds*t.profile.Rate })]
+}
+
 // turnNear is Epoch for some seconds after the profile's start, with no regard to leap seconds.
 func (t *Timing) turnNear(seconds, mhz float64) (epoch signal.Time, period float64) {
 	m := t.profile
@@ -80,7 +107,7 @@ func (t *Timing) turnNear(seconds, mhz float64) (epoch signal.Time, period float
 		period = t.Args.Period
 		seconds = math.Round((since+seconds)/period)*period - since
 	} else {
-		b := t.blocks[sort.Search(len(t.blocks)-1, func(i int) bool { return float64(t.blocks[i].end) > seconds*m.Rate })]
+		b := t.blockAt(seconds)
 		seconds, period = b.NearestTurn(b.offset + seconds)
 		const margin = 1e-3 // for readers that round the block's times
 		if reach := b.Span/2 - margin; math.Abs(seconds) > reach && period < reach {
