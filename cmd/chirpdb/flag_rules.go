@@ -20,7 +20,7 @@ func applyFlagRules(cmd *cobra.Command) {
 		if items, ok := f.Value.(listValue); ok {
 			f.Value = &listFlag{listValue: items}
 		} else {
-			f.Value = &singleFlag{Value: f.Value}
+			f.Value = &singleFlag{Value: f.Value, once: couldMeanBoth(f)}
 		}
 		if f.DefValue == "[]" || f.DefValue == "0s" { // which pflag's help leaves out only for its own types
 			f.DefValue = ""
@@ -31,9 +31,24 @@ func applyFlagRules(cmd *cobra.Command) {
 	}
 }
 
-// singleFlag takes one value, which may be repeated but not changed.
+// jobOption is the annotation of a flag that is one of a job's options.
+const jobOption = "job option"
+
+// selectors are the flags that pick or name what a command works on, whichever command has them.
+var selectors = []string{"par", "job", "label", "user", "owner", "project", "host", "into", "band", "from"}
+
+// couldMeanBoth reports whether a user who gives a flag two values may expect both to count: it
+// is a job's option, a condition or a selector. Any other is a setting, which a later value overrides.
+func couldMeanBoth(f *pflag.Flag) bool {
+	_, ofJob := f.Annotations[jobOption]
+	_, condition := f.Value.(*nonEmpty)
+	return ofJob || condition || slices.Contains(selectors, f.Name)
+}
+
+// singleFlag takes one value.
 type singleFlag struct {
 	pflag.Value
+	once    bool // the value may be repeated, but not changed
 	earlier *string
 }
 
@@ -47,8 +62,7 @@ func (s *singleFlag) Set(text string) error {
 	if err := s.Value.Set(text); err != nil {
 		return err
 	}
-	sameValue := before != "" && before == s.String() // a flag that only calls a function shows none
-	if s.earlier != nil && *s.earlier != text && !sameValue {
+	if s.once && s.earlier != nil && before != s.String() {
 		return fmt.Errorf("it takes one value, and was given %q too", *s.earlier)
 	}
 	s.earlier = &text

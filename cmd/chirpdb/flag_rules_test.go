@@ -16,6 +16,7 @@ type parsed struct {
 	job    client.JobRequest
 	names  []string
 	nodes  []int
+	cores  int
 	header map[string]string
 }
 
@@ -27,7 +28,9 @@ func parseFlags(args ...string) (p parsed, _ error) {
 	cmd.Flags().StringSliceVar(&p.names, "names", []string{"default"}, "")
 	cmd.Flags().IntSliceVar(&p.nodes, "nodes", nil, "")
 	cmd.Flags().Var(headerFlag(&p.header), "header", "")
-	cmd.Flags().Func("start", "", func(string) error { return nil })
+	cmd.Flags().Var(new(nonEmpty), "source", "")
+	cmd.Flags().String("user", "", "")
+	cmd.Flags().IntVar(&p.cores, "cores", 0, "")
 	applyFlagRules(cmd)
 	err := cmd.ParseFlags(args)
 	return p, err
@@ -50,7 +53,7 @@ func TestEveryKindOfListIsReadAlike(t *testing.T) {
 func TestNoValueOfAFlagIsDropped(t *testing.T) {
 	for args, cause := range map[string]string{
 		"--par a.par --par b.par": "one value", "--bins 8 --bins 16": "one value", "--sk --sk=false": "one value",
-		"--into a --into=": "one value", "--into= --into a": "one value", "--start 1 --start 2": "one value",
+		"--into a --into=": "one value", "--into= --into a": "one value", "--source a --source b": "one value", "--user a --user b": "one value",
 		"--header A=1 --header a=2": "both", "--header A": "KEY=VALUE", "--dm 1:3:1,4:6:1": "one range", "--dm=": "empty", "--nodes=": "empty",
 	} {
 		if _, err := parseFlags(strings.Fields(args)...); err == nil || !strings.Contains(err.Error(), cause) {
@@ -59,6 +62,12 @@ func TestNoValueOfAFlagIsDropped(t *testing.T) {
 	}
 	if _, err := parseFlags(strings.Fields("--par a --par a --bins 8 --bins 08 --keep 1d --keep 24h --sk --sk --header A=1,a=1")...); err != nil {
 		t.Errorf("values that agree were refused: %v", err)
+	}
+}
+
+func TestALaterValueOverridesASetting(t *testing.T) {
+	if p, err := parseFlags("--cores", "1", "--cores", "2"); err != nil || p.cores != 2 {
+		t.Errorf("got %d and %v", p.cores, err)
 	}
 }
 

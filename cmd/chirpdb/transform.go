@@ -125,6 +125,7 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	default:
 		panic(fmt.Sprintf("option %s has the type %T, which has no flag", name, field))
 	}
+	f.Lookup(name).Annotations = map[string][]string{jobOption: nil}
 }
 
 func (s *submission) run(ctx context.Context, c *client.Client, args []string) (err error) {

@@ -5,6 +5,7 @@
 - **Fix.** `list.Split` serves them all. `applyFlagRules` wraps every flag of every command as a list or as a single value, so a new flag can't miss the rules,
   as it could if each had to be declared with our own type. An empty item is refused, since an unset variable makes one. So are `/a /b` and `A=1 B=2`.
 - **Kept.** Double quotes, and commas in the value of a lone `--header KEY=VALUE`.
-- **Cost.** A wrapper can't override its own default by repeating an option. The guess that nobody does was wrong: the tutorial did, with `generate --bw`, and its test failed.
-  So does the script for a move by stream, with `node --memory`.
+- **What failed.** Refusing every repeated option. The guess that nobody overrides a default that way was wrong: the tutorial does, with `generate --bw`, and so may a unit file,
+  with `node --memory`. Now only what could mean "both" is refused: a job's options, conditions and selectors.
+- **Cost.** A wrapper can't override a job's option by repeating it.
 - **Tests.** `TestEveryKindOfListIsReadAlike`, `TestNoValueOfAFlagIsDropped`, and those of `internal/base/list`.
