@@ -23,6 +23,12 @@ func (c *Client) BringBack(ctx context.Context, id, into string) (Signal, error)
 	return callAsOfNow[Signal](ctx, c, post("/v1/catalog/found", api.BringBackRequest{ID: id, Into: into}))
 }
 
+// PurgeFound deletes all that lost+found has now, for good. It needs an administrator.
+func (c *Client) PurgeFound(ctx context.Context) error {
+	_, err := callAsOfNow[struct{}](ctx, c, remove("/v1/catalog/found"))
+	return err
+}
+
 // Reopen lets users read each other's signals again after a restore with loss. It needs an administrator.
 func (c *Client) Reopen(ctx context.Context) error {
 	_, err := call[struct{}](ctx, c, brief, post("/v1/catalog/reopen", struct{}{}))

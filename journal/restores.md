@@ -15,6 +15,8 @@ The inference had grown to 230 lines, with a counter of histories in every versi
 The catalog now recovers from its own logs ([the model](catalog-model.md)), so an ordinary restore has nothing to infer. What remains is the
 restore for which too few logs survive. It promises only to delete nothing, and to give no number twice.
 
+Since then, lost+found has become [holdings](one-way-to-keep-a-file.md) in place of a directory.
+
 ## Options
 
 Only the chosen ones were built. The others were dropped on the reasoning given.

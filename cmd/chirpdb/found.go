@@ -28,12 +28,18 @@ func init() {
 
 func foundCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "found [ID --into NAME]",
-		Short: "List the versions that a restore with --accept-loss left in lost+found, or bring one back",
+		Use:   "found [ID --into NAME | --purge]",
+		Short: "List the versions that a restore with --accept-loss left in lost+found, bring one back, or delete them all",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	into := cmd.Flags().String("into", "", "the `name`, which must be free, for a copy of the version")
+	purge := cmd.Flags().Bool("purge", false, "delete everything in lost+found, for good")
 	cmd.RunE = connected(func(ctx context.Context, c *client.Client, args []string) error {
+		if *purge && (len(args) > 0 || *into != "") {
+			return errs.Invalid.Errorf("--purge deletes all of lost+found, and takes no ID or --into: first bring back what you want to keep")
+		} else if *purge {
+			return purgeFound(ctx, c)
+		}
 		if (len(args) == 0) != (*into == "") {
 			return errs.Invalid.Errorf("to bring a version back, give both its ID and --into NAME")
 		}
@@ -47,6 +53,13 @@ func foundCommand() *cobra.Command {
 		return report(made, func(w io.Writer) { fmt.Fprintf(w, "brought back %s as %s\n", args[0], made.Ref()) })
 	})
 	return cmd
+}
+
+func purgeFound(ctx context.Context, c *client.Client) error {
+	if err := c.PurgeFound(ctx); err != nil {
+		return err
+	}
+	return report(struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "purged lost+found") })
 }
 
 func listFound(ctx context.Context, c *client.Client) error {

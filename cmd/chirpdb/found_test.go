@@ -83,23 +83,22 @@ func (s *site) read(name string) []byte {
 	return values(s.t, s.admin, info.Signal)
 }
 
-// files returns the names of the stored files that are, or are not, in lost+found. It leaves out notes, which linger for a tick after their ingests.
-func (s *site) files(lost bool) (names []string) {
+// files returns the paths of the stored files that are, or are not, links, each under the name that it was written with.
+// Lost+found has only links, and the pages that list them. It leaves out notes, which linger for a tick after their ingests.
+func (s *site) files(links bool) (names []string) {
 	_ = filepath.WalkDir(s.Dir, func(path string, e fs.DirEntry, err error) error { // files go as it walks
 		var name segment.Name
-		if err == nil && name.UnmarshalText([]byte(e.Name())) == nil && !version.IsNote(name) && strings.Contains(path, "lost+found") == lost {
-			names = append(names, strings.Replace(path, "lost+found/", "", 1))
+		if err == nil && name.UnmarshalText([]byte(e.Name())) == nil && !version.IsNote(name) && (name.Origin != 0) == links {
+			names = append(names, filepath.Join(filepath.Dir(path), name.First().String()))
 		}
 		return nil
 	})
-	return names
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-// withOtherCopies adds to some files those of the others that are copies of them.
-func withOtherCopies(files, others []string) []string {
-	return slices.Concat(files, slices.DeleteFunc(others, func(other string) bool {
-		return !slices.ContainsFunc(files, func(file string) bool { return filepath.Base(file) == filepath.Base(other) })
-	}))
+// copiesAmong counts the copies of a file among some paths.
+func copiesAmong(paths []string, file string) int {
+	return len(slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return filepath.Base(path) != filepath.Base(file) }))
 }
 
 // found waits until every node has sorted its files.
@@ -249,8 +248,16 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	s.run(true, "drop", "moved")
 
 	// What has been brought back no longer needs lost+found.
-	for _, name := range s.files(true) {
-		succeed(t, os.RemoveAll(filepath.Join(filepath.Dir(name), "lost+found")))
+	s.run(false, "catalog", "found", found.Versions[0].ID, "--purge")
+	if err := eve.PurgeFound(ctx); !errors.Is(err, errs.Denied) {
+		t.Errorf("an ordinary user purged lost+found: %v", err)
+	}
+	s.run(false, "catalog", "found", "--purge") // those two are in the trash, and lack rows
+	s.run(true, "drop", "dropped", "--purge")
+	s.run(true, "drop", "moved", "--purge")
+	s.eventually(func() error { return s.admin.PurgeFound(ctx) })
+	if s.run(true, "catalog", "found", "--purge"); len(s.found().Versions) > 0 {
+		t.Errorf("after a purge, lost+found has %+v", s.found())
 	}
 	for was, want := range lost {
 		name, _, _ := strings.Cut(was, "@")
@@ -280,12 +287,14 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	secondData := s.read("x")
 
 	s.loseEveryLog()
-	firstFiles = withOtherCopies(firstFiles, s.files(true)) // as one node died, another may have replaced its copy in lost+found
 	s.acceptLoss("newer.gz")
 	found := s.found().Versions
-	if kept := s.files(false); len(kept) == 0 || slices.ContainsFunc(kept, func(name string) bool { return !slices.Contains(firstFiles, name) }) {
-		t.Errorf("the segments have %v, and not %v", kept, firstFiles)
-	}
+	s.eventually(func() error {
+		if kept := s.files(false); slices.ContainsFunc(firstFiles, func(name string) bool { return copiesAmong(kept, name) < 2 }) {
+			return fmt.Errorf("the segments have %v, and not %v", kept, firstFiles)
+		}
+		return nil
+	})
 	if check, err := s.admin.Check(t.Context(), "x"); err != nil || check.SingleRows > 0 || !bytes.Equal(s.read("x"), firstData) {
 		t.Errorf("the first x is not whole: %+v, %v", check, err)
 	}

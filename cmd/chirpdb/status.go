@@ -179,7 +179,7 @@ func (s clusterStatus) print(w io.Writer) {
 		fmt.Fprintf(w, "Some rows that %s has saved have fewer than two copies within reach.\n", work)
 	}
 	for _, ingest := range s.Storage.Unnoted {
-		fmt.Fprintf(w, "The note of the open ingest %s can't be written, so a restore with loss may miss its batches: free some disk space, or close it.\n", ingest)
+		fmt.Fprintf(w, "The note of the open ingest %s lacks a copy, so a restore with loss may miss its batches. If that lasts, free some disk space, or close it.\n", ingest)
 	}
 	if s.Storage.LostAndFound {
 		fmt.Fprintln(w, "Some files in lost+found may have fewer than two copies within reach.")

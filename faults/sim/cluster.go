@@ -298,7 +298,7 @@ func (c *cluster) setDisk(n int, disk *segmenttest.Disk) {
 	c.machines[n].disk = disk
 }
 
-// files returns the names of the pieces and pages on a node's disk, outside lost+found.
+// files returns the names of the pieces and pages on a node's disk.
 func (c *cluster) files(n int) []string {
 	names, _ := c.disk(n).List() // it never fails
 	return slices.DeleteFunc(names, func(name string) bool { return new(segment.Name).UnmarshalText([]byte(name)) != nil })

@@ -38,7 +38,7 @@ func (c *cluster) catalogNow() map[string][]byte {
 	return values
 }
 
-// holders has, for each file of each version, those in the trash too, the machines that have a copy.
+// holders has, for each file that any holding keeps, the machines that have a copy.
 type holders map[string][]int
 
 // holders looks at the disks of some machines.
@@ -71,7 +71,7 @@ func (s *stage) holders(machines []int) holders {
 		return &manifest.Page{}, nil
 	}
 	all := holders{}
-	for ref, page := range versionsIn(s.catalogNow()) {
+	for ref, page := range holdingsIn(s.catalogNow()) {
 		for p, err := range page.Files(open, func(*manifest.Child) bool { return true }) {
 			if s.must(err); err == nil {
 				all[fmt.Sprint("file ", p.Copies[0].File, " of ", ref)] = having(p)
@@ -81,27 +81,40 @@ func (s *stage) holders(machines []int) holders {
 	return all
 }
 
-// versionsIn returns what lists the files of each version that has not been deleted.
-func versionsIn(values map[string][]byte) map[client.Ref]*manifest.Page {
-	pages := map[client.Ref]*manifest.Page{}
+// holdingsIn returns what lists the files of each holding, by its key. It leaves out those that only wait to be deleted:
+// of a version that has been dropped for good, and of a load or a job that has been given up.
+func holdingsIn(values map[string][]byte) map[string]*manifest.Page {
+	pages := map[string]*manifest.Page{}
 	for key, value := range values {
-		var r version.Record
-		if !strings.HasPrefix(key, version.RecordPrefix) || json.Unmarshal(value, &r) != nil || r.Dropped && !r.InTrash {
+		var held version.Holding
+		if !strings.HasPrefix(key, "table/holding/") || json.Unmarshal(value, &held) != nil || !isNeeded(held, values) {
 			continue
 		}
-		page := &manifest.Page{}
+		page := &manifest.Page{Children: held.Tree}
 		for key, value := range values {
-			var held version.Holding
-			var batch []replica.Piece
-			if strings.HasPrefix(key, "table/holding/") && json.Unmarshal(value, &held) == nil && held.ID == r.Holding {
-				page.Children = held.Tree
-			} else if r.Open && strings.HasPrefix(key, version.TailOf(r.Holding.Owner)) && json.Unmarshal(value, &batch) == nil {
-				page.Pieces = append(page.Pieces, batch...)
+			var note replica.Piece
+			if strings.HasPrefix(key, fmt.Sprintf("table/note/%016x/", held.ID.Owner)) && json.Unmarshal(value, &note) == nil {
+				page.Pieces = append(page.Pieces, note)
+			} else if strings.HasPrefix(key, version.TailOf(held.ID.Owner)) {
+				batches, _ := version.DecodeBatches([]catalog.Entry{{Key: key, Value: value, Rev: 1}}) // with none, the next line fails the case
+				page.Pieces = append(page.Pieces, batches[0].Pieces...)
 			}
 		}
-		pages[r.Ref()] = page
+		pages[fmt.Sprint(version.Title(held.Ref), " (", key, ")")] = page
 	}
 	return pages
+}
+
+// isNeeded reports whether a holding's files must be kept for its own sake. An append's holding lists those that it shares.
+func isNeeded(held version.Holding, values map[string][]byte) bool {
+	switch purpose, _ := version.PurposeOf(held.Ref); purpose {
+	case version.ForFound:
+		return held.Refs > 0
+	case version.ForLoad, version.ForJob:
+		return values[version.LiveKey(held.ID.Owner)] != nil
+	}
+	var r version.Record
+	return json.Unmarshal(values[version.RefKey(version.RecordPrefix, held.Ref)], &r) == nil && r.Holding == held.ID && (!r.Dropped || r.InTrash)
 }
 
 // verify asks the cluster something. If the answer is yes, no file's copies on some machines may be too few.

@@ -2,12 +2,16 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // slowest is the longest that a client may wait for anything. No fault lasts more than 20 s.
@@ -19,6 +23,9 @@ func (s *stage) finish(buffers int64) {
 	s.work.Await(history.Finishes, s.serving)
 	s.awaitRepair()
 	s.ExpectTwoCopies()
+	if s.catalogNow()[catalog.RestoredKey] != nil {
+		s.Administer("purging lost+found", func(c *client.Client) error { return c.PurgeFound(s.life) })
+	}
 	if s.work.Finish(); s.missed() {
 		return
 	}
@@ -48,7 +55,7 @@ func (s *stage) missed() bool {
 // needless lists the kinds of key that a cluster with no versions and no running jobs must not have.
 var needless = []string{
 	"job.active", "table.version", "table.holding", "table.common", "table.tail", "table.pin", "table.drop", "table.free", "table.freeing",
-	"table.expiry", "table.trash", "table.trashed", "table.live", "table.unused", "table.hurt", "table.waiting", "table.audit",
+	"table.expiry", "table.trash", "table.trashed", "table.live", "table.unused", "table.hurt", "table.waiting", "table.audit", "table.note", "table.nameless",
 }
 
 // leftovers names the files, keys and memory that nothing needs.
@@ -58,10 +65,15 @@ func (s *stage) leftovers(buffers int64) (left []string) {
 			left = append(left, fmt.Sprint("file ", name, " on node ", n))
 		}
 	}
-	for key, value := range s.catalogNow() {
+	keys := s.catalogNow()
+	for key, value := range keys {
 		// A load whose beginning was repeated is given up only after its hour. It has no files.
-		idleLoad := kindOf(key) == "table.live" && strings.Contains(string(value), `"load":true`)
-		if slices.Contains(needless, kindOf(key)) && !idleLoad {
+		if kindOf(key) == "table.live" && strings.Contains(string(value), `"load":true`) {
+			maps.DeleteFunc(keys, func(other string, _ []byte) bool { return strings.Contains(other, path.Base(key)) })
+		}
+	}
+	for key := range keys {
+		if slices.Contains(needless, kindOf(key)) {
 			left = append(left, "key "+key)
 		}
 	}

@@ -365,18 +365,39 @@ var scenarios = map[string]func(*stage){
 		s.BreakOff("open")
 		backup, taken := s.BackUp(), s.log.Now()
 		lost := append(s.Job(kept, dedisperse("auto", "auto", "", 2)), s.Ingest("lost"), s.Ingest("kept"), s.Ingest("open"))
-		up := s.down(true, s.running()...)
-		for n := range s.nodes() {
-			s.must(s.wipeCatalog(n))
-		}
-		s.restore(backup, true)
-		s.log.Add(history.Op{Kind: history.Rewound, Call: taken}, nil)
+		up := s.rewind(backup, taken)
 		s.begin()
 		up()
 		s.BringBack(lost...)
 		if again := s.Ingest("lost"); again.Version <= lost[1].Version {
 			s.log.Miss(history.Latest, "%s has a number that was given before the restore", again)
 		}
+	},
+	"remove-after-restore": func(s *stage) { // as soon as it is allowed, so beside the adoption of the node's files
+		s.Ingest("kept")
+		backup, taken := s.BackUp(), s.log.Now()
+		lost := []client.Ref{s.Ingest("lost"), s.Ingest("kept")}
+		up := s.rewind(backup, taken)
+		defer s.watchStatus()()
+		s.begin()
+		up()
+		s.remove(s.fullest(nil))
+		s.BringBack(lost...)
+	},
+	"remove-in-load": func(s *stage) {
+		s.Ingest("a")
+		a := s.Ingest("a")
+		defer s.watchStatus()()
+		defer s.atFault(func(*workload.Script) { s.remove(s.fullest(nil)) })()
+		s.DumpAndLoad(a)
+	},
+	"remove-in-long-job": func(s *stage) {
+		s.Ingest("a")
+		a, r := s.Ingest("a"), dedisperse("subbands", "spread", "", 1, 3)
+		r.Checkpoint = 0.001
+		defer s.watchStatus()()
+		defer s.atFault(func(*workload.Script) { s.remove(s.fullest(nil)) })()
+		s.Job(a, r)
 	},
 }
 
@@ -539,4 +560,15 @@ func (s *stage) restore(backup io.Reader, acceptLoss bool) {
 		_, err = node.RestoreCatalog(host.RestoreRequest{Backup: backup, Users: []string{"*"}, AcceptLoss: acceptLoss, Joined: c.HasJoined()}, c)
 	}
 	s.must(err)
+}
+
+// rewind crashes every node, and restores with loss a backup that was taken at some time. up starts the nodes again.
+func (s *stage) rewind(backup io.Reader, taken time.Duration) (up func()) {
+	up = s.down(true, s.running()...)
+	for n := range s.nodes() {
+		s.must(s.wipeCatalog(n))
+	}
+	s.restore(backup, true)
+	s.log.Add(history.Op{Kind: history.Rewound, Call: taken}, nil)
+	return up
 }

@@ -74,7 +74,7 @@ type NodeStatus struct {
 // Space returns the bytes that the node's segments hold, and those for which they have room.
 func (s NodeStatus) Space() (stored, free int64) {
 	for _, segment := range s.Segments {
-		stored, free = stored+segment.Held(), free+segment.FreeBytes
+		stored, free = stored+segment.Bytes, free+segment.FreeBytes
 	}
 	return stored, free
 }
@@ -149,7 +149,7 @@ type StorageHealth struct {
 	MayBeUnavailable bool `json:"may_be_unavailable,omitempty"`
 	// Unfinished names the loads and jobs that have saved rows with fewer than two copies within reach.
 	Unfinished []string `json:"unfinished,omitempty"`
-	// Unnoted names some of the open ingests that lack the note by which they would be found if the catalog were lost.
+	// Unnoted names some of the open ingests whose notes, by which they would be found if the catalog were lost, have fewer than two copies within reach.
 	Unnoted []string `json:"unnoted,omitempty"`
 	// LostAndFound says that some files in lost+found may have fewer than two copies within reach.
 	LostAndFound bool `json:"lost_and_found,omitempty"`
@@ -165,7 +165,7 @@ type StorageHealth struct {
 
 // Clear reports whether every row is known to have two copies within reach.
 func (h StorageHealth) Clear() bool {
-	return len(h.AtRisk)+len(h.Unfinished)+len(h.Auditing) == 0 && !h.Partial && !h.Converting && !h.LostAndFound
+	return len(h.AtRisk)+len(h.Unfinished)+len(h.Unnoted)+len(h.Auditing) == 0 && !h.Partial && !h.Converting && !h.LostAndFound
 }
 
 // AtRisk counts a version's rows that lack copies.
@@ -191,11 +191,6 @@ type SegmentStatus struct {
 	Queue     int    `json:"queue"` // reads and writes under way or waiting
 	Full      bool   `json:"full,omitempty"`
 	Failure   string `json:"failure,omitempty"`
-	// LostAndFoundBytes is the size of the segment's lost+found, which Files and Bytes leave out.
-	LostAndFoundBytes int64 `json:"lost_and_found_bytes,omitempty"`
 	// LostDirs names the segment's directories on other disks that have failed or hang. It works on without them.
 	LostDirs []string `json:"lost_dirs,omitempty"`
 }
-
-// Held returns the bytes of the segment's files, with those in lost+found.
-func (s SegmentStatus) Held() int64 { return s.Bytes + s.LostAndFoundBytes }

@@ -1,6 +1,6 @@
 package api
 
-// Found is what the segments' lost+found directories hold, after a restore that accepted loss.
+// Found is what lost+found holds, after a restore that accepted loss.
 type Found struct {
 	Versions []FoundVersion `json:"versions"`
 	// Unsearched are the nodes that may hold more: they are down, have a failed disk, or are still sorting their files.

@@ -21,8 +21,12 @@ import (
 var Known = []string{
 	"old-manifests",
 	"provenance",
+	Holdings,
 	"pages",
 }
+
+// Holdings is the migration until which a segment may have files that its index lacks.
+const Holdings = "holdings"
 
 // Digest differs between builds that know different migrations.
 func Digest() string {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -48,6 +49,21 @@ func (c Cond) compare() *pb.Compare {
 	}
 	cmp.TargetUnion = &pb.Compare_ModRevision{ModRevision: rev}
 	return cmp
+}
+
+// Hold reports whether some conditions on single keys all hold now. Unlike a commit with no changes, it is only a read.
+func (c *Catalog) Hold(ctx context.Context, conds []Cond) (bool, error) {
+	keys := make([]string, len(conds))
+	for i, cond := range conds {
+		keys[i] = cond.Key
+	}
+	entries, err := c.GetMany(ctx, keys...)
+	for i, e := range entries {
+		if conds[i] != e.Same() && (conds[i] != Exists(e.Key) || e.Rev == 0) {
+			return false, nil
+		}
+	}
+	return err == nil, err
 }
 
 // Op is one change in a commit. A commit may not put a key twice, nor both put and delete it.

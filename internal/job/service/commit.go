@@ -42,15 +42,20 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 		d.offered = job.Seconds
 		return r.ending(job)
 	})
-	if _, lost := errors.AsType[*replica.LostError](err); lost {
-		return errs.Corrupt.Errorf("%w", err) // only a new run makes the rows again
-	}
 	if err != nil {
-		return err
+		return corruptIfLost(err)
 	}
 	stopClock()
 	d.conclude(job)
 	return nil
+}
+
+// corruptIfLost makes rows that were lost before their commit a reason for a new run, since nothing else makes them again.
+func corruptIfLost(err error) error {
+	if _, lost := errors.AsType[*replica.LostError](err); lost {
+		return errs.Corrupt.Errorf("%w", err)
+	}
+	return err
 }
 
 // conclude does what is left once a job is committed.

@@ -56,18 +56,17 @@ const (
 // driver takes one job to its end, under one epoch.
 type driver struct {
 	*Service
-	id          string
-	epoch       int
-	cancel      context.CancelFunc
-	done        chan struct{}
-	published   chan struct{}   // closed once the job is committed, before its timeline is kept
-	resigned    error           // why another node should drive; set before done is closed
-	calls       chan func(*run) // from workers
-	tracker     tracker
-	slowDisks   atomic.Pointer[[]int]  // as the admitter last gave them
-	confirmedAs atomic.Pointer[record] // the job's record when it was last known to be this driver's; nil at first
-	involved    sync.Map               // see involve
-	phase       atomic.Int32           // set by the driver's goroutine
+	id        string
+	epoch     int
+	cancel    context.CancelFunc
+	done      chan struct{}
+	published chan struct{}   // closed once the job is committed, before its timeline is kept
+	resigned  error           // why another node should drive; set before done is closed
+	calls     chan func(*run) // from workers
+	tracker   tracker
+	slowDisks atomic.Pointer[[]int] // as the admitter last gave them
+	involved  sync.Map              // see involve
+	phase     atomic.Int32          // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
@@ -139,7 +138,6 @@ func (s *Service) driverFor(r *record) *driver {
 	d.tracker.open(r.Job)
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
-	go d.tendSaved(ctx)
 	go d.watchStrain(ctx, s.Clock.Local(r.Started), r.Length)
 	go func() {
 		d.finish(ctx)
@@ -182,9 +180,7 @@ func (s *Service) stop(_ context.Context, id string) (any, error) {
 // is committing, which may itself have ended the job, and whose transaction is fenced.
 func (d *driver) watchFence(ctx context.Context) {
 	for sleep.For(ctx, fenceEvery) {
-		if r, err := d.own(ctx); err == nil {
-			d.confirmedAs.Store(r)
-		} else if errors.Is(err, errs.Conflict) && !d.in(committing) {
+		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.in(committing) {
 			d.cancel()
 		}
 	}
@@ -262,7 +258,7 @@ func (r *record) mayStartAfresh() bool { return r.Run > 0 && r.Run-r.Repeats < m
 // freshStartMayHelp reports whether a job that would otherwise fail with an error may succeed from its beginning.
 func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {
 	kind := errs.From(err).Kind
-	return d.crowdedByItself(err) || kind == errs.Corrupt || kind == errs.Unavailable && d.progressOutOfReach(ctx, d.record)
+	return d.crowdedByItself(err) || kind == errs.Corrupt || kind == errs.Unavailable && d.record.Checkpoint != nil && d.Store.ProgressOutOfReach(ctx, d.id, d.record.writer())
 }
 
 // crowdedByItself reports whether an error may be for lack of the room that the job's own lost rows take.

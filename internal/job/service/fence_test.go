@@ -39,7 +39,7 @@ func (o *overtaker) Commit(ops []catalog.Op) func(error) {
 
 //proves:job-commit-record checkpoint-record
 func TestADriverCommitsNothingOverARecordThatHasChanged(t *testing.T) {
-	for _, prefix := range []string{savedPrefix, version.RecordPrefix} {
+	for _, prefix := range []string{"table/nameless/", version.RecordPrefix} {
 		o := &overtaker{prefix: prefix, outcome: make(chan error, 1)}
 		c := newClusterUnder(catalog.WithTracer(t.Context(), o), t, make([]load.Config, 3), smallMemory)
 		o.c = c

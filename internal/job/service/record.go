@@ -30,7 +30,6 @@ import (
 const (
 	activePrefix   = "job/active/"   // ID: record
 	endedPrefix    = "job/ended/"    // ID: api.Job
-	savedPrefix    = "job/saved/"    // ID: it has a checkpoint; the file of its mends, or null
 	timelinePrefix = "job/timeline/" // ID: compressed spans
 	latePrefix     = "job/late/"     // ID: it was cancelled after it had ended
 	keyPrefix      = "job/key/"      // user/key: ID
@@ -174,7 +173,7 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem, reports func() 
 
 // ending returns the changes that put a job into history as it now is.
 func (r *record) ending(job api.Job) []catalog.Op {
-	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.Delete(savedPrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
+	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
 	if !r.Started.IsZero() {
 		ran := max(0, job.Seconds-job.QueuedSeconds)
 		ops = append(ops, version.Tally(r.User, api.Usage{Jobs: 1, JobSeconds: ran, NodeSeconds: ran * float64(job.Nodes)}))

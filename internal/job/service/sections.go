@@ -3,8 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -24,12 +24,15 @@ import (
 )
 
 // A long job runs as consecutive sections (flow.Section). When one ends, the driver writes
-// a checkpoint, and points the job's record at it. Checkpoints and saved tiles are files of
-// the job's, like the rows of its results. So they last while the job does, and the
-// collector deletes them when it ends, however it ends.
+// a checkpoint, and points the job's record at it. The same transaction puts the checkpoint, and the
+// rows and tiles that it lists, in the job's holdings (version.Progress). So they are repaired
+// as any stored file is. All but the rows of committed results go when the job ends.
 
 // mostSections bounds the checkpoints that are asked for, since a new driver reads them all.
 const mostSections = 1 << 12
+
+// checkpointFormat is raised when checkpoints change within a release.
+const checkpointFormat = 2
 
 // checkpoint is what one section leaves.
 type checkpoint struct {
@@ -41,19 +44,6 @@ type checkpoint struct {
 	Shares []shareProofs `json:"shares"`
 	// Stored has rows of the results, or else saved tiles.
 	Stored []worker.Stored `json:"stored"`
-
-	file replica.Piece // that holds it, as the next one lists it
-}
-
-// files returns the checkpoint's own and those that it lists, or none if it is nil.
-func (c *checkpoint) files() (all []replica.Piece) {
-	if c == nil {
-		return nil
-	}
-	for _, stored := range c.Stored {
-		all = append(all, stored.Piece)
-	}
-	return append(all, c.file)
 }
 
 var errOtherRelease = errs.Corrupt.Errorf("the job's progress was saved by another release")
@@ -98,7 +88,7 @@ func cutSections(c plan.Choice, problem *worker.Problem, every float64, reports 
 
 // fingerprint returns a checkpoint's Program.
 func fingerprint(program flow.Program) uint64 {
-	text := api.Release
+	text := fmt.Sprintln(api.Release, checkpointFormat)
 	for _, s := range program.Stages() {
 		text += fmt.Sprintln(s.Name, s.Tasks, s.KeepBytes, s.StoreBytes, s.Memory)
 	}
@@ -115,7 +105,7 @@ func (d *driver) runSections(ctx context.Context, whole flow.Program) (gatherer,
 			}
 		}
 	}
-	if err := d.eachCheckpoint(ctx, whole, func(c *checkpoint, _ *mends) { keep(c) }); err != nil {
+	if err := d.eachCheckpoint(ctx, whole, keep); err != nil {
 		return nil, err
 	}
 	for d.record.Section < flow.Sections(d.record.Plan.Shape.Passes) {
@@ -186,13 +176,6 @@ func (d *driver) prepare(ctx context.Context, whole flow.Program, saved []replic
 		w.plan.Stages[len(w.plan.Stages)-1].Advice = schedule.Advice{}
 	}
 	w.saved = slices.DeleteFunc(slices.Clone(saved), func(file replica.Piece) bool { return !w.Section.Takes(file.Box) })
-	if len(w.saved) > 0 {
-		m, err := d.mendsOf(ctx, d.record)
-		if err != nil {
-			return w, err
-		}
-		w.saved = m.locateAll(w.saved)
-	}
 	slices.SortFunc(w.saved, func(a, b replica.Piece) int { return byBox(worker.Stored{Piece: a}, worker.Stored{Piece: b}) })
 	return w, nil
 }
@@ -213,21 +196,31 @@ func newCheckpoint(section *flow.Section, reports *reports) *checkpoint {
 
 // saveCheckpoint ends the present section.
 func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
-	file, err := d.writeSaved(ctx, d.record, c)
-	if err != nil {
-		return err
-	}
 	r := *d.record
-	r.Job, r.Section, r.Checkpoint = d.tracker.status(), r.Section+1, &file
+	r.Job, r.Section = d.tracker.status(), r.Section+1
 	r.TasksSaved, r.Error, r.Repeating = r.TasksDone, nil, false
 	r.Drivers = drivers{Reached: r.TasksDone}
-	ops := []catalog.Op{catalog.PutJSON(activePrefix+r.ID, &r)}
-	if c.Before == nil {
-		ops = append(ops, catalog.PutJSON(savedPrefix+r.ID, nil))
+	progress := version.Progress{
+		Job: r.ID, Owner: r.writer(), Results: len(r.Results),
+		ResultOf: func(piece int) int { return c.Stored[piece].Result },
+		Describe: func(pieces []replica.Piece) ([]byte, error) {
+			for i, p := range pieces {
+				c.Stored[i].Piece = p
+			}
+			return json.Marshal(c)
+		},
+		Commit: func(file replica.Piece, conds []catalog.Cond, ops []catalog.Op) (err error) {
+			r.Checkpoint = &file
+			//guard:checkpoint-record d.record.unchanged()
+			r.rev, err = d.Catalog.Commit(ctx, append(conds, d.record.unchanged()), append(ops, catalog.PutJSON(activePrefix+r.ID, &r))...)
+			return err
+		},
 	}
-	//guard:checkpoint-record r.unchanged()
-	if r.rev, err = d.Catalog.Commit(ctx, []catalog.Cond{r.unchanged()}, ops...); err != nil {
-		return err
+	for _, stored := range c.Stored {
+		progress.Pieces = append(progress.Pieces, stored.Piece)
+	}
+	if err := d.Store.SaveProgress(ctx, progress); err != nil {
+		return corruptIfLost(err)
 	}
 	*d.record = r
 	d.tracker.update(func(job *api.Job) { job.TasksSaved = r.TasksSaved })
@@ -254,36 +247,18 @@ func (d *driver) repeatSection(ctx context.Context) {
 	}
 }
 
-// checkpoints yields a job's checkpoints, the latest first. It ends at the first error.
-func (s *Service) checkpoints(ctx context.Context, r *record, m *mends) iter.Seq2[*checkpoint, error] {
-	return func(yield func(*checkpoint, error) bool) {
-		for file := r.Checkpoint; file != nil; {
-			c := &checkpoint{file: *file}
-			if err := s.readSaved(ctx, m.locate(*file), c); err != nil {
-				yield(nil, err)
-				return
-			}
-			if file = c.Before; !yield(c, nil) {
-				return
-			}
-		}
-	}
-}
-
-// eachCheckpoint visits the job's checkpoints, if they are of this program.
-func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit func(*checkpoint, *mends)) error {
-	m, err := d.mendsOf(ctx, d.record)
-	if err != nil {
-		return err
-	}
-	for c, err := range d.checkpoints(ctx, d.record, m) {
-		if err != nil {
+// eachCheckpoint visits the job's checkpoints, the latest first, if they are of this program.
+func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit func(*checkpoint)) error {
+	for file := d.record.Checkpoint; file != nil; {
+		data, c := make([]byte, file.Size), &checkpoint{}
+		if err := d.Store.ReadSaved(ctx, *file, 0, data); err != nil {
 			return err
 		}
-		if c.Program != fingerprint(whole) {
+		if json.Unmarshal(data, c) != nil || c.Program != fingerprint(whole) {
 			return errOtherRelease
 		}
-		visit(c, m)
+		visit(c)
+		file = c.Before
 	}
 	return nil
 }
@@ -292,7 +267,7 @@ func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit f
 func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results []version.Result) error {
 	stages := whole.Stages()
 	proofs := make([][]flow.Proof, len(stages))
-	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint, m *mends) {
+	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint) {
 		for _, share := range c.Shares {
 			if proofs[share.Stage] == nil {
 				proofs[share.Stage] = make([]flow.Proof, stages[share.Stage].Tasks)
@@ -301,7 +276,8 @@ func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results
 		}
 		for _, stored := range c.Stored {
 			if stored.Result != flow.Saved {
-				results[stored.Result].Pieces = append(results[stored.Result].Pieces, m.locate(stored.Piece))
+				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+				results[stored.Result].Saved++
 			}
 		}
 	})

@@ -73,6 +73,7 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 // It leaves out the third copy that a write makes if it stalls.
 func (c *testCluster) filesOf(job string) (n int) {
 	copies := map[segment.Name]int{}
+	c.must(c.nodes[0].Store.Tidy(c.t.Context()))
 	for _, node := range c.nodes {
 		c.must(node.Store.Collect(c.t.Context()))
 		for _, seg := range node.Store.Files.Local() {

@@ -3,9 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -13,7 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // Saved tiles are read in chunks, of which a run keeps a few. A node's tasks are
@@ -94,21 +92,10 @@ func (w *Worker) carryOn(ctx context.Context, j Join) (*Problem, flow.Program, e
 	return problem, whole, err
 }
 
-// ReadSaved reads from a file of a job's progress. If that is lost for good, the error is errs.Corrupt.
-func ReadSaved(ctx context.Context, files *replica.Store, file replica.Piece, offset int64, dst []byte) error {
-	err := files.FetchSpan(ctx, segment.Job, file, segment.Span{From: offset, To: offset + int64(len(dst))}, dst)
-	if errors.Is(err, replica.ErrNoCopy) {
-		if found, unknown := files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unknown == nil && replica.LostForGood(found[0]) {
-			return errs.Corrupt.Errorf("both copies of the job's saved progress are lost: %w", err)
-		}
-	}
-	return err
-}
-
 // savedFiles reads the tiles that earlier sections saved.
 type savedFiles struct {
-	store  *replica.Store
-	files  atomic.Pointer[[]replica.Piece] // each join says where their copies now are
+	store  *version.Store
+	files  []replica.Piece
 	chunks *lru.Cache[chunk, []byte]
 }
 
@@ -117,23 +104,22 @@ type chunk struct {
 	from int64
 }
 
-func newSavedFiles(store *replica.Store, files []replica.Piece) *savedFiles {
-	s := &savedFiles{store: store}
+func newSavedFiles(store *version.Store, files []replica.Piece) *savedFiles {
+	s := &savedFiles{store: store, files: files}
 	s.chunks, _ = lru.New[chunk, []byte](mostChunks) // only a size below 1 is refused
-	s.files.Store(&files)
 	return s
 }
 
 func (s *savedFiles) reader() (r flow.SavedReader) {
 	r.At = s.readAt
-	for _, file := range *s.files.Load() {
+	for _, file := range s.files {
 		r.Files = append(r.Files, flow.SavedFile{Box: file.Box, Size: file.Size})
 	}
 	return r
 }
 
 func (s *savedFiles) readAt(ctx context.Context, file int, offset int64, dst []byte) error {
-	piece := (*s.files.Load())[file]
+	piece := s.files[file]
 	if offset < 0 || offset+int64(len(dst)) > piece.Size {
 		return errs.Corrupt.Errorf("a file of saved tiles has no %d bytes at %d", len(dst), offset)
 	}
@@ -142,7 +128,7 @@ func (s *savedFiles) readAt(ctx context.Context, file int, offset int64, dst []b
 		data, ok := s.chunks.Get(c)
 		if !ok {
 			data = make([]byte, min(chunkBytes, piece.Size-c.from))
-			if err := ReadSaved(ctx, s.store, piece, c.from, data); err != nil {
+			if err := s.store.ReadSaved(ctx, piece, c.from, data); err != nil {
 				return err
 			}
 			s.chunks.Add(c, data)

@@ -158,9 +158,6 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	defer w.mu.Unlock()
 	if j.Epoch >= r.epoch {
 		r.epoch, r.driver = j.Epoch, j.Driver
-		if r.saved != nil {
-			r.saved.files.Store(&j.Saved)
-		}
 	}
 	for task, report := range r.done {
 		report.Freed = !w.tiles.Has(r.String(), task)
@@ -180,7 +177,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	}
 	var saved *savedFiles
 	if work.Section != nil {
-		saved = newSavedFiles(w.Store.Files, j.Saved)
+		saved = newSavedFiles(w.Store.Versions, j.Saved)
 		work.Section.Read = saved.reader()
 	}
 	r := &run{Run: j.Run, writer: j.Writer, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}

@@ -84,6 +84,7 @@ func (s *services) publicRoutes() {
 	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)
 	s.forAdmins("POST /v1/catalog/backup", s.noteBackup)
 	s.forAdmins("GET /v1/catalog/found", s.listFound)
+	s.forAdmins("DELETE /v1/catalog/found", s.purgeFound)
 	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack))
 
 	s.forAdmins("POST /v1/catalog/reopen", func(c *call) (any, error) { return struct{}{}, s.store.Reopen(c.ctx) })

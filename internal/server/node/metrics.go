@@ -80,10 +80,10 @@ func (s *services) collect(metrics chan<- prometheus.Metric) {
 	for _, segment := range status.Segments {
 		id := strconv.Itoa(segment.Segment)
 		gauge := func(name, help string, value float64) { out.gauge("segment_"+name, help, value, "segment", id) }
-		gauge("bytes", "Samples stored, with those in lost+found.", float64(segment.Held()))
+		gauge("bytes", "Samples stored, with those in lost+found.", float64(segment.Bytes))
 		gauge("files", "Files stored.", float64(segment.Files))
 		gauge("free_bytes", "Room left on the disk, divided between the segments that share it.", float64(segment.FreeBytes))
-		gauge("capacity_bytes", "Samples stored, and the room left.", float64(segment.Held()+segment.FreeBytes))
+		gauge("capacity_bytes", "Samples stored, and the room left.", float64(segment.Bytes+segment.FreeBytes))
 		gauge("queue", "Reads and writes under way or waiting.", float64(segment.Queue))
 		gauge("writable", "1 unless the disk is full or has failed.", oneIf(!segment.Full && segment.Failure == ""))
 		gauge("failed", "1 if the disk has failed.", oneIf(segment.Failure != ""))

@@ -113,6 +113,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/catalog/backup":         {admins, "", ""},
 	"POST /v1/catalog/backup":        {admins, "", ""},
 	"GET /v1/catalog/found":          {admins, "", ""},
+	"DELETE /v1/catalog/found":       {admins, "", ""},
 	"POST /v1/catalog/found":         {admins, "", "{}"},
 	"POST /v1/catalog/reopen":        {admins, "", ""},
 	"GET /debug/pprof/":              {admins, "", ""},

@@ -39,3 +39,5 @@ func (s *services) settleRestore(ctx context.Context) error {
 }
 
 func (s *services) listFound(c *call) (any, error) { return s.store.Found(c.ctx) }
+
+func (s *services) purgeFound(c *call) (any, error) { return struct{}{}, s.store.PurgeFound(c.ctx) }

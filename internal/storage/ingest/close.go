@@ -124,9 +124,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	}
 	ops = append(ops, v.Put(), h.Put(), held.Put(), catalog.DeletePrefix(version.TailOf(owner)), catalog.Delete(live.Key),
 		event.OfSignal(ctx, "close", v.Ref(), fmt.Sprintf("%d samples, checksum %s", v.Samples, v.Checksum)))
-	if held.Trimmed {
-		ops = append(ops, version.SweepNotice([]uint64{owner}))
-	}
+	ops = append(ops, version.EndNotes(owner)...)
 	//guard:close-extent same
 	return s.Commit(ctx, append(conds, same...), ops...)
 }

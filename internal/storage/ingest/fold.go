@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -27,27 +26,23 @@ func (in *Ingester) fold(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	batches, _ := v.Unbroken()
-	if batches = batches[:min(len(batches), catalog.MaxOps/2)]; len(batches) == 0 {
+	if len(batches) == 0 {
 		return nil
 	}
-	b, err := in.build(ctx, v, batches)
+	ops, err := in.versions.Fold(ctx, v, batches)
 	if err != nil {
 		return err
 	}
-	if v.Held.Tree, err = b.Flush(); err != nil {
-		return err
-	}
-	v.Held.Folded += int64(len(batches))
-	same, ops, err := in.versions.Grow(ctx, &v.Record, b.Totals().Bytes)
+	same, grown, err := in.versions.Grow(ctx, &v.Record, (&manifest.Page{Children: v.Held.Tree}).Totals().Bytes)
 	if err != nil {
 		return err
 	}
-	for _, batch := range batches {
-		ops = append(ops, catalog.Delete(version.BatchKey(v.Ingest.Writer, batch.Index)))
-	}
-	//guard:fold-writing writing(v)
+	//guard:fold-writing v.Writing()
 	//guard:fold-extent same
-	return in.versions.Commit(ctx, append(writing(v), same...), append(ops, v.Held.Put())...)
+	if err := in.versions.Commit(ctx, append(v.Writing(), same...), append(ops, grown...)...); err != nil || !v.AnyNoted(batches) {
+		return err
+	}
+	return in.versions.RenewNote(ctx, ref) // so that their notes leave the catalog too
 }
 
 // build returns a builder that has an open ingest's tree, and then some of its batches.

@@ -179,7 +179,7 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	}
 	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
-		if err := in.versions.NoteOpening(ctx, v); err != nil {
+		if err := in.versions.RenewNote(ctx, v.Ref()); err != nil {
 			return api.Ingest{}, in.versions.MakeRoom(ctx, err)
 		}
 		look = replica.ByName // a resumed one is in a hurry

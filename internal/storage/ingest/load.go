@@ -133,6 +133,10 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 		return 0, err
 	}
 	b := &saving{whole: replica.Piece{Box: p.Box, Size: p.Size, Gaps: p.Gaps, Scan: p.Scan}}
+	groups, err := s.GroupsSince(ctx, 0) // if these are stale, the commit finds out
+	if err != nil {
+		return 0, err
+	}
 	var parts []replica.Piece
 	err = s.Files.ReceiveBatch(ctx, fmt.Sprint("piece ", index), p.Size, r, func(data []byte) (err error) {
 		b.data = data
@@ -149,7 +153,7 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	if dump.Checksum(sum) != p.Checksum {
 		return 0, dump.Damaged("samples %d to %d do not match their checksum", p.Box.From, p.Box.To)
 	}
-	if err := s.SaveLoaded(ctx, l, index, parts); errors.Is(err, version.ErrRaced) {
+	if err := s.SaveLoaded(ctx, l, index, parts, groups); errors.Is(err, version.ErrRaced) {
 		return 0, in.ended(ctx, l)
 	} else if err != nil {
 		return 0, err
@@ -179,8 +183,8 @@ func (in *Ingester) FinishLoad(ctx context.Context, caller api.Caller, id string
 	}
 	// The version tells whether this call, or an earlier one, has made it.
 	held, unread := s.Holding(ctx, version.HoldingID{Owner: writer})
-	if errors.Is(unread, version.ErrRaced) {
-		return api.SignalInfo{}, s.MakeRoom(ctx, cmp.Or(err, unread))
+	if errors.Is(unread, version.ErrRaced) || unread == nil && held.Open {
+		return api.SignalInfo{}, s.MakeRoom(ctx, cmp.Or(err, version.ErrRaced))
 	} else if unread != nil {
 		return api.SignalInfo{}, unread
 	}

@@ -40,29 +40,12 @@ func (in *Ingester) state(ctx context.Context, caller api.Caller, ref signal.Ref
 		return v, err
 	}
 	if !hopeful {
-		live, err := s.Catalog.Get(ctx, version.LiveKey(v.Ingest.Writer))
-		if err != nil {
+		if err := s.Revive(ctx, v); err != nil {
 			return nil, err
-		}
-		if live.Rev == 0 {
-			v.Held.Term++ // files from before the release may have been collected, and can't be committed now
-			//guard:resume-record v.Same
-			//guard:resume-holding v.Held.Same
-			//guard:resume-released live.Same()
-			err := s.Commit(ctx, []catalog.Cond{v.Same, v.Held.Same, live.Same()}, v.Held.Put(), s.Renew(v.Ingest.Writer))
-			return nil, cmp.Or(err, version.ErrRaced)
 		}
 	}
 	in.states.Add(ref, v)
 	return v, nil
-}
-
-// writing holds while an ingest is as it was read, and its writer has been live since.
-func writing(v *version.Version) []catalog.Cond {
-	//guard:batch-live catalog.Exists(version.LiveKey(v.Ingest.Writer))
-	//guard:batch-holding v.Held.Same
-	//guard:batch-epoch version.InEpoch(v.Groups)
-	return []catalog.Cond{catalog.Exists(version.LiveKey(v.Ingest.Writer)), v.Held.Same, version.InEpoch(v.Groups)}
 }
 
 // saving is a batch on its way into the catalog.
@@ -117,20 +100,21 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 // could not tell the files of a batch that was refused from those of the one that was acknowledged.
 func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key string) error {
 	//guard:batch-new catalog.Cond{Key: key}
-	s, isNew := in.versions, append(writing(v), catalog.Cond{Key: key})
+	s, isNew := in.versions, append(v.Writing(), catalog.Cond{Key: key})
 	if b.pieces == nil {
-		if err := s.Commit(ctx, isNew); err != nil {
-			return err
+		if hold, err := s.Catalog.Hold(ctx, isNew); !hold {
+			return cmp.Or(err, version.ErrRaced)
 		}
 	}
 	if err := in.write(ctx, v, b); err != nil {
 		return err
 	}
 	v.Groups.Enter(b.pieces)
-	if err := s.NoteBatch(ctx, &v.Record, b.pieces); err != nil {
+	notes, err := s.NoteBatch(ctx, v, b.pieces)
+	if err != nil {
 		return err
 	}
-	err := s.Commit(ctx, isNew, catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))
+	err = s.Commit(ctx, isNew, append(version.ListNotes(notes), catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))...)
 	if every := max(1, s.Leaf/2/len(b.pieces)); err == nil && (b.Index+1)%int64(every) == 0 {
 		in.foldOrWarn(ctx, b.Ref)
 	}

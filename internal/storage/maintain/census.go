@@ -103,7 +103,6 @@ func (j *janitor) census(ctx context.Context) error {
 		return err
 	}
 	j.counted = troubles
-	j.notes.unwalked.Store(true)
 	for _, e := range stamps {
 		//guard:census-node-live !roster.IsLive(node)
 		if node, roster := version.NumberIn(e.Key), j.files.Roster(); !roster.IsLive(node) && !roster.Is(node, member.Removed) {
@@ -142,14 +141,14 @@ func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped [
 	var mu sync.Mutex
 	var surveys errgroup.Group
 	surveys.SetLimit(4)
-	for r, err := range j.versions.Records(ctx, "") {
+	for ref, err := range j.versions.AllKept(ctx) {
 		if err != nil {
 			return errors.Join(err, surveys.Wait())
 		}
 		surveys.Go(func() error {
-			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt)
-			if err == nil && (risk.UnavailableRows > 0 || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
-				return j.versions.Commit(ctx, nil, version.MarkHurt(r.Ref()))
+			risk, _, err := j.riskOf(ctx, ref, math.MaxInt)
+			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
+				return j.versions.Commit(ctx, nil, version.MarkHurt(ref))
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -73,7 +73,7 @@ func (k *Keeper) unlabelled() (owners []uint64) {
 	return owners
 }
 
-// labelAll labels every file here that has been committed, those of open ingests too. It returns the holdings of the
+// labelAll labels every file here that has been committed, those of open holdings too. It returns the holdings of the
 // owners for which it can't, as when a page of a manifest is out of reach.
 func (k *Keeper) labelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
 	failed, _ := k.settle(ctx, k.unlabelled(), true) // the collector reports why
@@ -112,8 +112,10 @@ type held struct {
 }
 
 // settle labels or deletes the files of some owners, and returns those with which it failed.
-// Unless open is set, it leaves alone the ingests that are still being written.
+// Unless open is set, it leaves alone the open holdings that are still being added to.
 func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
+	//guard:collect-unclaimed owner == segment.Unclaimed
+	owners = slices.DeleteFunc(owners, func(owner uint64) bool { return owner == segment.Unclaimed })
 	slices.Sort(owners)
 	var mu sync.Mutex
 	fail := func(err error, owners ...uint64) {
@@ -147,10 +149,6 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 		group.SetLimit(8)
 		for _, o := range states {
 			own := files[o.ID]
-			if o.Open() {
-				//guard:collect-notes version.IsNote(f.Name)
-				own = slices.DeleteFunc(own, func(f held) bool { return version.IsNote(f.Name) })
-			}
 			//guard:collect-skips-live o.Live
 			if o.Live && (!open || !o.Open()) || len(own) == 0 {
 				continue
@@ -198,8 +196,8 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	for _, f := range files {
 		l, labelled := parseLabel(f.Label)
 		switch holding := o.Holdings[l.holding()]; {
-		//guard:collect-held holding == nil => true
-		case labelled && holding == nil:
+		//guard:collect-held !holding.Keeps(f.Name) => true
+		case labelled && !holding.Keeps(f.Name):
 			garbage = append(garbage, f)
 		case !labelled || holding.Trimmed:
 			unknown = append(unknown, f)
@@ -227,6 +225,10 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 		if l == (segment.Label{}) && unread != nil {
 			continue // the page that could not be read may list it
 		}
+		//guard:collect-notes version.IsNote(f.Name)
+		if l == (segment.Label{}) && o.Open() && version.IsNote(f.Name) {
+			continue // even one that was never listed may be all that describes some batches
+		}
 		//guard:collect-live !o.Live => true
 		if l == (segment.Label{}) && !o.Live {
 			garbage = append(garbage, f)
@@ -242,22 +244,22 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	}
 	//guard:collect-forgotten forgotten
 	if forgotten && len(garbage) > 0 {
-		return errors.Join(unread, setAside(garbage, o))
+		return errors.Join(unread, setAside(ctx, garbage, o))
 	}
-	//guard:collect-linked !k.linker.released.Load()
-	if len(garbage) > 0 && o.Restore != 0 && !k.linker.released.Load() {
+	//guard:collect-linked o.Unlinked
+	if len(garbage) > 0 && o.Unlinked {
 		k.doubted.add(o.ID)
 		return unread
 	}
 	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))
 }
 
-func setAside(files []held, o *version.Owner) (err error) {
+func setAside(ctx context.Context, files []held, o *version.Owner) (err error) {
 	if !files[0].seg.AwaitsSorting(o.ID, o.Restore) {
 		slog.Warn("the catalog has no record of some committed files, or of their drop, so they go to lost+found: see `chirpdb catalog found`", "files", len(files), "first", files[0].Name)
 	}
 	for _, f := range files {
-		err = cmp.Or(err, f.seg.SetAside(f.Name))
+		err = cmp.Or(err, f.seg.SetAside(ctx, f.Name))
 	}
 	return err
 }
@@ -269,7 +271,7 @@ func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(repl
 		return err
 	}
 	open := k.versions.Opener(ctx, segment.Background, groups)
-	for id, h := range o.Holdings {
+	for _, h := range o.Holdings {
 		openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
 			page, err := open(file)
 			if err != nil {
@@ -278,13 +280,14 @@ func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(repl
 			return page, nil
 		}
 		for p := range o.Files(openOrSkip, h) { //nolint:errcheck // only opening a page can fail
-			visit(p, id)
+			//guard:label-of-result h.Keeper(p) => h.ID
+			visit(p, h.Keeper(p))
 		}
 	}
 	return unread
 }
 
-// discard deletes files, or moves them to lost+found if their segment has not been sorted since a restore.
+// discard deletes files, or sets them aside for lost+found if their segment has not been sorted since a restore.
 func (k *Keeper) discard(ctx context.Context, files []held, restore int64) error {
 	var removals errgroup.Group
 	removals.SetLimit(2 * len(k.files.Local()))

@@ -18,7 +18,6 @@ import (
 func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 	var fresh []segment.Name
 	for _, name := range k.files.TakeDamaged(ownersAtOnce) {
-		k.noteLostRot(name)
 		if at, ok := k.hopeless.Get(name); !ok || time.Since(at) > version.TermPaces*k.versions.Pace {
 			k.damaged.add(name)
 			fresh = append(fresh, name)

@@ -34,8 +34,8 @@ type doubts struct {
 	starts map[int]int64
 	// maintained is the nodes under maintenance, no two of which share a file.
 	maintained []int
-	// lostStuck says that some node can't give the files of its lost+found their copies.
-	lostStuck bool
+	// unclaimed says that some node has files that are in no holding yet, but are to be in lost+found.
+	unclaimed bool
 }
 
 // presence is a node's answer to a roll call. It is newer than anything that the catalog says of the node.
@@ -43,14 +43,16 @@ type presence struct {
 	Boot      string `json:"boot"`
 	Failed    []int  `json:"failed,omitempty"`
 	Removed   []int  `json:"removed,omitempty"`
-	LostStuck bool   `json:"lost_stuck,omitempty"`
+	Unclaimed bool   `json:"unclaimed,omitempty"`
 }
 
 func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
-	p := presence{Boot: k.versions.Members.OwnBoot(), Removed: k.repairer.removedHomes(), LostStuck: k.lost.stuck.Load()}
+	p := presence{Boot: k.versions.Members.OwnBoot(), Removed: k.repairer.removedHomes()}
 	for id, seg := range k.files.Local() {
 		if seg.Status().Failure != nil {
 			p.Failed = append(p.Failed, id)
+		} else if seg.AnyUnclaimed() {
+			p.Unclaimed = true
 		}
 	}
 	return p, nil
@@ -79,7 +81,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 			continue
 		}
 		d.failed, d.removed = slices.Concat(d.failed, n.Failed, present[node].Failed), append(d.removed, present[node].Removed...)
-		d.lostStuck = d.lostStuck || present[node].LostStuck
+		d.unclaimed = d.unclaimed || present[node].Unclaimed
 		if !roster.IsLive(node) {
 			d.down = append(d.down, node)
 		}

@@ -25,51 +25,79 @@ const lostPath = "/node/maintain/lost"
 // lostManifests is one node's part of lost+found.
 type lostManifests struct {
 	Files []replica.Piece `json:"files"` // each with its one copy
-	// Partial is set if a segment has failed, or has not been sorted since the restore.
+	// Partial is set if a segment has failed, or has files that have yet to be sorted or adopted.
 	Partial bool `json:"partial"`
 }
 
 // lostQuery asks for the top pages and notes in lost+found, or for all of one owner's files there.
 type lostQuery struct {
-	Restore int64   `json:"restore"`
-	Owner   *uint64 `json:"owner,omitempty"`
+	Restore int64                  `json:"restore"`
+	Owner   *uint64                `json:"owner,omitempty"`
+	Found   []version.FoundHolding `json:"found,omitempty"`
 }
 
-func (k *Keeper) lostHere(_ context.Context, q lostQuery) (lost lostManifests, _ error) {
+func (k *Keeper) lostHere(ctx context.Context, q lostQuery) (lost lostManifests, _ error) {
+	u, err := k.unclaimedHere(ctx, unclaimedQuery{Restore: q.Restore})
+	lost.Partial = u.Failed || !u.settled()
 	for id, seg := range k.files.Local() {
-		sorted := seg.Sorted(q.Restore)
-		files, err := seg.Lost()
-		lost.Partial = lost.Partial || !sorted && (q.Restore != 0 || len(files) > 0) || err != nil
-		for name, size := range files {
-			if q.Owner == nil && name.Serial&version.TopBit != 0 || q.Owner != nil && name.Owner == *q.Owner {
-				file := replica.Blob(size)
-				file.Copies = []replica.Copy{{Site: k.site(id), File: name}}
-				lost.Files = append(lost.Files, file)
+		for _, h := range append(q.Found, version.FoundHolding{Owner: segment.Unclaimed}) {
+			for _, e := range seg.Entries(h.Owner) {
+				if name := e.Name; q.Owner == nil && name.Serial&version.TopBit != 0 || q.Owner != nil && name.Origin == *q.Owner {
+					file := replica.Blob(e.Size)
+					file.Copies = []replica.Copy{{Site: k.site(id), File: name}}
+					lost.Files = append(lost.Files, file)
+				}
 			}
 		}
+		lost.Partial = lost.Partial || seg.Status().Failure != nil
 	}
-	return lost, nil
+	return lost, err
 }
 
-// lostEverywhere puts a lostQuery to every node. It returns the files, with their copies
+// withFound runs a search of the holdings in lost+found that have some writers' files, or of all. It runs it again
+// if files have been adopted meanwhile, since they may have lost the only name by which it looked for them.
+func (k *Keeper) withFound(ctx context.Context, writers []uint64, search func(restore int64, found []version.FoundHolding)) error {
+	return version.UntilSettled(ctx, func() error {
+		restored, err1 := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+		found, err2 := k.versions.FoundHoldings(ctx, writers...)
+		if err := cmp.Or(err1, err2); err != nil {
+			return err
+		}
+		search(catalog.LastRestore(restored), found)
+		if now, err := k.versions.FoundHoldings(ctx, writers...); err != nil || !slices.Equal(now, found) {
+			return cmp.Or(err, version.ErrRaced)
+		}
+		return nil
+	})
+}
+
+// lostEverywhere puts a lostQuery to every node. It returns the files by their first names, with their copies
 // paired, and the nodes that may have more.
 func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
-	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+	files, partial, silent, err := k.searchLost(ctx, owner)
+	return files, union(partial, silent), err
+}
+
+// searchLost is lostEverywhere, but tells apart the nodes that did not answer.
+func (k *Keeper) searchLost(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial, silent []int, err error) {
+	var writers []uint64
+	if owner != nil {
+		writers = append(writers, *owner)
+	}
+	var replies map[int]lostManifests
+	err = k.withFound(ctx, writers, func(restore int64, found []version.FoundHolding) {
+		replies, silent = askAll[lostManifests](ctx, k, lostPath, lostQuery{restore, owner, found})
+	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	bySize := map[segment.Name][]replica.Piece{}
-	roster := k.files.Roster()
-	for node := range roster.Nodes {
-		if roster.Is(node, member.Removed) {
-			continue
-		}
-		var lost lostManifests
-		if !k.files.Reachable(roster, node) || k.peers.Call(ctx, node, lostPath, lostQuery{catalog.LastRestore(restored), owner}, &lost) != nil || lost.Partial {
+	for _, node := range slices.Sorted(maps.Keys(replies)) {
+		if replies[node].Partial {
 			partial = append(partial, node)
 		}
-		for _, file := range lost.Files {
-			name := file.Copies[0].File
+		for _, file := range replies[node].Files {
+			name := file.Copies[0].File.First()
 			if i := slices.IndexFunc(bySize[name], func(other replica.Piece) bool { return other.Size == file.Size }); i >= 0 {
 				bySize[name][i].Copies = append(bySize[name][i].Copies, file.Copies...)
 			} else if file.Size > 0 {
@@ -81,9 +109,9 @@ func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[s
 	for name, rivals := range bySize {
 		var unread []int
 		files[name], unread = k.trueSize(ctx, rivals)
-		partial = union(partial, unread)
+		partial = append(partial, unread...)
 	}
-	return files, partial, ctx.Err()
+	return files, partial, silent, ctx.Err()
 }
 
 // trueSize picks among copies of a file that give different sizes. A crash makes one shorter, and rot in its footers may make it seem longer,
@@ -315,4 +343,36 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 		}
 	}
 	return true
+}
+
+// rowsOf identifies the rows of a version.
+type rowsOf struct{ name, checksum string }
+
+// ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does.
+func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
+	files, _, err := k.lostEverywhere(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	wanted := rowsOf{r.Name, r.Checksum}
+	for name, file := range files {
+		if known, ok := k.lostTops.Get(name); ok && known != wanted || version.IsNote(name) {
+			continue
+		}
+		src, err := k.readFound(ctx, file)
+		if err != nil {
+			continue
+		}
+		if k.lostTops.Add(name, rowsOf{src.Name, src.Checksum}); (rowsOf{src.Name, src.Checksum}) != wanted {
+			continue
+		}
+		var pieces []replica.Piece
+		for p, unread := range src.page.All(k.openAnywhere(ctx, src.groups)) {
+			pieces, err = append(pieces, p), errors.Join(err, unread)
+		}
+		if err == nil {
+			return pieces, nil
+		}
+	}
+	return nil, ctx.Err()
 }

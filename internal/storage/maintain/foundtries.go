@@ -20,8 +20,6 @@ import (
 // tryMark parts the name of a note from the number of a try, in an ID.
 const tryMark = ".try"
 
-const datesPath = "/node/maintain/dates"
-
 // triesAt returns all that is to be listed of an ingest that never closed, given its full notes. It also returns the nodes that may have more.
 func (k *Keeper) triesAt(ctx context.Context, notes map[segment.Name]*source) ([]*source, []int, error) {
 	fullest, unsearched, err := k.fullestOf(ctx, notes)
@@ -48,7 +46,9 @@ func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]repli
 	if len(tries) == 1 && !summed {
 		return tries, nil
 	}
-	bySum, sumOf := map[uint64][]replica.Piece{}, map[segment.Name]uint64{}
+	bySum := map[uint64][]replica.Piece{}
+	var files []sought // the first of each try
+	var sums []uint64
 	// Sums don't show gaps. Of tries with one sum the last is kept, which must always be the same one.
 	gaps := func(pieces []replica.Piece) (n int) {
 		for _, p := range pieces {
@@ -66,17 +66,23 @@ func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]repli
 		} else if err != nil {
 			return nil, err
 		}
-		bySum[sum], sumOf[pieces[0].Copies[0].File] = pieces, sum
+		bySum[sum] = pieces
+		files, sums = append(files, sought{pieces[0].Copies[0].File, pieces[0].Size}), append(sums, sum)
 	}
 	if len(bySum) < 2 {
 		return slices.Collect(maps.Values(bySum)), nil
 	}
 	written := map[uint64]int64{}
-	replies, _ := askAll[map[segment.Name]int64](ctx, k, datesPath, slices.Collect(maps.Keys(sumOf)))
+	sightings, err := k.where(ctx, files)
+	if err != nil {
+		return nil, err
+	}
 	date := func(sum uint64) int64 { return cmp.Or(written[sum], math.MaxInt64) }
-	for _, dates := range replies {
-		for name, at := range dates {
-			written[sumOf[name]] = min(date(sumOf[name]), at) // a copy that was made again is newer
+	for i, seen := range sightings {
+		for _, s := range seen {
+			if !s.Written.IsZero() {
+				written[sums[i]] = min(date(sums[i]), s.Written.UnixNano()) // a copy that was made again is newer
+			}
 		}
 	}
 	var distinct [][]replica.Piece
@@ -84,17 +90,4 @@ func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]repli
 		distinct = append(distinct, bySum[sum])
 	}
 	return distinct, ctx.Err()
-}
-
-// datesHere returns when this node's copies of some files in lost+found were written, in Unix nanoseconds.
-func (k *Keeper) datesHere(_ context.Context, names []segment.Name) (map[segment.Name]int64, error) {
-	dates := map[segment.Name]int64{}
-	for _, seg := range k.files.Local() {
-		for _, name := range names {
-			if at, err := seg.LostWritten(name); err == nil {
-				dates[name] = min(at.UnixNano(), cmp.Or(dates[name], math.MaxInt64))
-			}
-		}
-	}
-	return dates, nil
 }

@@ -33,20 +33,13 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if err != nil {
 		return health, err
 	}
-	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
-	hurt, _, err := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
+	unknown, err := k.adoption(ctx)
 	if err != nil {
 		return health, err
 	}
-	if health.LostAndFound, err = k.lostInDoubt(ctx, d); err != nil {
-		return health, err
-	}
-	if health.Unnoted, err = k.unnoted(ctx); err != nil {
-		return health, err
-	}
-	health.Unfinished, err = k.unfinishedWith(ctx, true, func(_ replica.Piece, found []replica.Condition) bool {
-		return replica.ReadableCopies(found) < replica.Copies
-	})
+	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
+	health.LostAndFound = unknown.pending() || d.unclaimed
+	hurt, _, err := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
 	if err != nil {
 		return health, err
 	}
@@ -70,7 +63,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	sorted = append(sorted, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version))
 	})...)
-	risks := make([]api.AtRisk, min(len(sorted), maxAssessed))
+	risks := make([]assessment, min(len(sorted), maxAssessed))
 	var surveyed atomic.Int64
 	var cut, hurtCut atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
@@ -83,7 +76,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		}
 		group.Go(func() error {
 			found, files, err := k.riskOf(ctx, sorted[i], maxFiles)
-			risks[i] = found.AtRisk
+			risks[i] = found
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
 			hurtCut.CompareAndSwap(false, files >= maxFiles && i < len(hurt))
@@ -93,7 +86,9 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	err = group.Wait()
 	health.Partial = partial || len(sorted) > maxAssessed || cut.Load()
 	health.MayBeUnavailable = health.Partial && d.blind() || hurtCut.Load() || len(hurt) > maxAssessed
-	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return r.SingleRows+r.UnavailableRows == 0 })...)
+	for _, risk := range risks {
+		risk.addTo(&health)
+	}
 	return health, err
 }
 
@@ -122,11 +117,11 @@ func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]
 // addAll adds every version, for when no node's groups may show those at risk.
 func (k *Keeper) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
 	walked := 0
-	for r, err := range k.versions.Records(ctx, "") {
+	for ref, err := range k.versions.AllKept(ctx) {
 		if walked++; err != nil || len(refs) > maxAssessed || walked > maxSurveyed {
 			return true, err
 		}
-		refs[r.Ref()] = true
+		refs[ref] = true
 	}
 	return false, nil
 }
@@ -138,11 +133,28 @@ type assessment struct {
 	api.AtRisk
 	// lacking is those of its Nodes that have answered that they lack a copy.
 	lacking []int
+	// shortNotes says that a note of an open ingest lacks a copy, and unnoted that only a new one will do.
+	shortNotes, unnoted bool
+}
+
+func (a assessment) addTo(health *api.StorageHealth) {
+	switch purpose, _ := version.PurposeOf(a.Ref); {
+	case a.SingleRows+a.UnavailableRows == 0:
+		if a.shortNotes || a.unnoted {
+			health.Unnoted = append(health.Unnoted, a.String())
+		}
+	case purpose == "":
+		health.AtRisk = append(health.AtRisk, a.AtRisk)
+	case purpose == version.ForFound:
+		health.LostAndFound = true
+	default:
+		health.Unfinished = append(health.Unfinished, version.Title(a.Ref))
+	}
 }
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
 func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk assessment, files int, _ error) {
-	v, err := k.versions.Load(ctx, ref)
+	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
 	} else if err != nil {
@@ -159,6 +171,11 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk as
 		}
 		return some
 	}
+	notes, found, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
+	if err != nil {
+		return risk, 0, err
+	}
+	risk.shortNotes, risk.unnoted = len(add(notes, found).Nodes) > 0, lacksNote(v, found)
 	open := k.versions.Opener(ctx, segment.Background, v.Groups)
 	var underSingle int64 // the most rows under a page with one copy
 	var unsurveyed error

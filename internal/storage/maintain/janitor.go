@@ -32,19 +32,14 @@ func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leade
 // janitor has the duties that no node can do for its own files.
 type janitor struct {
 	*Keeper
-	notes *noteKeeper
 	// tried holds when the work for each mark last failed.
 	tried sync.Map
 	// counted is the nodes that were in trouble at the last census.
 	counted string
 	// rebuilt is the losses whose rebuild was last seen to have ended.
 	rebuilt string
-	// spared and unspared are the troubles for which the sparedRecord was last found complete, and last looked at.
-	spared, unspared string
-	// loadsSecured is the epoch in which every load was last seen to have its copies.
-	loadsSecured int64
 	// These count the ticks of the duties that do their work only at some.
-	loadTicks, reachTicks, censusTicks, sparedTicks int
+	reachTicks, censusTicks int
 }
 
 // endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
@@ -79,7 +74,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		done, deferred := j.notes.triedTo.Load() >= started.Rev, out
+		done, deferred := true, out
 		for _, b := range backlogs {
 			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, node)
 			deferred = deferred || slices.Contains(b.Deferred, node) // that node's news of who is out may differ
@@ -129,22 +124,51 @@ func (j *janitor) eachMarked(ctx context.Context, prefix, warning string, work f
 	})
 }
 
-// filesOf yields a version's pieces and pages.
+// filesOf yields a version's pieces, pages and notes.
 func (k *Keeper) filesOf(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
-	return v.All().Files(k.versions.Opener(ctx, segment.Background, v.Groups), func(*manifest.Child) bool { return true })
+	return v.Files(k.versions.Opener(ctx, segment.Background, v.Groups))
 }
 
 // mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
 // The groups of an unfit home are not its business, unless neither home can list them: their other homes move them.
 func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
-	v, err := k.versions.Load(ctx, ref)
+	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	_, notes, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
+	if err != nil {
+		return err
+	}
+	var unnoted, unread error
+	if lacksNote(v, notes) { // notes only repeat the catalog, so a new one serves
+		if unnoted = k.versions.RenewNote(ctx, ref); unnoted == nil {
+			return version.ErrRaced
+		}
+	}
+	// A page that has no copy is mended before it is read, since lost+found may have one.
+	open := k.versions.Opener(ctx, segment.Background, v.Groups)
+	err = k.mendAll(ctx, v, v.Files(func(file replica.Piece) (page *manifest.Page, err error) {
+		if page, err = open(file); errors.Is(err, replica.ErrNoCopy) {
+			unread = cmp.Or(unread, k.mendAll(ctx, v, (&manifest.Page{Pieces: []replica.Piece{file}}).All(nil)))
+			return open(file)
+		}
+		return page, err
+	}))
+	return cmp.Or(unread, err, unnoted)
+}
+
+// lacksNote reports whether a version is an open ingest that needs a new note, given the conditions of those that it has.
+func lacksNote(v *version.Version, notes [][]replica.Condition) bool {
+	return v.IsNoted() && (len(notes) == 0 || slices.ContainsFunc(notes, replica.AllGone))
+}
+
+// mendAll is mend for some of a version's files.
+func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
-	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+	err := k.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
 		links, err := k.lostLinks(ctx, chunk)
 		if err != nil {
 			return err

@@ -7,7 +7,7 @@
 //
 // A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
 // segment and two other nodes have said that they have it. Those are the group's homes, unless it has nowhere to go (surplus).
-// One that the catalog merely does not know goes to lost+found.
+// One that the catalog merely does not know goes to lost+found (unclaimed, adopt), which is holdings like any other.
 //
 // Whether it is safe to go on, to stop a node or to remove one is decided from one list of doubts (doubt).
 //
@@ -27,7 +27,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -70,22 +69,17 @@ type Keeper struct {
 	reader    *read.Reader
 	peers     *rpc.Peers
 	decodeOld OldDecoder
-	// unfinished lists the work whose files are in no group.
-	unfinished []Unfinished
 
 	doubted inbox[uint64]       // owners that may have files to delete here
 	damaged inbox[segment.Name] // files that have yet to be mended
-	lostRot inbox[replica.Copy] // those in lost+found that have rotted
 	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
 	hopeless *lru.Cache[segment.Name, time.Time]
 	// copied has the names of the files that were lately restored here, by their first names.
-	copied    *lru.Cache[replica.Copy, segment.Name]
-	fullNotes *lru.Cache[signal.Ref, fullNote]
+	copied *lru.Cache[replica.Copy, segment.Name]
 	// lostTops has what the top pages in lost+found were found to list.
 	lostTops *lru.Cache[segment.Name, rowsOf]
 	repairer repairer
-	lost     lostKeeper
-	linker   lostLinker
+	examined sync.Map      // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
 	restored sync.Map      // of replica.Copy: the files that are being restored here
 	leaving  sync.Map      // of share: those that are deleting files
 	gifts    sync.Map      // of share to gift: those that a move has no more need of, or no room for
@@ -96,12 +90,10 @@ type Keeper struct {
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
-	k.repairer.Keeper, k.lost.Keeper, k.linker.Keeper = k, k, k
-	k.CountUnfinished(k.loads)
+	k.repairer.Keeper = k
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
-	k.fullNotes, _ = lru.New[signal.Ref, fullNote](1 << 16)
 	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)
 	return k
 }
@@ -121,15 +113,10 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
 	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
-	mux.Handle("POST "+unlabelledPath, rpc.JSON(k.unlabelledHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
-	mux.Handle("POST "+lostLinksPath, rpc.JSON(k.lostLinksHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
-	mux.Handle("POST "+datesPath, rpc.JSON(k.datesHere))
-	mux.Handle("POST "+hopePath, rpc.JSON(k.hopeHere))
-	mux.Handle("POST "+takeLostPath, rpc.JSON(k.takeLost))
-	mux.Handle("POST "+lostStatePath, rpc.JSON(k.lostStateHere))
-	mux.Handle("POST "+preservePath, rpc.JSON(k.preserveHere))
+	mux.Handle("POST "+unclaimedPath, rpc.JSON(k.unclaimedHere))
+	mux.Handle("POST "+claimPath, rpc.JSON(k.claimHere))
 }
 
 // Duties are steps of background work, by what they do.
@@ -154,9 +141,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	tasks.Go(func() { k.WatchDisks(ctx) })
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
-	every("keeping two copies of lost+found", k.lost.step)
-	every("linking shared files into lost+found", k.linker.step)
-	tasks.Go(func() { k.repeat(ctx, s.Pace*lostRotPaces, "mending lost+found", k.mendLostRot) })
+	every("examining files that the catalog does not know", k.examineUnclaimed)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
@@ -164,12 +149,11 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack*slack, "collecting files", (&collector{Keeper: k}).step) })
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
-		j := &janitor{Keeper: k, notes: newNoteKeeper(k)}
+		j := &janitor{Keeper: k}
 		all := Duties{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
-			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
-			"renewing the notes of open ingests": j.notes.step, "resuming collection after a restore": k.linker.release,
-			"recording what lost+found does without": j.recordSpared, "splitting groups that fit nowhere": (&splitter{Keeper: k}).step,
+			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
+			"adopting files into lost+found": (&adopter{Keeper: k}).step, "splitting groups that fit nowhere": (&splitter{Keeper: k}).step,
 		}
 		maps.Copy(all, janitors)
 		var leading sync.WaitGroup

@@ -128,11 +128,14 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sourc
 	defer close(done)
 	defer k.restored.Delete(first)
 	seg := k.files.Local()[to.Segment]
-	if err := seg.Reclaim(to.File); err != nil || seg.Has(to.File, size) { // which would be content with a file in lost+found
-		return err
-	}
-	if twin, ok := k.copied.Get(first); ok && seg.Has(twin, size) && seg.Link(twin, to.File.Owner) == nil && seg.Has(to.File, size) {
+	if seg.Has(to.File, size) {
 		return nil
+	}
+	lately, _ := k.copied.Get(first)
+	for _, twin := range append([]replica.Copy{{Site: to.Site, File: lately}, first}, sources...) {
+		if twin.Site == to.Site && twin.File.First() == first.File && seg.Has(twin.File, size) && seg.Link(twin.File, to.File.Owner) == nil && seg.Has(to.File, size) {
+			return nil
+		}
 	}
 	p, roster := replica.Blob(size), k.files.Roster()
 	try := func(c replica.Copy) {
@@ -218,7 +221,7 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 	}
 	found, err := k.versions.Holdings(ctx, ids)
 	for i, e := range entries {
-		if found[ids[i]] == nil {
+		if !found[ids[i]].Keeps(e.Name) {
 			k.doubted.add(e.Name.Owner)
 			continue
 		}

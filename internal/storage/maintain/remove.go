@@ -39,28 +39,26 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	// Unclaimed files come first, since adoption takes them from here into groups.
+	//guard:drain-unclaimed node => -1
+	if some, err := k.unclaimedOn(ctx, node); some {
+		return false, err
+	}
 	if held := k.exposedAnywhere(ctx, d, exposure{Nodes: []int{node}, Coming: true}); len(held.Holdings) > 0 {
 		return false, nil
 	}
-	work, err := k.unfinishedWith(ctx, true, func(p replica.Piece, _ []replica.Condition) bool { return replica.OnNode(p.Copies, node) })
-	if err != nil || len(work) > 0 {
-		return false, err
-	}
-	if spared, err := k.lostSpares(ctx, d, node); !spared {
-		return false, err
-	}
 	// No node can report the files that it lacks, or has in no group. Those versions are marked as hurt, unless the loss is too recent for that.
-	prefix, needs := version.HurtPrefix, k.holdsMissing
+	refs, needs := k.versions.RefsUnder(ctx, version.HurtPrefix), k.holdsMissing
 	if slices.Contains(d.out(), node) {
 		if needs = k.uses; d.blind() {
-			prefix = version.RecordPrefix
+			refs = k.versions.AllKept(ctx)
 		}
 	}
-	for e, err := range k.versions.Walk(ctx, prefix, maxAssessed, maxAssessed) {
+	for ref, err := range refs {
 		if err != nil {
 			return false, err
 		}
-		v, err := k.versions.Load(ctx, version.RefIn(e.Key))
+		v, err := k.versions.LoadKept(ctx, ref)
 		if errors.Is(err, errs.NotFound) {
 			continue
 		} else if err != nil {
@@ -70,8 +68,7 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 			return false, nil
 		}
 	}
-	err = k.renewNotes(ctx)
-	return err == nil, err
+	return true, nil
 }
 
 // holdsMissing reports whether a node that answers has, under any name, a file that one of its homes lacks, or might have.

@@ -122,13 +122,6 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	return err
 }
 
-// lastStart returns the revision up to which starts have been taken up.
-func (r *repairer) lastStart() int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.seen
-}
-
 // stuck reports whether a share's last try left only files that can't be read.
 func (r *repairer) stuck(sh share) bool {
 	r.mu.Lock()
@@ -397,7 +390,6 @@ type backlog struct {
 // pending returns the nodes of the shares that are in doubt and could be compared now.
 // One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
 func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
-	lost := r.lost.comparedTo()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
@@ -416,7 +408,7 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 			}
 		}
 	}
-	return backlog{min(r.seen, lost), slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
+	return backlog{r.seen, slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
 }
 
 // Repair takes every share on this node through its steps now, as the background work does when they are due.

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// sorter moves to lost+found the files that a catalog restored with loss does not need. After every start it reclaims those that it does.
+// sorter sets aside, for lost+found, the files that a catalog restored with loss does not need.
 type sorter struct {
 	*Keeper
 	restored *catalog.Entry // read once, since no node runs through a restore
@@ -47,10 +47,9 @@ func (s *sorter) step(ctx context.Context) (failure error) {
 
 func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owner) error {
 	if len(o.Holdings) == 0 {
-		return seg.Sort(o.ID, func(segment.Name) bool { return o.Live || o.Old }) // a live one began after the restore
+		return seg.Sort(ctx, o.ID, func(segment.Name) bool { return o.Live || o.Old }) // a live one began after the restore
 	}
-	defer s.doubted.add(o.ID) // a file that comes back may have been dropped meanwhile
-	files := seg.Files(o.ID)  // before the owner is read again: an open ingest may be resumed at any moment
+	files := seg.Files(o.ID) // before the owner is read again: an open ingest may be resumed at any moment
 	again, err := s.versions.Owners(ctx, []uint64{o.ID}, true)
 	if err != nil {
 		return err
@@ -63,19 +62,20 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 	if unread != nil && !s.lacksPage(ctx, o) {
 		return unread
 	}
-	// These stay in both places. An open ingest may have ended in the lost history, as a version that shares its files.
+	// These stay in both places. An ingest, a load or a job may have ended in the lost history, as a version that shares its files.
 	// One that has changed since the restore may have been open then. And a page that is lost may or may not list the files that no other does.
 	own := o.Holdings[version.HoldingID{Owner: o.ID}]
+	//guard:sort-preserves-open own.Open
 	wasOpen := own != nil && (own.Open || own.Same.Rev > s.restored.Rev)
 	inBoth := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(name segment.Name) bool { return !wasOpen && (unread == nil || listed[name]) })
 	if len(inBoth) > 0 && seg.AwaitsSorting(o.ID, o.Restore) {
-		if err := seg.Preserve(inBoth...); err != nil {
+		if err := seg.Preserve(ctx, inBoth...); err != nil {
 			return err
 		}
 	}
-	return seg.Sort(o.ID, func(name segment.Name) bool {
+	return seg.Sort(ctx, o.ID, func(name segment.Name) bool {
 		_, wasHere := files[name]
-		return listed[name] || unread != nil || o.Live || o.Old || o.Open() && version.IsNote(name) || !wasHere && !seg.IsLost(name)
+		return listed[name] || unread != nil || o.Live || o.Old || o.Open() && version.IsNote(name) || !wasHere
 	})
 }
 

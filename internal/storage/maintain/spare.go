@@ -34,7 +34,7 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 		if err != nil || ref == nil {
 			return err
 		}
-		return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s "+why, append([]any{node, ref}, args...)...)
+		return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s "+why, append([]any{node, version.Title(*ref)}, args...)...)
 	}
 	err = refuse(exposure{Nodes: union(away, d.removed), Beside: &node},
 		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", union(away, d.removed), BringThemBack)
@@ -96,7 +96,7 @@ func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal
 	return nil, err
 }
 
-// spareOfUngrouped looks at what no node's groups would show: unfinished work, and the versions that are known to lack copies.
+// spareOfUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
 func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) error {
 	onlyOnNode := func(p replica.Piece, found []replica.Condition) (only bool) {
 		for i, c := range p.Copies {
@@ -107,17 +107,12 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) err
 		}
 		return only
 	}
-	if work, err := k.unfinishedWith(ctx, false, onlyOnNode); err != nil {
-		return err
-	} else if len(work) > 0 {
-		return errs.Conflict.Errorf("node %d is not safe to stop: it has the only copy within reach of rows that %s has saved. See `chirpdb cluster status`", node, work[0])
-	}
 	for e, err := range k.versions.Walk(ctx, version.HurtPrefix, maxAssessed, maxAssessed) {
 		if err != nil {
 			return err
 		}
 		if err := k.spareOfHurt(ctx, version.RefIn(e.Key), onlyOnNode); errors.Is(err, errEnough) {
-			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.RefIn(e.Key))
+			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(version.RefIn(e.Key)))
 		} else if err != nil && !errors.Is(err, errs.NotFound) {
 			return err
 		}
@@ -127,7 +122,7 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) err
 
 // spareOfHurt returns errEnough if a version has a file that is at stake.
 func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, []replica.Condition) bool) error {
-	v, err := k.versions.Load(ctx, ref)
+	v, err := k.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err
 	}
@@ -161,5 +156,5 @@ func (k *Keeper) filesInReach(ctx context.Context, v *version.Version) iter.Seq2
 		}
 		return page, err
 	}
-	return v.All().Files(openOrSkip, func(*manifest.Child) bool { return true })
+	return v.Files(openOrSkip)
 }

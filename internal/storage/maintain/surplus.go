@@ -127,8 +127,7 @@ func (k *Keeper) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) 
 	has := make([]bool, len(r.Files))
 	for i, l := range r.Files {
 		has[i] = slices.ContainsFunc(l.Names[:], func(name segment.Name) bool {
-			// Has would be content with a file in lost+found.
-			return seg.Has(name, l.Size) && (!r.Reread || seg.Reclaim(name) == nil && replica.Reread(ctx, seg, segment.Background, name, l.Size, io.Discard) == nil)
+			return seg.Has(name, l.Size) && (!r.Reread || replica.Reread(ctx, seg, segment.Background, name, l.Size, io.Discard) == nil)
 		})
 	}
 	return has, nil

@@ -1,10 +1,14 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
+	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -12,13 +16,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// The catalog can't say where a file in lost+found is: it may have moved in the history that was lost, or off a drained node since.
-// So every node is asked for it by name.
+// The pages in lost+found list files by the names and places that they had in the history that was lost. Such a file may still
+// have that name on any node, and otherwise has a link in lost+found. So every node is asked for it, under each of those names.
 
 const wherePath = "/node/maintain/where"
-
-// anySize seeks a file at whatever size its holders have it.
-const anySize = -1
 
 // sought is a file to look for.
 type sought struct {
@@ -26,43 +27,92 @@ type sought struct {
 	Size int64        `json:"size"`
 }
 
-// sighting is a whole copy of one of the files sought.
-type sighting struct {
-	replica.Site
-	File int   `json:"file"`           // its place in the question
-	Lost bool  `json:"lost,omitempty"` // it is in lost+found
-	Size int64 `json:"size"`
+type whereQuery struct {
+	Files []sought               `json:"files"`
+	Found []version.FoundHolding `json:"found,omitempty"`
 }
 
-func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
-	for id, seg := range k.files.Local() {
-		for i, f := range files {
-			if f.Size == anySize {
-				if f.Size, _ = seg.Size(f.Name); f.Size == 0 {
-					continue
-				}
+// sighting is a whole copy of one of the files sought.
+type sighting struct {
+	replica.Copy
+	Sought  int       `json:"sought"`           // its place in the question
+	Written time.Time `json:"written,omitzero"` // if the disk can tell
+}
+
+func (k *Keeper) whereHere(_ context.Context, q whereQuery) (seen []sighting, _ error) {
+	for i, f := range q.Files {
+		names := []segment.Name{f.Name, f.Name.As(segment.Unclaimed)} // in the order in which a file takes them
+		for _, h := range q.Found {
+			if h.Writer == f.Name.First().Owner {
+				names = append(names, f.Name.As(h.Owner))
 			}
-			if seg.Has(f.Name, f.Size) {
-				seen = append(seen, sighting{k.site(id), i, seg.IsLost(f.Name), f.Size})
+		}
+		for id, seg := range k.files.Local() {
+			for _, name := range names {
+				if seg.Has(name, f.Size) {
+					written, _ := seg.Written(name)
+					seen = append(seen, sighting{replica.Copy{Site: k.site(id), File: name}, i, written})
+				}
 			}
 		}
 	}
 	return seen, nil
 }
 
-// where returns the copies of each of some files that are within reach.
-func (k *Keeper) where(ctx context.Context, files []sought) [][]sighting {
-	seen := make([][]sighting, len(files))
+// where returns the copies of each of some files that are within reach. It fails if one seems to have none, but a live node has not answered.
+func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error) {
 	if len(files) == 0 {
-		return seen
+		return nil, nil
 	}
-	replies, _ := askAll[[]sighting](ctx, k, wherePath, files)
+	seen, writers := make([][]sighting, len(files)), make([]uint64, len(files))
+	for i, f := range files {
+		writers[i] = f.Name.First().Owner
+	}
+	var replies map[int][]sighting
+	var silent []int
+	err := k.withFound(ctx, writers, func(_ int64, found []version.FoundHolding) {
+		replies, silent = askAll[[]sighting](ctx, k, wherePath, whereQuery{files, found})
+	})
 	for _, reply := range replies {
 		for _, s := range reply {
-			seen[s.File] = append(seen[s.File], s)
+			seen[s.Sought] = append(seen[s.Sought], s)
 		}
 	}
-	return seen
+	unseen := slices.ContainsFunc(seen, func(copies []sighting) bool { return len(copies) == 0 })
+	if err == nil && unseen && slices.ContainsFunc(silent, k.files.Roster().IsLive) {
+		err = errs.Unavailable.Errorf("nodes %v may have files of lost+found, and do not answer: try again", union(silent))
+	}
+	return seen, err
+}
+
+// lostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
+// may list files that an earlier restore set aside, or that the lost history kept only under the names of a move or a conversion.
+func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Copy, error) {
+	var files []sought
+	var pieceOf []int
+	for i, p := range chunk.pieces {
+		for _, c := range p.Copies {
+			if replica.AllGone(chunk.found[i]) {
+				files, pieceOf = append(files, sought{c.File.As(segment.Unclaimed), p.Size}), append(pieceOf, i)
+			}
+		}
+	}
+	links := make([][]replica.Copy, len(chunk.pieces))
+	if len(files) == 0 {
+		return links, nil
+	}
+	if ever, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 {
+		return links, err
+	}
+	sightings, err := k.where(ctx, files)
+	for i, seen := range sightings {
+		for _, s := range seen {
+			if at := pieceOf[i]; !slices.Contains(links[at], s.Copy) {
+				links[at] = append(links[at], s.Copy)
+			}
+		}
+	}
+	return links, err
 }
 
 // locate leaves each piece with the copies of it that can be read, which may be none. It looks on their groups' homes first.
@@ -86,12 +136,13 @@ func (k *Keeper) locate(ctx context.Context, groups *placement.Groups, pieces []
 			}
 		}
 	}
-	for i, seen := range k.where(ctx, files) {
+	sightings, err := k.where(ctx, files)
+	for i, seen := range sightings {
 		for _, s := range seen {
-			of[i].Copies = append(of[i].Copies, replica.Copy{Site: s.Site, File: files[i].Name})
+			of[i].Copies = append(of[i].Copies, s.Copy)
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
 // openAnywhere reads pages wherever locate finds them.

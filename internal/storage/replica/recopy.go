@@ -105,6 +105,15 @@ func replacement(p Piece, found []Condition, keep func(Condition) bool) (o Recop
 // that is in doubt. An audit looks only at what was committed before it began,
 // so if one has begun since the pieces were written, every copy is in doubt.
 func (s *Store) Secure(ctx context.Context, class segment.Class, owner uint64, pieces []Piece, audited bool) ([]Piece, error) {
+	return s.secure(ctx, class, owner, pieces, audited, false)
+}
+
+// Rewrite is Secure with every copy in doubt, but a piece that needs one new copy gets two.
+func (s *Store) Rewrite(ctx context.Context, class segment.Class, owner uint64, pieces []Piece) ([]Piece, error) {
+	return s.secure(ctx, class, owner, pieces, true, true)
+}
+
+func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, pieces []Piece, audited, whole bool) ([]Piece, error) {
 	roster := s.Roster()
 	// A node that seems out of reach would take seconds not to answer. It is asked
 	// only if some rows have no better copy.
@@ -132,7 +141,7 @@ func (s *Store) Secure(ctx context.Context, class segment.Class, owner uint64, p
 	var orders []Recopy
 	var at []int
 	for i, p := range pieces {
-		if o, needed := replacement(p, found[i], func(c Condition) bool { return c == Sound }); needed {
+		if o, needed := replacement(p, found[i], func(c Condition) bool { return c == Sound && (!whole || AllSound(found[i])) }); needed {
 			o.Owner, o.Class = owner, class
 			orders, at = append(orders, o), append(at, i)
 		}

@@ -20,13 +20,12 @@ const restPaces = 30
 // restsPerRead is how many times as long as a read took the scrubber then rests, if it has time in hand.
 const restsPerRead = 20
 
-// Scrub reads every file, those in lost+found too, again and again until ctx ends, so that rot is found while it can be mended.
+// Scrub reads every file again and again until ctx ends, so that rot is found while it can be mended.
 // Each segment reads a file a tick, or fewer on a busy machine, but always enough to go round in a week. After an owner's
-// files on a segment it calls passed, perhaps from several goroutines at once. It also measures lost+found.
+// files on a segment it calls passed, perhaps from several goroutines at once.
 func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 	var segments sync.WaitGroup
 	for _, seg := range s.segments {
-		segments.Go(func() { s.measureLost(ctx, seg) })
 		segments.Go(func() {
 			for sleep.For(ctx, restPaces*s.pace) {
 				s.scrubRound(ctx, seg, passed)
@@ -40,40 +39,17 @@ func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed func(owner uint64)) {
 	owners := seg.Owners()
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	lost, _ := seg.Lost() // the next round tries again
-	share, due, rest := scrubPaces*s.pace/time.Duration(1+seg.Status().Files+len(lost)), monotonic.Now(), s.pace
-	scrubAll := func(files map[segment.Name]int64, scrub func(context.Context, segment.Name, int64) error) (finished bool) {
-		for name, size := range files {
+	share, due, rest := scrubPaces*s.pace/time.Duration(1+seg.Status().Files), monotonic.Now(), s.pace
+	for _, owner := range owners {
+		for name, size := range seg.Files(owner) {
 			if due = due.Add(share); !sleep.For(ctx, min(rest, time.Until(due))) {
-				return false
+				return
 			}
 			began := monotonic.Now()
-			_ = scrub(ctx, name, size) // the segment reports damage
+			_ = seg.Scrub(ctx, name, size) // the segment reports damage
 			rest = max(s.pace, restsPerRead*time.Since(began))
 		}
-		return true
-	}
-	lostTurn := rand.IntN(len(owners) + 1)
-	for turn := range len(owners) + 1 {
-		if turn == lostTurn {
-			scrubAll(lost, seg.ScrubLost)
-		}
-		if turn == len(owners) || !scrubAll(seg.Files(owners[turn]), seg.Scrub) {
-			return
-		}
-		passed(owners[turn])
-	}
-}
-
-// measureLost keeps up with the size of a segment's lost+found: soon after files arrive, and otherwise seldom, in case an operator has deleted it.
-func (s *Store) measureLost(ctx context.Context, seg *segment.Segment) {
-	for ctx.Err() == nil {
-		losses, began := seg.Losses(), monotonic.Now()
-		seg.MeasureLost()
-		sleep.For(ctx, max(s.pace, restsPerRead*time.Since(began)))
-		for i := 0; i < restPaces && seg.Losses() == losses; i++ {
-			sleep.For(ctx, s.pace)
-		}
+		passed(owner)
 	}
 }
 

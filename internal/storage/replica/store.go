@@ -165,7 +165,6 @@ func (s *Store) Segments() []api.SegmentStatus {
 	for _, id := range slices.Sorted(maps.Keys(s.segments)) {
 		st := s.segments[id].Status()
 		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free / s.sharing[id], Queue: st.Queue, Full: st.Full, LostDirs: st.LostDirs}
-		status.LostAndFoundBytes = st.LostAndFoundBytes
 		if st.Failure != nil {
 			status.Failure = st.Failure.Error()
 		}

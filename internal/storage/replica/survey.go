@@ -158,9 +158,8 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			seen[i] = conditionAfter(seg, seg.Check(c.File, p.Size))
 		default:
 			group.Go(func() error {
-				rows := rowSummer{piece: p}
-				err := Reread(ctx, seg, segment.Job, c.File, p.Size, &rows)
-				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && rows.sum != p.Sum {
+				sum, err := SumOnDevice(ctx, seg, segment.Job, c.File, p)
+				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && sum != p.Sum {
 					seen[i] = Gone
 				}
 				return ctx.Err()
@@ -168,6 +167,15 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 		}
 	}
 	return seen, group.Wait()
+}
+
+// SumOnDevice rereads a file, and returns the Sum that it has as a copy of p.
+func SumOnDevice(ctx context.Context, seg *segment.Segment, class segment.Class, name segment.Name, p Piece) (uint64, error) {
+	rows := rowSummer{piece: p}
+	if err := Reread(ctx, seg, class, name, p.Size, &rows); err != nil {
+		return 0, err
+	}
+	return rows.sum, nil
 }
 
 // Reread is seg.Reread, but does not wait for a disk that is found hung. After an error, w may still be written to.

@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -21,10 +20,10 @@ type Disk interface {
 	Remove(name string) error
 	// Link gives a file another name. It fails if that is taken.
 	Link(from, to string) error
-	// Move renames a file, perhaps into or out of lost+found. Open, Patch and Size find the files there too.
+	// Move renames a file, in place of any other.
 	Move(from, to string) error
 	Size(name string) (int64, error)
-	// Walk visits the names in the directory, or in lost+found, without holding them all.
+	// Walk visits the names in the directory, or in one inside it, without holding them all.
 	Walk(dir string, visit func(name string)) error
 	// Path returns where a file is for other libraries to open, or "" if it is in no file system.
 	Path(name string) string
@@ -51,15 +50,6 @@ type dir string
 
 func (d dir) Path(name string) string { return filepath.Join(string(d), name) }
 
-// inEitherPlace uses a file's path, or its path in lost+found.
-func inEitherPlace[T any](d dir, name string, use func(path string) (T, error)) (T, error) {
-	result, err := use(d.Path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return use(d.Path(lostDir + name))
-	}
-	return result, err
-}
-
 func (d dir) Create(name string, size int64) (File, error) {
 	f, err := os.OpenFile(d.Path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -69,7 +59,7 @@ func (d dir) Create(name string, size int64) (File, error) {
 }
 
 func (d dir) Open(name string) (File, error) {
-	f, err := inEitherPlace(d, name, os.Open)
+	f, err := os.Open(d.Path(name))
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +67,7 @@ func (d dir) Open(name string) (File, error) {
 }
 
 func (d dir) Patch(name string, size int64, data []byte, at int64) error {
-	f, err := inEitherPlace(d, name, func(path string) (*os.File, error) { return os.OpenFile(path, os.O_WRONLY, 0) })
+	f, err := os.OpenFile(d.Path(name), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -89,22 +79,12 @@ func (d dir) Patch(name string, size int64, data []byte, at int64) error {
 
 func (d dir) Remove(name string) error { return os.Remove(d.Path(name)) }
 
-func (d dir) Link(from, to string) error {
-	_, err := inEitherPlace(d, from, func(path string) (any, error) { return nil, os.Link(path, d.Path(to)) })
-	return err
-}
+func (d dir) Link(from, to string) error { return os.Link(d.Path(from), d.Path(to)) }
 
-func (d dir) Move(from, to string) error {
-	if parent := filepath.Dir(to); parent != "." {
-		if err := os.Mkdir(d.Path(parent), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return os.Rename(d.Path(from), d.Path(to))
-}
+func (d dir) Move(from, to string) error { return os.Rename(d.Path(from), d.Path(to)) }
 
 func (d dir) Size(name string) (int64, error) {
-	info, err := inEitherPlace(d, name, os.Stat)
+	info, err := os.Stat(d.Path(name))
 	if err != nil {
 		return 0, err
 	}

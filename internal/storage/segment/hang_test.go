@@ -322,7 +322,7 @@ func TestOnlyTheWorkOnAHungOlderDirectoryIsGivenUp(t *testing.T) {
 			for range readers {
 				go func() { read <- s.Reread(t.Context(), segment.Job, old, 10, io.Discard) }()
 			}
-			go func() { listed <- s.AnyLost() }()
+			go func() { listed <- s.TakeIn(t.Context(), "inner/") == nil }()
 			for range 30 {
 				time.Sleep(2 * time.Second)
 				s.Probe()

@@ -44,11 +44,6 @@ func (s *Segment) doubt(name Name) {
 // forget notes a file that is gone.
 func (s *Segment) forget(name Name) {
 	s.clearRotten(name)
-	s.unlist(name)
-}
-
-// unlist has the index drop a file.
-func (s *Segment) unlist(name Name) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.changed[name] = gone

@@ -157,7 +157,7 @@ func TestOldDirectoryThatReturnsAfterARestoreIsSorted(t *testing.T) {
 			owners, err := s.Unsorted(restore)
 			must(t, err)
 			for _, owner := range owners {
-				must(t, s.Sort(owner, func(segment.Name) bool { return false }))
+				must(t, s.Sort(t.Context(), owner, func(segment.Name) bool { return false }))
 			}
 		}
 	}
@@ -166,8 +166,8 @@ func TestOldDirectoryThatReturnsAfterARestoreIsSorted(t *testing.T) {
 	both := open(segment.Union(newer, older))
 	sort(both)
 	must(t, both.Discard(t.Context(), unknown, restore))
-	if lost, err := both.Lost(); err != nil || lost[unknown] != 10 || len(both.Owners()) > 0 || !both.Sorted(restore) {
-		t.Errorf("lost+found has %v: %v", lost, err)
+	if lost := both.Files(segment.Unclaimed); lost[unknown.As(segment.Unclaimed)] != 10 || len(both.Owners()) > 1 || !both.Sorted(restore) {
+		t.Errorf("it has set aside %v, and has files of %v", lost, both.Owners())
 	}
 }
 

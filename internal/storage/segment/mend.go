@@ -82,15 +82,11 @@ func (r *reader) restore(page []byte, at int64) (ok bool) {
 // Scrub verifies a whole file on the device, in the background. It rewrites in place whatever
 // was damaged and can be restored, and adds parity to a file of version 1. It gives up if the disk hangs.
 func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
-	return s.scrubAt(ctx, name.String(), name, size)
-}
-
-func (s *Segment) scrubAt(ctx context.Context, path string, name Name, size int64) error {
 	if size == 0 { // No checksum could refute that size, so a file that has since been replaced would be cut to fit it.
 		return s.readFailed(name, io.ErrUnexpectedEOF)
 	}
 	return s.unlessHung(func() error {
-		r, err := s.openAt(path, name, size)
+		r, err := s.open(name, size)
 		if err != nil {
 			return err
 		}

@@ -48,10 +48,7 @@ type reader struct {
 }
 
 func (s *Segment) open(name Name, size int64) (*reader, error) {
-	return s.openAt(name.String(), name, size)
-}
-
-func (s *Segment) openAt(path string, name Name, size int64) (*reader, error) {
+	path := name.String()
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return nil, err
 	}
@@ -124,7 +121,7 @@ func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at 
 }
 
 // hasOtherSize reports whether a file's checksums hold at another size than it is being read at. The reader is then wrong, and not the file.
-// In lost+found no catalog gives the size, and a copy whose footers have rotted suggests a wrong one.
+// No catalog gives an unclaimed file's size, and a copy whose footers have rotted suggests a wrong one.
 func (s *Segment) hasOtherSize(r *reader) bool {
 	stored, err := s.disk.Size(r.path)
 	if err != nil {

@@ -50,11 +50,9 @@ type Segment struct {
 	reads    reads
 	opens    reads // counted apart, since a disk whose reads hang may still open files from memory
 
-	mending    sync.Map     // the names that mendSoon has in hand
-	unfinished sync.Map     // of path to *claim: the files that are being written
-	losses     atomic.Int64 // see Losses
-	lostBytes  atomic.Int64 // see MeasureLost
-	renaming   ioLock       // held while a path changes hands
+	mending    sync.Map // the names that mendSoon has in hand
+	unfinished sync.Map // of path to *claim: the files that are being written
+	renaming   ioLock   // held while a path changes hands
 
 	names struct {
 		ioLock                // held during a sync of the directory
@@ -318,11 +316,9 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 type Status struct {
 	Files int
 	Bytes int64
-	// LostAndFoundBytes is the size of the files that only lost+found has, which Files and Bytes leave out.
-	LostAndFoundBytes int64
-	Free              int64
-	Queue             int // operations under way or waiting
-	Full              bool
+	Free  int64
+	Queue int // operations under way or waiting
+	Full  bool
 	// Kept is the free bytes of the disk that no result may take: those for the catalog, for other programs and for ingest.
 	Kept int64
 	// Reserved says that what room is left is kept for ingest and repair.
@@ -339,7 +335,7 @@ func (s *Segment) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Status{
-		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, LostAndFoundBytes: s.lostBytes.Load(), Free: s.space.free, Queue: s.queue.length(),
+		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
 		Full: s.space.full || s.space.refused, Kept: s.space.kept, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	for _, d := range directories(s.disk)[1:] {

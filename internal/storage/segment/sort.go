@@ -10,12 +10,12 @@ import (
 	"slices"
 )
 
-// sorting is how far a segment has got in sorting its files since it was mounted. Each mount fetches what is needed from
-// lost+found. The first after a restore with loss also sets aside what is not. A restore is named by a number, and 0 is none.
+// sorting is how far a segment has got in setting aside the files that a catalog restored with loss does not need.
+// A restore is named by a number, and 0 is none.
 type sorting struct {
 	restore int64
-	first   bool              // some directory has not been sorted since the restore
-	pending map[uint64][]Name // by owner, those in lostDir; if first, owners with none are keys too
+	first   bool            // some directory has not been sorted since the restore
+	pending map[uint64]bool // the owners that are left
 }
 
 // sortedMarker names the file which shows that the sorting is done. It is in each
@@ -68,21 +68,17 @@ func (s *Segment) beginSorting(restore int64) (*sorting, error) {
 	if err != nil {
 		return nil, err
 	}
-	state := &sorting{restore, len(unmarked) > 0, map[uint64][]Name{}}
+	state := &sorting{restore, len(unmarked) > 0, map[uint64]bool{}}
 	if state.first {
 		owners, err := s.owners()
 		if err != nil {
 			return nil, err
 		}
 		for _, owner := range owners {
-			state.pending[owner] = nil
+			state.pending[owner] = true
 		}
 	}
-	lost, err := s.lostNames(anyName)
-	for _, name := range lost {
-		state.pending[name.Owner] = append(state.pending[name.Owner], name)
-	}
-	return state, err
+	return state, nil
 }
 
 func (s *Segment) markSorted(restore int64) error {
@@ -108,31 +104,26 @@ func (s *Segment) AwaitsSorting(owner uint64, restore int64) bool {
 	s.mu.Lock()
 	if state := s.sorting; state != nil && state.restore == restore {
 		defer s.mu.Unlock()
-		_, pending := state.pending[owner]
-		return state.first && pending
+		return state.pending[owner]
 	}
 	s.mu.Unlock()
 	unmarked, err := s.unmarked(restore)
 	return err != nil || len(unmarked) > 0
 }
 
-// Sort reclaims an owner's needed files from lost+found. If it AwaitsSorting, the others are moved there.
-func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
+// Sort sets aside those of an owner's files that are not needed.
+func (s *Segment) Sort(ctx context.Context, owner uint64, needed func(Name) bool) error {
 	s.mu.Lock()
 	state := cmp.Or(s.sorting, &sorting{})
 	s.mu.Unlock()
 	entries, err := s.entries(owner)
-	if err != nil {
-		return err
-	}
+	var unknown []Name
 	for _, e := range entries {
-		if state.first && !needed(e.Name) {
-			if err := s.SetAside(e.Name); err != nil {
-				return err
-			}
+		if owner != Unclaimed && !needed(e.Name) {
+			unknown = append(unknown, e.Name)
 		}
 	}
-	if err := s.Reclaim(slices.DeleteFunc(slices.Clone(state.pending[owner]), func(name Name) bool { return !needed(name) })...); err != nil {
+	if err := cmp.Or(err, s.SetAside(ctx, unknown...)); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -141,11 +132,11 @@ func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
 	return nil
 }
 
-// Discard removes a file that the catalog does not need, or moves it to lost+found if its owner AwaitsSorting.
+// Discard removes a file that the catalog does not need, or sets it aside if its owner AwaitsSorting.
 func (s *Segment) Discard(ctx context.Context, name Name, restore int64) error {
 	//guard:discard-sorted s.AwaitsSorting(name.Owner, restore)
 	if s.AwaitsSorting(name.Owner, restore) {
-		return s.SetAside(name)
+		return s.SetAside(ctx, name)
 	}
 	return s.Remove(ctx, name)
 }

@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -183,3 +184,5 @@ func (c *copier) Lend(n int) ([]byte, error) {
 	_, err := io.ReadFull(c, data)
 	return data, err
 }
+
+func (s *Segment) newDraft() string { return s.probeName() + "-" + rand.Text() }

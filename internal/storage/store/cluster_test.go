@@ -357,7 +357,7 @@ func (c *cluster) noNoteOutlivesItsIngest() error {
 	for _, disk := range c.disks {
 		names, _ := disk.List()
 		for _, text := range names {
-			if name := new(segment.Name); name.UnmarshalText([]byte(text)) == nil && version.IsNote(*name) {
+			if name := new(segment.Name); name.UnmarshalText([]byte(text)) == nil && version.IsNote(*name) && name.Origin == 0 {
 				if owners, err := c.stores[0].Owners(c.ctx, []uint64{name.Owner}, true); err != nil || !owners[0].Open() {
 					return errors.Join(err, fmt.Errorf("the note %s is left", text))
 				}
@@ -427,7 +427,7 @@ func (c *cluster) kept() (files []replica.Piece, _ error) {
 }
 
 // safe returns an error unless every file in the catalog has two whole copies on
-// two nodes, none of them the nodes given. It returns the files.
+// two nodes, none of them the nodes given. It returns the files, but for notes.
 func (c *cluster) safe(without ...int) (map[replica.Copy]bool, error) {
 	s, files := c.stores[0], map[replica.Copy]bool{}
 	kept, err := c.kept()
@@ -443,12 +443,14 @@ func (c *cluster) safe(without ...int) (map[replica.Copy]bool, error) {
 		if replica.ReadableCopies(found[i]) != replica.Copies || p.Copies[0].Node == p.Copies[1].Node || barred {
 			return nil, fmt.Errorf("box %+v has copies %v, which are %v", p.Box, p.Copies, found[i])
 		}
-		files[p.Copies[0]], files[p.Copies[1]] = true, true
+		if !version.IsNote(p.Copies[0].File) {
+			files[p.Copies[0]], files[p.Copies[1]] = true, true
+		}
 	}
 	return files, nil
 }
 
-// onDisk returns the stored files, but for open ingests' notes, which no holding lists.
+// onDisk returns the stored files, but for notes.
 func (c *cluster) onDisk() map[replica.Copy]bool {
 	files := map[replica.Copy]bool{}
 	for id, disk := range c.disks {
@@ -481,6 +483,9 @@ func (c *cluster) chores() {
 
 // drain returns once every node has heard of it.
 func (c *cluster) drain(node int) {
+	if c.routes[node].Load() != nil && c.halts[node] == nil {
+		_ = c.stores[node].upgrader.MigrateDisks(c.ctx) // as its start would have, unless a disk refuses
+	}
 	c.must(c.members.Views[0].Drain(c.ctx, node))
 	c.heard(node, member.Draining)
 }

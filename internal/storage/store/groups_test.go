@@ -83,7 +83,7 @@ func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
 	c.wipe(3)
 	c.wipe(home.Node)
 	c.disks[6].Intercept(failing(syscall.ENOSPC, "write"))
-	if err := c.stores[1].Repair(c.ctx); err == nil || len(c.stores[1].Files.Local()[2].InGroup(group.String(), segment.Name{}, 5)) != 4 {
+	if err := c.stores[1].Repair(c.ctx); err == nil || len(c.stores[1].Files.Local()[2].InGroup(group.String(), segment.Name{}, 6)) != 5 { // four batches and a note
 		t.Fatalf("with one home full, the hand-over gave %v and left %+v", err, c.stores[1].Files.Segments())
 	}
 	c.disks[6].Intercept(nil)
@@ -182,6 +182,7 @@ func TestNoRecordGrowsWithAppends(t *testing.T) {
 			early = c.largestRecord()
 		}
 	}
+	c.commit(catalog.DeletePrefix("table/unused/")) // each close leaves a notice, for the janitor's next tick
 	if size, keys := c.largestRecord(), len(c.backup()); size > early+40 || keys > 2*appends+2 {
 		t.Errorf("the largest record grew from %d bytes to %d, and there are %d", early, size, keys)
 	}

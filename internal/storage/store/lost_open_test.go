@@ -33,7 +33,7 @@ func TestRotInOneCopyInLostAndFoundHidesNothing(t *testing.T) {
 	for file := range files {
 		if !rotten[file.File] {
 			rotten[file.File] = true // with its footers gone, it seems longer than the sound one
-			c.disks[file.Segment].Edit("lost+found/"+file.File.String(), func(data []byte) { clear(data) })
+			c.disks[file.Segment].Edit(c.inLost(file)[0].File.String(), func(data []byte) { clear(data) })
 		}
 	}
 	c.comesBack("closed", small(1))

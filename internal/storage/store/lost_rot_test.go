@@ -2,9 +2,12 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,7 +26,7 @@ func TestRotInLostAndFoundIsMendedUnread(t *testing.T) {
 	pieces := c.pieces("x")
 	c.acceptLoss(backup)
 	edit := func(file replica.Copy, change func([]byte)) {
-		c.disks[file.Segment].Edit("lost+found/"+file.File.String(), change)
+		c.disks[file.Segment].Edit(c.inLost(file)[0].File.String(), change)
 	}
 	kinds := []func([]byte){
 		func(data []byte) { data[0] ^= 4 },
@@ -81,22 +84,6 @@ func TestLostAndFoundCountsAsStoredUntilItIsDeleted(t *testing.T) {
 	awaitStored(0, 0)
 }
 
-func TestAFileThatLostAndFoundSharesWithAVersionCountsOnce(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.ingest("x", small(1), api.Distribution{})
-	file := c.pieces("x")[0].Copies[0]
-	seg := c.stores[file.Node].Files.Local()[file.Segment]
-	c.must(seg.Preserve(file.File))
-	if seg.MeasureLost(); seg.Status().LostAndFoundBytes != 0 {
-		t.Errorf("%d bytes count again", seg.Status().LostAndFoundBytes)
-	}
-	c.must(seg.Remove(c.ctx, file.File))
-	if seg.MeasureLost(); seg.Status().LostAndFoundBytes == 0 {
-		t.Error("it does not count once only lost+found has it")
-	}
-}
-
 func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
@@ -126,7 +113,7 @@ func TestANodeIsNotRemovedWithTheOnlyCopyOfAFileInLostAndFoundThatIsNotEmpty(t *
 	c.eventually(c.healthy)
 	c.halt(cut.Node)
 	c.stop(sound.Node)
-	c.must(c.disks[cut.Segment].Patch("lost+found/"+cut.File.String(), 0, nil, 0))
+	c.must(c.disks[cut.Segment].Patch(c.inLost(cut)[0].File.String(), 0, nil, 0))
 	c.run(cut.Node).drain(sound.Node)
 	c.staysUndrained(sound.Node)
 	c.start(sound.Node)
@@ -146,8 +133,9 @@ func TestAReadAtTheSizeOfARottenCopyDoesNotCondemnTheSoundOne(t *testing.T) {
 	for node := range c.stores {
 		c.halt(node)
 	}
-	rotten, sound := p.Copies[0], p.Copies[1]
-	c.disks[rotten.Segment].Edit("lost+found/"+rotten.File.String(), func(data []byte) { clear(data) })
+	links := c.inLost(p.Copies...)
+	rotten, sound := links[0], links[1]
+	c.disks[rotten.Segment].Edit(rotten.File.String(), func(data []byte) { clear(data) })
 	wrong, err := c.stores[rotten.Node].Files.Local()[rotten.Segment].Size(rotten.File)
 	c.must(err)
 	seg := c.stores[sound.Node].Files.Local()[sound.Segment]
@@ -159,103 +147,104 @@ func TestAReadAtTheSizeOfARottenCopyDoesNotCondemnTheSoundOne(t *testing.T) {
 	c.comesBack("x", small(1))
 }
 
-func TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode(t *testing.T) {
-	t.Parallel()
-	for name, damage := range map[string]func(*cluster, []replica.Copy) (damaged []replica.Copy){
-		"rotten in both copies": func(c *cluster, copies []replica.Copy) []replica.Copy {
-			c.rotLost(copies...)
-			return copies
-		},
-		"torn, with no other copy": func(c *cluster, copies []replica.Copy) []replica.Copy {
-			c.must(c.disks[copies[0].Segment].Patch("lost+found/"+copies[0].File.String(), 1000, nil, 0))
-			c.must(c.disks[copies[1].Segment].Remove("lost+found/" + copies[1].File.String()))
-			return copies[:1]
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
+// beforeAndAfterAdoption runs a test on a cluster with x, which is small(1), whose first piece's copies are damaged either before a restore
+// that forgets it, or once lost+found has taken them.
+func beforeAndAfterAdoption(t *testing.T, nodes int, damage func(*cluster, []replica.Copy), test func(*cluster, []replica.Copy)) {
+	for _, adopted := range []bool{false, true} {
+		t.Run(fmt.Sprint("adopted: ", adopted), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 4)
+			c := newCluster(t, nodes)
 			backup := c.backup()
 			c.paired("x", small(1))
 			copies := c.pieces("x")[0].Copies
-			c.acceptLoss(backup)
-			c.eventually(c.healthy)
-			damaged := damage(c, copies)
-			c.awaitRuined(damaged...)
-			c.stop(2) // which never had the file
-			for _, file := range damaged {
-				c.halt(file.Node)
-				c.boot(file.Node)
-				c.run(file.Node)
+			if adopted {
+				c.acceptLoss(backup)
+				c.eventually(c.healthy)
+				damage(c, c.inLost(copies...))
+				c.eventually(func() error { return errIf(c.healthy() == nil) })
+			} else {
+				damage(c, copies)
+				c.acceptLoss(backup)
 			}
-			c.drainAndRemove(2)
+			test(c, copies)
 		})
 	}
 }
 
-func TestANodeIsNotRemovedWithASoundThirdCopyOfAFileInLostAndFound(t *testing.T) {
+func TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*cluster, []replica.Copy){
+		"rotten in both copies": func(c *cluster, copies []replica.Copy) { c.rot(copies[0], 0); c.rot(copies[1], 0) },
+		"torn, with no other copy": func(c *cluster, copies []replica.Copy) {
+			c.must(c.disks[copies[1].Segment].Remove(copies[1].File.String()))
+			c.must(c.disks[copies[0].Segment].Patch(copies[0].File.String(), 1000, nil, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			beforeAndAfterAdoption(t, 4, damage, func(c *cluster, copies []replica.Copy) {
+				c.stop(2) // which never had the file
+				for _, file := range copies {
+					c.halt(file.Node)
+					c.boot(file.Node)
+					c.run(file.Node)
+				}
+				c.drainAndRemove(2)
+			})
+		})
+	}
+}
+
+func TestANodeIsNotRemovedWithASoundThirdCopyOfAnUnknownFile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
 	backup := c.backup()
 	c.paired("x", small(1))
 	p := c.pieces("x")[0]
-	c.acceptLoss(backup)
-	c.eventually(c.healthy)
 	var sound bytes.Buffer
 	first, third := p.Copies[0], 2
 	c.must(c.stores[first.Node].Files.Local()[first.Segment].Reread(c.ctx, segment.Job, first.File, p.Size, &sound))
-	c.must(c.stores[third].Files.Local()[third*perNode].WriteLost(c.ctx, first.File, sound.Bytes()))
-	for node := range c.stores {
-		c.halt(node)
-	}
+	c.must(c.stores[0].Files.Overwrite(c.ctx, replica.Copy{Site: replica.Site{Segment: third * perNode, Node: third}, File: first.File}, sound.Bytes()))
 	c.stop(third)
-	c.rotLost(p.Copies...)
-	for _, file := range p.Copies {
-		c.refused(errs.Corrupt, c.stores[file.Node].Files.Local()[file.Segment].ScrubLost(c.ctx, file.File, p.Size))
-	}
-	c.run(0, 1, 3, 4).drain(third)
+	c.rot(p.Copies[0], 0)
+	c.rot(p.Copies[1], 0)
+	c.run(c.restoreWithLoss(backup)...).drain(third)
+	c.awaitLost(third)
 	c.staysUndrained(third)
 	c.start(third)
 	c.run(third).drainAndRemove(third)
 	c.comesBack("x", small(1))
 }
 
+//proves:adopted-twice
 func TestARuinedFileIsMendedFromAnOldDisk(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	backup := c.backup()
-	c.paired("x", small(1))
-	copies := c.pieces("x")[0].Copies
-	c.acceptLoss(backup)
-	c.eventually(c.healthy)
-	here, there := copies[0], copies[1]
-	old := c.disks[there.Segment].Clone()
-	c.rotLost(copies...)
-	c.awaitRuined(copies...)
-	c.halt(there.Node)
-	c.disks[there.Segment] = old
-	c.boot(there.Node)
-	c.run(there.Node).eventually(func() error {
-		return errIf(c.stores[here.Node].Files.Local()[here.Segment].IsRotten(here.File))
-	})
-	if _, err := c.disks[here.Segment].Size("ruined-" + here.File.String()); err == nil {
-		t.Error("the file is sound, and still has its note")
+	var old sync.Map // of each cluster to a disk from before the damage
+	damage := func(c *cluster, copies []replica.Copy) {
+		old.Store(c, c.disks[copies[1].Segment].Clone())
+		c.rot(copies[0], 0)
+		c.rot(copies[1], 0)
 	}
-	c.comesBack("x", small(1))
+	beforeAndAfterAdoption(t, 4, damage, func(c *cluster, copies []replica.Copy) {
+		there := copies[1]
+		disk, _ := old.Load(c)
+		c.halt(there.Node)
+		c.disks[there.Segment] = disk.(*segmenttest.Disk)
+		c.boot(there.Node)
+		c.run(there.Node).comesBack("x", small(1))
+		c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes()) })
+		for _, disk := range c.disks {
+			if names, _ := disk.List(); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "ruined-") }) {
+				c.t.Error("the file is sound, and still has its note")
+			}
+		}
+	})
 }
 
 // rotLost damages some files in lost+found beyond what their parity can mend.
 func (c *cluster) rotLost(files ...replica.Copy) {
 	for _, file := range files {
-		c.disks[file.Segment].Edit("lost+found/"+file.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
-	}
-}
-
-// awaitRuined waits until the holders of some damaged files have noted that no node has a sound copy.
-func (c *cluster) awaitRuined(files ...replica.Copy) {
-	c.t.Helper()
-	for _, file := range files {
-		c.eventually(func() error { return second(c.disks[file.Segment].Size("ruined-" + file.File.String())) })
+		c.disks[file.Segment].Edit(c.inLost(file)[0].File.String(), func(data []byte) { segmenttest.RuinParity(data); data[0] ^= 4 })
 	}
 }
 
@@ -288,5 +277,7 @@ func TestRotThatWasKnownBeforeARestoreIsKnownInLostAndFound(t *testing.T) {
 	if lacks := c.found()["x"].MissingRows; lacks != int64(piece.Box.Streams) {
 		t.Fatalf("the list says that it lacks %d rows", lacks)
 	}
-	c.awaitRuined(piece.Copies...)
+	for _, file := range c.inLost(piece.Copies...) {
+		c.must(second(c.disks[file.Segment].Size("ruined-" + file.File.String())))
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -77,33 +76,60 @@ func (c *cluster) comesBack(name string, src *source) {
 	c.must(c.reads(name+".back", src))
 }
 
+// splitByLost returns the stored files that are outside lost+found, and those that are in it or unclaimed.
+func (c *cluster) splitByLost() (listed, lost []replica.Copy) {
+	files := slices.AppendSeq(c.notes(), maps.Keys(c.onDisk()))
+	found, err := c.stores[0].FoundHoldings(c.ctx)
+	c.must(err)
+	for _, file := range files {
+		if owner := file.File.Owner; owner == segment.Unclaimed || slices.ContainsFunc(found, func(h version.FoundHolding) bool { return h.Owner == owner }) {
+			lost = append(lost, file)
+		} else {
+			listed = append(listed, file)
+		}
+	}
+	return listed, lost
+}
+
+// inLost returns the links that lost+found has to some copies.
+func (c *cluster) inLost(copies ...replica.Copy) (links []replica.Copy) {
+	c.t.Helper()
+	_, lost := c.splitByLost()
+	for _, file := range copies {
+		i := slices.IndexFunc(lost, func(link replica.Copy) bool { return link.Site == file.Site && link.File.First() == file.File.First() })
+		if i < 0 {
+			c.t.Fatalf("%v is not in lost+found", file)
+		}
+		links = append(links, lost[i])
+	}
+	return links
+}
+
 // emptied returns an error while the disks have a file outside lost+found.
 func (c *cluster) emptied() error {
-	if left := c.onDisk(); len(left) > 0 {
-		return fmt.Errorf("the disks hold %v", slices.Collect(maps.Keys(left)))
+	if left, _ := c.splitByLost(); len(left) > 0 {
+		return fmt.Errorf("the disks hold %v", left)
 	}
 	return nil
 }
 
-// deleteLost deletes every lost+found, and returns how many files they had.
+// deleteLost purges lost+found, waits until its files have gone, and returns how many there were.
 func (c *cluster) deleteLost() (files int) {
-	for _, disk := range c.disks {
-		names, _ := disk.List()
-		for _, name := range names {
-			if strings.HasPrefix(name, "lost+found/") {
-				c.must(disk.Remove(name))
-				files++
-			}
-		}
+	c.t.Helper()
+	_, lost := c.splitByLost()
+	c.eventually(func() error { return c.stores[0].PurgeFound(c.ctx) })
+	for _, file := range lost {
+		c.eventually(func() error { return errIf(second(c.disks[file.Segment].Size(file.File.String())) == nil) })
 	}
-	return files
+	return len(lost)
 }
 
-// lostTwice returns an error unless every file in lost+found is in that of two nodes.
+// lostTwice returns an error unless every file in lost+found is on two nodes.
 func (c *cluster) lostTwice() (err error) {
-	nodes := map[string][]int{}
-	for id, disk := range c.disks {
-		c.must(disk.Walk("lost+found/", func(name string) { nodes[name] = append(nodes[name], id/perNode) }))
+	nodes := map[segment.Name][]int{}
+	_, lost := c.splitByLost()
+	for _, file := range lost {
+		nodes[file.File] = append(nodes[file.File], file.Node)
 	}
 	for name, holders := range nodes {
 		if len(slices.Compact(holders)) < replica.Copies {
@@ -145,7 +171,10 @@ func TestNothingListedDependsOnLostAndFound(t *testing.T) {
 					c.must(c.stores[file.Node].Files.Local()[file.Segment].Discard(c.ctx, file.File, 5)) // as if it had yet to be sorted
 				}
 			}
-			mend(c)
+			if mend(c); name == "a repair" {
+				c.must(second(c.safe()))
+				c.run()
+			}
 			if c.deleteLost() == 0 {
 				t.Fatal("nothing was set aside")
 			}
@@ -264,6 +293,7 @@ func TestDisksThatLostAndFoundDoesWithoutStaySoAfterARestart(t *testing.T) {
 }
 
 //proves:collect-linked
+//proves:linked-sees-all
 func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
 	keepsAllWithout(t, []int{2, 6})
 }
@@ -342,7 +372,7 @@ func drainBesideFullLostAndFound(t *testing.T) (*cluster, *atomic.Bool) {
 func TestACancelledDrainLeavesNoDoubtOfLostAndFound(t *testing.T) {
 	t.Parallel()
 	c, _ := drainBesideFullLostAndFound(t)
-	c.eventually(func() error { return errIf(c.healthy() == nil) })
+	c.staysUndrained(1)
 	c.must(c.members.Views[0].Activate(c.ctx, 1))
 	c.eventually(c.healthy)
 }
@@ -353,10 +383,9 @@ func TestLostAndFoundThatHasNoRoomHoldsUpNoMaintenance(t *testing.T) {
 	c.commit(maintain.AskAudit(3)...)
 	c.awaitAudits()
 	c.must(c.stores[0].Spare(c.ctx, 2, nil))
-	if health, err := c.stores[0].Health(c.ctx); err != nil || !health.LostAndFound {
-		t.Errorf("health is %+v: %v", health, err)
-	}
+	c.staysUndrained(1)
 	full.Store(false)
+	c.drainAndRemove(1)
 	c.eventually(c.healthy)
 }
 
@@ -415,6 +444,7 @@ func TestAVersionDroppedSinceTheBackupDoesNotStopSorting(t *testing.T) {
 	c.purge("gone")
 	c.chores()
 	c.acceptLoss(backup)
+	c.purge("gone")
 	c.deleteLost()
 	c.must(c.reads("kept", src))
 	c.purge("kept")

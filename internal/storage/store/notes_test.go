@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -54,6 +56,12 @@ func (c *cluster) keepNotesOn(nodes ...int) {
 			c.must(c.stores[0].Files.Overwrite(c.ctx, replica.Copy{Site: replica.Site{Segment: node * perNode, Node: node}, File: name}, data))
 		}
 	}
+}
+
+// forgetNotes leaves open ingests with no files but their batches.
+func (c *cluster) forgetNotes() {
+	c.keepNotesOn()
+	c.commit(catalog.DeletePrefix("table/note/"))
 }
 
 // awaitAllClear waits until no audit is under way, and every row has two copies.
@@ -168,4 +176,12 @@ func TestHealthNamesAnOpenIngestWhoseNoteCannotBeWritten(t *testing.T) {
 	room.Store(true)
 	awaitUnnoted()
 	c.must(errIf(len(c.notes()) == 0))
+}
+
+//proves:note-writing
+func TestWhatANewNoteDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		in := c.leaveOpen(tiny(1), tiny(1).request("x", api.Distribution{}))
+		return c.pause(changing("table/note/"), func(ctx context.Context) error { return c.stores[0].RenewNote(ctx, in.Ref) })
+	}, "table/holding/", version.EpochKey)
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 //proves:collect-held
@@ -41,6 +43,7 @@ func TestTheCollectorKeepsTheNotesOfAnIdleIngest(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.leaveOpen(tiny(1), tiny(1).request("x", api.Distribution{}))
+	c.commit(catalog.DeletePrefix("table/note/")) // even those that its holding does not list
 	c.releaseAndCollect()
 	if notes := c.notes(); len(notes) < replica.Copies {
 		t.Errorf("the notes are %v", notes)
@@ -55,7 +58,7 @@ func TestAFileThatIsDiscardedBeforeItsSegmentIsSortedGoesToLostAndFound(t *testi
 	file := c.pieces("x")[0].Copies[0]
 	seg := c.stores[file.Node].Files.Local()[file.Segment]
 	c.must(seg.Discard(c.ctx, file.File, restore))
-	if !seg.IsLost(file.File) {
+	if len(seg.Files(segment.Unclaimed)) == 0 {
 		t.Error("the file has been deleted")
 	}
 }

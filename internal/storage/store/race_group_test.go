@@ -184,11 +184,6 @@ func TestACensusLeavesTheStampOfANodeThatStopsMeanwhile(t *testing.T) {
 	c.expectSome("table/empty/1")
 }
 
-//proves:spared-record
-func TestWhatTheRecordOfSparedSegmentsDependsOn(t *testing.T) {
-	dependsOn(t, func(c *cluster) *paused { return c.pauseJanitor("table/spared") }, "table/spared")
-}
-
 //proves:rebalance-state
 func TestWhatAskingForARebalanceDependsOn(t *testing.T) {
 	dependsOn(t, func(c *cluster) *paused {

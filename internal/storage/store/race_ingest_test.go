@@ -48,6 +48,7 @@ func TestABatchIsNotCommittedToANodeThatHasBeenDrained(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	_, batch := c.pauseBatch(small(1))
+	c.forgetNotes()
 	c.drain(3)
 	if drained, err := c.stores[0].Drained(c.ctx, 3); !drained {
 		t.Fatalf("a node with no committed rows is not drained: %v", err)
@@ -61,6 +62,7 @@ func TestANodeIsNotDrainedIfABatchIsCommittedToItMeanwhile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	_, batch := c.pauseBatch(small(1))
+	c.forgetNotes()
 	c.drain(3)
 	var drained bool
 	look := c.pause(changing(version.EpochKey), func(ctx context.Context) (err error) {
@@ -86,6 +88,7 @@ func TestABatchIsNotCommittedToTwoNodesWhoseMaintenanceHasBegun(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	_, batch := c.pauseBatch(small(1))
+	c.forgetNotes()
 	c.maintain(1, time.Hour)
 	c.must(c.maintaining(3)(c.ctx))
 	c.must(batch.finish())
@@ -99,6 +102,7 @@ func TestMaintenanceIsRefusedIfABatchIsCommittedToBothNodesMeanwhile(t *testing.
 	t.Parallel()
 	c := newCluster(t, 4)
 	_, batch := c.pauseBatch(small(1))
+	c.forgetNotes()
 	c.maintain(1, time.Hour)
 	request := c.pause(changing(version.EpochKey), c.maintaining(3))
 	c.must(batch.finish())
@@ -274,7 +278,7 @@ func TestANoteThatGetsOnlyOneCopyKeepsIt(t *testing.T) {
 	for _, disk := range c.disks[perNode:] {
 		disk.Intercept(failing(syscall.ENOSPC, "create"))
 	}
-	if _, err := c.stores[0].WriteNote(c.ctx, 1, []byte("note")); err == nil || len(c.notes()) == 0 {
+	if _, err := c.stores[0].BeginIngest(c.ctx, ann, tiny(1).request("x", api.Distribution{})); err == nil || len(c.notes()) == 0 {
 		t.Errorf("the write gave %v, and left the notes %v", err, c.notes())
 	}
 }

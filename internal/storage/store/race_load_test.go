@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"reflect"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -42,21 +43,24 @@ func (c *cluster) pauseFinish() *paused {
 //proves:load-piece-live load-fold-live
 func TestALoadThatIsAbandonedTakesNoLatePiece(t *testing.T) {
 	t.Parallel()
-	for _, at := range []func([]catalog.Op) bool{changing("table/load/"), deleting("table/load/")} {
+	for _, at := range []func([]catalog.Op) bool{changing("table/tail/"), deleting("table/tail/")} {
 		c := newCluster(t, 2)
 		id, piece := c.pauseSecondPiece(at)
 		c.must(c.stores[1].AbandonLoad(c.ctx, ann, id))
+		before := c.backup()
 		_ = piece.finish() // it has been saved if only its fold is late
-		c.expectNone("table/load/")
+		if c.expectNone("table/load/"); !reflect.DeepEqual(c.backup(), before) {
+			t.Error("the catalog has changed")
+		}
 	}
 }
 
 //proves:load-fold-tree
 func TestWhatTheFoldOfALoadDependsOn(t *testing.T) {
 	dependsOn(t, func(c *cluster) *paused {
-		_, fold := c.pauseSecondPiece(deleting("table/load/"))
+		_, fold := c.pauseSecondPiece(deleting("table/tail/"))
 		return fold
-	}, "table/load/")
+	}, "table/holding/")
 }
 
 //proves:load-live
@@ -93,22 +97,16 @@ func TestALoadIsRefusedIfTheQuotaIsLoweredMeanwhile(t *testing.T) {
 
 //proves:load-tree load-epoch load-extent
 func TestWhatFinishingALoadDependsOn(t *testing.T) {
-	dependsOn(t, func(c *cluster) *paused { return c.withSmallX().pauseFinish() }, "table/load/", version.EpochKey, "table/extent/")
+	dependsOn(t, func(c *cluster) *paused { return c.withSmallX().pauseFinish() }, "table/holding/", version.EpochKey, "table/extent/")
 }
 
-//proves:load-secure-piece load-secure-tree
-func TestMendingALoadDoesNotOutliveIt(t *testing.T) {
-	t.Parallel()
-	for _, sent := range []int{1, 2} { // one is in the catalog, and two are in a page
-		c := newCluster(t, 2).withSmallX()
-		id, pieces := c.loadOfX()
-		c.loadPieces(id, 0, pieces[:sent])
-		c.wipe(1)
-		loads, err := c.stores[0].Loads(c.ctx)
-		c.must(err)
-		mend := c.pause(changing("table/load/"), func(ctx context.Context) error { return c.stores[0].SecureLoad(ctx, loads[0]) })
+// A load's last commit ends its writer too, and deletes that key.
+//
+//proves:abandoned-uncommitted
+func TestWhatFreeingAnAbandonedLoadDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		id, _ := c.withSmallX().loadOfX()
 		c.must(c.stores[0].AbandonLoad(c.ctx, ann, id))
-		c.refused(errs.Conflict, mend.finish())
-		c.expectNone("table/load/")
-	}
+		return c.pause(deleting("table/nameless/"), c.stores[0].Tidy)
+	}, "table/nameless/")
 }

@@ -324,6 +324,8 @@ type slowToList struct {
 }
 
 func (d slowToList) Walk(dir string, visit func(string)) error {
-	<-d.listable
+	if dir == "" {
+		<-d.listable
+	}
 	return d.Disk.Walk(dir, visit)
 }

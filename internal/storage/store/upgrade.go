@@ -79,3 +79,12 @@ func (s *Store) Spare(ctx context.Context, node int, maintained []int) error {
 	}
 	return s.Keeper.Spare(ctx, node, maintained)
 }
+
+// PurgeFound is the Keeper's, by this Store's Health.
+func (s *Store) PurgeFound(ctx context.Context) error {
+	health, err := s.Health(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Keeper.PurgeFound(ctx, health)
+}

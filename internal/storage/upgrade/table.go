@@ -8,6 +8,7 @@ package upgrade
 import (
 	"context"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -28,6 +29,7 @@ type Migration struct {
 var table = []Migration{
 	{Name: "old-manifests", Catalog: (*Upgrader).listUnconverted},
 	{Name: "provenance", Catalog: (*Upgrader).completeAll},
+	{Name: migration.Holdings, Catalog: (*Upgrader).holdEverything, Disk: (*Upgrader).emptyLostDirectory},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

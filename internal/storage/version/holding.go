@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // HoldingID names a holding. A job has one for each of its results, and other owners have one.
@@ -39,13 +40,13 @@ type Holding struct {
 	// Appended is set once a holding has been a parent.
 	Appended bool `json:"appended,omitempty"`
 
-	// Open marks an open ingest's holding, which also keeps the files of the tail.
+	// Open marks the holding of an ingest, a load or a job that may yet add to it. It also keeps the files of the tail, and the notes.
 	Open bool `json:"open,omitempty"`
 	// Folded counts the batches that have gone from the tail into the tree.
 	Folded int64 `json:"folded,omitempty"`
 	// Term counts the times that the writer has been registered again after a release.
 	Term int `json:"term,omitempty"`
-	// Trimmed says that batches were discarded when the ingest was closed.
+	// Trimmed says that it no longer lists some files that it did while it was open.
 	Trimmed bool `json:"trimmed,omitempty"`
 	// OldNames is the key that keeps the files' names of format 1, if it was converted from that.
 	OldNames string `json:"old_names,omitempty"`
@@ -103,6 +104,11 @@ func decodeHoldings(entries []catalog.Entry) (map[HoldingID]*Holding, error) {
 	return all, nil
 }
 
+// Keeps reports whether a holding, which is nil if it has gone, may still list a file that has its label. Notes go when their ingest closes.
+func (h *Holding) Keeps(name segment.Name) bool {
+	return h != nil && (h.Open || !IsNote(name) || name.Origin != 0)
+}
+
 // Put saves the holding.
 func (h *Holding) Put() catalog.Op { return catalog.PutJSON(h.ID.key(holdingPrefix), h) }
 
@@ -133,7 +139,7 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		//guard:free-holding h.Same
 		conds = append(conds, h.Same)
 		ops = append(ops, catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.Delete(id.key(commonPrefix)),
-			catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner}))
+			catalog.DeletePrefix(TailOf(id.Owner)), catalog.DeletePrefix(notesOf(id.Owner)), SweepNotice([]uint64{id.Owner}))
 		if h.OldNames != "" {
 			if err := s.forgetOldNames(ctx, h.OldNames); err != nil {
 				return err
@@ -187,4 +193,22 @@ func (s *Store) beyond(ctx context.Context, ref signal.Ref, descending bool) ite
 			}
 		}
 	}
+}
+
+// Fold writes pages for the first batches of an open holding's tail, and returns the changes that move them into its tree.
+func (s *Store) Fold(ctx context.Context, v *Version, batches []Batch) (ops []catalog.Op, err error) {
+	held := v.Held
+	b := s.NewBuilder(ctx, held.ID.Owner, v.Groups)
+	if err := b.Continue(held.Tree); err != nil {
+		return nil, err
+	}
+	for _, batch := range batches[:min(len(batches), catalog.MaxOps/2)] {
+		if err := b.Add(batch.Pieces...); err != nil {
+			return nil, err
+		}
+		ops = append(ops, catalog.Delete(BatchKey(held.ID.Owner, batch.Index)))
+	}
+	held.Folded += int64(len(ops))
+	held.Tree, err = b.Flush()
+	return append(ops, held.Put()), err
 }

@@ -19,7 +19,9 @@ const (
 	holdingPrefix  = "table/holding/"     // HOLDING: a Holding
 	commonPrefix   = "table/common/"      // HOLDING: what the records of a job's results repeat
 	tailPrefix     = "table/tail/"        // OWNER/INDEX: the pieces of a batch that is in no leaf yet
-	loadPrefix     = "table/load/"        // OWNER/...: what a load is to make, and the pieces that it has so far
+	loadPrefix     = "table/load/"        // OWNER/about: what a load is to make
+	notePrefix     = "table/note/"        // OWNER/SERIAL: the file of one of an open ingest's notes
+	namelessPrefix = "table/nameless/"    // REF: the HoldingID of a nameless holding
 	pinPrefix      = "table/pin/"         // REF/WHO: a reader or a job needs this version
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
 	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
@@ -97,5 +99,7 @@ func holdingsOf(owner uint64) string { return fmt.Sprintf("%s%016x/", holdingPre
 // TailOf is the prefix of an open ingest's batches.
 func TailOf(owner uint64) string { return fmt.Sprintf("%s%016x/", tailPrefix, owner) }
 
-// BatchKey is the key of one of those.
+func notesOf(owner uint64) string { return fmt.Sprintf("%s%016x/", notePrefix, owner) }
+
+// BatchKey is the key of one of the batches under TailOf.
 func BatchKey(owner uint64, index int64) string { return fmt.Sprintf("%s%016d", TailOf(owner), index) }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 )
 
 // NotFound is the error for a version that does not exist.
@@ -114,7 +115,13 @@ func DecodeBatches(entries []catalog.Entry) ([]Batch, error) {
 	batches := make([]Batch, len(entries))
 	for i, e := range entries {
 		batches[i].Index = int64(NumberIn(e.Key))
-		if err := e.Decode(&batches[i].Pieces); err != nil {
+		if manifest.IsPage(e.Value) { // a load's
+			page, err := manifest.Decode(e.Value)
+			if err != nil {
+				return nil, err
+			}
+			batches[i].Pieces = page.Pieces
+		} else if err := e.Decode(&batches[i].Pieces); err != nil {
 			return nil, err
 		}
 	}

@@ -14,12 +14,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// A load is a writer that has no version until its last transaction, so one that never ends leaves nothing:
-// its files go when it is released, as a failed job's do. Any node can take any step.
+// A load has an open, nameless holding, which becomes its version's in its last transaction. So one that never ends
+// leaves nothing: the holding goes when the writer is released. Any node can take any step.
 
 // loadPaces is the life of an idle load, an hour at the usual pace. A person may have to change a tape.
 const loadPaces = 6 * TermPaces
@@ -33,24 +34,11 @@ type Loading struct {
 	Pieces int64  `json:"pieces"` // about
 	// Origin says, for the events, where the version came from.
 	Origin string `json:"origin"`
-
-	began int64 // the revision
-}
-
-// loaded is the pieces that a load has so far: the first Count in pages, and then those in the catalog that no missing one comes before.
-type loaded struct {
-	Tree  []manifest.Child `json:"tree"`
-	Count int64            `json:"count"`
-
-	same   catalog.Cond
-	pieces []replica.Piece
 }
 
 func loadOf(owner uint64) string { return fmt.Sprintf("%s%016x/", loadPrefix, owner) }
 
 func (l *Loading) key(part string) string { return loadOf(l.Writer) + part }
-
-func (l *Loading) pieceKey(index int64) string { return l.key(fmt.Sprintf("piece/%016d", index)) }
 
 func (s *Store) renewLoad(l *Loading) catalog.Op {
 	return catalog.PutJSON(LiveKey(l.Writer), writer{Until: s.Clock.Now().Add(loadPaces * s.Pace), Load: true})
@@ -66,7 +54,15 @@ func (s *Store) RegisterLoad(ctx context.Context, l *Loading) error {
 		return err
 	}
 	l.Writer = rand.Uint64()
-	return s.Commit(ctx, nil, catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))
+	return s.Commit(ctx, nil, append(l.Hold(nil, 0), catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))...)
+}
+
+// Ref returns the reference of the load's holding.
+func (l *Loading) Ref() signal.Ref { return ForLoad.ref(l.Record.Name, l.Writer) }
+
+// Hold returns the changes that make the load's holding, with a tree that lists its first few pieces.
+func (l *Loading) Hold(tree []manifest.Child, folded int64) []catalog.Op {
+	return (&Holding{ID: HoldingID{Owner: l.Writer}, Ref: l.Ref(), Refs: 1, Open: true, OnSegments: l.Record.OnSegments, Tree: tree, Folded: folded}).putNameless()
 }
 
 // Loading returns a load that is under way.
@@ -78,7 +74,6 @@ func (s *Store) Loading(ctx context.Context, owner uint64) (*Loading, error) {
 	} else if e.Rev == 0 {
 		return nil, errs.NotFound.Errorf("the load has ended, or was idle for too long: load the dump again")
 	}
-	l.began = e.Rev
 	return l, e.Decode(l)
 }
 
@@ -87,61 +82,78 @@ func (s *Store) ReleaseLoad(ctx context.Context, l *Loading) error {
 	return s.Commit(ctx, nil, endLoad(l.Writer)...)
 }
 
-// SaveLoaded enters the files of a load's index-th piece. It returns ErrRaced if the load has ended.
-func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts []replica.Piece) error {
-	page := &manifest.Page{Pieces: parts} // as JSON, a result's gaps might not fit a transaction
-	//guard:load-piece-live catalog.Exists(LiveKey(l.Writer))
-	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer))}, catalog.Put(l.pieceKey(index), page.Encode()).IfRoom(), s.renewLoad(l))
+// whileLoading is UntilCommitted for a step of a load. It returns ErrRaced if the load has ended.
+func (s *Store) whileLoading(ctx context.Context, l *Loading, try func() error) error {
+	var ended error
+	err := s.UntilCommitted(ctx, func() error {
+		err := try()
+		if !errors.Is(err, ErrRaced) {
+			return err
+		}
+		if live, err := s.Catalog.Get(ctx, LiveKey(l.Writer)); err != nil || live.Rev == 0 {
+			ended = ErrRaced
+			return err
+		}
+		return err
+	})
+	return cmp.Or(err, ended)
 }
 
-// loadedSoFar also returns how many of the dump's pieces those in the catalog are. It reads at most limit of them.
-func (s *Store) loadedSoFar(ctx context.Context, l *Loading, limit int) (have loaded, unfolded int64, _ error) {
-	e, err := s.Catalog.Get(ctx, l.key("tree"))
-	if err := cmp.Or(err, e.Decode(&have)); err != nil {
-		return have, 0, err
-	}
-	have.same = e.Same()
-	entries, _, err := s.Catalog.List(ctx, l.key("piece/"), catalog.ListOptions{After: l.pieceKey(have.Count - 1), Limit: limit})
-	for _, e := range entries {
-		if e.Key != l.pieceKey(have.Count+unfolded) {
-			break
+// SaveLoaded enters the files of a load's index-th piece, which were written after groups was read. It returns ErrRaced if the load has ended.
+func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts []replica.Piece, groups *placement.Groups) error {
+	return s.whileLoading(ctx, l, func() (err error) {
+		if groups == nil {
+			if groups, err = s.Groups(ctx); err != nil {
+				return err
+			}
+			if parts, err = s.Files.Secure(ctx, l.Record.Class(), l.Writer, parts, true); err != nil {
+				return err
+			}
 		}
-		page, err := manifest.Decode(e.Value)
-		if err != nil {
-			return have, 0, err
-		}
-		have.pieces, unfolded = append(have.pieces, page.Pieces...), unfolded+1
-	}
-	return have, unfolded, err
+		defer func() { groups = nil }() // another try must look at the copies again
+		groups.Enter(parts)
+		page := &manifest.Page{Pieces: parts} // as JSON, a result's gaps might not fit a transaction
+		//guard:load-piece-live catalog.Exists(LiveKey(l.Writer))
+		//guard:load-piece-epoch InEpoch(groups)
+		return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), InEpoch(groups)}, catalog.Put(BatchKey(l.Writer, index), page.Encode()).IfRoom(), s.renewLoad(l))
+	})
 }
 
-// foldLimit is the most pieces of a dump that one transaction takes out of the catalog.
-const foldLimit = catalog.MaxOps - 1
+// loadedSoFar returns what a load keeps, without the pieces that a missing one comes before, or that its tree has already.
+// It returns ErrRaced if the load has ended.
+func (s *Store) loadedSoFar(ctx context.Context, l *Loading) (*Version, error) {
+	if live, err := s.Catalog.Get(ctx, LiveKey(l.Writer)); err != nil || live.Rev == 0 {
+		return nil, cmp.Or(err, ErrRaced)
+	}
+	have, err := s.LoadKept(ctx, l.Ref())
+	if errors.Is(err, errs.NotFound) {
+		return nil, ErrRaced
+	} else if err != nil {
+		return nil, err
+	}
+	var unbroken []Batch
+	for _, b := range have.Tail {
+		if b.Index == have.Held.Folded+int64(len(unbroken)) {
+			unbroken = append(unbroken, b)
+		}
+	}
+	have.Tail = unbroken
+	return have, nil
+}
 
 // FoldLoaded moves a load's pieces from the catalog into pages, so that the catalog holds only the recent ones.
 func (s *Store) FoldLoaded(ctx context.Context, l *Loading) error {
-	have, unfolded, err := s.loadedSoFar(ctx, l, foldLimit)
-	if err != nil || unfolded == 0 {
+	have, err := s.loadedSoFar(ctx, l)
+	if err != nil || len(have.Tail) == 0 {
 		return err
 	}
-	groups, err := s.Groups(ctx)
+	ops, err := s.Fold(ctx, have, have.Tail)
 	if err != nil {
 		return err
 	}
-	b := s.NewBuilder(ctx, l.Writer, groups)
-	if err := cmp.Or(b.Continue(have.Tree), b.Add(have.pieces...)); err != nil {
-		return err
-	}
-	if have.Tree, err = b.Flush(); err != nil {
-		return err
-	}
-	var ops []catalog.Op
-	for range unfolded {
-		ops, have.Count = append(ops, catalog.Delete(l.pieceKey(have.Count))), have.Count+1
-	}
 	//guard:load-fold-live catalog.Exists(LiveKey(l.Writer))
-	//guard:load-fold-tree have.same
-	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), have.same}, append(ops, catalog.PutJSON(have.same.Key, have))...)
+	//guard:load-fold-tree have.Held.Same
+	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), have.Held.Same, InEpoch(have.Groups)}, ops...)
 }
 
 // prepareLoad returns the record that a load would commit now, and the rest of that transaction.
@@ -192,28 +204,16 @@ var ErrNotWhole = errors.New("its pieces are not the whole of the version that i
 
 // CommitLoad makes the version, and ends the load. It returns ErrRaced if the load has ended already.
 func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
-	var ended error
-	err := s.UntilCommitted(ctx, func() error {
-		if live, err := s.Catalog.Get(ctx, LiveKey(l.Writer)); err != nil || live.Rev == 0 {
-			ended = ErrRaced
-			return err
-		}
-		have, unfolded, err := s.loadedSoFar(ctx, l, foldLimit)
-		if err != nil {
-			return err
-		} else if unfolded == foldLimit {
-			return cmp.Or(s.FoldLoaded(ctx, l), ErrRaced)
-		}
-		groups, err := s.Groups(ctx)
+	return s.whileLoading(ctx, l, func() error {
+		have, err := s.loadedSoFar(ctx, l)
 		if err != nil {
 			return err
 		}
-		// No repair has looked after the pieces, so they are listed afresh, with new copies for those that lack one.
+		groups := have.Groups
 		b, cover, from := s.NewBuilder(ctx, l.Writer, groups), signal.NewTiling(l.Record.Range(0, l.Record.Samples)), int64(0)
-		all := &manifest.Page{Children: have.Tree, Pieces: have.pieces}
-		for pieces, err := range manifest.Chunks(all.All(b.Open), Chunk) {
+		for pieces, err := range manifest.Chunks(have.All().All(b.Open), Chunk) {
 			if err == nil {
-				pieces, err = s.Files.Secure(ctx, segment.Interactive, l.Writer, pieces, groups.Epoch > l.began)
+				pieces, err = s.soundAgain(ctx, segment.Interactive, l.Writer, groups, pieces)
 			}
 			if _, lost := errors.AsType[*replica.LostError](err); lost {
 				return errs.Conflict.Errorf("some rows lost both their copies during the load: see `chirpdb cluster status`, and load the dump again")
@@ -226,7 +226,6 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 				}
 				from = p.Box.From
 			}
-			groups.Enter(pieces)
 			if err := b.Add(pieces...); err != nil {
 				return err
 			}
@@ -240,13 +239,15 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 		} else if want := l.Record; v.Rows != want.Rows || v.Bytes != want.Bytes || v.Checksum != want.Checksum || cover.Check() != nil {
 			return ErrNotWhole
 		}
-		ops = append(ops, v.Put(), v.NewHolding().Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
+		held := v.NewHolding()
+		held.Trimmed = true // of its earlier pages, and of pieces that were sent twice or written anew
+		ops = append(ops, held.Put(), catalog.Delete(have.Same.Key), catalog.DeletePrefix(TailOf(l.Writer)), SweepNotice([]uint64{l.Writer}))
+		ops = append(ops, v.Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
 		//guard:load-live catalog.Exists(LiveKey(l.Writer))
-		//guard:load-tree have.same
+		//guard:load-tree have.Held.Same
 		//guard:load-epoch InEpoch(groups)
-		return s.Commit(ctx, append(conds, catalog.Exists(LiveKey(l.Writer)), have.same, InEpoch(groups)), append(ops, endLoad(l.Writer)...)...)
+		return s.Commit(ctx, append(conds, catalog.Exists(LiveKey(l.Writer)), have.Held.Same, InEpoch(groups)), append(ops, endLoad(l.Writer)...)...)
 	})
-	return cmp.Or(err, ended)
 }
 
 // KeepPrivate binds a record that is to be loaded by the embargoes of its dump, which are in the record, and which anyone could

@@ -1,18 +1,24 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// An open ingest has no top page, so its files describe it in case the catalog is lost. A note is a page that no manifest
-// lists, and that is kept while its owner is open. One note has the record. A plain batch needs none, since its file's
+// An open ingest has no top page, so its files describe it in case the catalog is lost. A note is a page that the
+// ingest's holding keeps while it is open. One note has the record. A plain batch needs none, since its file's
 // name has its index and all else follows from its size. Any other batch has a note that lists its pieces.
 // A full note has the record and every batch up to some moment, and so stands in for all earlier notes.
 const (
@@ -28,33 +34,79 @@ func IsNote(name segment.Name) bool { return name.Serial&noteBits == noteBits }
 // IsNoted reports whether a version is an open ingest that has notes.
 func (r *Record) IsNoted() bool { return r.Open && r.Ingest != nil && r.Ingest.Noted }
 
-// FullNote returns the note that has an open ingest's record, its pages, and those batches of its tail that are not plain.
-func (v *Version) FullNote() ([]byte, error) {
-	record, err := json.Marshal(&v.Record)
-	page := pageOf(v.Held.Tree, slices.DeleteFunc(slices.Clone(v.Tail), func(b Batch) bool { return v.isPlain(b.Pieces) }))
-	page.Note = record
-	return page.Encode(), err
+func noteKey(name segment.Name) string {
+	return fmt.Sprintf("%s%016x", notesOf(name.Owner), name.Serial)
 }
 
-// NoteOpening writes the full note of an ingest that has just begun, or been resumed.
-func (s *Store) NoteOpening(ctx context.Context, v *Version) error {
-	if !v.IsNoted() {
-		return nil
+// ListNotes returns the changes that enter some notes in their ingest's holding.
+func ListNotes(notes []replica.Piece) (ops []catalog.Op) {
+	for _, note := range notes {
+		ops = append(ops, catalog.PutJSON(noteKey(note.Copies[0].File), note))
 	}
-	data, err := v.FullNote()
-	if err == nil {
-		_, err = s.WriteNote(ctx, v.Ingest.Writer, data)
-	}
-	return err
+	return ops
 }
 
-// NoteBatch writes a batch's note, if it needs one.
-func (s *Store) NoteBatch(ctx context.Context, r *Record, pieces []replica.Piece) error {
-	if !r.Ingest.Noted || r.isPlain(pieces) {
-		return nil
+// EndNotes returns the changes that give up the notes of an ingest as it closes, and any other files that it no longer lists.
+func EndNotes(owner uint64) []catalog.Op {
+	return []catalog.Op{catalog.DeletePrefix(notesOf(owner)), SweepNotice([]uint64{owner})}
+}
+
+func decodeNotes(entries []catalog.Entry) (notes []replica.Piece, err error) {
+	notes = make([]replica.Piece, len(entries))
+	for i, e := range entries {
+		err = cmp.Or(err, e.Decode(&notes[i]))
 	}
-	_, err := s.WriteNote(ctx, r.Ingest.Writer, (&manifest.Page{Pieces: pieces}).Encode())
-	return err
+	return notes, err
+}
+
+// loadNoted is loadOpen with the notes of the same revision.
+func (s *Store) loadNoted(ctx context.Context, v *Version) error {
+	found, err := s.Catalog.ListMany(ctx, append(v.openKeys(), notesOf(v.Holding.Owner))...)
+	if err != nil {
+		return err
+	}
+	v.Notes, err = decodeNotes(found[len(found)-1])
+	return cmp.Or(err, v.takeOpen(found))
+}
+
+// RenewNote gives an ingest a full note in place of those that it has, if it is still open.
+func (s *Store) RenewNote(ctx context.Context, ref signal.Ref) error {
+	return s.UntilCommitted(ctx, func() error {
+		v, err := s.LoadKept(ctx, ref)
+		if err != nil || !v.IsNoted() {
+			return err
+		}
+		if err := s.Revive(ctx, v); err != nil {
+			return err
+		}
+		page := pageOf(v.Held.Tree, slices.DeleteFunc(v.Tail, func(b Batch) bool { return v.isPlain(b.Pieces) }))
+		if page.Note, err = json.Marshal(&v.Record); err != nil {
+			return err
+		}
+		notes, err := s.writeNote(ctx, v, page)
+		if err != nil {
+			return err
+		}
+		ops := ListNotes(notes)
+		for _, earlier := range v.Notes[:min(len(v.Notes), catalog.MaxOps/2)] {
+			ops = append(ops, catalog.Delete(noteKey(earlier.Copies[0].File)))
+		}
+		//guard:note-writing v.Writing()
+		return s.Commit(ctx, v.Writing(), ops...)
+	})
+}
+
+// NoteBatch writes a batch's note, if it needs one. Commit it with ListNotes.
+func (s *Store) NoteBatch(ctx context.Context, v *Version, pieces []replica.Piece) ([]replica.Piece, error) {
+	if !v.Ingest.Noted || v.isPlain(pieces) {
+		return nil, nil
+	}
+	return s.writeNote(ctx, v, &manifest.Page{Pieces: pieces})
+}
+
+// AnyNoted reports whether one of some batches has a note of its own.
+func (r *Record) AnyNoted(batches []Batch) bool {
+	return r.Ingest.Noted && slices.ContainsFunc(batches, func(b Batch) bool { return !r.isPlain(b.Pieces) })
 }
 
 func (r *Record) isPlain(batch []replica.Piece) bool {
@@ -64,12 +116,17 @@ func (r *Record) isPlain(batch []replica.Piece) bool {
 	})
 }
 
-// WriteNote stores an encoded note on two nodes.
-func (s *Store) WriteNote(ctx context.Context, owner uint64, data []byte) (replica.Piece, error) {
-	name := segment.Name{Owner: owner, Serial: noteBits | rand.Uint64()}
-	// Other pages go round the segments. If notes took every other turn, those would go to only half of them.
+// writeNote stores a note on two nodes, and returns its one file.
+func (s *Store) writeNote(ctx context.Context, v *Version, page *manifest.Page) ([]replica.Piece, error) {
+	data := page.Encode()
+	name := segment.Name{Owner: v.Ingest.Writer, Serial: noteBits | rand.Uint64()}
+	file, roster := replica.Blob(int64(len(data))), s.Files.Roster()
 	var to replica.Target
-	roster := s.Files.Roster()
+	if len(v.OnSegments) > 0 || v.Mirrors == api.Paired { // so that the ingest depends on no other nodes than it was given
+		first := placement.New(roster, v.Signal, v.Ingest.Batches()).Place(file, v.Ingest.Blocks)[0]
+		file.Gen, to.Want, to.Within = first.Gen, first.Want, first.Within
+	}
+	// Other pages go round the segments. If notes took every other turn, those would go to only half of them.
 	for _, i := range rand.Perm(len(roster.Sites)) {
 		site := roster.Sites[i]
 		if !roster.TakesWrites(site) || s.Files.Shunned(site.Segment) {
@@ -77,12 +134,17 @@ func (s *Store) WriteNote(ctx context.Context, owner uint64, data []byte) (repli
 		}
 		if to.Want[0] == nil {
 			to.Want[0] = &site
-		} else if roster.Apart(to.Want[0].Node, site.Node) {
+		} else if to.Want[1] == nil && roster.Apart(to.Want[0].Node, site.Node) {
 			to.Want[1] = &site
-			break
 		}
 	}
-	return s.Files.Write(ctx, segment.Essential, name, replica.Blob(int64(len(data))), data, to)
+	file, err := s.Files.Write(ctx, segment.Essential, name, file, data, to)
+	if err != nil {
+		return nil, err
+	}
+	files := []replica.Piece{file}
+	v.Groups.Enter(files)
+	return files, nil
 }
 
 // BatchName returns an unused name for a piece of one of an open ingest's batches.

@@ -18,31 +18,40 @@ type Owner struct {
 	Holdings map[HoldingID]*Holding
 	// Restore is catalog.LastRestore.
 	Restore int64
-	tail    []Batch
+	// Unlinked says that lost+found may yet need links to files that nothing else does. See LinkedKey.
+	Unlinked bool
+
+	tail  []Batch
+	notes []replica.Piece
 }
 
 // Owners reads up to 1,000 owners in one call. Without tails, Files must not be called for an owner with an open holding.
 func (s *Store) Owners(ctx context.Context, ids []uint64, tails bool) ([]*Owner, error) {
-	keys := []string{catalog.RestoredKey}
+	keys := []string{catalog.RestoredKey, LinkedKey}
 	for _, id := range ids {
 		if keys = append(keys, LiveKey(id), oldUsesOf(id), holdingsOf(id)); tails {
-			keys = append(keys, TailOf(id))
+			keys = append(keys, TailOf(id), notesOf(id))
 		}
 	}
 	found, err := s.Catalog.ListMany(ctx, keys...)
 	if err != nil {
 		return nil, err
 	}
-	var restore int64
-	if len(found[0]) > 0 {
-		restore = catalog.LastRestore(found[0][0])
+	var restores [2]int64 // that the first two keys name
+	for i := range restores {
+		if len(found[i]) > 0 {
+			restores[i] = catalog.LastRestore(found[i][0])
+		}
 	}
+	found = found[len(restores):]
 	owners := make([]*Owner, len(ids))
 	for i, id := range ids {
-		own := found[1+i*(len(keys)-1)/len(ids):]
-		o := &Owner{ID: id, Live: len(own[0]) > 0, Old: len(own[1]) > 0, Restore: restore}
+		own := found[i*len(found)/len(ids):]
+		o := &Owner{ID: id, Live: len(own[0]) > 0, Old: len(own[1]) > 0, Restore: restores[0], Unlinked: restores[0] != restores[1]}
 		if o.Holdings, err = decodeHoldings(own[2]); err == nil && tails {
-			o.tail, err = DecodeBatches(own[3])
+			if o.tail, err = DecodeBatches(own[3]); err == nil {
+				o.notes, err = decodeNotes(own[4])
+			}
 		}
 		if owners[i] = o; err != nil {
 			return nil, err
@@ -51,7 +60,7 @@ func (s *Store) Owners(ctx context.Context, ids []uint64, tails bool) ([]*Owner,
 	return owners, nil
 }
 
-// Open reports whether the owner is an open ingest.
+// Open reports whether the owner is an ingest, a load or a job whose holdings are open.
 func (o *Owner) Open() bool {
 	h := o.Holdings[HoldingID{Owner: o.ID}]
 	return h != nil && h.Open
@@ -61,7 +70,7 @@ func (o *Owner) Open() bool {
 func (o *Owner) Files(open manifest.Opener, h *Holding) iter.Seq2[replica.Piece, error] {
 	own := func(p replica.Piece) bool { return p.Copies[0].File.Owner == o.ID }
 	return func(yield func(replica.Piece, error) bool) {
-		for p, err := range pageOf(h.Tree, o.tail).Files(open, func(c *manifest.Child) bool { return own(c.File) }) {
+		for p, err := range pageOf(h.Tree, o.tail, o.notes...).Files(open, func(c *manifest.Child) bool { return own(c.File) }) {
 			if (err != nil || own(p)) && !yield(p, err) {
 				return
 			}

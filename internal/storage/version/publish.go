@@ -26,11 +26,15 @@ type Result struct {
 	Caller api.Caller
 	Meta   signal.Meta
 	Pieces []replica.Piece
-	Made   api.Provenance
-	Keep   time.Duration // 0 means until dropped
+	// Saved counts the pieces, from the first, that SaveProgress has committed.
+	Saved int
+	Made  api.Provenance
+	Keep  time.Duration // 0 means until dropped
 	// Sources and Embargoes are set by Inherit.
 	Sources   []string
 	Embargoes []api.Embargo
+
+	trimmed bool // some saved pieces have been written anew
 }
 
 // ResultBytes returns what a result counts against a quota: one copy of its samples.
@@ -88,7 +92,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	for _, r := range results {
 		charge = Charge{User: r.Caller.Name, Bytes: charge.Bytes + ResultBytes(r.Meta)}
 	}
-	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + charge.User}
+	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + charge.User, HoldingID{id, progressIndex}.key(holdingPrefix)}
 	results = slices.Clone(results)
 	for _, r := range results {
 		if err := r.check(id); err != nil {
@@ -115,7 +119,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if err != nil {
 			return err
 		}
-		live, epoch, restored, limit, heads := entries[0], entries[1], entries[2], entries[3], entries[4:]
+		live, epoch, restored, limit, progress, heads := entries[0], entries[1], entries[2], entries[3], entries[4], entries[5:]
 		//guard:publish-live live.Rev == 0
 		if live.Rev == 0 {
 			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
@@ -164,7 +168,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 				}
 				v.share(shared, parent)
 				held := v.NewHolding()
-				versions[i], held.Parent = v.Version, parent
+				versions[i], held.Parent, held.Trimmed = v.Version, parent, results[i].trimmed
 				changes[i] = append(changes[i], v.Put(), held.Put())
 				return nil
 			})
@@ -172,8 +176,12 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if err := group.Wait(); err != nil {
 			return err
 		}
+		ended, err := endProgress(progress)
+		if err != nil {
+			return err
+		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(append(changes, sharing, turn.ending())...), Release(owner), charge.enter(charge.Bytes))
+		all := append(slices.Concat(append(changes, sharing, ended, turn.ending())...), Release(owner), charge.enter(charge.Bytes))
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
@@ -220,7 +228,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if err != nil {
 		return nil, nil, err
 	}
-	if r.Pieces, err = s.Files.Secure(ctx, segment.Job, id.Owner, r.Pieces, audited); err != nil {
+	if err := s.secure(ctx, id.Owner, r, groups, audited); err != nil {
 		return nil, nil, err
 	}
 	v := &Record{Holding: id, Lineage: h.Lineage, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta)}, Signal: api.Signal{
@@ -238,11 +246,33 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 		changes = append(changes, catalog.Put(expiryKey(v), nil))
 	}
 	pieces := manifest.Sorted(r.Pieces)
-	groups.Enter(pieces)
 	b := s.NewBuilder(ctx, id.Owner, groups)
 	b.Leaf *= resultLeaves
 	if err := b.Add(pieces...); err != nil {
 		return nil, nil, err
 	}
 	return v, changes, v.Finish(b)
+}
+
+// secure leaves each of a result's pieces with two sound copies, and in a group.
+func (s *Store) secure(ctx context.Context, owner uint64, r *Result, groups *placement.Groups, audited bool) error {
+	fresh, err := s.Files.Secure(ctx, segment.Job, owner, slices.Clone(r.Pieces[r.Saved:]), audited)
+	if err != nil {
+		return err
+	}
+	groups.Enter(fresh)
+	sound, err := s.soundAgain(ctx, segment.Job, owner, groups, r.Pieces[:r.Saved])
+	if err != nil {
+		return err
+	}
+	var saved []replica.Piece
+	for i, p := range sound {
+		if p.Copies[0] == r.Pieces[i].Copies[0] {
+			saved = append(saved, p)
+		} else {
+			fresh, r.trimmed = append(fresh, p), true
+		}
+	}
+	r.Pieces, r.Saved = append(saved, fresh...), len(saved)
+	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -143,6 +145,8 @@ type Version struct {
 	// Held and Tail are set for an open ingest. Tail is its batches that are in no leaf, in order.
 	Held *Holding
 	Tail []Batch
+	// Notes are the files of its notes, if LoadKept read it.
+	Notes []replica.Piece
 }
 
 // Batch is one batch of an open ingest.
@@ -153,6 +157,13 @@ type Batch struct {
 
 // All returns a page that lists every piece of the version.
 func (v *Version) All() *manifest.Page { return v.with(v.Tail) }
+
+// Files yields every file that the version needs: its pages, its pieces and its Notes.
+func (v *Version) Files(open manifest.Opener) iter.Seq2[replica.Piece, error] {
+	all := v.All()
+	all.Pieces = append(all.Pieces, v.Notes...)
+	return all.Files(open, func(*manifest.Child) bool { return true })
+}
 
 // Unbroken returns the batches of the tail that no missing one comes before, and the sample at which they end.
 func (v *Version) Unbroken() (batches []Batch, end int64) {
@@ -186,8 +197,8 @@ func (v *Version) with(batches []Batch) *manifest.Page {
 	return pageOf(v.Held.Tree, batches)
 }
 
-func pageOf(tree []manifest.Child, batches []Batch) *manifest.Page {
-	page := &manifest.Page{Children: tree}
+func pageOf(tree []manifest.Child, batches []Batch, notes ...replica.Piece) *manifest.Page {
+	page := &manifest.Page{Children: tree, Pieces: slices.Clone(notes)}
 	for _, b := range batches {
 		page.Pieces = append(page.Pieces, b.Pieces...)
 	}

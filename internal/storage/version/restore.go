@@ -47,3 +47,7 @@ func (s *Store) RenewTrash(ctx context.Context, restored catalog.Entry, guard ca
 	}
 	return nil
 }
+
+// LinkedKey holds the last restore after which lost+found has been given its own links to the files that it shares with
+// listed versions. Those may be dropped or moved, so until then nothing is collected.
+const LinkedKey = "table/linked"

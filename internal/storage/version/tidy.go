@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// Tidy is the janitor's round. Idle, it is twelve short reads.
+// Tidy is the janitor's round. Idle, it is fourteen short reads.
 func (s *Store) Tidy(ctx context.Context) error {
 	now := s.Clock.Now()
 	return errors.Join(
@@ -24,6 +24,8 @@ func (s *Store) Tidy(ctx context.Context) error {
 			return UntilSettled(ctx, func() error { return s.purge(ctx, e) }) // the branches of a recording share its extent
 		}),
 		s.EachKey(ctx, freePrefix, "", s.free),
+		s.EachKey(ctx, namelessPrefix+ForLoad.prefix(), "", s.freeAbandoned),
+		s.EachKey(ctx, namelessPrefix+ForJob.prefix(), "", s.freeAbandoned),
 		s.announce(ctx),
 		addUp(ctx, s, spentPrefix, addBytes),
 		addUp(ctx, s, usagePrefix, addUsage),

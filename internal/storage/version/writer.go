@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,4 +41,25 @@ func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry, owner uint64, 
 	}
 	//guard:release-idle e.Same()
 	return s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key), catalog.DeletePrefix(loadOf(owner)))
+}
+
+// Writing holds while an ingest is as it was read, and its writer has been live since.
+func (v *Version) Writing() []catalog.Cond {
+	//guard:batch-live catalog.Exists(LiveKey(v.Ingest.Writer))
+	//guard:batch-holding v.Held.Same
+	//guard:batch-epoch InEpoch(v.Groups)
+	return []catalog.Cond{catalog.Exists(LiveKey(v.Ingest.Writer)), v.Held.Same, InEpoch(v.Groups)}
+}
+
+// Revive registers an open ingest's writer again, if it has been released, and then returns ErrRaced.
+func (s *Store) Revive(ctx context.Context, v *Version) error {
+	live, err := s.Catalog.Get(ctx, LiveKey(v.Ingest.Writer))
+	if err != nil || live.Rev != 0 {
+		return err
+	}
+	v.Held.Term++ // files from before the release may have been collected, and can't be committed now
+	//guard:resume-record v.Same
+	//guard:resume-holding v.Held.Same
+	//guard:resume-released live.Same()
+	return cmp.Or(s.Commit(ctx, []catalog.Cond{v.Same, v.Held.Same, live.Same()}, v.Held.Put(), s.Renew(v.Ingest.Writer)), ErrRaced)
 }

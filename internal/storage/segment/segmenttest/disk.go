@@ -3,7 +3,6 @@ package segmenttest
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"io/fs"
 	"maps"
@@ -98,16 +97,13 @@ func (d *Disk) do(op string, act func() error) error {
 	return act()
 }
 
-// find returns a file, which may be in lost+found, or nil.
-func (d *Disk) find(name string) *file { return cmp.Or(d.files[name], d.files["lost+found/"+name]) }
-
-// with runs act on an existing file. Only its own name can be removed.
+// with runs act on an existing file.
 func (d *Disk) with(op, name string, act func(*file)) error {
 	return d.do(op, func() error {
-		if d.find(name) == nil || op == "remove" && d.files[name] == nil {
+		if d.files[name] == nil {
 			return fs.ErrNotExist
 		}
-		act(d.find(name))
+		act(d.files[name])
 		return nil
 	})
 }
@@ -148,12 +144,12 @@ func (d *Disk) Patch(name string, size int64, data []byte, at int64) error {
 func (d *Disk) Link(from, to string) error {
 	return d.do("create", func() error {
 		switch {
-		case d.find(from) == nil:
+		case d.files[from] == nil:
 			return fs.ErrNotExist
 		case d.files[to] != nil:
 			return fs.ErrExist
 		}
-		d.files[to] = d.find(from)
+		d.files[to] = d.files[from]
 		return nil
 	})
 }

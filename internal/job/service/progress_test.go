@@ -2,9 +2,7 @@ package service
 
 import (
 	"context"
-	"net/http"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -12,9 +10,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
-	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // await returns once something is so.
@@ -29,10 +28,21 @@ func (c *testCluster) await(what string, so func() bool) {
 	}
 }
 
+// savedFiles returns the files that a job's holdings keep, with their copies where they are now.
 func (c *testCluster) savedFiles(r *record) (all []replica.Piece) {
-	for pieces, err := range c.nodes[r.Driver].savedFiles(c.t.Context(), r) {
-		c.must(err)
-		all = append(all, pieces...)
+	ctx, s := c.t.Context(), c.nodes[r.Driver].Store
+	owners, err := s.Owners(ctx, []uint64{replica.OwnerID(r.writer())}, true)
+	c.must(err)
+	groups, err := s.Groups(ctx)
+	c.must(err)
+	for _, held := range owners[0].Holdings {
+		for file, err := range owners[0].Files(s.Opener(ctx, segment.Background, groups), held) {
+			c.must(err)
+			all = append(all, groups.Locate(file))
+		}
+	}
+	if !slices.ContainsFunc(all, func(file replica.Piece) bool { return file.Copies[0].File == r.Checkpoint.Copies[0].File }) {
+		c.t.Fatal("no holding keeps the checkpoint")
 	}
 	return all
 }
@@ -68,24 +78,13 @@ func TestSavedProgressIsMendedThoughNoNodesStateChanges(t *testing.T) {
 	c := newCluster(t, 4, smallMemory)
 	r, release, _ := c.holdLastSection(c.longRequest())
 	defer release()
-	for _, holder := range r.Checkpoint.Copies { // the first may be found by the driver's first look
-		c.loseSaved(r, holder.Node)
-		c.awaitSavedTwice(r)
-	}
-}
-
-func TestASlowMendDoesNotPutOffTheNextLookAtSavedProgress(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	r, release, _ := c.holdLastSection(c.longRequest())
-	defer release()
-	stall := sync.OnceFunc(func() { sleep.For(t.Context(), 2*time.Second) })
-	c.on("/replica/recopy", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		stall()
-		next.ServeHTTP(w, r)
-	})
 	for _, holder := range r.Checkpoint.Copies {
 		c.loseSaved(r, holder.Node)
+		for _, p := range c.savedFiles(r) { // as a read or the scrubber would find
+			for _, lost := range p.Copies {
+				_ = c.nodes[lost.Node].Store.Files.Local()[lost.Segment].Scrub(t.Context(), lost.File, p.Size)
+			}
+		}
 		c.awaitSavedTwice(r)
 	}
 }
@@ -134,26 +133,7 @@ func TestACheckpointOnNodesThatAreLongDownIsNotTakenForLost(t *testing.T) {
 	s := c.nodes[slices.IndexFunc([]int{0, 1, 2}, func(node int) bool { return !replica.OnNode(r.Checkpoint.Copies, node) })]
 	// This store counts a node as lost as soon as it is down.
 	files := replica.New(replica.Config{Node: s.Peers.Self(), Catalog: s.Catalog, Members: s.Members, Peers: s.Peers, RepairAfter: time.Nanosecond})
-	if err := worker.ReadSaved(t.Context(), files, *r.Checkpoint, 0, make([]byte, 1)); err == nil || errs.From(err).Kind != errs.Unavailable || !s.progressOutOfReach(t.Context(), r) {
+	if err := version.New(version.Config{Catalog: s.Catalog, Files: files}).ReadSaved(t.Context(), *r.Checkpoint, 0, make([]byte, 1)); err == nil || errs.From(err).Kind != errs.Unavailable || !s.Store.ProgressOutOfReach(t.Context(), r.ID, r.writer()) {
 		t.Errorf("got %v", err)
-	}
-}
-
-// The record that a driver mends by may be some seconds old, and so from before a fresh start and its first checkpoint.
-func TestMendingTheFilesOfAnEarlierRunCostsThePresentOneNothing(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	r, release, repeated := c.holdLastSection(c.longRequest())
-	s, earlier := c.nodes[r.Driver], *r
-	earlier.Writer = r.ID + "/released"
-	m, err := s.mendsOf(t.Context(), &earlier)
-	c.must(err)
-	c.must(s.saveMends(t.Context(), &earlier, m))
-	for _, node := range c.nodes {
-		c.must(node.Store.Collect(t.Context()))
-	}
-	release()
-	if c.verify(r.Driver, c.wait(r.Driver, r.ID)); repeated() {
-		t.Error("an earlier section was repeated")
 	}
 }

@@ -1,0 +1,271 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const (
+	// writersAtOnce is how many owners' files one question to the nodes asks for, and adoptWidth how many are adopted at a time.
+	writersAtOnce, adoptWidth = 64, 8
+	// foundFiles is the most files in one holding of lost+found, and so in one try that may be wasted.
+	foundFiles = 4 * version.Chunk
+)
+
+// adopter is the janitor's part in bringing unclaimed files into lost+found. It takes every sound file, whether or not
+// a page lists it. From then on they are repaired as any holding's are, and only found.go knows what they mean.
+type adopter struct {
+	*Keeper
+	waited int // ticks, for nodes that are silent
+	// linked has the top pages and notes whose shared files have been preserved in this adoption.
+	linked map[segment.Name]bool
+}
+
+func (a *adopter) step(ctx context.Context) error {
+	state, err := a.adoption(ctx)
+	if err != nil || !state.pending() {
+		a.waited, a.linked = 0, nil
+		return err
+	}
+	s, roster := a.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore}), a.files.Roster()
+	// Nodes start one by one, and the files of one that is only late would be copied for nothing.
+	late := slices.ContainsFunc(s.silent, func(node int) bool { return !a.files.Lost(roster, node) })
+	if a.waited++; s.Busy || late && a.waited < retryPaces {
+		return nil
+	}
+	//guard:linked-sees-all !s.seesAll()
+	if !s.seesAll() {
+		a.linked = nil // the pages that seemed to be gone may be on those nodes
+	} else if more, err := a.linkShared(ctx, s.out); err != nil || more { // the next search shows what that has added
+		return err
+	} else if catalog.LastRestore(state.linked) != state.restore {
+		if err := a.versions.Commit(ctx, nil, catalog.PutJSON(version.LinkedKey, state.restore)); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(s.Writers) > 0:
+		return a.adoptAll(ctx, state.restore, s.Writers)
+	case len(s.Damaged) > 0 && len(s.out) == 0:
+		askAll[struct{}](ctx, a.Keeper, claimPath, claim{Ruined: s.Damaged})
+		return nil
+	case len(s.Damaged) > 0 || !s.seesAll():
+		return errs.Unavailable.Errorf("nodes %v may have the only sound copies of files that belong in lost+found: bring them back, replace their failed disks, or remove them", s.out)
+	}
+	return a.versions.Commit(ctx, []catalog.Cond{state.adopted.Same()}, catalog.PutJSON(adoptedKey, state.restore))
+}
+
+// linkShared preserves the files that unknown appends share with listed versions, given the nodes that are out.
+// It reports whether it met any top page or note for the first time.
+func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error) {
+	// One node may miss a call, since another has each of its files, and adoption makes a second copy from the first.
+	enough := func(silent []int) error {
+		if missed := union(silent, out); len(missed) >= replica.Copies {
+			return errs.Unavailable.Errorf("nodes %v may have files that lost+found needs: start or remove them", missed)
+		}
+		return nil
+	}
+	tops, _, silent, err := a.searchLost(ctx, nil)
+	if err := cmp.Or(err, enough(silent)); err != nil {
+		return false, err
+	}
+	linked := map[segment.Name]bool{}
+	maps.Copy(linked, a.linked)
+	entered := map[segment.Name]bool{}
+	for name, top := range tops {
+		if linked[name] {
+			continue
+		}
+		linked[name], some = true, true
+		for shared, err := range a.sharedBy(ctx, top, entered) {
+			if len(shared) > 0 {
+				_, silent := askAll[struct{}](ctx, a.Keeper, claimPath, claim{Preserve: shared})
+				err = enough(silent)
+			}
+			// A page that is torn or gone leaves no whole version to keep.
+			if err != nil && !errors.Is(err, replica.ErrEveryCopyBad) && errs.From(err).Kind == errs.Unavailable {
+				return false, err
+			}
+		}
+	}
+	if ctx.Err() == nil {
+		a.linked = linked
+	}
+	return some, ctx.Err()
+}
+
+// sharedBy yields the names of other owners' files that a top page or a note lists. It passes over the pages that have been entered, and adds to those.
+func (k *Keeper) sharedBy(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) iter.Seq2[[]segment.Name, error] {
+	owner := top.Copies[0].File.First().Owner
+	enter := func(c *manifest.Child) bool {
+		name := c.File.Copies[0].File
+		first := !entered[name]
+		entered[name] = !first || name.Owner != owner // the files of its own pages are passed over here, and another may share them
+		return first
+	}
+	return func(yield func([]segment.Name, error) bool) {
+		src, err := k.readFound(ctx, top)
+		if err != nil || src.Ingest == nil || !src.Open && k.hasWhole(ctx, src) {
+			yield(nil, err)
+			return
+		}
+		for pieces, err := range manifest.Chunks(src.page.Files(k.openAnywhere(ctx, src.groups), enter), version.Chunk) {
+			var shared []segment.Name
+			for _, p := range pieces {
+				for _, c := range p.Copies {
+					if c.File.Owner != owner {
+						shared = append(shared, c.File)
+					}
+				}
+			}
+			if !yield(slices.Compact(shared), err) {
+				return
+			}
+		}
+	}
+}
+
+// filesByName joins the single copies of some files.
+func filesByName(copies []replica.Piece) (files []replica.Piece) {
+	at := map[segment.Name]int{}
+	for _, p := range copies {
+		if i, seen := at[p.Copies[0].File]; seen {
+			files[i].Copies = append(slices.Clip(files[i].Copies), p.Copies...)
+		} else {
+			at[p.Copies[0].File], files = len(files), append(files, p)
+		}
+	}
+	return files
+}
+
+// adoptAll adopts the sound files of some writers. One that fails holds up no other.
+func (k *Keeper) adoptAll(ctx context.Context, restore int64, writers []uint64) error {
+	var adopting errgroup.Group
+	adopting.SetLimit(adoptWidth)
+	for some := range slices.Chunk(writers, writersAtOnce) {
+		byWriter := map[uint64][]replica.Piece{}
+		for _, file := range filesByName(k.searchUnclaimed(ctx, unclaimedQuery{restore, some}).Files) {
+			writer := file.Copies[0].File.First().Owner
+			byWriter[writer] = append(byWriter[writer], file)
+		}
+		for writer, all := range byWriter {
+			for files := range slices.Chunk(all, foundFiles) {
+				adopting.Go(func() error { return k.adopt(ctx, writer, files) })
+			}
+		}
+	}
+	return adopting.Wait()
+}
+
+// adopt gives a new holding those of a writer's files that lost+found lacks, and then has their unclaimed links deleted.
+// A file that can't be given a second copy stays as it is.
+func (k *Keeper) adopt(ctx context.Context, writer uint64, files []replica.Piece) error {
+	kept, err := k.adoptedAlready(ctx, writer, files)
+	if err != nil {
+		return err
+	}
+	if files = slices.DeleteFunc(files, func(p replica.Piece) bool { return kept[p.Copies[0].File.First()] }); len(files) > 0 {
+		err = k.versions.AsMover(ctx, func(w *version.Mover) error {
+			w.UseReserve(ctx)
+			linked, unlinked := k.linkAs(ctx, w.Owner, files)
+			if len(linked) == 0 {
+				return unlinked
+			} else if err := w.Add(linked...); err != nil {
+				return err
+			} else if err := w.PublishFound(ctx, writer); err != nil {
+				return err
+			}
+			for _, p := range linked {
+				kept[p.Copies[0].File.First()] = true
+			}
+			return unlinked
+		})
+	}
+	askAll[struct{}](ctx, k, claimPath, claim{Delete: slices.Collect(maps.Keys(kept))}) // a node that misses this reports the files again
+	return err
+}
+
+// adoptedAlready returns the first names of those of a writer's files that lost+found has in two copies, as their homes have just read them.
+func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
+	asked, kept := map[segment.Name]bool{}, map[segment.Name]bool{}
+	for _, p := range files {
+		asked[p.Copies[0].File.First()] = true
+	}
+	holdings, err := k.versions.FoundHoldings(ctx, writer)
+	for _, h := range holdings {
+		v, err := k.versions.LoadKept(ctx, h.Ref())
+		if err != nil {
+			return nil, err
+		}
+		var listed []replica.Piece
+		for p, unread := range k.filesInReach(ctx, v) {
+			if unread == nil && asked[p.Copies[0].File.First()] {
+				listed = append(listed, p)
+			}
+		}
+		_, found, err := k.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
+		if err != nil {
+			return nil, err
+		}
+		for i, p := range listed {
+			//guard:adopted-twice replica.ReadableCopies(found[i]) == replica.Copies => len(found[i]) > 0
+			if replica.ReadableCopies(found[i]) == replica.Copies {
+				kept[p.Copies[0].File.First()] = true
+			}
+		}
+	}
+	return kept, err
+}
+
+// linkAs returns an owner's links to some files, on two nodes each. It leaves out those for which it fails, and returns the first error.
+func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
+	targets := make([]replica.Target, len(files))
+	var chosen []replica.Copy
+	var slots []**replica.Copy
+	for i, p := range files {
+		chosen, slots = append(chosen, p.Copies[0]), append(slots, &targets[i].Kept[0])
+		if other := slices.IndexFunc(p.Copies, func(c replica.Copy) bool { return c.Node != p.Copies[0].Node }); other >= 0 {
+			chosen, slots = append(chosen, p.Copies[other]), append(slots, &targets[i].Kept[1])
+		}
+	}
+	for i, err := range k.files.Link(ctx, chosen, owner) {
+		if err == nil {
+			*slots[i] = &replica.Copy{Site: chosen[i].Site, File: chosen[i].File.As(owner)}
+		}
+	}
+	linked := make([]replica.Piece, len(files))
+	var copying errgroup.Group
+	copying.SetLimit(takeWidth)
+	for i, p := range files {
+		if kept := targets[i].Kept; kept[0] != nil && kept[1] != nil {
+			linked[i] = p
+			linked[i].Copies = []replica.Copy{*kept[0], *kept[1]}
+			continue
+		}
+		// Unlike a move's, the new copy keeps the file's first name, which is all that the pages in lost+found know it by.
+		copying.Go(func() error {
+			return k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
+				err := k.files.FetchRows(ctx, segment.Background, p, p, data)
+				if err == nil {
+					linked[i], err = k.files.Write(ctx, segment.Background, p.Copies[0].File.As(owner), p, data, targets[i])
+				}
+				return err
+			})
+		})
+	}
+	err := copying.Wait()
+	return slices.DeleteFunc(linked, func(p replica.Piece) bool { return p.Copies == nil }), err
+}

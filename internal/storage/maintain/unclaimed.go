@@ -1,0 +1,223 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// This file is each node's part in bringing files into lost+found, and adopt.go is the janitor's.
+//
+// A committed file that the catalog does not know is first given to segment.Unclaimed, which waits for no other node.
+// Its holder reads it, since no manifest says what it should be. The janitor then links it into a holding.
+//
+// Invariant: an unclaimed link is deleted only once a holding has two sound copies of its file, or by a purge if no copy is sound.
+
+const (
+	unclaimedPath = "/node/maintain/unclaimed"
+	claimPath     = "/node/maintain/claim"
+	// adoptedKey holds the last restore after which every unknown file has been adopted, or notAdopted if more have appeared since.
+	adoptedKey = "table/adopted"
+	notAdopted = -1
+)
+
+// adoption is what the catalog says of that work.
+type adoption struct {
+	restore         int64
+	linked, adopted catalog.Entry
+}
+
+func (a adoption) pending() bool { return catalog.LastRestore(a.adopted) != a.restore }
+
+func (k *Keeper) adoption(ctx context.Context) (adoption, error) {
+	entries, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, version.LinkedKey, adoptedKey)
+	if err != nil {
+		return adoption{}, err
+	}
+	return adoption{catalog.LastRestore(entries[0]), entries[1], entries[2]}, nil
+}
+
+// unclaimedFiles yields this node's.
+func (k *Keeper) unclaimedFiles(yield func(held) bool) {
+	for _, seg := range k.files.Local() {
+		for _, e := range seg.Entries(segment.Unclaimed) {
+			if !yield(held{e, seg}) {
+				return
+			}
+		}
+	}
+}
+
+func (k *Keeper) copyOf(f held) replica.Copy {
+	return replica.Copy{Site: k.site(f.seg.ID), File: f.Name}
+}
+
+// examineUnclaimed asks for the adoption of this node's unclaimed files, and reads those that are new.
+func (k *Keeper) examineUnclaimed(ctx context.Context) error {
+	files := slices.DeleteFunc(slices.Collect(k.unclaimedFiles), func(f held) bool { return f.seg.IsRuined(f.Name) })
+	if len(files) == 0 {
+		return nil
+	}
+	state, err := k.adoption(ctx)
+	if err == nil && !state.pending() {
+		err = k.versions.Commit(ctx, nil, catalog.PutJSON(adoptedKey, notAdopted))
+	}
+	var reading errgroup.Group
+	reading.SetLimit(2 * len(k.files.Local()))
+	for _, i := range rand.Perm(len(files)) { // so that all the disks work at once
+		f := files[i]
+		if _, done := k.examined.Load(k.copyOf(f)); !done && !f.seg.IsRotten(f.Name) {
+			reading.Go(func() error { return k.examine(ctx, f) })
+		}
+	}
+	return cmp.Or(reading.Wait(), err)
+}
+
+// examine finds a file's size and sum, or else leaves it marked as rotten.
+func (k *Keeper) examine(ctx context.Context, f held) (err error) {
+	size, _ := f.seg.Size(f.Name) // the read reports why there is none
+	file := replica.Blob(max(1, size))
+	file.Copies = []replica.Copy{k.copyOf(f)}
+	if file.Sum, err = replica.SumOnDevice(ctx, f.seg, segment.Background, f.Name, file); err == nil {
+		k.examined.Store(file.Copies[0], file)
+	}
+	return err
+}
+
+// unclaimedQuery asks a node about its unclaimed files, and for the sound ones that some owners wrote.
+type unclaimedQuery struct {
+	Restore int64    `json:"restore"`
+	Writers []uint64 `json:"writers,omitempty"`
+}
+
+// unclaimed is the answer of one node, or of several together.
+type unclaimed struct {
+	// Busy says that files have yet to be sorted or examined, and Failed that a segment can't be searched.
+	Busy   bool `json:"busy,omitempty"`
+	Failed bool `json:"failed,omitempty"`
+	// Writers is the owners that wrote the sound files.
+	Writers []uint64 `json:"writers,omitempty"`
+	// Files has those that were asked for, each with its one copy.
+	Files []replica.Piece `json:"files,omitempty"`
+	// Damaged files may have a sound copy on another node, and Ruined ones have none.
+	Damaged []segment.Name `json:"damaged,omitempty"`
+	Ruined  []segment.Name `json:"ruined,omitempty"`
+}
+
+// settled reports whether nothing on the working segments is left to adopt.
+func (u unclaimed) settled() bool { return !u.Busy && len(u.Writers)+len(u.Damaged) == 0 }
+
+func (k *Keeper) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed, _ error) {
+	unsorted := map[int]bool{} // before the files are listed, since sorting adds to them
+	for id, seg := range k.files.Local() {
+		unsorted[id] = q.Restore != 0 && !seg.Sorted(q.Restore) || !seg.Migrated(migration.Holdings)
+	}
+	for f := range k.unclaimedFiles {
+		file, examined := k.examined.Load(k.copyOf(f))
+		switch writer := f.Name.First().Owner; {
+		case f.seg.IsRuined(f.Name):
+			u.Ruined = append(u.Ruined, f.Name)
+		case f.seg.IsRotten(f.Name):
+			u.Damaged = append(u.Damaged, f.Name)
+		case !examined:
+			u.Busy = true
+		case slices.Contains(q.Writers, writer):
+			u.Files = append(u.Files, file.(replica.Piece))
+		case q.Writers == nil:
+			u.Writers = append(u.Writers, writer)
+		}
+	}
+	slices.Sort(u.Writers)
+	u.Writers = slices.Compact(u.Writers)
+	for id, seg := range k.files.Local() { // afterwards, since a disk that has just failed lists nothing
+		failed := seg.Status().Failure != nil
+		u.Failed, u.Busy = u.Failed || failed, u.Busy || unsorted[id] && !failed
+	}
+	return u, nil
+}
+
+// search is every node's answer to an unclaimedQuery.
+type search struct {
+	unclaimed
+	byNode map[int]unclaimed
+	// silent is the nodes that gave none, and out is those and the nodes with a failed segment.
+	silent, out []int
+}
+
+func (k *Keeper) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s search) {
+	s.byNode, s.silent = askAll[unclaimed](ctx, k, unclaimedPath, q)
+	s.out = union(s.silent)
+	for node, u := range s.byNode {
+		if u.Failed {
+			s.out = union(s.out, []int{node})
+		}
+		s.Busy, s.Writers = s.Busy || u.Busy, append(s.Writers, u.Writers...)
+		s.Files = append(s.Files, u.Files...)
+		s.Damaged, s.Ruined = append(s.Damaged, u.Damaged...), append(s.Ruined, u.Ruined...)
+	}
+	slices.Sort(s.Writers)
+	s.Writers = slices.Compact(s.Writers)
+	return s
+}
+
+// seesAll reports whether a copy of every unknown file has been seen. Two nodes that are out may have both, and nothing else tells of it.
+func (s search) seesAll() bool { return !s.Busy && len(s.out) < replica.Copies }
+
+// claim tells a node what becomes of some files, under whichever of their names it has.
+type claim struct {
+	// Preserve has files of listed versions that lost+found needs too.
+	Preserve []segment.Name `json:"preserve,omitempty"`
+	// Ruined has unclaimed files that no node has a sound copy of, and Delete those that are no longer needed.
+	Ruined []segment.Name `json:"ruined,omitempty"`
+	Delete []segment.Name `json:"delete,omitempty"`
+}
+
+func (k *Keeper) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
+	if len(c.Delete) > 0 { // a label keeps the holding's links even if the catalog forgets it
+		if _, err := k.labelAll(ctx); err != nil {
+			return none, err
+		}
+	}
+	for id, seg := range k.files.Local() {
+		if seg.Status().Failure != nil {
+			continue
+		}
+		err = cmp.Or(err, seg.Preserve(ctx, c.Preserve...))
+		for _, name := range c.Ruined {
+			seg.SetRuined(name, true)
+		}
+		for _, name := range c.Delete {
+			name = name.As(segment.Unclaimed)
+			if _, absent := seg.Size(name); absent == nil {
+				err = cmp.Or(err, seg.Remove(ctx, name))
+				k.examined.Delete(replica.Copy{Site: k.site(id), File: name})
+			}
+		}
+	}
+	return none, err
+}
+
+// unclaimedOn reports whether a node may have unknown files that no holding keeps yet. It returns a Conflict if waiting won't settle that.
+func (k *Keeper) unclaimedOn(ctx context.Context, node int) (bool, error) {
+	state, err := k.adoption(ctx)
+	if err != nil {
+		return true, err
+	}
+	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
+	unsearched := state.pending() && slices.Contains(s.out, node)
+	if unsearched && len(s.out) >= replica.Copies {
+		return true, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
+			"If one will never return, or had been removed and a restore listed it again, give it up with `chirpdb cluster remove N --accept-loss`", s.out)
+	}
+	return unsearched || !s.byNode[node].settled(), nil
+}

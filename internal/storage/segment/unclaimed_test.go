@@ -1,0 +1,52 @@
+package segment_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+)
+
+// Links of one file all have one unclaimed name, but one of them may have been replaced since another rotted.
+//
+//proves:preserve-keeps-sound
+func TestSettingAsideKeepsTheSoundOneOfTwoFilesOfOneName(t *testing.T) {
+	first := segment.Name{Owner: 1, Serial: 7}
+	for _, order := range [][]segment.Name{{first, first.As(2)}, {first.As(2), first}} {
+		disk := segmenttest.NewDisk()
+		s := open(disk)
+		must(t, errors.Join(write(t, s, first, noise(10)), write(t, s, first.As(2), noise(10))))
+		disk.Edit(first.String(), func(data []byte) { clear(data) })
+		must(t, s.SetAside(t.Context(), order...))
+		must(t, readAll(t, s, first.As(segment.Unclaimed), noise(10)))
+		if !s.Has(first.As(segment.Unclaimed), 10) || len(s.Owners()) != 1 {
+			t.Errorf("in the order %v, it is left with files of %v", order, s.Owners())
+		}
+	}
+}
+
+func TestAPowerCutLosesNoFileThatIsBeingTakenIn(t *testing.T) {
+	name := segment.Name{Owner: 1, Serial: 7}
+	for steps, done := 0, false; !done; steps++ {
+		disk := segmenttest.NewDisk()
+		must(t, write(t, open(disk), name, noise(10)))
+		must(t, errors.Join(disk.Move(name.String(), "inner/"+name.String()), disk.Sync()))
+		s := open(disk)
+		var taken atomic.Int64
+		disk.Intercept(func(string) error {
+			if taken.Add(1) > int64(steps) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		done = s.TakeIn(t.Context(), "inner/") == nil
+		for _, after := range []*segmenttest.Disk{disk.Crashed(), disk.Clone()} {
+			again := open(after)
+			must(t, again.TakeIn(t.Context(), "inner/"))
+			must(t, errors.Join(readAll(t, again, name, noise(10)), readAll(t, again, name.As(segment.Unclaimed), noise(10))))
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package version
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+)
+
+// Lost+found is the nameless holdings that keep the committed files which the catalog did not know. Each lists, as plain
+// bytes, its own links to some files of one writer. So nothing that becomes of any other holding can free them.
+
+// PublishFound commits the files that have been added, all of which one owner wrote, as part of lost+found. It ends the mover.
+func (w *Mover) PublishFound(ctx context.Context, writer uint64) (err error) {
+	held := &Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Refs: 1}
+	if held.Tree, err = w.Flush(); err != nil {
+		return err
+	}
+	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, nil, append(held.putNameless(), catalog.Delete(LiveKey(w.Owner)))...)
+}
+
+// FoundHolding is a holding in lost+found, with links to files that Writer wrote.
+type FoundHolding struct {
+	Owner  uint64 `json:"owner"`
+	Writer uint64 `json:"writer"`
+}
+
+// Ref returns the holding's reference.
+func (f FoundHolding) Ref() signal.Ref { return ForFound.ref(fmt.Sprintf("%016x", f.Writer), f.Owner) }
+
+// FoundHoldings returns those that have files of some writers, or with no writers all of them.
+func (s *Store) FoundHoldings(ctx context.Context, writers ...uint64) (found []FoundHolding, _ error) {
+	prefix := namelessPrefix + ForFound.prefix()
+	prefixes := []string{prefix}
+	if len(writers) > 0 {
+		prefixes = nil
+	}
+	for _, writer := range slices.Compact(slices.Sorted(slices.Values(writers))) {
+		prefixes = append(prefixes, fmt.Sprintf("%s%016x", prefix, writer))
+	}
+	for _, under := range prefixes {
+		for e, err := range s.Catalog.All(ctx, under, catalog.ListOptions{KeysOnly: true}) {
+			var f FoundHolding
+			if err == nil {
+				_, err = fmt.Sscanf(e.Key, prefix+"%16x"+namelessMark+"%16x", &f.Writer, &f.Owner)
+			}
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, f)
+		}
+	}
+	return found, nil
+}
+
+// FreeFound gives up the holdings in lost+found, but for any that were made since catalog.Seen.
+func (s *Store) FreeFound(ctx context.Context) error {
+	return s.EachKey(ctx, namelessPrefix+ForFound.prefix(), "", func(ctx context.Context, e catalog.Entry) error {
+		var id HoldingID
+		if seen := catalog.Seen(ctx); seen != 0 && e.Rev > seen {
+			return errs.Conflict.Errorf("lost+found has gained files since this request was made, and keeps those: look at it, and purge it again")
+		} else if err := e.Decode(&id); err != nil {
+			return err
+		}
+		held, err := s.Holding(ctx, id)
+		if err != nil {
+			return err
+		}
+		return s.Commit(ctx, []catalog.Cond{e.Same(), held.Same}, append(held.Release(), catalog.Delete(e.Key))...)
+	})
+}
