@@ -225,6 +225,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := member.Persist(ctx, "marking the catalog as this release's", func() error { return h.shutOutEarlierReleases(ctx) }); err != nil {
+		return nil, err
+	}
 	h.view.Store(view)
 	h.tasks.Go(func() { h.retime(h.life, view) })
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })

@@ -112,7 +112,7 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		return len(r.Next) < len(r.Seats) || nodes[r.Next[len(r.Seats)].Node].live, nil
 	}
 	next.Version++
-	if _, err := h.catalog.Commit(ctx, conds, append(ops, catalog.PutJSON(catalog.RosterKey, next))...); errors.Is(err, errs.Conflict) {
+	if _, err := h.catalog.Commit(ctx, conds, append(ops, catalog.PutJSON(catalog.RosterKey, next.Record()))...); errors.Is(err, errs.Conflict) {
 		return true, nil
 	} else if err != nil {
 		return false, err

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -117,6 +119,21 @@ func (h *Host) adoptRecord(e catalog.Entry) (r recovery.Roster, err error) {
 		h.node.Adopt(r)
 	}
 	return r, err
+}
+
+// shutOutEarlierReleases saves the catalog's roster as a recovery.Roster.Record, if it is not one yet.
+// Call it only with a lease, which shows that the members run this release.
+func (h *Host) shutOutEarlierReleases(ctx context.Context) error {
+	for {
+		var r recovery.Roster
+		e, err := h.catalog.Get(ctx, catalog.RosterKey)
+		if err := cmp.Or(err, e.Decode(&r)); err != nil || e.Rev == 0 || recovery.IsRecord(e.Value) {
+			return err
+		}
+		if _, err := h.catalog.Commit(ctx, []catalog.Cond{e.Same()}, catalog.PutJSON(e.Key, r.Record())); !errors.Is(err, errs.Conflict) {
+			return err
+		}
+	}
 }
 
 func (h *Host) followRoster(ctx context.Context, f *catalog.Follower) {

@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -42,6 +44,22 @@ type Roster struct {
 	Next []Seat `json:"next,omitempty"`
 	// Withdrawn is here so that every node knows it before the catalog runs, and when it does not.
 	Withdrawn trust.Withdrawn `json:"withdrawn,omitempty"`
+}
+
+// Record returns the roster as the catalog keeps it: in a list of one. Every node reads that record before it joins, and releases up to 0.3.0
+// can't decode a list. Nothing else would keep them out of a migrated catalog, since they don't look for migrations.
+func (r Roster) Record() []Roster { return []Roster{r} }
+
+// IsRecord reports whether some JSON is a Record's, and not a bare roster's.
+func IsRecord(text []byte) bool { return bytes.HasPrefix(text, []byte("[")) }
+
+// UnmarshalJSON takes either.
+func (r *Roster) UnmarshalJSON(text []byte) error {
+	type bare Roster
+	if IsRecord(text) {
+		return json.Unmarshal(text, &[1]*bare{(*bare)(r)})
+	}
+	return json.Unmarshal(text, (*bare)(r))
 }
 
 // Before reports whether r is older than o.

@@ -4,10 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
@@ -28,12 +25,7 @@ var ungated = map[string]bool{
 const gateWait = time.Second
 
 // openGate returns once it has done so.
-func (s *services) openGate(ctx context.Context, migrating bool) error {
-	for migrating && !s.seatsAreShut(ctx) {
-		if !sleep.For(ctx, time.Second/10) {
-			return ctx.Err()
-		}
-	}
+func (s *services) openGate(ctx context.Context) error {
 	if err := s.store.Migrate(ctx); err != nil {
 		return err
 	}
@@ -42,19 +34,6 @@ func (s *services) openGate(ctx context.Context, migrating bool) error {
 	}
 	close(s.gate)
 	return nil
-}
-
-// seatsAreShut reports whether at least half of the catalog's seats serve, and so have marked their directories as this build's.
-// The rest are then too few for an earlier build to start the catalog. A majority is running already, so this waits for no dead node.
-func (s *services) seatsAreShut(ctx context.Context) bool {
-	seats, serving := s.host.Roster().Seats, 0
-	for _, seat := range seats {
-		var status api.NodeStatus
-		if s.members.Live(seat.Node) && s.peers.Call(ctx, seat.Node, config.StatusPath, struct{}{}, &status) == nil && status.Serving {
-			serving++
-		}
-	}
-	return 2*serving >= len(seats)
 }
 
 func (s *services) gateIsShut() bool {

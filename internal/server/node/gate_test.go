@@ -24,14 +24,18 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// editCatalog commits behind the nodes' backs.
-func editCatalog(t *testing.T, c *clustertest.Cluster, ops ...catalog.Op) {
+// catalogOf returns a way to the catalog behind the nodes' backs.
+func catalogOf(t *testing.T, c *clustertest.Cluster) *catalog.Catalog {
 	cfg := catalog.Config{Node: config.MaxNodes, Nodes: len(c.Nodes), TLS: must(config.OpenNode(c.NodeDir(0))).Identity.Client(trust.AnyNode)}
 	for _, n := range c.Nodes {
 		cfg.Members = append(cfg.Members, catalog.Member{Node: n.ID, Addr: n.Address.Catalog()})
 	}
 	cat := must(catalog.New(cfg))
-	defer cat.Close()
+	t.Cleanup(cat.Close)
+	return cat
+}
+
+func editCatalog(t *testing.T, cat *catalog.Catalog, ops ...catalog.Op) {
 	err := member.Persist(t.Context(), "editing the catalog", func() error {
 		_, err := cat.Commit(t.Context(), nil, ops...)
 		return err
@@ -42,8 +46,9 @@ func editCatalog(t *testing.T, c *clustertest.Cluster, ops ...catalog.Op) {
 func TestOnlyAdministrationIsServedUntilTheMigrationsFinish(t *testing.T) {
 	t.Parallel()
 	c, ctx := clustertest.Start(t, 3, 1), t.Context()
+	cat := catalogOf(t, c)
 	const unreadable = version.RecordPrefix + "x 000000000001" // holds up the first migration
-	editCatalog(t, c, catalog.DeletePrefix(catalog.MigrationPrefix), catalog.Put(unreadable, []byte("?")))
+	editCatalog(t, cat, catalog.DeletePrefix(catalog.MigrationPrefix), catalog.Put(unreadable, []byte("?")))
 	must(0, c.Stop(ctx, c.Nodes...))
 	c.Restart()
 	admin := c.Client()
@@ -78,14 +83,18 @@ func TestOnlyAdministrationIsServedUntilTheMigrationsFinish(t *testing.T) {
 		}
 	})
 	c.Kill(0)
-	editCatalog(t, c, catalog.Delete(unreadable))
+	editCatalog(t, cat, catalog.Delete(unreadable))
 	users.Wait()
 }
 
 func TestANodeRefusesWhatALaterBuildHasMigrated(t *testing.T) {
 	t.Parallel()
 	c, ctx := clustertest.Start(t, 3, 1), t.Context()
-	editCatalog(t, c, catalog.PutMigration("of-the-future", catalog.MigrationBegun))
+	cat := catalogOf(t, c)
+	if roster := must(cat.Get(ctx, catalog.RosterKey)); roster.Decode(new(struct{})) == nil {
+		t.Errorf("0.3.0 could read the roster %s, and so join", roster.Value)
+	}
+	editCatalog(t, cat, catalog.PutMigration("of-the-future", catalog.MigrationBegun))
 	must(0, c.Stop(ctx, c.Nodes[2]))
 	if err := c.Start(ctx, clustertest.Binary(t), c.Nodes[2]); err == nil || !bytes.Contains(must(os.ReadFile(c.LogFile(2))), []byte("of-the-future")) {
 		t.Errorf("its start gave %v", err)

@@ -208,10 +208,8 @@ func (n *node) work(ctx context.Context) (err error) {
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
 	})
 	// With nothing to migrate, the node does not say that it serves until it serves everything.
-	migration, err := s.store.Migrating(ctx)
-	migrating := migration != nil || err != nil
-	openGate := sync.OnceValue(func() error { return s.openGate(ctx, migrating) })
-	if !migrating {
+	openGate := sync.OnceValue(func() error { return s.openGate(ctx) })
+	if migration, err := s.store.Migrating(ctx); migration == nil && err == nil {
 		if err := openGate(); err != nil {
 			return err
 		}
