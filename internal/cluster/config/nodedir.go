@@ -103,11 +103,13 @@ func OpenNode(dir string) (*NodeDir, error) {
 }
 
 // HasJoined reports whether the node has joined its cluster from this very directory.
-func (d *NodeDir) HasJoined() bool { return len(d.Migrations) > 0 || d.Format == joinedFormat }
+func (d *NodeDir) HasJoined() bool {
+	return d.Format == nodeFormat && len(d.Migrations) > 0 || d.Format == joinedFormat
+}
 
 // ShutOutEarlierReleases marks the directory as this release's. Call it once the catalog has been converted, since until then they may return.
 func (d *NodeDir) ShutOutEarlierReleases() error {
-	if slices.Equal(d.Migrations, migration.Known) {
+	if d.Format == nodeFormat && slices.Equal(d.Migrations, migration.Known) {
 		return nil
 	}
 	marked := *d
