@@ -144,8 +144,9 @@ with the --dir, --data-dir and --segment-dirs that the node runs with. If that n
 		if err != nil {
 			return err
 		}
+		noteGivenUp(cmd.Context(), whole, req.Without)
 		if len(req.Without) > 0 {
-			warnUnlessNoted(cmd.Context(), whole, req.Without, info)
+			fmt.Fprintf(os.Stderr, "Replace or remove nodes %v once the others serve.\n", req.Without)
 		}
 		return report(map[string]any{"node": nodes[0].ID, "taken": info.Taken, "revision": info.Revision, "accept_loss": req.AcceptLoss}, func(w io.Writer) {
 			if info.Revision > 0 {
@@ -183,14 +184,13 @@ func consultCluster(whole *config.Cluster, dir *config.NodeDir, req *host.Restor
 	req.LastNode, req.Issued, req.Removed = max(req.LastNode, len(dir.Nodes)-1), whole.Issued(), whole.Removals()
 }
 
-// warnUnlessNoted tells the cluster's directory which certificates a restore withdraws. The restore stands even if that fails.
-func warnUnlessNoted(ctx context.Context, whole *config.Cluster, givenUp []int, left host.LeftRestore) {
-	err := errors.New("--cluster does not name it")
-	if whole != nil {
-		err = whole.NoteGivenUp(ctx, left.GoodFrom)
+// noteGivenUp tells the cluster's directory which nodes a restore gives up, so that it makes them no certificate in vain. The restore stands even if that fails.
+func noteGivenUp(ctx context.Context, whole *config.Cluster, nodes []int) {
+	if whole == nil || !slices.ContainsFunc(whole.Nodes, func(n config.Node) bool { return n.GivenUp != slices.Contains(nodes, n.ID) }) {
+		return
 	}
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "Replace nodes %v only once the cluster serves. Until then its directory does not know which certificates are withdrawn: %v\n", givenUp, err)
+	if err := whole.NoteGivenUp(ctx, nodes); err != nil {
+		fmt.Fprintln(os.Stderr, "The cluster's directory could not note which nodes are given up:", err)
 	}
 }
 

@@ -105,7 +105,7 @@ func startCommand() *cobra.Command {
 		if err := applyStartFlags(f, dir, local); err != nil {
 			return err
 		}
-		if err := startNodes(cmd.Context(), dir); err != nil {
+		if err := startCluster(cmd.Context(), dir); err != nil {
 			return err
 		}
 		unlock.Close() // other commands may be needed during a long upgrade
@@ -146,6 +146,36 @@ func applyStartFlags(f *pflag.FlagSet, dir *config.Cluster, local config.Local) 
 		dir.Local.Tick = local.Tick
 	}
 	return dir.Save()
+}
+
+// startCluster starts every node. One that was replaced while the catalog was down, and whose
+// certificate a restore withdraws as the others start, is replaced again.
+func startCluster(ctx context.Context, dir *config.Cluster) error {
+	failure := startNodes(ctx, dir)
+	others := slices.DeleteFunc(dir.Members(), config.Node.Unregistered)
+	if failure == nil || len(others) == 0 || len(others) == len(dir.Members()) || startNodes(ctx, dir, others...) != nil {
+		return failure
+	}
+	c, err := connectTo(dir, global.via)
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	defer c.Close()
+	nodes, err := c.Nodes(ctx)
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	before := dir.Members()
+	dir.Adopt(nodes)
+	for _, n := range before {
+		if !n.Unregistered() || startNodes(ctx, dir, n) == nil {
+			continue
+		}
+		if err := dir.ReplaceNode(n.ID, "", placer(ctx, dir, c)); err != nil {
+			return err
+		}
+	}
+	return startNodes(ctx, dir)
 }
 
 func startNodes(ctx context.Context, dir *config.Cluster, nodes ...config.Node) error {

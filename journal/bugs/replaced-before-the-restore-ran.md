@@ -1,5 +1,7 @@
 # A node that was replaced between `restore --without` and the start was refused (fixed in part)
 
+This fix has since been [replaced](../given-up-nodes.md).
+
 - **Found by.** A model tester, as a lead. The model that fixed it showed it on real processes.
 - **How it showed.** `catalog restore --accept-loss --without 3`, then `cluster replace 3`, then a start of all four. Node 3 ended at once, and said to copy its directory again, which changed nothing.
 - **Cause.** With the catalog down, `replace` adds one to the last generation in the cluster's directory. The restore withdraws far more than that, and had told nobody.

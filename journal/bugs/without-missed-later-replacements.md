@@ -1,5 +1,7 @@
 # --without left a later replacement its certificate
 
+Orders are [no longer dated](../given-up-nodes.md).
+
 - **Found by.** A model tester that had written none of the code, as a lead from reading.
 - **How it showed.** A node was replaced after the backup, every roster was lost, and a restore gave the node up. The new machine's certificate stayed good.
   If the restore had no record of the node at all, `cluster add` gave its number again with a certificate that was already withdrawn.

@@ -17,7 +17,7 @@ func (c *Cluster) Adopt(catalog []api.Node) (changed bool) {
 			c.Nodes = append(c.Nodes, Node{ID: id})
 		}
 		n := &c.Nodes[id]
-		n.Removed = theirs.State == "removed"
+		n.Removed, n.GivenUp = theirs.State == "removed", false
 		if theirs.Generation >= n.Generation {
 			n.Address, n.Segments, n.Generation = Address(theirs.Address), theirs.Segments, theirs.Generation
 		}

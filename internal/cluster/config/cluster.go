@@ -280,6 +280,9 @@ func (c *Cluster) RemakeNode(ctx context.Context, node int, host string) error {
 	if address, _ := c.place(node, host); host != "" && address != n.Address { // a bad host matches nothing
 		return errs.Unavailable.Errorf("while the catalog is down, node %d can be replaced only at %s: give the new machine that address, and leave out --host", node, n.Address)
 	}
+	if n.GivenUp && c.Local == nil { // `cluster start` gives a local node another certificate
+		return errs.Unavailable.Errorf("a restore gives up node %d, and withdraws any certificate that is made for it before the catalog runs: start the other nodes, and then replace it", node)
+	}
 	probe, err := c.newProbe()
 	if err != nil {
 		return err
@@ -288,24 +291,22 @@ func (c *Cluster) RemakeNode(ctx context.Context, node int, host string) error {
 	if probe.Call(ctx, node, StatusPath, struct{}{}, nil) == nil {
 		return errs.Conflict.Errorf("node %d is running: stop it before replacing it", node)
 	}
-	generation := max(n.lastTaken(), c.generationAtNodes(ctx, probe, node))
+	generation := max(n.lastIssued(), c.generationAtNodes(ctx, probe, node))
 	if generation == trust.Forever {
 		return errs.Conflict.Errorf("node %d has been removed from the cluster: add it as a new node", node)
 	}
 	return c.remake(node, generation+1)
 }
 
-// NoteGivenUp records the generations that a restore is to leave good, so that a node which is remade before that runs gets a later one.
-func (c *Cluster) NoteGivenUp(ctx context.Context, goodFrom trust.Withdrawn) error {
+// NoteGivenUp records which nodes a restore is to give up.
+func (c *Cluster) NoteGivenUp(ctx context.Context, nodes []int) error {
 	unlock, err := c.Lock(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock.Close()
-	for id, n := range c.Nodes {
-		if good := goodFrom[id]; good < trust.Forever {
-			c.Nodes[id].GivenUp = max(n.GivenUp, good)
-		}
+	for id := range c.Nodes {
+		c.Nodes[id].GivenUp = slices.Contains(nodes, id)
 	}
 	return writeSettings(filepath.Join(c.Dir, clusterFile), c)
 }

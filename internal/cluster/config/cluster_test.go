@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"net"
@@ -58,6 +59,18 @@ func TestAHostHasOneSpellingInItsAddressAndItsCertificate(t *testing.T) {
 			t.Errorf("%q becomes %q, and not %q: %v", given, host, want, err)
 		}
 	}
+}
+
+func TestNoCertificateIsMadeForAMachineThatARestoreWouldRefuse(t *testing.T) {
+	c := must(config.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
+	c.Dial = func(context.Context, string) (net.Conn, error) { return nil, errs.Unavailable }
+	must(0, c.NoteGivenUp(t.Context(), []int{0}))
+	if err := c.RemakeNode(t.Context(), 0, ""); !errors.Is(err, errs.Unavailable) || !strings.Contains(err.Error(), "start the other nodes") {
+		t.Errorf("before the restore has run: %v", err)
+	}
+	must(0, c.RemakeNode(t.Context(), 1, ""))
+	c.Adopt([]api.Node{{Address: string(c.Nodes[0].Address), Segments: c.Nodes[0].Segments}})
+	must(0, c.RemakeNode(t.Context(), 0, ""))
 }
 
 func TestBadHostsMakeNothing(t *testing.T) {

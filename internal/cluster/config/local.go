@@ -177,7 +177,7 @@ func (c *Cluster) RemakeIfDeleted(node int) error {
 	if _, err := OpenNode(c.NodeDir(node)); !errors.Is(err, errs.NotFound) {
 		return nil
 	}
-	if last := c.Nodes[node].lastTaken(); last > 0 { // the catalog takes only one certificate of each later generation
+	if last := c.Nodes[node].lastIssued(); last > 0 || c.Nodes[node].GivenUp { // the catalog takes only one certificate of each later generation
 		return c.remake(node, last+1)
 	}
 	if err := c.writeNode(node, false); err != nil {

@@ -108,15 +108,15 @@ type Node struct {
 	// Remade is the generation of its last directory that was made while the catalog was down. Users refuse earlier
 	// certificates at once. Other nodes do so only when it is Generation, since the new machine may never be started.
 	Remade int `json:"remade,omitempty"`
-	// GivenUp is the generation that a restore will raise it to, if that loses commits. By itself it withdraws nothing.
-	GivenUp int `json:"given_up,omitempty"`
+	// GivenUp is set from a restore that gives the node up until the catalog is next reached. Any certificate made meanwhile may be withdrawn.
+	GivenUp bool `json:"being_given_up,omitempty"`
 }
 
 // lastIssued returns the generation of the node's newest certificate.
 func (n Node) lastIssued() int { return max(n.Generation, n.Remade) }
 
-// lastTaken returns the generation that a certificate must exceed, if it is made while the catalog is down.
-func (n Node) lastTaken() int { return max(n.lastIssued(), n.GivenUp) }
+// Unregistered reports whether the node's newest certificate was made while the catalog was down, and is not known to have joined.
+func (n Node) Unregistered() bool { return n.Remade > n.Generation }
 
 // header starts every settings file.
 type header struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 const lockFile = "member.lock"
@@ -197,8 +198,8 @@ func (d *disks) Found(f recovery.Founding) (recovery.Member, error) {
 	spec := etcd.Spec{Founding: f, Founder: true, Source: d.latest}
 	if f.Restore != nil {
 		spec.Backup, spec.Known = filepath.Join(d.host.cfg.Dir, backupFile), d.host.cfg.known()
-		for node, generation := range f.Restore.GoodFrom() {
-			if node < len(spec.Known) {
+		for node := range f.Restore.Without {
+			if generation := f.Roster.Withdrawn[node]; node < len(spec.Known) && generation < trust.Forever {
 				spec.Known[node].Generation = max(spec.Known[node].Generation, generation)
 			}
 		}

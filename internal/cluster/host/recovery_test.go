@@ -227,11 +227,10 @@ func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	check(errors.Join(os.RemoveAll(c.segment(1, 0)), os.RemoveAll(c.segment(3, 0))))
 	least := trust.GenerationAt(time.Now())
 	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{2}, Issued: map[int]int{2: 0}}))
-	most := trust.GenerationAt(time.Now())
 	c.start(0, 1)
 	c.verify()
 	c.awaitMembers(0, 1, 3)
-	if good := c.Roster().Withdrawn[2]; good < least || good > most {
+	if good := c.Roster().Withdrawn[2]; good < least || good > trust.GenerationAt(time.Now()) {
 		t.Errorf("node 2 keeps its certificate: %+v", c.Roster())
 	}
 	c.await("the node that only node 1 knew of", func() bool {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -30,7 +29,7 @@ const (
 )
 
 // givenUpGenerations is how many generations of a node's certificates a restore withdraws, from the latest that it knows of.
-// It matters only if that is ahead of the clocks, by which recovery.Restore.GoodFrom withdraws the rest.
+// It matters only if that is ahead of the nodes' clocks, by which the restore withdraws the rest as it runs.
 const givenUpGenerations = 16
 
 // RestoreRequest is what an administrator asks of a restore.
@@ -53,13 +52,6 @@ type RestoreRequest struct {
 	Joined bool
 }
 
-// LeftRestore describes what Restore has left on a node.
-type LeftRestore struct {
-	catalog.BackupInfo
-	// GoodFrom has, for each node that it may give up, the first generation of certificates that would stay good.
-	GoodFrom trust.Withdrawn
-}
-
 // reached is what reachedFile holds.
 type reached struct {
 	Revision int64 `json:"revision"`
@@ -67,8 +59,8 @@ type reached struct {
 
 // Restore leaves a backup on a stopped node, and with AcceptLoss the leave to use it. That is used only
 // if the catalog cannot recover from logs as late as the backup. Nothing changes unless the whole request is sound.
-func Restore(cfg Config, cluster string, req RestoreRequest) (info LeftRestore, err error) {
-	order := recovery.Restore{Users: req.Users, Without: map[int]int{}, Removed: req.Removed, Ordered: monotonic.Now(), Untold: req.Issued == nil}
+func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.BackupInfo, err error) {
+	order := recovery.Restore{Users: req.Users, Without: map[int]int{}, Removed: req.Removed}
 	if err := disk.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return info, err
 	}
@@ -83,7 +75,7 @@ func Restore(cfg Config, cluster string, req RestoreRequest) (info LeftRestore, 
 	}
 	switch {
 	case req.Backup != nil:
-		info.BackupInfo, err = keepBackup(cfg, cluster, req, &order)
+		info, err = keepBackup(cfg, cluster, req, &order)
 	case len(req.Users) == 0:
 		err = errs.Invalid.Errorf("name with --users those whose credentials are still good, or give --users '%s' for all", user.Everyone)
 	default:
@@ -92,7 +84,7 @@ func Restore(cfg Config, cluster string, req RestoreRequest) (info LeftRestore, 
 	if err != nil {
 		return info, err
 	}
-	order.Revision, info.GoodFrom = info.Revision, order.GoodFrom()
+	order.Revision = info.Revision
 	if err := errors.Join(dropRestore(cfg.Dir), writeChecked(cfg.Dir, reachedFile, reached{info.Revision})); err != nil || !req.AcceptLoss {
 		return info, err
 	}

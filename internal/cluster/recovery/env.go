@@ -134,10 +134,6 @@ type Founding struct {
 type Restore struct {
 	// Without gives, for each node that is given up, a generation beyond those of its certificates that the restore knows of.
 	Without map[int]int `json:"without,omitempty"`
-	// Ordered is when the leave was given, by its node's clock. An order from an earlier release has none.
-	Ordered time.Time `json:"ordered,omitzero"`
-	// Untold is set if the cluster's directory was not at hand. No certificate then counts on Ordered, and so the start dates the order.
-	Untold bool `json:"untold,omitempty"`
 	// Revision is that of the backup, or 0 if there is none.
 	Revision int64 `json:"revision,omitempty"`
 	// Seats lists every node that is not known to be removed, in order. Any may have had a seat.
@@ -150,16 +146,16 @@ type Restore struct {
 	Admins map[string][]byte `json:"admins,omitempty"`
 }
 
-// GoodFrom returns, for each node that is given up, the first generation of its certificates that stays good.
-// Every record of the latest may have been lost, so it is beyond any that was issued before the order.
-func (r Restore) GoodFrom() trust.Withdrawn {
-	good := trust.Withdrawn{}.With(r.Without)
-	if !r.Ordered.IsZero() {
-		for node := range good {
-			good.Note(node, trust.GenerationAt(r.Ordered), false)
-		}
+// withdrawals returns what a restore that runs at some time withdraws, besides those that the nodes know of.
+//
+// Invariant: every certificate that a node has had before the restore that gives it up is withdrawn. All records
+// of the latest may be lost, so none is spared for seeming newer than the order: its successor is made afterwards.
+func (r Restore) withdrawals(known trust.Withdrawn, now time.Time) trust.Withdrawn {
+	all := known.With(r.Without)
+	for node := range r.Without {
+		all.Note(node, max(min(known[node], trust.Forever-1)+1, trust.GenerationAt(now)), false)
 	}
-	return good
+	return all
 }
 
 // stillRemoved reports whether a node has been removed since the last restore that the backup or a roster shows.

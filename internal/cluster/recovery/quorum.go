@@ -107,18 +107,6 @@ func (a answers) now() time.Time {
 	return clocks[len(clocks)/2]
 }
 
-// dated returns a restore that one node has, with the present time for its date if that node's clock is wrong, or was.
-// An order from a slow clock that has been put right looks like an old one, so an old date is kept only if something counts on it.
-func (a answers) dated(r Restore, node int) *Restore {
-	const tolerance = time.Minute
-	if own := a[node].Clock; !r.Ordered.IsZero() && (a.now().Sub(own).Abs() > tolerance || r.Ordered.Sub(own) > tolerance) {
-		r.Ordered = a.now()
-	} else if r.Untold && r.Ordered.Before(a.now()) {
-		r.Ordered = a.now()
-	}
-	return &r
-}
-
 // founder returns the node whose log a recovery copies. One that is unfit is passed over if
 // another has the same log, or if the others would suffice had it not answered.
 func (a answers) founder(r Roster) int {

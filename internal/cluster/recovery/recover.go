@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // recoverIfDue is given a poll that found no leader for this node to follow.
@@ -98,10 +97,10 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	for _, s := range up {
 		incarnation = max(incarnation, s.Promise+1)
 	}
+	now := up.now()
 	if restore != nil {
 		// It must exceed even the incarnations and revisions that every disk has forgotten: hence the clocks.
-		incarnation = max(incarnation, uint64(max(up.now().UnixMicro(), 0)), uint64(restore.Revision)+1)
-		restore = up.dated(*restore, l.cfg.Self.Node)
+		incarnation = max(incarnation, uint64(max(now.UnixMicro(), 0)), uint64(restore.Revision)+1)
 		maps.DeleteFunc(up, func(node int, _ Status) bool { return restore.givesUp(node) })
 	}
 	asking, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
@@ -119,10 +118,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	if err := promises.sufficeToRestore(r, *restore); err != nil {
 		return err
 	}
-	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: r.Withdrawn.With(restore.GoodFrom())}
-	for node := range restore.Without { // it may have been replaced since the backup
-		f.Roster.Withdrawn.Note(node, min(r.Withdrawn[node], trust.Forever-1)+1, false)
-	}
+	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}

@@ -235,7 +235,7 @@ func TestTooFewLogsWaitForLeaveToLose(t *testing.T) {
 		})
 		want = seats(0)
 		w.await(want)
-		if r := w.machines[0].roster; r.Restored == 0 || r.Withdrawn[2] != 1 || !slices.Equal(r.Nodes(), []int{0}) {
+		if r := w.machines[0].roster; r.Restored == 0 || r.Withdrawn[2] != trust.GenerationAt(time.Now()) || !slices.Equal(r.Nodes(), []int{0}) {
 			t.Errorf("the roster is %+v", r)
 		}
 		w.do(func() { w.crash(0); w.start(0) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -77,7 +78,7 @@ func (s *services) leaveIfRestored(ctx context.Context) error {
 }
 
 // RestoreCatalog leaves a request for a restore on the first of some stopped nodes.
-func RestoreCatalog(req host.RestoreRequest, nodes ...Config) (info host.LeftRestore, err error) {
+func RestoreCatalog(req host.RestoreRequest, nodes ...Config) (info catalog.BackupInfo, err error) {
 	for _, c := range nodes {
 		lock, err := config.Lock(c.Dir)
 		if err != nil {
