@@ -5,5 +5,5 @@
 - **Fix.** Without the filter, a node starts a watchdog: a child process that shares the port. The node writes it a byte for each connection that it accepts. If one waits 5 s with no such byte, the child resets all that wait.
 - **Not chosen.** Giving the unit the capability: it lets a database reconfigure the network. Socket options alone: the client's kernel answers every probe, so no timer runs out.
   The watchdog everywhere: it is a process more for each node of a local cluster, and it freezes with a container, where the filter goes on working.
-- **Cost.** One idle process on an unprivileged node, and one write for each connection. If its whole control group is frozen, asyncpg waits as for a silent machine.
+- **Cost.** One idle process on an unprivileged node, with 4 MB of its own memory, and one write for each connection. If its whole control group is frozen, asyncpg waits as for a silent machine.
 - **Tests.** `TestOnlyAConnectionThatIsNotAcceptedIsReset/unprivileged`, `TestAWatchdogEndsWithItsNode`.
