@@ -24,7 +24,7 @@ func (s *site) firstSettings(node int) string {
 	}
 	settings, err := config.OpenNode(s.NodeDir(node))
 	succeed(s.t, err)
-	settings.Format = 1
+	settings.Format, settings.Migrations = 1, nil
 	text, err := json.Marshal(settings)
 	succeed(s.t, err)
 	succeed(s.t, os.WriteFile(filepath.Join(dir, "node.json"), text, 0o600))
