@@ -13,6 +13,8 @@ Model testers that had written none of the code found the first two. The third w
 - **What no server can mend.** `--with-password` must still give the password, and asyncpg with that string and an old file still sends it. The tester's script asks for that very string, and so still fails.
   With the option left out, and the password read from `client.json`, it fails on 0.3.0 and passes now.
 - **Not chosen.** An option in that string that only asyncpg rejects: it would break every such program, with a message about something else. Dropping the password from it: drivers that show no certificate need one.
+  Adding the certificate to it: the server chooses the method, and asyncpg reads the password from every place that other drivers do. Failing the handshake first: with an old file the driver's inputs are all as they were
+  when it was right to connect. `sslnegotiation=direct`, or a second file of revocations, would pass the script only because its stub knows neither.
 - **Tests.** `TestAsyncpgKeepsItsPasswordFromAWithdrawnNode`, `TestEveryDriverLogsInByCertificate`.
 
 ## JDBC believed a withdrawn node, even with the new ca.pem
