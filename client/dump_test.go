@@ -73,7 +73,8 @@ func aDumpComesBack(t *testing.T, cluster *clustertest.Cluster) {
 			t.Errorf("%s came back with other samples", name)
 		}
 		was.Name, was.Segments, was.MirrorSegments = back.Name, back.Segments, back.MirrorSegments
-		was.Maker = "" // no job made the copy
+		was.ID, was.Sources = back.ID, back.Sources // under another name it is a signal of its own
+		was.Maker = ""                              // no job made the copy
 		if !reflect.DeepEqual(was, back) || name == "taped.profile" && !back.Weighted {
 			t.Errorf("%+v\ncame back as\n%+v", was, back)
 		}

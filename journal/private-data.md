@@ -1,5 +1,7 @@
 # Private data
 
+Lineages have since given way to [access records](access-records.md). The log of changes and its cache remain.
+
 ## The problem
 
 An observatory keeps a recording private for 12 to 18 months, and a dedispersed copy gives it away just as well. So a result must

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "open\tstill being ingested; this is its unbroken beginning\n")
 	}
 	fmt.Fprintf(w, "owner\t%s, since %s\n", s.Owner, timeText(s.Created))
+	if fmt.Fprintf(w, "id\t%s\n", s.ID); len(s.Sources) > 0 {
+		fmt.Fprintf(w, "sources\t%s\n", strings.Join(s.Sources, " "))
+	}
 	describeAccess(w, s.Embargoes)
 	if !s.Expires.IsZero() {
 		fmt.Fprintf(w, "expires\t%s\n", timeText(s.Expires))

@@ -19,7 +19,8 @@ func init() {
 		Short: "Change a signal's owner, project or date of becoming public",
 		Long: `Change the owner, the project or the date of all of a signal's versions.
 What is not given stays as it is. Every result that was made from the signal
-follows the change, even if the signal is in the trash or has been deleted.`,
+follows the change, even if the signal is in the trash or has been deleted.
+Once another signal has taken its name, give the ID that info shows.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.RunE = connected(func(ctx context.Context, c *client.Client, args []string) error {

@@ -184,6 +184,9 @@ func (s clusterStatus) print(w io.Writer) {
 	if s.Storage.LostAndFound {
 		fmt.Fprintln(w, "Some files in lost+found may have fewer than two copies within reach.")
 	}
+	if s.Storage.Restricted > 0 {
+		fmt.Fprintf(w, "The upgrade could not tell who may read %d versions, and has restricted them: SELECT name, version, detail FROM events WHERE action = 'restrict'\n", s.Storage.Restricted)
+	}
 	switch {
 	case s.Storage.Migration != nil:
 		fmt.Fprintf(w, "The cluster is being upgraded: %s.\n", s.Storage.Migration)

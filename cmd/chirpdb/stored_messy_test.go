@@ -71,14 +71,33 @@ var corrections = map[string]map[string]string{
 	// This build let whoever was given one copy read the original, its other copies and all their results.
 	"0.3.0.dev0-73ec1df.tar.zst": {
 		"binned.copy@1": "admin ada bob", "binned.copy": "admin ada bob", "binned.f": "admin ada bob", "binned.gift.f": "admin ada bob",
-		"undropped.binned.1": "admin ada bob", "undropped.binned.2": "admin ada bob",
+		"undropped.binned.1": "admin ada bob", "undropped.binned.2": "admin ada bob", "binned.f@1": "admin ada bob", "binned.gift.f@1": "admin ada bob",
 	},
 }
 
-func (r *messyRecord) correct(readers map[string]string) {
+// untraced has, by archive, the results of deleted inputs whose own origin that release did not record. They become private to their owners.
+var untraced = map[string][]string{"0.2.0-993240f.tar.zst": {"belated.f", "binned.f", "purged.f.i", "reused.first.f", "reused.second.f"}}
+
+// expectNotices checks that the upgrade lists every stored version whose readers differ from the record's, and that the status says so.
+func (m messyCluster) expectNotices(got map[string]messyVersion) {
+	notices := execute(m.t, m.program, "sql", "SELECT name || '@' || version, detail FROM events WHERE action = 'restrict'", "--cluster", m.dir)
+	for ref, was := range m.Stored.Listed {
+		if got[ref].Readers != was.Readers && !strings.Contains(notices, ref) {
+			m.t.Errorf("the upgrade does not list %s: %s", ref, notices)
+		}
+	}
+	if status := execute(m.t, m.program, "cluster", "status", "--cluster", m.dir); strings.Contains(status, "restricted") != strings.Contains(notices, "@") {
+		m.t.Errorf("the upgrade lists %s, and the status is %s", notices, status)
+	}
+}
+
+func (r *messyRecord) correct(archive string) {
 	for _, versions := range []map[string]messyVersion{r.Stored.Listed, r.Recovered} {
 		for key, v := range versions {
-			v.Readers = cmp.Or(readers[key], v.Readers)
+			v.Readers = cmp.Or(corrections[archive][key], v.Readers)
+			if slices.Contains(untraced[archive], strings.TrimSuffix(key, "@1")) {
+				v.Project, v.Readers = api.OwnerOnly, "admin "+v.Owner
+			}
 			versions[key] = v
 		}
 	}
@@ -130,8 +149,9 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 		succeed(t, admin.Reopen(t.Context()))
 	}
 
-	m.correct(corrections[filepath.Base(archive)])
 	got := m.survey()
+	m.expectNotices(got.Listed)
+	m.correct(filepath.Base(archive))
 	for ref, v := range m.Stored.Trash {
 		if fromBackup { // a restore gives the trash another week
 			v.Expires = got.Trash[ref].Expires

@@ -341,11 +341,13 @@ func pattern(m client.Meta) []byte {
 	return data
 }
 
-func execute(t *testing.T, program string, args ...string) {
+func execute(t *testing.T, program string, args ...string) string {
 	t.Helper()
-	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+	out, err := exec.Command(program, args...).CombinedOutput()
+	if err != nil {
 		t.Fatalf("%s %q: %v\n%s", program, args, err, out)
 	}
+	return string(out)
 }
 
 func succeed(t *testing.T, err error) {

@@ -46,7 +46,7 @@ func (a Access) String() string {
 
 // Embargo is the Access of one signal, which also binds every result that is made from it.
 type Embargo struct {
-	// Signal is the signal's first version, which may have been dropped since.
+	// Signal is the signal's ID. It may have been deleted since.
 	Signal string `json:"signal"`
 	Owner  string `json:"owner"`
 	Access

@@ -155,6 +155,8 @@ type StorageHealth struct {
 	LostAndFound bool `json:"lost_and_found,omitempty"`
 	// Converting says that versions of an earlier release have yet to be converted.
 	Converting bool `json:"converting,omitempty"`
+	// Restricted counts the versions whose readers an upgrade has changed in the last 30 days. Each has an event.
+	Restricted int `json:"restricted,omitempty"`
 	// Migration is set during an upgrade, when nothing else is known.
 	Migration *Migration `json:"migration,omitempty"`
 	// Auditing lists nodes whose files are being compared with the catalog.

@@ -55,6 +55,10 @@ func (s Signal) Ref() signal.Ref { return signal.Ref{Name: s.Name, Version: s.Ve
 // SignalInfo is a version with its placement.
 type SignalInfo struct {
 	Signal
+	// ID is the signal's, and Sources are those of all that it was made from. A SetRequest may name one, even if it has been deleted.
+	ID      string   `json:"id"`
+	Sources []string `json:"sources,omitempty"`
+
 	Segments       []SegmentRows `json:"segments"`        // first copies
 	MirrorSegments []SegmentRows `json:"mirror_segments"` // second copies
 	GapSamples     int64         `json:"gap_samples"`     // in gaps, over all streams

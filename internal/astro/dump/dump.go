@@ -36,10 +36,12 @@ type Head struct {
 	Pieces int64 `json:"pieces"`
 	// Recording is nil for a job's result.
 	Recording *Recording `json:"recording,omitempty"`
-	// Lineages are the signal's own, and then those that it was made from, under their names in Cluster.
-	Lineages []string `json:"lineages"`
-	Cluster  string   `json:"cluster"`
-	Release  string   `json:"release"`
+	// IDs are the signal's own in Cluster, and then those of all that it was made from.
+	IDs []string `json:"lineages"`
+	// Original is the ID that the samples had first, if the signal is a copy from the trash or lost+found.
+	Original string `json:"original,omitempty"`
+	Cluster  string `json:"cluster"`
+	Release  string `json:"release"`
 }
 
 // Recording is what lets a recording be appended to, or mended from its original. It describes the last ingest.

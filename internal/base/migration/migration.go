@@ -22,6 +22,7 @@ var Known = []string{
 	"old-manifests",
 	"provenance",
 	Holdings,
+	"access-records",
 	"pages",
 }
 

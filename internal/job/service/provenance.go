@@ -32,7 +32,7 @@ func (r *record) checkDescriptions(problem *worker.Problem) error {
 func (r *record) results(problem *worker.Problem) []version.Result {
 	all := version.Result{Caller: r.Caller, Keep: time.Duration(r.Request.Keep * float64(time.Second))}
 	for _, input := range problem.Inputs {
-		all.Inherit(input.Signal, input.Lineages)
+		all.Inherit(input.Signal, input.IDs)
 	}
 	results := slices.Repeat([]version.Result{all}, len(r.Results))
 	for i, result := range r.Results {

@@ -38,7 +38,7 @@ func unloadable(snapshot *read.Snapshot, cause error) error {
 
 // headOf returns the head of a version's dump, or why a load would refuse it.
 func headOf(snapshot *read.Snapshot, cluster string) (dump.Head, error) {
-	head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, Lineages: snapshot.Lineages, Cluster: cluster, Release: api.Release}
+	head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, IDs: snapshot.IDs, Original: snapshot.Original, Cluster: cluster, Release: api.Release}
 	head.Signal.Bins = max(0, head.Signal.Bins) // earlier releases took any number
 	if in := snapshot.Ingest; in != nil {
 		head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}

@@ -17,12 +17,12 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -32,6 +32,9 @@ import (
 
 // Ingester is one node's part in ingests. Any node can take any batch.
 type Ingester struct {
+	// UpgradeDump gives a dump of this cluster the IDs that its signals now have. Set it before the first use.
+	UpgradeDump func(context.Context, *dump.Head) error
+
 	versions *version.Store
 	reader   *read.Reader
 	states   *lru.Cache[signal.Ref, *version.Version] // without their tails
@@ -42,7 +45,7 @@ type Ingester struct {
 func New(versions *version.Store) *Ingester {
 	states, _ := lru.New[signal.Ref, *version.Version](256) // only a size below 1 is refused
 	loads, _ := lru.New[uint64, *version.Loading](64)
-	return &Ingester{versions, read.New(versions), states, loads}
+	return &Ingester{versions: versions, reader: read.New(versions), states: states, loads: loads}
 }
 
 // Limits on what is ingested.
@@ -272,20 +275,21 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	if h, err = h.Next(caller); err != nil {
 		return nil, err
 	}
+	var terms []catalog.Op
 	if first {
 		h.Owner = cmp.Or(r.Owner, h.Owner)
 		if private {
 			r.Project = api.OwnerOnly
 		}
-		v.Begin(h, r.Access())
+		terms = v.Begin(h, r.Access())
 	}
 	h.Open, v.Ingest.Asked = true, v.Distribution
 	v.Name, v.Version, v.Owner, v.Open, v.Created = r.Name, h.Latest, h.Owner, true, s.Clock.Now()
-	return v, in.open(ctx, v, base, h)
+	return v, in.open(ctx, v, base, h, terms)
 }
 
-// open commits a new ingest, which continues base if that is not nil.
-func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head) error {
+// open commits a new ingest, which continues base if that is not nil, and some other changes.
+func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head, ops []catalog.Op) error {
 	s := in.versions
 	action := "ingest"
 	if base != nil {
@@ -293,10 +297,7 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 	}
 	//guard:begin-head h.Same
 	conds := []catalog.Cond{h.Same}
-	ops := []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access))}
-	if v.Project != "" {
-		ops = append(ops, user.Entrust(v.Owner))
-	}
+	ops = append(ops, h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access)))
 	v.Held = v.NewHolding()
 	if base != nil {
 		parent, err := s.Holding(ctx, base.Holding)

@@ -21,12 +21,20 @@ import (
 // maxAddedHeaderBytes is room for the keys that jobs add to their input's header.
 const maxAddedHeaderBytes = 1 << 10
 
+// maxEmbargoBytes is room for the names of a user and a project.
+const maxEmbargoBytes = 256
+
 // CheckHead refuses a description that no cluster could have written.
 func CheckHead(h dump.Head, name string) error {
 	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{BatchSamples: 1})
 	source := cmp.Or(in.Source, "none") // a result has none, and nor has a recording whose loss was accepted
 	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: source, Project: sig.Project, PublicFrom: &sig.PublicFrom}, maxHeaderBytes+maxAddedHeaderBytes); err != nil {
 		return err
+	}
+	for _, e := range append([]api.Embargo{{Access: sig.Access}}, sig.Embargoes...) { // each may get a record that is kept for ever
+		if len(e.Owner)+len(e.Project) > maxEmbargoBytes {
+			return dump.Damaged("the owner or project of one of its embargoes is too long")
+		}
 	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }
 	if sig.Samples < 1 || sig.Bins < 0 || h.Pieces < 1 || h.Pieces > maxSamples || (h.Recording == nil) == (sig.Made == nil) ||
@@ -35,9 +43,6 @@ func CheckHead(h dump.Head, name string) error {
 	}
 	return nil
 }
-
-// sharedLineagesRelease is the one that kept a copy in its original's lineage, so its dumps don't say which of them a result came from.
-const sharedLineagesRelease = "0.3.0.dev0"
 
 // BeginLoad reads the first two lines of a dump, and opens a load for its pieces. cluster is this one's ID.
 func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.LoadOptions, cluster string, body io.Reader) (api.Load, error) {
@@ -70,22 +75,14 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	if r := h.Recording; r != nil {
 		v.Ingest = &version.Ingest{Source: r.Source, Asked: v.Distribution, Scan: r.Scan, Base: r.Base, Blocks: r.Blocks, Total: r.Total, BatchSamples: r.BatchSamples}
 	}
-	if h.Cluster != cluster {
-		h.Lineages = nil
-	} else if len(h.Lineages) > 0 {
-		h.Lineages[0] = version.OwnLineage(h.Signal.Name, h.Lineages[0])
-	}
-	var copies []string
-	untraced := false
-	if h.Release == sharedLineagesRelease && len(h.Lineages) > 0 {
-		if copies, untraced, err = s.OlderCopiesBehind(ctx, h.Signal, h.Lineages, v.Owner); err != nil {
+	if h.Cluster == cluster && len(h.IDs) > 0 {
+		if err := in.UpgradeDump(ctx, &h); err != nil {
 			return api.Load{}, err
 		}
+		v.ID, v.Sources, v.Original, v.Embargoes = h.IDs[0], h.IDs[1:], h.Original, h.Signal.Embargoes
 	}
-	if err := s.KeepPrivate(ctx, &v, append(h.Lineages, copies...), holder); err != nil {
-		return api.Load{}, err
-	} else if untraced {
-		v.Access = h.Signal.Access
+	for i, e := range v.Embargoes { // whoever holds a dump can read it, so it makes no embargo that keeps them out
+		v.Embargoes[i].Owner = cmp.Or(holder, e.Owner)
 	}
 	l := &version.Loading{User: caller.Name, Record: v, Pieces: h.Pieces, Origin: fmt.Sprintf("from a dump of %.220s, checksum %.16s", h.Signal.Ref(), v.Checksum)}
 	if err := s.RegisterLoad(ctx, l); err != nil {

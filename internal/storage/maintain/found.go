@@ -149,20 +149,6 @@ func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, er
 	return &source{Record: *record, page: top, groups: groups}, err
 }
 
-func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error) {
-	if !manifest.IsPage(data) {
-		return k.decodeOld(data)
-	}
-	top, err := manifest.Decode(data)
-	if err != nil {
-		return nil, nil, err
-	} else if len(top.Note) == 0 {
-		return nil, nil, errs.NotFound.Errorf("it describes no version")
-	}
-	record, err := version.RecordIn(top)
-	return record, top, err
-}
-
 // missingRows counts the rows of which no copy can be found, those under a missing page included.
 func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
 	missing := src.Rows
@@ -301,9 +287,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if missing := k.missingRows(ctx, m); missing > 0 {
 		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, missing, m.Rows)
 	}
-	if err := k.versions.Withhold(ctx, &m.Record); err != nil {
-		return api.Signal{}, err
-	}
+	m.Withhold()
 	return k.copyAs(ctx, m, r.Into, "lost+found")
 }
 

@@ -59,8 +59,8 @@ const (
 	uncomparedPrefix = "table/uncompared/"
 )
 
-// OldDecoder parses a manifest of format 1.
-type OldDecoder func(data []byte) (*version.Record, *manifest.Page, error)
+// TopDecoder parses the file that describes a version, whichever release wrote it.
+type TopDecoder func(data []byte) (*version.Record, *manifest.Page, error)
 
 // Keeper does one node's share of the upkeep.
 type Keeper struct {
@@ -68,7 +68,7 @@ type Keeper struct {
 	files     *replica.Store
 	reader    *read.Reader
 	peers     *rpc.Peers
-	decodeOld OldDecoder
+	decodeTop TopDecoder
 
 	doubted inbox[uint64]       // owners that may have files to delete here
 	damaged inbox[segment.Name] // files that have yet to be mended
@@ -88,8 +88,8 @@ type Keeper struct {
 }
 
 // New returns a Keeper, which does no background work until Run.
-func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
-	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
+func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
+	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, tidying: make(chan struct{}, 1)}
 	k.repairer.Keeper = k
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused

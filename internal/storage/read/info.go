@@ -61,6 +61,7 @@ func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) 
 		}
 	}
 	return api.SignalInfo{
+		ID: snap.IDs[0], Sources: snap.IDs[1:],
 		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
 		Gaps: first[:min(len(first), api.GapsInInfo)], GapCount: int(sum.GapCount) - len(tally.Listed) + len(first), GapSamples: sum.GapSamples,
 		KeepsWeights: snap.Kind == signal.Spectrum && snap.StoresWeights(),

@@ -33,8 +33,10 @@ type Snapshot struct {
 	api.Signal
 	// Count is how many pieces there were when it was opened. A move can split them.
 	Count int64
-	// Lineages are those whose embargoes bind the version, and any result of it.
-	Lineages []string
+	// IDs are those of the signals whose terms bind the version, and any result of it. Its own is first.
+	IDs []string
+	// Original is as in its record.
+	Original string
 	// Ingest is nil for a result.
 	Ingest *version.Ingest
 
@@ -58,8 +60,8 @@ type layout struct {
 // Of returns a snapshot of a version that has been loaded. It takes no pin.
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
-	snap := &Snapshot{Signal: sig, Lineages: v.Lineages(), Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, v.Sources}
+	snap := &Snapshot{Signal: sig, IDs: v.IDs(), Original: v.Original, Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, snap.IDs, v.Embargoes}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
 	return snap
 }
@@ -123,8 +125,9 @@ type Handle struct {
 	Ref   signal.Ref     `json:"ref"`
 	Root  manifest.Child `json:"root,omitzero"`
 	Epoch int64          `json:"epoch,omitempty"`
-	// Sources are the record's. An upgrade may have traced more than the top page has.
-	Sources []string `json:"sources,omitempty"`
+	// IDs and Embargoes are the catalog's, since an upgrade does not rewrite top pages.
+	IDs       []string      `json:"ids,omitempty"`
+	Embargoes []api.Embargo `json:"embargoes,omitempty"`
 }
 
 // Handle returns the snapshot's handle.
@@ -143,7 +146,7 @@ func (r *Reader) Attach(ctx context.Context, h Handle) (*Snapshot, error) {
 }
 
 func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error) {
-	if h.Root.Pieces == 0 {
+	if h.Root.Pieces == 0 || len(h.IDs) == 0 {
 		return nil, version.NotFound(h.Ref)
 	}
 	groups, err := r.versions.GroupsSince(ctx, h.Epoch)
@@ -158,9 +161,8 @@ func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error
 	if err != nil {
 		return nil, err
 	}
-	if record.Root = h.Root; h.Sources != nil {
-		record.Sources = h.Sources
-	}
+	record.Root, record.ID, record.Sources = h.Root, h.IDs[0], h.IDs[1:]
+	record.Bind(h.Embargoes)
 	return &version.Version{Record: *record, Groups: groups}, nil
 }
 

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -57,10 +56,9 @@ func TestGivingAwayAnOriginalDoesNotPublishACopyFromLostAndFound(t *testing.T) {
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", PublicFrom: new(inDays(-1))}))
 	v, err := c.stores[0].Resolve(c.ctx, "copy")
 	c.must(err)
-	c.must(c.stores[0].Withhold(c.ctx, &v.Record))
-	c.commit(v.Put())
+	c.copyFound(&v.Record, "found")
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
-	c.expectReaders(eve, map[string]bool{"raw": true, "copy": false})
+	c.expectReaders(eve, map[string]bool{"raw": true, "found": false})
 }
 
 func TestACopyUnderItsOriginalsNameCanBeSetAndGivenAway(t *testing.T) {
@@ -85,7 +83,6 @@ func TestACopyFromLostAndFoundIsNotForTheOriginalsNewOwner(t *testing.T) {
 	found, err := s.Resolve(c.ctx, "raw")
 	c.must(err)
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob", Project: new("bob")}))
-	c.must(s.Withhold(c.ctx, &found.Record))
 	c.must(c.set(bob, api.SetRequest{Signal: "raw", Project: new(api.NoProject)})) // while its rows are being copied
 	c.copyFound(&found.Record, "found")
 	if made, err := s.Resolve(c.ctx, "found"); err != nil || made.Project != "lost+found" {
@@ -100,6 +97,7 @@ func (c *cluster) copyFound(r *version.Record, name string) {
 	c.must(err)
 	h, err = h.Next(api.Caller{Name: r.Owner})
 	c.must(err)
+	r.Withhold()
 	c.must(s.AsMover(c.ctx, func(w *version.Mover) error {
 		return w.PublishCopy(c.ctx, r, h, nil, func() []catalog.Op { return nil })
 	}))
@@ -142,17 +140,13 @@ func TestACopyIsNotMadeAgainForASet(t *testing.T) {
 	}
 }
 
-func TestSetsGiveWayToACopyThatKeepsLosing(t *testing.T) {
+func TestACopyLosesToNoSet(t *testing.T) {
 	t.Parallel()
 	copyBeside(t, func(c *cluster, try int) {
-		if try > 10 {
-			t.Fatal("the copy loses to every set")
+		if try > 1 {
+			t.Fatal("the copy has lost to a set")
 		}
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second) // the copy waits for this one, which may be waiting for the copy
-		defer cancel()
-		if _, err := c.stores[1].Set(ctx, ann, api.SetRequest{Signal: "other", Project: new([]string{"ann", "bob"}[try%2])}); ctx.Err() == nil {
-			c.must(err)
-		}
+		c.must(c.setProject(ann, "other", "ann"))
 	})
 }
 
@@ -268,7 +262,7 @@ func followModelOfCopies(t *testing.T, random *rand.Rand) {
 			send(m)
 		case choice == 6 && m.state == "live":
 			head, pieces := c.dump(m.name)
-			head.Cluster, head.Lineages = "here", c.peek(m.name).Lineages
+			head.Cluster, head.IDs = "here", c.peek(m.name).IDs
 			archived[m] = func() { load(m, head, pieces) }
 			purge(m.name)
 		case choice == 7 && m.state == "trashed" && hasName:

@@ -2,16 +2,15 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upgrade"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -72,7 +71,10 @@ func (c *cluster) expectBound(result string, by map[string]bool) {
 
 func TestAResultOfAnEarlierReleaseFollowsAnInputBeyondADroppedOne(t *testing.T) {
 	t.Parallel()
-	withCutChain(t).expectBound("last", map[string]bool{
+	c := withCutChain(t)
+	c.expectListed("last", "sibling")
+	c.release("last")
+	c.expectBound("last", map[string]bool{
 		"raw": true, "first": true, "middle": true, "twin": true, "bandpass": true,
 		"earlier": false, "later": false, "low": false, "crab": false, "sibling": false,
 	})
@@ -81,6 +83,7 @@ func TestAResultOfAnEarlierReleaseFollowsAnInputBeyondADroppedOne(t *testing.T) 
 func TestTheJobThatMadeADroppedInputSaysWhatItCameFrom(t *testing.T) {
 	t.Parallel()
 	c := withCutChain(t, api.Job{State: api.Done, Request: api.JobRequest{Input: "first", Response: "crab@1"}, Results: []api.JobResult{{Signal: "middle", Version: 1}}})
+	c.expectListed()
 	c.expectBound("last", map[string]bool{"raw": true, "first": true, "crab": true, "twin": false, "bandpass": false})
 }
 
@@ -88,14 +91,18 @@ func TestAChainThatAnEarlierReleaseLeftCutIsMended(t *testing.T) {
 	t.Parallel()
 	c := withCutChain(t)
 	c.derive("heir", "last")
+	c.forgetIDs()
 	// That release gave the one only its input, and the other what it inherited.
 	for name, sources := range map[string][]string{"last": {"middle"}, "heir": {"last", "middle"}} {
 		v, err := c.stores[0].Resolve(c.ctx, name)
 		c.must(err)
-		v.Sources = sources
+		if v.Sources = sources; name == "heir" {
+			v.Made.Input = c.peek("last").Ref()
+		}
 		c.commit(v.Put())
 	}
 	c.upgrade()
+	c.release("last", "heir")
 	for _, name := range []string{"last", "heir"} {
 		c.expectBound(name, map[string]bool{"raw": true, "later": false})
 	}
@@ -107,6 +114,7 @@ func TestALaterResultFollowsTheRecordingOfAResponseWhoseChainIsCut(t *testing.T)
 	c.derive("filtered", "crab", "last")
 	c.derive("heir", "filtered")
 	crab := c.peek("crab")
+	c.forgetIDs()
 	// An earlier release gave them only what they inherited.
 	for name, input := range map[string]string{"filtered": "crab", "heir": "filtered"} {
 		v, err := c.stores[0].Resolve(c.ctx, name)
@@ -118,6 +126,7 @@ func TestALaterResultFollowsTheRecordingOfAResponseWhoseChainIsCut(t *testing.T)
 		c.commit(v.Put())
 	}
 	c.upgrade()
+	c.release("filtered", "heir")
 	for _, name := range []string{"filtered", "heir"} {
 		c.expectBound(name, map[string]bool{"raw": true, "crab": true, "later": false})
 	}
@@ -126,16 +135,19 @@ func TestALaterResultFollowsTheRecordingOfAResponseWhoseChainIsCut(t *testing.T)
 func TestAResultWithManySuspectsCanBeAnInputAndBeLoaded(t *testing.T) {
 	t.Parallel()
 	c := withCutChain(t)
+	c.release("last")
 	v, err := c.stores[0].Resolve(c.ctx, "last")
 	c.must(err)
 	for i := range 1500 {
-		v.Sources = append(v.Sources, fmt.Sprint("trial.", i))
+		v.Sources = append(v.Sources, upgrade.IDOf(fmt.Sprint("trial.", i)))
 	}
 	c.commit(v.Put())
 	var heir version.Result
-	heir.Inherit(v.Signal, v.Lineages())
+	heir.Inherit(v.Signal, v.IDs())
 	c.must(heir.CheckSources())
-	c.must(c.stores[0].KeepPrivate(c.ctx, &v.Record, v.Lineages(), ""))
+	head, pieces := c.dumpHere("last")
+	head.Signal.Name = "loaded"
+	c.must(c.loadAs(ann, head, pieces))
 	c.derive("heir", "last")
 	c.expectBound("heir", map[string]bool{"raw": true, "later": false})
 }
@@ -149,10 +161,11 @@ func TestTheNameOfADroppedInputSaysWhatItCameFrom(t *testing.T) {
 		c.commit(catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Last: 1}))
 	}
 	c.upgrade()
+	c.release("last")
 	c.expectBound("last", deleted)
 }
 
-func TestAResultOfAnEarlierReleaseFollowsADeletedRecordingBeyondADeletedResult(t *testing.T) {
+func TestAResultOfAnEarlierReleaseDoesNotLeakADeletedRecordingBeyondADeletedResult(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()
 	c.storeOldResult("last", observed("B1937", 1400, 10), "middle")
@@ -161,22 +174,14 @@ func TestAResultOfAnEarlierReleaseFollowsADeletedRecordingBeyondADeletedResult(t
 	}
 	c.upgrade()
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("bob")}))
-	var broken error
-	if c.mayRead(1, eve, "last") {
-		broken = errors.New("an outsider may read it")
-	}
-	c.expectBound("last", map[string]bool{"last": true}) // the remedy
-	knownbug.Expect(t, "A deleted recording of 0.2.0 may have results that can't be traced to it", broken)
+	c.expectReaders(eve, map[string]bool{"last": false})
+	c.expectReaders(ann, map[string]bool{"last": true})
 }
 
-func TestAResultOfAnEarlierReleaseFollowsAnObservationThatADeletedStepUsedAsItsResponse(t *testing.T) {
+func TestAResultOfAnEarlierReleaseDoesNotLeakAnObservationThatADeletedStepUsedAsItsResponse(t *testing.T) {
 	t.Parallel()
 	c := withCutChain(t) // in which middle may have been first, filtered by crab
 	c.must(c.setProject(ann, "crab", "bob"))
-	var broken error
-	if c.mayRead(1, eve, "last") {
-		broken = errors.New("an outsider may read it")
-	}
-	c.expectBound("last", map[string]bool{"last": true}) // the remedy
-	knownbug.Expect(t, "A deleted recording of 0.2.0 may have results that can't be traced to it", broken)
+	c.expectReaders(eve, map[string]bool{"last": false})
+	c.expectReaders(ann, map[string]bool{"last": true})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -47,7 +48,7 @@ func (c *cluster) derive(name string, inputs ...string) {
 	for _, text := range inputs {
 		input, err := c.stores[1].Attach(c.ctx, c.peek(text).Handle())
 		c.must(err)
-		r.Inherit(input.Signal, input.Lineages)
+		r.Inherit(input.Signal, input.IDs)
 	}
 	c.must(second(c.publish(job, r)))
 }
@@ -168,7 +169,7 @@ func TestAccessAndUsageFollowAModel(t *testing.T) {
 		}
 	}
 	c.chores()
-	for prefix, most := range map[string]int{"usage/": len(people), "table/embargo/": len(model)} {
+	for prefix, most := range map[string]int{"usage/": len(people), "table/access-change/": len(model), "table/access/": len(model)} {
 		if keys, _, err := c.members.Catalogs[0].List(c.ctx, prefix, catalog.ListOptions{}); err != nil || len(keys) > most {
 			t.Errorf("%d keys are under %s: %v", len(keys), prefix, err)
 		}
@@ -309,7 +310,7 @@ func TestAChangeOfOwnerMovesEveryVersionAndItsCharge(t *testing.T) {
 	c.must(second(c.stores[0].Drop(c.ctx, bob, "x", 0)))
 }
 
-// BenchmarkEmbargoes opens signals as a read does, with some lineages changed by Set.
+// BenchmarkEmbargoes opens signals as a read does, with some signals changed by Set.
 func BenchmarkEmbargoes(b *testing.B) {
 	c, src := newCluster(b, 2).withProjects(), tiny(1)
 	c.ingest("public", src, api.Distribution{})
@@ -324,9 +325,9 @@ func BenchmarkEmbargoes(b *testing.B) {
 			for range 2000 {
 				logged++
 				e := api.Embargo{Signal: fmt.Sprintf("B1937+21.%d@1", logged), Owner: "ann", Access: api.Access{Project: "bob", PublicFrom: inDays(1)}, Changed: time.Now()}
-				ops = append(ops, catalog.PutJSON(fmt.Sprintf("table/embargo/%012d", logged), e))
+				ops = append(ops, access.Record{Embargo: e, Change: int64(logged)}.Put()...)
 			}
-			c.commit(append(ops, catalog.PutJSON("table/embargo-last", logged))...)
+			c.commit(append(ops, catalog.PutJSON(access.LastChangeKey, logged))...)
 		}
 		for _, way := range []struct {
 			name string

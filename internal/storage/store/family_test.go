@@ -31,8 +31,9 @@ func TestACopyFromLostAndFoundOfACopyFollowsTheOriginal(t *testing.T) {
 
 func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnItsDeletedOriginal(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "copy")
+	c := withCopy(t, "ann").asEarlierRelease("copy")
 	c.deleteOriginal()
+	c.upgrade()
 	c.must(c.setProject(bob, "copy", api.NoProject))
 	for _, who := range []api.Caller{ann, bob} { // either may have had it last
 		c.refused(errs.Denied, c.setProject(who, "raw@1", api.NoProject))
@@ -54,11 +55,10 @@ func TestAnEarlierReleasesGiftOfACopyHasNoHoldOnAnOriginalThatIsDeletedLater(t *
 	c.expectReaders(eve, map[string]bool{"of-raw": true})
 }
 
-// deleteOriginal deletes raw and uses its name again, as an earlier release would have.
+// deleteOriginal deletes raw and uses its name again.
 func (c *cluster) deleteOriginal() {
 	c.commit(catalog.DeletePrefix("table/pin/")) // as the restart would, or the copy's pin keeps the record of raw@1
 	c.reuse("raw")
-	c.forgetOwners("raw")
 }
 
 func TestAnOlderCopyHasAHoldOnItsDeletedOriginalOnlyIfItWasNeverGiven(t *testing.T) {
@@ -70,15 +70,19 @@ func TestAnOlderCopyHasAHoldOnItsDeletedOriginalOnlyIfItWasNeverGiven(t *testing
 			if events == "show no gift" {
 				given, owner = "", ann
 			}
-			c := withOlderCopy(t, given)
+			c := withCopy(t, "ann").asEarlierRelease(given)
 			for _, name := range []string{"copy", "of-raw", "of-copy", "further"} { // a move writes a record with the present embargo
 				v, err := c.stores[0].Resolve(c.ctx, name)
 				c.must(err)
+				if given != "" {
+					v.Embargoes[0].Owner, v.Embargoes[0].Changed = "bob", c.peek("raw").Created
+				}
 				c.commit(v.Put())
 			}
 			if c.deleteOriginal(); events == "have gone" {
 				c.commit(catalog.DeletePrefix("event/"))
 			}
+			c.upgrade()
 			c.must(c.setProject(owner, "copy", api.NoProject))
 			c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
 			c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": owner == ann})
@@ -88,12 +92,13 @@ func TestAnOlderCopyHasAHoldOnItsDeletedOriginalOnlyIfItWasNeverGiven(t *testing
 
 func TestAnEarlierReleasesGiftOfACopyThatHasLeftNoTraceHasNoHoldOnItsOriginal(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "copy")
+	c := withCopy(t, "ann").asEarlierRelease("copy")
 	for _, name := range []string{"further", "of-copy", "copy"} {
 		c.erase(name)
 	}
 	c.ingest("copy", tiny(2), api.Distribution{})
 	c.deleteOriginal()
+	c.upgrade()
 	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
 	c.expectReaders(bob, map[string]bool{"of-raw": false})
 }
@@ -111,7 +116,7 @@ func TestAGivenCopyFromLostAndFoundHasNoHoldOnItsDeletedOriginal(t *testing.T) {
 	found, err := c.stores[0].Resolve(c.ctx, "copy")
 	c.must(err)
 	c.deleteOriginal()
-	c.commit(catalog.DeletePrefix("table/embargo")) // as a restore would forget the copy and its gift
+	c.commit(catalog.Delete("table/access/" + found.ID)) // as a restore would forget the copy and its gift
 	c.boot(0)
 	c.boot(1)
 	c.copyFound(&found.Record, "found")
@@ -142,7 +147,6 @@ func TestAPurgedOriginalThatIsStillPinnedIsItsOwnersAlone(t *testing.T) {
 	conds, hold := version.Hold("job", c.peek("raw").Ref())
 	c.must(c.stores[0].Commit(c.ctx, conds, hold))
 	c.reuse("raw")
-	c.forgetOwners("raw")
 	c.must(c.setProject(bob, "copy", api.NoProject))
 	c.refused(errs.Denied, c.setProject(bob, "raw@1", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"copy": true, "of-raw": false})

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upgrade"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -16,14 +17,6 @@ func (c *cluster) reuse(name string) {
 	c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
 	c.chores()
 	c.ingest(name, tiny(9), api.Distribution{})
-}
-
-// forgetOwners leaves a name that has been used again as an earlier release would have.
-func (c *cluster) forgetOwners(name string) {
-	h, err := c.stores[0].Head(c.ctx, name)
-	c.must(err)
-	h.Former = nil
-	c.commit(h.Put())
 }
 
 func (c *cluster) setProject(who api.Caller, ref, project string) error {
@@ -40,14 +33,10 @@ func TestSetOnADeletedAppendReachesItsResultsOrIsRefused(t *testing.T) {
 		c.send(part, r)
 	}
 	c.derive("result", "scan@2")
-	v, err := c.stores[0].Resolve(c.ctx, "result")
-	c.must(err)
-	v.Made = &api.Provenance{Input: signal.Ref{Name: "scan", Version: 2}}
-	c.commit(v.Put())
 	c.reuse("scan")
 
 	c.refused(errs.NotFound, c.setProject(root, "scan@3", "ann"))
-	c.must(c.setProject(root, "scan@2", "ann"))
+	c.must(c.setProject(ann, c.peek("result").IDs[1], "ann"))
 	c.expectReaders(eve, map[string]bool{"result": false, "scan": true})
 	c.must(c.setProject(root, "scan@1", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"result": true})
@@ -58,10 +47,10 @@ func TestSetReachesADeletedRecordingOfFormat1WhoseNameIsTaken(t *testing.T) {
 	c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
 	c.storeOld("scan", src, 1)
 	c.storeOldResult("result", src, "scan")
-	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.upgrade()
 	c.reuse("scan")
 	for _, project := range []string{"ann", api.NoProject} {
-		c.must(c.setProject(root, "scan@1", project))
+		c.must(c.setProject(ann, upgrade.IDOf("scan"), project))
 		c.expectReaders(eve, map[string]bool{"result": project == api.NoProject, "scan": true})
 	}
 }
@@ -71,9 +60,10 @@ func TestSetOnADeletedRecordingOfFormat1ReachesAResultThatIsNotYetConverted(t *t
 	c := newCluster(t, 2).withProjects()
 	c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
 	// Another signal has taken the name since, under a release that kept no earlier owner.
-	c.commit(catalog.PutJSON("table/name/scan", version.Head{Owner: bob.Name, Last: 2, Lineage: "scan@2"}))
+	c.commit(catalog.PutJSON("table/name/scan", version.Head{Owner: bob.Name, Last: 2, ID: "scan@2"}))
 	c.upgradeWithoutManifests()
-	c.must(c.setProject(root, "scan@1", "ann"))
+	c.must(c.setProject(root, upgrade.IDOf("scan"), "ann"))
+	c.release("result")
 	c.convertRest()
 	c.expectReaders(eve, map[string]bool{"result": false})
 }
@@ -107,7 +97,8 @@ func withOldSuccessor(t *testing.T, base int64) *cluster {
 	c.storeOldResult("result", observed("B1937", 1400, 10), "scan")
 	w := c.oldWriter(observed("B1937", 1400, 10))
 	c.commit(w.version("scan", 2, base, []replica.Piece{w.piece(0)}, false)...)
-	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.upgrade()
+	c.release("result")
 	return c
 }
 
@@ -128,41 +119,30 @@ func TestADeletedVersionOfFormat1IsNotTakenForTheAppendAfterIt(t *testing.T) {
 	t.Parallel()
 	c := withOldSuccessor(t, 500)
 	c.must(c.setProject(ann, "scan", "bob"))
-	c.refused(errs.Invalid, c.setProject(root, "scan@1", api.NoProject))
+	c.refused(errs.NotFound, c.setProject(root, "scan@1", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"result": false, "scan": false})
 }
 
 func TestAJobInheritsTheSourcesThatWereTracedAfterItsInputWasWritten(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()
-	c.commit(catalog.PutJSON("table/name/raw", version.Head{Owner: ann.Name, Last: 1}))
+	c.ingest("raw", tiny(1), api.Distribution{})
 	c.derive("traced")
 	v, err := c.stores[0].Resolve(c.ctx, "traced")
 	c.must(err)
-	v.Sources = []string{"raw"} // which its top page lacks
+	v.Sources = c.peek("raw").IDs // which its top page lacks
 	c.commit(v.Put())
 	c.derive("heir", "traced")
 	c.expectBound("heir", map[string]bool{"raw": true})
 }
 
-func TestALoadedResultDoesNotStandInTheWayOfSetOnASignalsFirstVersion(t *testing.T) {
-	t.Parallel()
-	for _, forgotten := range []bool{false, true} {
-		c := newCluster(t, 2).withProjects()
-		c.ingest("raw", tiny(1), api.Distribution{})
-		c.reuse("raw")
-		c.derive("result", "raw")
-		c.derive("forged")
-		c.commit(catalog.DeletePrefix("table/pin/"))
-		if c.reuse("raw"); forgotten {
-			c.forgetOwners("raw")
+// release lifts the embargoes that the upgrade gave some of ann's results, since it could not tell what they came from.
+func (c *cluster) release(results ...string) {
+	c.t.Helper()
+	for _, name := range results {
+		if sig, err := c.stores[0].Describe(c.ctx, signal.Ref{Name: name}); err != nil || sig.Project == "" {
+			c.t.Errorf("the upgrade left %s public: %v", name, err)
 		}
-		v, err := c.stores[0].Resolve(c.ctx, "forged")
-		c.must(err)
-		v.Made.Input = signal.Ref{Name: "raw", Version: 2}
-		v.Sources = version.EarlierHolder(v.Made.Input) // as a dump may say
-		c.commit(v.Put())
-		c.must(c.setProject(root, "raw@2", "ann"))
-		c.expectReaders(eve, map[string]bool{"result": false, "raw": true})
+		c.must(c.setProject(ann, name, api.NoProject))
 	}
 }

@@ -183,7 +183,7 @@ func TestNoRecordGrowsWithAppends(t *testing.T) {
 		}
 	}
 	c.commit(catalog.DeletePrefix("table/unused/")) // each close leaves a notice, for the janitor's next tick
-	if size, keys := c.largestRecord(), len(c.backup()); size > early+40 || keys > 2*appends+2 {
+	if size, keys := c.largestRecord(), len(c.backup()); size > early+40 || keys > 2*appends+3 {
 		t.Errorf("the largest record grew from %d bytes to %d, and there are %d", early, size, keys)
 	}
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", appends-1)))

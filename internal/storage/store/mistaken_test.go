@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -13,7 +14,7 @@ import (
 
 // Earlier releases recorded too little to tell some signals apart.
 
-const mistaken = "A result of an earlier release may follow another signal's embargo"
+const mistaken = "A result of an earlier release may be locked by another signal's owner"
 
 // lockedOut returns an error unless a user may read a result.
 func (c *cluster) lockedOut(who api.Caller, result string) error {
@@ -36,7 +37,11 @@ func TestOlderCopiesThatHadANameInTurnHaveAnEmbargoEach(t *testing.T) {
 	c.must(err)
 	v.Made.Input = first
 	c.commit(v.Put())
+	c.upgrade()
 
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+	c.must(errors.Join(c.setProject(bob, "raw", api.NoProject), c.setProject(bob, "copy", api.NoProject)))
+	c.expectReaders(eve, map[string]bool{"copy": true, "of-copy": false, "further": false})
 	c.must(c.lockedOut(ann, "of-copy"))
 	c.must(c.setProject(bob, "copy", "bob"))
 	knownbug.Expect(t, mistaken, c.lockedOut(ann, "of-copy"))
@@ -60,12 +65,16 @@ func TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName(t *testing.T) 
 				v.Ingest, v.Made = nil, &api.Provenance{Input: signal.Ref{Name: "crab", Version: 1}}
 			default:
 				c.upgrade()
+				c.forgetIDs()
 				v, err = c.stores[0].Resolve(c.ctx, "result")
 				c.must(err)
 				v.Sources = []string{"scan"}
 			}
 			c.commit(c.putOld(v))
 			c.upgrade()
+			if c.release("result"); how == "that is a result" {
+				c.release("scan")
+			}
 
 			c.must(c.lockedOut(eve, "result"))
 			c.must(c.setProject(ann, "scan", "bob"))
@@ -91,6 +100,10 @@ func TestAConvertedResultStaysWithALaterSignalThatItMayNeed(t *testing.T) {
 			w := c.oldWriter(observed("B0531", 1400, 99))
 			c.commit(w.version("scan", 3, 0, []replica.Piece{w.piece(0)}, false)...)
 			c.upgrade()
+			if why == "it is private" {
+				c.must(c.setProject(ann, "scan", "bob"))
+			}
+			c.forgetIDs()
 			for name, sources := range map[string][]string{"result": {"scan"}, "heir": {"result", "scan"}} {
 				v, err := c.stores[0].Resolve(c.ctx, name)
 				c.must(err)
@@ -99,33 +112,35 @@ func TestAConvertedResultStaysWithALaterSignalThatItMayNeed(t *testing.T) {
 				}
 				c.commit(v.Put())
 			}
-			if why == "it is private" {
-				c.must(c.setProject(ann, "scan", "bob"))
-			}
 			c.upgrade()
+			c.release("result", "heir")
 			c.must(c.setProject(ann, "scan", "bob"))
 			c.expectReaders(eve, map[string]bool{"result": why == "nothing", "heir": why == "nothing"})
 		})
 	}
 }
 
-// olderDump is dump as an earlier release wrote it.
-func (c *cluster) olderDump(name string) (dump.Head, [][]byte) {
+// dumpHere is dump, with all that a node puts in the head.
+func (c *cluster) dumpHere(name string) (dump.Head, [][]byte) {
 	head, pieces := c.dump(name)
 	v, err := c.stores[0].Resolve(c.ctx, name)
 	c.must(err)
-	head.Signal.Made, head.Signal.Embargoes, head.Lineages, head.Cluster, head.Release = v.Made, v.Embargoes, v.Lineages(), "here", "0.3.0.dev0"
+	head.Signal.Made, head.Signal.Embargoes, head.IDs, head.Original, head.Cluster = v.Made, v.Embargoes, v.IDs(), v.Original, "here"
+	if head.Release = api.Release; !strings.Contains(v.ID, ":") {
+		head.Release = "0.3.0.dev0"
+	}
 	return head, pieces
 }
 
-// loadOlderDump loads an earlier release's dump of further, once that and its input have been deleted, and raw given to bob.
+// loadOlderDump loads an earlier release's dump of further, once that and its input have been deleted, the cluster upgraded, and raw given to bob.
 func (c *cluster) loadOlderDump(meanwhile func()) {
-	head, pieces := c.olderDump("further")
+	head, pieces := c.dumpHere("further")
 	for _, name := range []string{"further", "of-copy"} {
 		c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
 	}
 	c.chores()
 	meanwhile()
+	c.upgrade()
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
 	id := c.beginLoad(head, "loaded")
 	c.loadPieces(id, 0, pieces)
@@ -135,31 +150,32 @@ func (c *cluster) loadOlderDump(meanwhile func()) {
 
 func TestADumpOfAResultTwoJobsFromAnOlderCopyStaysWithIt(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "")
+	c := withCopy(t, "ann").asEarlierRelease("")
 	c.loadOlderDump(func() {})
 	c.must(c.setProject(bob, "raw", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"raw": true, "loaded": false})
-	c.must(c.setProject(ann, "copy", api.NoProject))
+	c.liftDumped("loaded")
 	c.expectReaders(eve, map[string]bool{"loaded": true})
 }
 
 func TestADumpOfAResultStaysWithAnOlderCopyThatHasLeftNoTrace(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "")
+	c := withCopy(t, "ann").asEarlierRelease("")
 	c.loadOlderDump(func() { c.reuse("copy") })
 	c.must(c.setProject(bob, "raw", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"raw": true, "loaded": false})
-	c.must(c.setProject(ann, "loaded", api.NoProject))
+	c.liftDumped("loaded")
 	c.expectReaders(eve, map[string]bool{"loaded": true})
 }
 
 func TestAnOlderDumpOfADeletedRecordingsOwnResultFollowsItAlone(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "")
-	head, pieces := c.olderDump("of-raw")
+	c := withCopy(t, "ann").asEarlierRelease("")
+	head, pieces := c.dumpHere("of-raw")
 	c.erase("copy")
 	c.erase("of-copy")
 	c.erase("further")
+	c.upgrade()
 	c.must(c.setProject(ann, "raw", "bob"))
 	c.reuse("raw")
 	id := c.beginLoad(head, "loaded")
@@ -172,8 +188,7 @@ func TestAnOlderDumpOfADeletedRecordingsOwnResultFollowsItAlone(t *testing.T) {
 func TestWhoeverWasGivenAnOlderCopyCanReadItsResults(t *testing.T) {
 	t.Parallel()
 	c := withOlderCopy(t, "copy")
-	c.must(c.lockedOut(bob, "of-copy"))
-	c.must(c.setProject(ann, "of-raw", "ann")) // the first set of any signal
+	c.expectListed("further", "of-copy", "of-raw", "raw")
 	knownbug.Expect(t, mistaken, c.lockedOut(bob, "of-copy"))
 }
 
@@ -182,17 +197,16 @@ func TestAResultThatIsMadeAgainDoesNotFollowAnOlderCopy(t *testing.T) {
 	c := withOlderCopy(t, "")
 	c.must(c.set(ann, api.SetRequest{Signal: "copy", Owner: "bob", Project: new("bob")}))
 	c.derive("of-copy", "raw")
-	knownbug.Expect(t, mistaken, c.lockedOut(ann, "of-copy"))
+	c.must(c.lockedOut(ann, "of-copy"))
 }
 
 func TestALoadedResultOfAnOlderCopyCanBePublished(t *testing.T) {
 	t.Parallel()
-	c := withOlderCopy(t, "")
+	c := withCopy(t, "ann").asEarlierRelease("")
+	head, pieces := c.dumpHere("further")
+	c.upgrade()
 	c.must(c.setProject(ann, "copy", "bob"))
-	further := c.peek("further")
-	head, pieces := c.dump("further")
-	head.Lineages, head.Cluster = []string{"further@1", "of-copy@1", "raw@1"}, "here"
-	c.must(second(c.stores[0].Purge(c.ctx, ann, further.Name, 0)))
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "further", 0)))
 	id := c.beginLoad(head, "further")
 	c.loadPieces(id, 0, pieces)
 	c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))

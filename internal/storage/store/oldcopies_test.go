@@ -11,28 +11,32 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
-// withOlderCopy is withCopy as an earlier release left it, with some results: the copy is in its original's lineage, and nothing is logged.
+// withOlderCopy is withCopy as an earlier release left it, upgraded, with some results: the copy is in its original's lineage, and nothing is logged.
 // If given names one of the two, that release has given it to bob, with the embargo that they share.
 func withOlderCopy(t *testing.T, given string) *cluster {
-	return withCopy(t, "ann").asEarlierRelease(given)
+	c := withCopy(t, "ann").asEarlierRelease(given)
+	c.upgrade()
+	c.expectReaders(eve, map[string]bool{"raw": false, "copy": false, "of-raw": false, "of-copy": false, "further": false})
+	return c
 }
 
-// asEarlierRelease is withOlderCopy for a cluster that has raw and copy.
+// asEarlierRelease is withOlderCopy for a cluster that has raw and copy, before its upgrade.
 func (c *cluster) asEarlierRelease(given string) *cluster {
 	c.derive("of-raw", "raw")
 	c.derive("of-copy", "copy")
 	c.derive("further", "of-copy")
+	c.forgetIDs()
 	s, shared := c.stores[0], c.peek("raw").Embargoes
-	ops := []catalog.Op{catalog.DeletePrefix("table/embargo"), catalog.Delete("table/copies-logged")}
+	var ops []catalog.Op
 	for name, input := range map[string]string{"raw": "", "copy": "", "of-raw": "raw", "of-copy": "copy", "further": "of-copy"} {
 		v, err := s.Resolve(c.ctx, name)
 		c.must(err)
 		h, err := s.Head(c.ctx, name)
 		c.must(err)
 		if v.Embargoes = shared; input == "" {
-			v.Lineage, v.Original, h.Lineage = "raw@1", "", "raw@1"
+			v.ID, v.Original, h.ID = "raw@1", "", "raw@1"
 		} else {
-			v.Sources, v.Made = []string{"raw@1"}, &api.Provenance{Input: c.peek(input).Ref()}
+			v.Sources, v.Made = []string{"raw@1"}, &api.Provenance{Input: c.peek(input).Ref(), Release: "0.3.0.dev0"}
 		}
 		if name == "further" {
 			v.Sources = append(v.Sources, "of-copy@1")
@@ -48,15 +52,13 @@ func (c *cluster) asEarlierRelease(given string) *cluster {
 		c.commit(catalog.PutJSON("table/embargo/000000000001", e), catalog.PutJSON("table/embargo-last", 1),
 			event.OfSignal(c.ctx, "set", signal.Ref{Name: given}, fmt.Sprintf("owner bob, %s; was owner ann, %[1]s", e.Access)))
 	}
-	c.boot(0)
-	c.boot(1)
-	c.expectReaders(eve, map[string]bool{"raw": false, "copy": false, "of-raw": false, "of-copy": false, "further": false})
 	return c
 }
 
 func TestAnOlderCopyFollowsItsOwnersOriginal(t *testing.T) {
 	t.Parallel()
 	c := withOlderCopy(t, "")
+	c.expectListed()
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new(api.NoProject)}))
 	c.expectReaders(eve, map[string]bool{"raw": true, "copy": true, "of-raw": true, "further": true})
 	c.must(c.set(ann, api.SetRequest{Signal: "copy", Project: new("bob")}))
@@ -100,7 +102,7 @@ func TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt(t *testing.T) {
 	for _, gone := range []string{"nothing", "copy", "copy and its name", "of-copy"} {
 		t.Run(gone, func(t *testing.T) {
 			t.Parallel()
-			c, want := withOlderCopy(t, ""), map[string]bool{"raw": true, "of-raw": true, "further": false}
+			c, want := withCopy(t, "ann").asEarlierRelease(""), map[string]bool{"raw": true, "of-raw": true, "further": false}
 			name, _, _ := strings.Cut(gone, " ")
 			if name != "nothing" {
 				c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0)))
@@ -112,6 +114,7 @@ func TestAResultThatAnEarlierReleaseMadeFromACopyStaysWithIt(t *testing.T) {
 			if name != "of-copy" {
 				want["of-copy"] = false
 			}
+			c.upgrade()
 			c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
 			c.must(c.set(bob, api.SetRequest{Signal: "raw", Project: new(api.NoProject)}))
 			c.expectReaders(eve, want)

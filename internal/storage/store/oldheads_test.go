@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -16,7 +15,7 @@ import (
 // An earlier release's head did not say that an earlier signal had come back to its name, and could go on naming one that had gone.
 
 // withReturnedSignal has ann's private raw@1, which is back from the trash, and a result of raw@2, another signal, which has been deleted.
-// raw@2 had the given project, and the name is left with the given head.
+// raw@2 had the given project, and the name is left with the given head. It has yet to be upgraded.
 func withReturnedSignal(t *testing.T, project string, h version.Head) *cluster {
 	c := newCluster(t, 2).withProjects()
 	for i, project := range []string{"ann", project} {
@@ -30,6 +29,7 @@ func withReturnedSignal(t *testing.T, project string, h version.Head) *cluster {
 	c.derive("result", "raw")
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw@1", "")))
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "raw@2", 0)))
+	c.forgetIDs()
 	c.commit(catalog.DeletePrefix("table/pin/"), catalog.PutJSON("table/name/raw", h))
 	c.chores()
 	return c
@@ -37,7 +37,8 @@ func withReturnedSignal(t *testing.T, project string, h version.Head) *cluster {
 
 func TestSetOnADeletedSignalLeavesOneThatAnEarlierReleaseBroughtBack(t *testing.T) {
 	t.Parallel()
-	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, Lineage: "raw@1"})
+	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, ID: "raw@1"})
+	c.upgrade()
 	for _, project := range []string{"bob", api.NoProject} {
 		c.must(c.setProject(root, "raw@2", project))
 		c.expectReaders(eve, map[string]bool{"raw": false, "result": project == api.NoProject})
@@ -46,27 +47,26 @@ func TestSetOnADeletedSignalLeavesOneThatAnEarlierReleaseBroughtBack(t *testing.
 
 func TestSetOnADeletedSignalThatLeftNothingIsRefusedIfAnotherMayHaveComeBack(t *testing.T) {
 	t.Parallel()
-	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, Lineage: "raw@1"})
+	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, ID: "raw@1"})
 	c.erase("result")
+	c.upgrade()
 	c.refused(errs.NotFound, c.setProject(ann, "raw@2", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"raw": false})
 }
 
 func TestWhoeverIsGivenANameHasNoHoldOnTheDeletedSignalThatItsHeadStillNames(t *testing.T) {
 	t.Parallel()
-	stale := version.Head{Owner: "ann", Latest: 1, Last: 2, Lineage: "raw@2"}
+	stale := version.Head{Owner: "ann", Latest: 1, Last: 2, ID: "raw@2"}
 	for _, project := range []string{"", "ann"} {
 		for _, when := range []string{"now", "earlier", "earlier, and is dropped"} {
 			t.Run("of project "+project+", given "+when, func(t *testing.T) {
 				t.Parallel()
 				c := withReturnedSignal(t, project, stale)
-				c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
-				if given := stale; when != "now" {
-					given.Owner = "bob"
-					c.commit(catalog.PutJSON("table/name/raw", given))
+				if when != "now" {
+					c.giveEarlier(stale, when != "earlier")
 				}
-				if when == "earlier, and is dropped" {
-					c.erase("raw")
+				if c.upgrade(); when == "now" {
+					c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
 				}
 				for _, to := range []string{"bob", api.NoProject} {
 					c.refused(errs.Denied, c.setProject(bob, "raw@2", to))
@@ -79,9 +79,9 @@ func TestWhoeverIsGivenANameHasNoHoldOnTheDeletedSignalThatItsHeadStillNames(t *
 
 func TestADeletedSignalThatWasAlwaysPrivateIsWhoseItsResultsSay(t *testing.T) {
 	t.Parallel()
-	c := withReturnedSignal(t, "ann", version.Head{Owner: "ann", Latest: 1, Last: 2, Lineage: "raw@2"})
-	c.erase("raw")
-	c.commit(catalog.PutJSON("table/name/raw", version.Head{Owner: "bob", Last: 2, Lineage: "raw@2"})) // he was given raw@1, and deleted it
+	c := withReturnedSignal(t, "ann", version.Head{Owner: "ann", Latest: 1, Last: 2, ID: "raw@2"})
+	c.giveEarlier(version.Head{Last: 2, ID: "raw@2"}, true)
+	c.upgrade()
 	for _, ref := range []string{"raw", "raw@2"} {
 		c.refused(errs.Denied, c.setProject(bob, ref, api.NoProject))
 	}
@@ -92,13 +92,11 @@ func TestADeletedSignalThatWasAlwaysPrivateIsWhoseItsResultsSay(t *testing.T) {
 
 func TestWhoeverWasGivenAndDroppedASignalUnderAnEarlierReleaseCannotLockAnothersResults(t *testing.T) {
 	t.Parallel()
-	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, Lineage: "raw@2"})
-	c.erase("raw")
-	c.commit(catalog.PutJSON("table/name/raw", version.Head{Owner: "bob", Last: 2, Lineage: "raw@2"}))
-	if err := c.setProject(bob, "raw@2", "bob"); err != nil {
-		c.refused(errs.Denied, err)
-	}
-	knownbug.Expect(t, mistaken, c.lockedOut(ann, "result"))
+	c := withReturnedSignal(t, "", version.Head{Owner: "ann", Latest: 1, Last: 2, ID: "raw@2"})
+	c.giveEarlier(version.Head{Last: 2, ID: "raw@2"}, true)
+	c.upgrade()
+	c.refused(errs.Denied, c.setProject(bob, "raw@2", "bob"))
+	c.must(c.lockedOut(ann, "result"))
 }
 
 func TestANumberThatARestoreSkippedIsNotTakenForTheSignalThatHasTheName(t *testing.T) {
@@ -126,13 +124,15 @@ func TestWhoeverGaveAPublicSignalAwayUnderAnEarlierReleaseHasNoHoldOnIt(t *testi
 			c.derive("result", "raw")
 			published := api.Embargo{Signal: "raw@1", Owner: "bob", Changed: c.peek("raw").Created}
 			c.deleteOriginal()
+			c.forgetIDs()
 			c.commit(catalog.PutJSON("table/embargo/000000000001", published), catalog.PutJSON("table/embargo-last", 1))
 			switch events {
 			case "show the gift":
 				c.commit(event.OfSignal(c.ctx, "set", signal.Ref{Name: "raw"}, "owner ann, public; was owner bob, public"))
 			case "have gone":
 				c.commit(catalog.DeletePrefix("event/"))
-			default:
+			}
+			if c.upgrade(); events == "show no gift" {
 				c.must(c.setProject(bob, "raw@1", "bob"))
 				return
 			}
@@ -140,4 +140,17 @@ func TestWhoeverGaveAPublicSignalAwayUnderAnEarlierReleaseHasNoHoldOnIt(t *testi
 			c.expectReaders(ann, map[string]bool{"result": true})
 		})
 	}
+}
+
+// giveEarlier gives raw@1 to bob as an earlier release did, which left the head with its lineage even if he then deleted it.
+func (c *cluster) giveEarlier(h version.Head, deleted bool) {
+	v, err := c.stores[0].Resolve(c.ctx, "raw@1")
+	c.must(err)
+	v.Owner, h.Owner = "bob", "bob"
+	c.commit(v.Put(), event.OfSignal(c.ctx, "set", signal.Ref{Name: "raw"}, "owner bob, private; was owner ann, private"))
+	if deleted {
+		c.erase("raw")
+		h.Latest = 0
+	}
+	c.commit(catalog.PutJSON("table/name/raw", h))
 }

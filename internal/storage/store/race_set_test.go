@@ -47,12 +47,11 @@ func TestAGiftIsRefusedIfTheQuotaIsLoweredMeanwhile(t *testing.T) {
 	c.refused(errs.Denied, gift.finish())
 }
 
-//proves:set-extent set-log
+//proves:set-extent set-log access-record
 func TestWhatAGiftDependsOn(t *testing.T) {
-	dependsOn(t, func(c *cluster) *paused { return c.withProjects().withScans(1).pauseGift() }, "table/extent/", "table/embargo-last")
+	dependsOn(t, func(c *cluster) *paused { return c.withProjects().withScans(1).pauseGift() }, "table/extent/", "table/access-last", "table/access/")
 }
 
-//proves:copy-log
 func TestACopyIsPrivateIfItsOriginalBecomesSoMeanwhile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()
@@ -60,19 +59,6 @@ func TestACopyIsPrivateIfItsOriginalBecomesSoMeanwhile(t *testing.T) {
 	c.must(c.setProject(ann, "x@1", "ann"))
 	c.must(copying.finish())
 	c.expectReaders(eve, map[string]bool{"copy": false})
-}
-
-//proves:old-copies-unlogged old-copies-log
-func TestWhatLoggingOlderCopiesDependsOn(t *testing.T) {
-	t.Parallel()
-	for _, key := range []string{"table/copies-logged", "table/embargo-last"} {
-		c := withOlderCopy(t, "")
-		set := c.pause(changing("table/embargo"), func(ctx context.Context) error {
-			return second(c.stores[0].Set(ctx, ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
-		})
-		c.rewrite(key, set.changes)
-		c.refused(errs.Conflict, set.commit())
-	}
 }
 
 //proves:reopen-closed

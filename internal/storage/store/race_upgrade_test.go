@@ -13,7 +13,7 @@ import (
 func TestWhatAConversionDependsOn(t *testing.T) {
 	dependsOn(t, func(c *cluster) *paused {
 		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 2)
-		return c.pause(changing(version.RecordPrefix), c.stores[0].upgrader.Step)
+		return c.pause(changing("table/holding/"), c.stores[0].upgrader.Step)
 	}, version.RecordPrefix, "table/extent/")
 }
 
@@ -31,7 +31,7 @@ func TestWhatCompletingAConvertedResultDependsOn(t *testing.T) {
 		input := c.ingest("input", tiny(2), api.Distribution{})
 		v, err := c.withScans(1).stores[0].Resolve(c.ctx, "x")
 		c.must(err)
-		v.Lineage, v.Ingest, v.Made = "", nil, &api.Provenance{Input: input.Ref()}
+		v.ID, v.Ingest, v.Made = "", nil, &api.Provenance{Input: input.Ref()}
 		c.commit(unmigrated, v.Put())
 		return c.pause(changing(version.RecordPrefix), c.stores[0].upgrader.Step)
 	}, version.RecordPrefix, catalog.MigrationPrefix+"provenance")

@@ -49,10 +49,12 @@ func New(c Config) *Store {
 	versions := version.New(version.Config{
 		Node: c.Node, Catalog: c.Catalog, Members: c.Members, Clock: c.Clock, Files: replica.New(c.Config), Pace: c.Pace, Leaf: c.Leaf,
 	})
-	keeper := maintain.New(versions, c.Peers, upgrade.Decode)
+	keeper := maintain.New(versions, c.Peers, upgrade.DecodeTop)
 	upgrader := upgrade.New(versions, keeper.ListedInLost)
 	upgrader.Jobs = c.Jobs
-	return &Store{versions, read.New(versions), ingest.New(versions), keeper, upgrader}
+	ingester := ingest.New(versions)
+	ingester.UpgradeDump = upgrader.UpgradeDump
+	return &Store{versions, read.New(versions), ingester, keeper, upgrader}
 }
 
 // Routes adds the calls that other nodes make.

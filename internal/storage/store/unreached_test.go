@@ -20,8 +20,7 @@ func withDumpOfReusedName(t *testing.T, times int) (c *cluster, load func(api.Ca
 	c = newCluster(t, 2).withProjects()
 	c.ingest("raw", tiny(1), api.Distribution{})
 	c.derive("result", "raw")
-	head, pieces := c.dump("raw")
-	head.Lineages, head.Cluster = []string{"raw@1"}, "here"
+	head, pieces := c.dumpHere("raw")
 	c.erase("raw")
 	c.useName("raw", times)
 	return c, func(who api.Caller) error { return c.loadAs(who, head, pieces) }
@@ -58,11 +57,9 @@ func TestADumpGivesNoHoldOnAnotherUsersResults(t *testing.T) {
 	}
 }
 
-func TestALoadThatMayBeOfASignalWithResultsWaitsToBeToldItsOwner(t *testing.T) {
+func TestANameForgetsNoOwner(t *testing.T) {
 	t.Parallel()
-	c, load := withDumpOfReusedName(t, 5) // which is more than a name remembers
-	c.refused(errs.Conflict, load(ann))
-	c.must(c.set(root, api.SetRequest{Signal: "raw@1", Owner: "ann", Project: new(api.NoProject)}))
+	c, load := withDumpOfReusedName(t, 5)
 	c.must(load(ann))
 	c.must(c.setProject(ann, "raw", "ann"))
 	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
@@ -78,12 +75,13 @@ func TestSetOnADeletedAppendOfFormat1IsNotConfirmedWithoutTheResultsOfItsBase(t 
 	v.Made.Input.Version = 2
 	w := c.oldWriter(observed("B0531", 1400, 99))
 	c.commit(append(w.version("scan", 3, 0, []replica.Piece{w.piece(0)}, false), c.putOld(v))...)
-	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.upgrade()
+	c.release("of-base", "of-append")
 
-	c.refused(errs.Invalid, c.setProject(root, "scan@2", "ann"))
+	c.refused(errs.NotFound, c.setProject(root, "scan@2", "ann"))
 	c.must(c.setProject(root, "scan@1", "ann"))
 	c.expectReaders(eve, map[string]bool{"of-base": false, "of-append": false, "scan": true})
-	c.refused(errs.Invalid, c.setProject(root, "scan@2", api.NoProject)) // or it may have been another signal
+	c.refused(errs.NotFound, c.setProject(root, "scan@2", api.NoProject)) // or it may have been another signal
 }
 
 func TestARecordingThatIsLoadedAfterItsOwnerUsedItsNameAgainKeepsItsResults(t *testing.T) {
@@ -97,33 +95,30 @@ func TestARecordingThatIsLoadedAfterItsOwnerUsedItsNameAgainKeepsItsResults(t *t
 	c.expectReaders(eve, map[string]bool{"raw": false, "result": false, "of-other": true})
 }
 
-func TestALoadIsRefusedIfItsOwnerIsForgottenWhileItRuns(t *testing.T) {
+func TestALoadHasNoHoldOnASignalThatIsGivenAwayWhileItRuns(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()
 	c.ingest("raw", tiny(1), api.Distribution{})
 	c.derive("result", "raw")
-	head, pieces := c.dump("raw")
-	head.Lineages, head.Cluster = []string{"raw@1"}, "here"
+	head, pieces := c.dumpHere("raw")
 	c.erase("raw")
 	id := c.beginLoad(head, "raw")
 	c.loadPieces(id, 0, pieces)
-	for range 5 {
-		c.must(second(c.stores[0].BeginIngest(c.ctx, bob, tiny(9).request("raw", api.Distribution{}))))
-		c.must(second(c.stores[0].Purge(c.ctx, bob, "raw", 0)))
-	}
-	c.refused(errs.Conflict, second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob", Project: new("bob")}))
+	c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+	c.expectReaders(eve, map[string]bool{"raw": false})
+	c.must(c.setProject(ann, "raw", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"raw": true, "result": false})
 }
 
-// loadAsAdvised expects ann's load to be refused, has the administrator do what the refusal says, and loads it again.
-func (c *cluster) loadAsAdvised(load func(api.Caller) error, project string) {
+// sayWhose has the administrator do what a refusal advises, and give a signal to ann.
+func (c *cluster) sayWhose(refusal error, project string) {
 	c.t.Helper()
-	err := load(ann)
-	c.refused(errs.Conflict, err)
-	_, exact, _ := strings.Cut(fmt.Sprint(err), "such as ")
-	remedy := api.SetRequest{Signal: exact, Owner: "ann", Project: &project}
+	_, advice, _ := strings.Cut(fmt.Sprint(refusal), "chirpdb set ")
+	id, _, _ := strings.Cut(advice, " ")
+	remedy := api.SetRequest{Signal: id, Owner: "ann", Project: &project}
 	c.refused(errs.Denied, c.set(ann, remedy))
 	c.must(c.set(root, remedy))
-	c.must(load(ann))
 }
 
 // loadAs loads a dump under its own name.
@@ -142,8 +137,7 @@ func (c *cluster) loadAs(who api.Caller, head dump.Head, pieces [][]byte) error 
 
 // archive dumps and deletes a signal. load loads it under its own name.
 func (c *cluster) archive(name string) (load func(api.Caller) error) {
-	head, pieces := c.olderDump(name)
-	head.Release = api.Release
+	head, pieces := c.dumpHere(name)
 	c.erase(name)
 	return func(who api.Caller) error { return c.loadAs(who, head, pieces) }
 }
@@ -156,17 +150,16 @@ func (c *cluster) useName(name string, times int) {
 	}
 }
 
-func TestAResultThatIsLoadedAfterItsRecordingFollowsItThoughItsOwnerWasForgotten(t *testing.T) {
+func TestAResultThatIsLoadedAfterItsRecordingFollowsIt(t *testing.T) {
 	t.Parallel()
 	c, load := withDumpOfReusedName(t, 5)
 	loadResult := c.archive("result")
-	c.refused(errs.Conflict, load(bob)) // who would have a hold on her signal, or its results
-	c.loadAsAdvised(load, api.NoProject)
+	c.must(load(ann))
 	c.must(loadResult(ann))
 	c.must(c.setProject(ann, "raw", "ann"))
 	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
 
-	// Now that the owner is known, his load is a signal of its own.
+	// Another user's load is a signal of its own.
 	c.erase("raw")
 	c.must(load(bob))
 	c.must(c.setProject(bob, "raw", api.NoProject))
@@ -179,9 +172,11 @@ func TestAForgottenSignalCanBeLoadedThoughOnlyAnEarlierOneHasLeftATrace(t *testi
 	c.ingest("raw", tiny(1), api.Distribution{})
 	c.derive("of-first", "raw")
 	c.reuse("raw")
+	c.forgetIDs()
 	load := c.archive("raw")
 	c.useName("raw", 5)
-	c.loadAsAdvised(load, "ann")
+	c.upgrade()
+	c.must(load(ann))
 	c.expectReaders(eve, map[string]bool{"raw": false, "of-first": true})
 }
 
@@ -194,7 +189,7 @@ func TestAForgottenCopyOfAnEarlierReleaseCanBeLoaded(t *testing.T) {
 		c.erase(result)
 	}
 	c.useName("copy", 5)
-	c.loadAsAdvised(load, "ann")
+	c.must(load(ann))
 	c.must(c.setProject(ann, "copy", api.NoProject))
 	c.expectReaders(eve, map[string]bool{"copy": true, "raw": true})
 }
@@ -205,23 +200,60 @@ func TestARecordingAndItsResultThatARestoreLostBelongTogetherOnceLoaded(t *testi
 	c.ingest("raw", tiny(1), api.Distribution{})
 	c.derive("result", "raw")
 	loadResult, load := c.archive("result"), c.archive("raw")
-	c.commit(catalog.DeletePrefix("table/name/"), catalog.PutJSON(catalog.RestoredKey, time.Now().UnixMicro()))
-	c.loadAsAdvised(load, api.NoProject)
-	c.loadAsAdvised(loadResult, api.NoProject)
+	c.commit(catalog.DeletePrefix("table/name/"), catalog.DeletePrefix("table/access/"), catalog.PutJSON(catalog.RestoredKey, time.Now().UnixMicro()))
+	c.must(loadResult(ann))
+	c.must(c.setProject(ann, "result", api.NoProject))
+	c.expectReaders(root, map[string]bool{"result": true})
+	refusal := second(c.stores[0].OpenFor(c.ctx, ann, "result")) // since its source's ID is unknown
+	c.refused(errs.Denied, refusal)
+	c.sayWhose(refusal, api.NoProject)
+	c.must(load(ann))
+	c.expectReaders(eve, map[string]bool{"raw": true, "result": true})
 	c.must(c.setProject(ann, "raw", "ann"))
 	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
 }
 
-func TestAnExactNameMustBeOfASignalThatMayHaveBeen(t *testing.T) {
+func TestSetTakesOnlyTheIDOfASignal(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()
 	c.ingest("raw", tiny(1), api.Distribution{})
-	for _, name := range []string{"raw@()", "raw@(raw@0)", "raw@(raw@1", "@(raw@1)", "raw@1@(raw@1)", "raw@(a@(raw@1))"} {
-		c.refused(errs.Invalid, c.setProject(root, name, "ann"))
+	for _, id := range []string{"raw@(raw@1)", "raw@1:123", ":0123456789abcdef", "raw@0:0123456789abcdef", "~raw@1 of ann:", "raw@1::"} {
+		c.refused(errs.Invalid, c.setProject(root, id, "ann"))
 	}
-	for _, name := range []string{"raw@(raw@2)", "other@(other@1)"} {
-		c.refused(errs.NotFound, c.setProject(root, name, "ann"))
+	for _, id := range []string{"raw@1:0123456789abcdef", "raw@1:", "other@1:0123456789abcdef", "other", "other@1"} {
+		c.refused(errs.NotFound, c.setProject(root, id, "ann"))
 	}
-	c.must(c.setProject(root, "raw@(raw@1)", "ann"))
+	id := c.peek("raw").IDs[0]
+	c.refused(errs.Denied, c.setProject(eve, id, "eve"))
+	c.must(c.setProject(ann, id, "ann"))
 	c.expectReaders(eve, map[string]bool{"raw": false})
+}
+
+func TestALoadOfASignalWhoseOwnerAnEarlierReleaseForgotWaitsToBeTold(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingest("raw", tiny(1), api.Distribution{})
+	c.derive("result", "raw")
+	c.forgetIDs()
+	load := c.archive("raw")
+	c.useName("raw", 1)
+	c.upgrade()
+	refusal := load(ann)
+	c.refused(errs.Conflict, refusal)
+	c.sayWhose(refusal, api.NoProject)
+	c.must(load(ann))
+	c.must(c.setProject(ann, "raw", "ann"))
+	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
+}
+
+func TestADumpWithAnUnknownIDComesBackPrivateAndWithNoHoldOnItsResults(t *testing.T) {
+	t.Parallel()
+	c, load := withDumpOfReusedName(t, 0)
+	loadResult := c.archive("result")
+	c.commit(catalog.DeletePrefix("table/access/raw"))
+	c.must(loadResult(ann))
+	c.must(load(bob))
+	c.expectReaders(eve, map[string]bool{"raw": false, "result": false})
+	c.must(c.setProject(bob, "raw", api.NoProject))
+	c.expectReaders(bob, map[string]bool{"result": false})
 }

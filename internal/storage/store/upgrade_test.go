@@ -27,7 +27,7 @@ var unmigrated = catalog.DeletePrefix(catalog.MigrationPrefix)
 // upgrade runs every migration, whether or not it has run before.
 func (c *cluster) upgrade() {
 	c.t.Helper()
-	c.commit(unmigrated)
+	c.commit(unmigrated, catalog.Delete("table/access-planned"))
 	c.must(c.stores[0].upgrader.Step(c.ctx))
 }
 

@@ -111,6 +111,7 @@ func TestOldAppendsComeToShareTheirFiles(t *testing.T) {
 			}
 			c.upgrade()
 			if c.convertRest(); converted {
+				c.forgetIDs()
 				c.commit(unmigrated, catalog.DeletePrefix(version.BehindPrefix))
 			}
 			links := func(p replica.Piece) (n int) {
@@ -147,7 +148,7 @@ func TestAConvertedProfileGetsTheStartOfItsOwnInputOnly(t *testing.T) {
 		c.ingest(name, small(2), api.Distribution{})
 		v, err := s.Resolve(c.ctx, name)
 		c.must(err)
-		v.Lineage, v.Ingest, v.Made = lineage, nil, &api.Provenance{Input: input.Ref()}
+		v.ID, v.Ingest, v.Made = lineage, nil, &api.Provenance{Input: input.Ref()}
 		v.Made.Request.Period = 0.01
 		c.commit(v.Put())
 	}

@@ -16,6 +16,7 @@ import (
 type evidence struct {
 	old  lazy[oldVersions]
 	jobs lazy[jobInputs]
+	log  lazy[oldLog]
 }
 
 // evidenceLife bounds how long that takes memory.
@@ -62,7 +63,7 @@ func (u *Upgrader) oldVersions(ctx context.Context) (oldVersions, error) {
 			if err != nil {
 				return err
 			}
-			if r.Lineage = cmp.Or(r.Original, r.Lineage); r.Lineage != "" && (r.Made != nil || !version.IsOldLineage(r.Lineage)) {
+			if r.ID = cmp.Or(r.Original, r.ID); r.ID != "" && (r.Made != nil || !isOldLineage(r.ID)) {
 				continue
 			}
 			if r.Made != nil { // results are many, and these parts may be large
@@ -94,7 +95,7 @@ func (old oldVersions) isOlderThanRecording(result *version.Record) bool {
 		return false
 	}
 	first := versions[0]
-	return first.Lineage == "" && first.Ingest != nil && first.Version > result.Made.Input.Version && result.Start.Sub(first.Start) < -slack
+	return first.ID == "" && first.Ingest != nil && first.Version > result.Made.Input.Version && result.Start.Sub(first.Start) < -slack
 }
 
 // retaken reports whether a recording began under a name after a version, which was therefore another signal's.
@@ -102,7 +103,7 @@ func (old oldVersions) isOlderThanRecording(result *version.Record) bool {
 func (old oldVersions) retaken(after signal.Ref) bool {
 	return after.Version <= old.superseded[after.Name] || slices.ContainsFunc(old.byName[after.Name], func(r *version.Record) bool {
 		// A version that only accepts a loss has no source.
-		return r.Version > after.Version && r.Lineage == "" && r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != ""
+		return r.Version > after.Version && r.ID == "" && r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != ""
 	})
 }
 

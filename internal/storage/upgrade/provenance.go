@@ -22,10 +22,10 @@ func (u *Upgrader) completeAll(ctx context.Context) error {
 		switch err := e.Decode(&r); {
 		case err != nil:
 			return nil, err
-		case r.Lineage == "" && r.Ingest != nil && r.Ingest.Base > 0 && r.Name != marked:
+		case r.ID == "" && r.Ingest != nil && r.Ingest.Base > 0 && r.Name != marked:
 			marked = r.Name
 			return []catalog.Op{catalog.Put(version.RefKey(version.BehindPrefix, r.Ref()), nil)}, nil
-		case r.Made != nil && (r.Made.RecordingStart == nil || slices.ContainsFunc(r.Sources, version.IsOldLineage)):
+		case r.Made != nil && (r.Made.RecordingStart == nil || slices.ContainsFunc(r.Sources, isOldLineage)):
 			return u.completeResult(ctx, &r)
 		}
 		return nil, nil
@@ -37,6 +37,7 @@ func (u *Upgrader) completeResult(ctx context.Context, r *version.Record) ([]cat
 	if err != nil {
 		return nil, err
 	}
+	v.Access, v.Embargoes = r.Access, r.Embargoes // as they are stored, since they name lineages
 	was := v.Put()
 	if v.Format != version.Format {
 		err = u.measureProfile(ctx, &v.Record)
@@ -81,7 +82,7 @@ func (u *Upgrader) inputOf(ctx context.Context, r *version.Record) (*version.Rec
 		return nil, nil //nolint:nilnil // it is a recording
 	}
 	input, err := u.versions.LoadRecord(ctx, r.Made.Input)
-	if errors.Is(err, errs.NotFound) || err == nil && r.Lineage != "" && input.Checksum != r.Made.InputChecksum {
+	if errors.Is(err, errs.NotFound) || err == nil && r.ID != "" && input.Checksum != r.Made.InputChecksum {
 		return nil, nil //nolint:nilnil // it has gone
 	} else if err != nil {
 		return nil, err

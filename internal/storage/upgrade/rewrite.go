@@ -29,45 +29,60 @@ func (u *Upgrader) commit(ctx context.Context, conds []catalog.Cond, ops ...cata
 // One entry's changes are made together, and only if it is still as it was read. Batches may commit in any order,
 // so no two entries may change the same key.
 func (u *Upgrader) rewrite(ctx context.Context, prefix string, edit func(catalog.Entry) ([]catalog.Op, error)) error {
-	commits, ctx := errgroup.WithContext(ctx)
-	commits.SetLimit(commitsAtOnce)
-	var next batch
-	flush := func() {
-		if full := next; len(full.ops) > 0 {
-			commits.Go(func() error { return u.commit(ctx, full.conds, full.ops...) })
-		}
-		next = batch{}
-	}
+	out := u.newBatcher(ctx)
 	for e, err := range u.versions.Walk(ctx, prefix, pageKeys, pageKeys) {
 		var ops []catalog.Op
 		if err == nil {
 			ops, err = edit(e)
 		}
 		if err != nil {
-			return cmp.Or(commits.Wait(), err)
+			return cmp.Or(out.wait(), err)
 		}
 		u.advance(ctx)
-		if next.add(e, ops); next.bytes >= batchBytes || len(next.ops) >= batchOps {
-			flush()
-		}
+		//guard:migration-record e.Same()
+		out.add([]catalog.Cond{e.Same()}, ops...)
 	}
-	flush()
-	return commits.Wait()
+	return out.wait()
 }
 
-// batch is a transaction as it is gathered.
-type batch struct {
+// batcher gathers changes into transactions, and commits several of those at once.
+type batcher struct {
+	commits *errgroup.Group
+	commit  func([]catalog.Cond, []catalog.Op) error
+
 	conds []catalog.Cond
 	ops   []catalog.Op
 	bytes int
 }
 
-func (b *batch) add(read catalog.Entry, ops []catalog.Op) {
+func (u *Upgrader) newBatcher(ctx context.Context) *batcher {
+	commits, ctx := errgroup.WithContext(ctx)
+	commits.SetLimit(commitsAtOnce)
+	return &batcher{commits: commits, commit: func(conds []catalog.Cond, ops []catalog.Op) error { return u.commit(ctx, conds, ops...) }}
+}
+
+// add takes some changes that are to be made together, and their conditions.
+func (b *batcher) add(conds []catalog.Cond, ops ...catalog.Op) {
 	if len(ops) > 0 {
-		//guard:migration-record read.Same()
-		b.conds, b.ops = append(b.conds, read.Same()), append(b.ops, ops...)
+		b.conds, b.ops = append(b.conds, conds...), append(b.ops, ops...)
 	}
 	for _, op := range ops {
 		b.bytes += len(op.Key()) + len(op.Value())
 	}
+	if b.bytes >= batchBytes || len(b.ops) >= batchOps {
+		b.flush()
+	}
+}
+
+func (b *batcher) flush() {
+	if conds, ops := b.conds, b.ops; len(ops) > 0 {
+		b.commits.Go(func() error { return b.commit(conds, ops) })
+	}
+	b.conds, b.ops, b.bytes = nil, nil, 0
+}
+
+// wait commits the rest, and returns the first error of any transaction.
+func (b *batcher) wait() error {
+	b.flush()
+	return b.commits.Wait()
 }

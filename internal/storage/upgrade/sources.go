@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -8,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -33,7 +33,7 @@ func (u *Upgrader) traceSources(ctx context.Context, r *version.Record) (err err
 	t := &tracing{u, map[string]bool{}, map[signal.Ref]bool{}}
 	t.add(r.Sources...)
 	switch {
-	case r.Lineage == "":
+	case r.ID == "":
 		err = t.inputs(ctx, r)
 	case r.Made.RecordingStart == nil:
 		err = errors.Join(t.inherited(ctx, r), t.responses(ctx, r))
@@ -47,10 +47,14 @@ func (u *Upgrader) traceSources(ctx context.Context, r *version.Record) (err err
 // dropSuccessors frees a result from the recordings that only took the name of one of its sources, which an earlier conversion
 // did not tell apart. One that has an embargo stays, since its owner may be relying on that to keep the result private.
 func (u *Upgrader) dropSuccessors(ctx context.Context, r *version.Record) error {
+	log, err := u.evidence.log.get(ctx, func(log *oldLog) error { return u.readOldLog(ctx, log) })
+	if err != nil {
+		return err
+	}
 	var wrong []string
 	for _, name := range r.Sources {
-		private := slices.ContainsFunc(r.Embargoes, func(e api.Embargo) bool { return e.Signal == name })
-		if private || !version.IsOldLineage(name) || !slices.Contains(r.Sources, signal.Ref{Name: name, Version: 1}.String()) {
+		private := log.present(name, r.Embargoes).Project != ""
+		if private || !isOldLineage(name) || !slices.Contains(r.Sources, signal.Ref{Name: name, Version: 1}.String()) {
 			continue
 		}
 		if earlier, err := u.predates(ctx, r, name); err != nil {
@@ -66,8 +70,8 @@ func (u *Upgrader) dropSuccessors(ctx context.Context, r *version.Record) error 
 // predates reports whether it is certain that a version owes nothing to the recording that last took a name in format 1:
 // every chain behind it is whole, but for those that end at an earlier signal of that name.
 func (u *Upgrader) predates(ctx context.Context, r *version.Record, name string) (bool, error) {
-	if r.Lineage != "" || r.Name == name || r.Made == nil {
-		return r.Lineage == "" && r.Name != name, nil
+	if r.ID != "" || r.Name == name || r.Made == nil {
+		return r.ID == "" && r.Name != name, nil
 	}
 	old, err := u.oldVersions(ctx)
 	if err != nil {
@@ -99,7 +103,7 @@ func (t *tracing) add(lineages ...string) {
 // addVersion adds the lineage of a version that may have gone.
 func (t *tracing) addVersion(old oldVersions, ref signal.Ref) {
 	if old.retaken(ref) {
-		t.add(version.EarlierHolder(ref)...)
+		t.add(signal.Ref{Name: ref.Name, Version: 1}.String()) // which stands for every signal that had the name before
 	} else {
 		t.add(ref.Name)
 	}
@@ -122,7 +126,7 @@ func (t *tracing) inputs(ctx context.Context, r *version.Record) error {
 // inherited follows the sources of a later release's result, which may have had them from a chain that was cut.
 func (t *tracing) inherited(ctx context.Context, r *version.Record) error {
 	for _, lineage := range r.Sources {
-		if !version.IsOldLineage(lineage) {
+		if !isOldLineage(lineage) {
 			continue
 		}
 		if done, err := t.hasRecordingOf(ctx, r); err != nil || done {
@@ -169,7 +173,7 @@ func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Reco
 	if t.seen[ref] = true; ref.Version == 0 {
 		return t.followName(ctx, ref.Name, heir)
 	}
-	if v, err := t.versions.LoadRecord(ctx, ref); err == nil && v.Lineage == "" {
+	if v, err := t.versions.LoadRecord(ctx, ref); err == nil && v.ID == "" {
 		t.add(ref.Name)
 		t.add(v.Sources...)
 		return t.inputs(ctx, &v.Record)
@@ -255,10 +259,10 @@ func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Re
 		if !mayHaveGiven(r, heir) || old.descends(r, gone) {
 			continue
 		}
-		t.add(r.Lineages()[0])
+		t.add(cmp.Or(r.ID, r.Name))
 		for _, response := range old.responses {
 			if mayHaveFiltered(response, r) {
-				t.add(response.Lineages()[0])
+				t.add(cmp.Or(response.ID, response.Name))
 			}
 		}
 		// What is behind it is either a suspect too, or has gone, and is known only by name.
@@ -293,7 +297,7 @@ func mayHaveGiven(r, heir *version.Record) bool {
 		return false
 	case r.Made != nil && !r.Created.Before(heir.Created):
 		return false
-	case heir.Lineage != "":
+	case heir.ID != "":
 		return true
 	}
 	for key, value := range r.Header {

@@ -30,6 +30,7 @@ var table = []Migration{
 	{Name: "old-manifests", Catalog: (*Upgrader).listUnconverted},
 	{Name: "provenance", Catalog: (*Upgrader).completeAll},
 	{Name: migration.Holdings, Catalog: (*Upgrader).holdEverything, Disk: (*Upgrader).emptyLostDirectory},
+	{Name: "access-records", Catalog: (*Upgrader).giveAccessRecords},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

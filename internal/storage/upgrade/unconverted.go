@@ -58,7 +58,13 @@ func (u *Upgrader) listUnconverted(ctx context.Context) error {
 		if err := e.Decode(&r); err != nil || r.Format != 1 {
 			return nil, err
 		}
-		return []catalog.Op{catalog.PutJSON(version.RefKey(unconvertedPrefix, version.RefIn(e.Key)), r.unconverted)}, nil
+		key := version.RefKey(unconvertedPrefix, version.RefIn(e.Key))
+		if r.Owners == nil { // it may have been saved without them since it was listed
+			if listed, err := u.versions.Catalog.Get(ctx, key); err != nil || listed.Rev != 0 {
+				return nil, err
+			}
+		}
+		return []catalog.Op{catalog.PutJSON(key, r.unconverted)}, nil
 	})
 }
 

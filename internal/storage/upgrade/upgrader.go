@@ -41,6 +41,7 @@ type Upgrader struct {
 func New(versions *version.Store, listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)) *Upgrader {
 	u := &Upgrader{table: table, versions: versions, listedInLost: listedInLost}
 	u.evidence.old.reading, u.evidence.jobs.reading = make(chan struct{}, 1), make(chan struct{}, 1)
+	u.evidence.log.reading = make(chan struct{}, 1)
 	return u
 }
 

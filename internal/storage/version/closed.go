@@ -1,11 +1,8 @@
 package version
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -15,9 +12,6 @@ import (
 
 // A restore with loss may have forgotten that a signal was made private, or that a user left a project, and nothing
 // shows which. So it leaves the cluster closed: nobody reads another's samples until an administrator reopens it.
-
-// foundProject keeps private a version from lost+found that was written public. It need not exist.
-const foundProject = "lost+found"
 
 // checkOpen refuses, while the cluster is closed, all but a caller's own recordings and the results that they have made since.
 func (s *Store) checkOpen(ctx context.Context, caller api.Caller, sig api.Signal) error {
@@ -45,22 +39,4 @@ func (s *Store) Reopen(ctx context.Context) error {
 		return nil
 	}
 	return err
-}
-
-// Withhold makes a record from lost+found private with no date, until the next Set. Its files have only the embargo that it was written with.
-func (s *Store) Withhold(ctx context.Context, r *Record) error {
-	if err := s.catchUpNow(ctx); err != nil {
-		return err
-	}
-	e := s.embargoes.present(r.lineage(), r.Embargoes)
-	e.Owner, e.Access = cmp.Or(e.Owner, r.Owner), api.Access{Project: cmp.Or(e.Project, foundProject)}
-	e.Changed = s.after(e.Changed)
-	r.Embargoes = append(slices.Clip(r.Embargoes), e)
-	s.embargoes.apply(r)
-	return nil
-}
-
-// after returns the time of a change to an embargo, which is later than its last whatever the clock says.
-func (s *Store) after(last time.Time) time.Time {
-	return slices.MaxFunc([]time.Time{s.Clock.Now().Round(0), last.Add(1)}, time.Time.Compare)
 }

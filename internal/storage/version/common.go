@@ -115,8 +115,8 @@ func (s *Store) complete(ctx context.Context, r *Record, known map[HoldingID]*co
 
 // CommitBytes returns at most how many bytes of a transaction Publish takes for some results, which need no pieces yet.
 func CommitBytes(results []Result) (int, error) {
-	// A result's head, holding, keys and conditions, and the rest of its record.
-	const perResult, namesPerResult = 2000, 11
+	// A result's head, holding, access record, keys and conditions, and the rest of its record.
+	const perResult, namesPerResult = 2200, 13
 	c, size := commonOf(results), 0
 	parts := []any{c}
 	for _, result := range results {

@@ -135,15 +135,14 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 		if v.Version != h.Latest {
 			continue
 		}
-		h.mend(v)
 		if isLone(doomed) && v.Version > 1 {
 			if spared, err = t.previous(ctx, v.Ref()); err != nil {
 				return err
 			}
 		}
 		h.Latest, h.Open = 0, false
-		if h.returnTo(cmp.Or(spared, v)); spared != nil {
-			h.Latest = spared.Version
+		if spared != nil {
+			h.ID, h.Latest = spared.ID, spared.Version
 		}
 	}
 	if len(t.versions) == planned {

@@ -42,13 +42,8 @@ func Audit(node int) []catalog.Op {
 // UntilCommitted is UntilSettled for a transaction that holds only InEpoch. Looking at copies can take longer than
 // an epoch lasts, so after a few lost races it asks that the epoch be left alone until it is done.
 func (s *Store) UntilCommitted(ctx context.Context, try func() error) error {
-	return s.untilLetThrough(ctx, waitingPrefix, try)
-}
-
-// untilLetThrough is UntilSettled, but after a few lost races it leaves a key under a prefix, for others to give way to.
-func (s *Store) untilLetThrough(ctx context.Context, prefix string, try func() error) error {
 	const lossesBeforeAsking = 3
-	key, losses := prefix+rand.Text(), 0
+	key, losses := waitingPrefix+rand.Text(), 0
 	err := UntilSettled(ctx, func() error {
 		if losses == lossesBeforeAsking {
 			if err := s.Commit(ctx, nil, catalog.Put(key, nil).InSession()); err != nil {
@@ -70,11 +65,11 @@ func (s *Store) untilLetThrough(ctx context.Context, prefix string, try func() e
 // epochGivesWay is the longest that a new epoch is put off, since repairs need new epochs.
 const epochGivesWay = 30 * time.Second
 
-// giveWay waits while a transaction has asked for that under a prefix, but only for so long. Nothing's safety depends on it.
-func (s *Store) giveWay(ctx context.Context, prefix string, longest time.Duration) error {
+// giveWay waits while a transaction has asked for that, but only for so long. Nothing's safety depends on it.
+func (s *Store) giveWay(ctx context.Context) error {
 	const poll = 50 * time.Millisecond
-	for start := monotonic.Now(); time.Since(start) < longest; sleep.For(ctx, poll) {
-		waiting, _, err := s.Catalog.List(ctx, prefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
+	for start := monotonic.Now(); time.Since(start) < epochGivesWay; sleep.For(ctx, poll) {
+		waiting, _, err := s.Catalog.List(ctx, waitingPrefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
 		if err != nil || len(waiting) == 0 {
 			return err
 		}

@@ -3,7 +3,6 @@ package version
 import (
 	"cmp"
 	"context"
-	"errors"
 	"strings"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // Head is what the versions of a name share.
@@ -19,12 +19,8 @@ type Head struct {
 	Latest int64  `json:"latest,omitempty"` // 0 when the name is free
 	Last   int64  `json:"last"`             // the highest number ever given
 	Open   bool   `json:"open,omitempty"`   // Latest is an open ingest
-	// Lineage is that of the last signal to take the name.
-	Lineage string `json:"lineage,omitempty"`
-	// Since is the number from which every version is known to be in that lineage. It is 0 if an earlier release gave the name its lineage.
-	Since int64 `json:"since,omitempty"`
-	// Former has the owners of the last few lineages before that one, the latest last.
-	Former []formerOwner `json:"former,omitempty"`
+	// ID is that of the signal which has the name, or had it last.
+	ID string `json:"lineage,omitempty"`
 	// Same holds while the head is as it was read.
 	Same catalog.Cond `json:"-"`
 
@@ -48,7 +44,6 @@ func (s *Store) Head(ctx context.Context, name string) (Head, error) {
 func decodeHead(e, restored catalog.Entry) (Head, error) {
 	h := Head{Same: e.Same(), name: strings.TrimPrefix(e.Key, headPrefix), restored: catalog.LastRestore(restored)}
 	err := e.Decode(&h)
-	h.Lineage = OwnLineage(h.name, h.Lineage)
 	return h, err
 }
 
@@ -64,9 +59,6 @@ func (h Head) highest() int64 {
 // Next returns the head after caller has added a version.
 func (h Head) Next(caller api.Caller) (Head, error) {
 	if h.Latest == 0 {
-		if h.Last != 0 {
-			h.noteOwner(h.lineage(), h.Owner)
-		}
 		h.Owner = caller.Name
 	}
 	if err := MustOwn(caller, h.Owner, h.name); err != nil {
@@ -75,47 +67,12 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	if h.Open {
 		return h, errs.Exists.Errorf("%s is still being ingested: finish that ingest or drop %[1]s@%d, or choose another name", h.name, h.Latest)
 	}
-	if h.highest() > h.Last && h.Since != 0 {
-		h.Since = h.highest() + 1
-	}
 	h.Last = h.highest() + 1
 	if h.Latest == 0 {
-		h.Lineage, h.Since = signal.Ref{Name: h.name, Version: h.Last}.String(), h.Last
+		h.ID = access.NewID(signal.Ref{Name: h.name, Version: h.Last})
 	}
 	h.Latest = h.Last
 	return h, nil
-}
-
-// returnTo gives the name the lineage of a version that it has had before. Call it before Owner is changed.
-func (h *Head) returnTo(r *Record) {
-	if r.lineage() != h.lineage() {
-		h.Former = h.formerWithout(r.lineage()) // so that the two change places, and no other is forgotten
-		h.noteOwner(h.lineage(), h.Owner)
-		h.Lineage, h.Since = r.Lineage, h.Last+1
-	}
-}
-
-// mend gives the name the lineage of its latest version. An earlier release may have left it that of a later one, which was dropped.
-// That one's owner is forgotten, since the name may have been given away without it.
-func (h *Head) mend(latest *Record) {
-	if latest.lineage() != h.lineage() {
-		h.Lineage, h.Since = latest.Lineage, 0
-	}
-}
-
-// mendedHead is Head for a caller that goes by its lineage.
-func (s *Store) mendedHead(ctx context.Context, name string) (Head, error) {
-	h, err := s.Head(ctx, name)
-	if err != nil || h.Since != 0 || h.Latest == 0 {
-		return h, err
-	}
-	latest, err := s.record(ctx, signal.Ref{Name: name, Version: h.Latest})
-	if errors.Is(err, errs.NotFound) {
-		return h, ErrRaced
-	} else if err == nil {
-		h.mend(&latest.Record)
-	}
-	return h, err
 }
 
 // MustOwn refuses a caller who may not change a signal.

@@ -40,18 +40,12 @@ const (
 	groupPrefix    = "table/group/"       // GROUP: a placement.Place
 	quotaPrefix    = "table/quota/"       // USER: the most bytes that their results may take
 	spentPrefix    = "table/spent/"       // USER/RANDOM: bytes that their results have taken, or given back
-	extentPrefix   = "table/extent/"      // NAME LINEAGE: the bytes of a recording's versions together
-	embargoPrefix  = "table/embargo/"     // NUMBER: the last change to one lineage's embargo
-	lastEmbargoKey = "table/embargo-last" // the highest such number
+	extentPrefix   = "table/extent/"      // NAME ID: the bytes of a recording's versions together
 	waitingPrefix  = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs
-	copyingPrefix  = "table/copying/"     // RANDOM: a copy keeps losing to changes of embargoes
 	turnPrefix     = "table/turn/"        // USER/RANDOM: a commit waits for others of that user
 	EpochKey       = "table/epoch"        // rewritten with any place, and when a disk may have lost files
 	PlacesKey      = EpochKey + "-places" // rewritten with any place, and so seen by a follower of the epoch
 )
-
-// copiesLoggedKey exists once the copies that an earlier release made are in the log of embargoes.
-const copiesLoggedKey = "table/copies-logged"
 
 // RefKey returns a version's key under a prefix.
 func RefKey(prefix string, r signal.Ref) string {

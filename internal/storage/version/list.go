@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 const (
@@ -55,15 +56,18 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			return list, err
 		}
 	}
-	var embargoes *embargoView
+	var changes *access.View
 	var decided catalog.Entry
 	var beside errgroup.Group // the first page
 	beside.Go(func() (err error) {
 		decided, err = s.Catalog.Get(ctx, decidedKey)
 		return err
 	})
-	beside.Go(func() (err error) {
-		embargoes, err = s.embargoesNow(ctx)
+	beside.Go(func() error {
+		end, err := s.Catalog.Get(ctx, access.LastChangeKey)
+		if err == nil {
+			changes, err = s.changes.At(ctx, end)
+		}
 		return err
 	})
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
@@ -95,7 +99,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 				err = s.complete(ctx, v, known)
 			}
 			if err == nil {
-				err = embargoes.apply(ctx, v)
+				err = v.refresh(ctx, changes)
 			}
 			if err != nil {
 				return list, err

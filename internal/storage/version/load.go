@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 )
 
@@ -26,7 +27,7 @@ func (s *Store) LoadRecord(ctx context.Context, ref signal.Ref) (*Version, error
 }
 
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
-	entries, err := s.getMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey, catalog.ClosedKey)
+	entries, err := s.getMany(ctx, RefKey(RecordPrefix, ref), EpochKey, access.LastChangeKey, catalog.ClosedKey)
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +44,9 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	embargoes, err := s.embargoesTo(ctx, entries[2])
+	changes, err := s.changes.At(ctx, entries[2])
 	if err == nil {
-		err = embargoes.apply(ctx, r)
+		err = r.refresh(ctx, changes)
 	}
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -164,30 +163,18 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		return nil, nil, nil, err
 	} else if h.Latest != 0 {
 		return nil, nil, nil, errs.Exists.Errorf("signal %s exists: load the dump under another name, or drop that first", v.Name)
-	} else if err := h.checkKnown(v.Lineage); err != nil {
-		return nil, nil, nil, err
 	}
-	// A signal that returns to its own name and owner is the same signal, which its results go on following.
-	returns := h.ownerOf(v.Lineage) == v.Owner
-	if returns {
-		h.returnTo(&v)
-		h.Owner = v.Owner
-	}
-	former := h.Former
 	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
 		return nil, nil, nil, err
-	} else if returns {
-		h.Lineage, h.Former = v.Lineage, former
-		v.StandApart()
 	}
-	inherited := v.Embargoes
-	v.Maker = ""
-	v.Version, v.Holding, v.Embargoes = h.Latest, HoldingID{Owner: l.Writer}, nil
-	v.Begin(h, v.Access)
-	v.Embargoes = append(v.Embargoes, inherited...)
-	s.embargoes.apply(&v)
+	v.Version, v.Holding, v.Maker = h.Latest, HoldingID{Owner: l.Writer}, ""
+	conds, ops, err := s.bindDumped(ctx, &v, h.ID)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	h.ID = v.ID
 	//guard:load-head h.Same
-	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
+	conds, ops = append(conds, h.Same), append(ops, h.Put().IfRoom())
 	if v.Made == nil {
 		same, grown, err := s.Grow(ctx, &v, v.Bytes)
 		//guard:load-extent same
@@ -248,67 +235,4 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 		//guard:load-epoch InEpoch(groups)
 		return s.Commit(ctx, append(conds, catalog.Exists(LiveKey(l.Writer)), have.Held.Same, InEpoch(groups)), append(ops, endLoad(l.Writer)...)...)
 	})
-}
-
-// KeepPrivate binds a record that is to be loaded by the embargoes of its dump, which are in the record, and which anyone could
-// have written. So the record gets a lineage of its own unless the catalog vouches for the dump's, and no embargo is taken on trust under the name of another's.
-//
-// lineages are the dump's, if it came from this cluster. An embargo that has been tightened since the dump then binds it too.
-// A holder of the dump who is named can read what they load.
-func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, holder string) (err error) {
-	if err = s.catchUpNow(ctx); err != nil {
-		return err
-	}
-	if len(lineages) > 0 {
-		r.Lineage = lineages[0]
-	}
-	dumped := r.Embargoes
-	r.Embargoes = nil
-	if r.Made == nil {
-		for _, lineage := range lineages {
-			if now := s.embargoes.present(lineage, nil); !r.Outlasts(now.Access) {
-				r.Access = now.Access
-			}
-		}
-		return nil
-	}
-	r.Access, r.Sources = api.Access{}, slices.Clone(lineages)
-	for _, input := range r.inputs() {
-		for _, copied := range r.copiesNamed(input) {
-			if s.embargoes.entry(copied).number != 0 {
-				r.Sources = append(r.Sources, copied)
-			}
-		}
-	}
-	bound := s.embargoes.binding(r)
-	for _, e := range dumped {
-		var present []api.Embargo
-		known := false
-		if slices.Contains(bound, e.Signal) {
-			if present, known, err = s.embargoOf(ctx, e.Signal); err != nil {
-				return err
-			}
-		}
-		if !known {
-			e.Signal, e.Owner = fmt.Sprintf("%s, dumped (%08x)", e.Signal, rand.Uint32()), cmp.Or(holder, e.Owner)
-			present, r.Sources = []api.Embargo{e}, append(r.Sources, e.Signal)
-		}
-		r.Embargoes = append(r.Embargoes, present...)
-	}
-	return (&Result{Sources: r.Sources}).CheckSources()
-}
-
-// embargoOf returns the present embargo of a lineage, if it has one. It is not known once the signal has gone, unless Set has changed it.
-func (s *Store) embargoOf(ctx context.Context, lineage string) (present []api.Embargo, known bool, _ error) {
-	if e := s.embargoes.present(lineage, nil); !e.Changed.IsZero() {
-		return []api.Embargo{e}, true, nil
-	}
-	for r, err := range s.Records(ctx, cmp.Or(nameOf(lineage), "@")) { // what is no name has no records
-		if err != nil {
-			return nil, false, err
-		} else if r.lineage() == lineage {
-			return slices.DeleteFunc(r.Embargoes, func(e api.Embargo) bool { return e.Signal != lineage }), true, nil
-		}
-	}
-	return nil, false, nil
 }

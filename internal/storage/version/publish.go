@@ -224,6 +224,7 @@ const (
 
 // prepare writes a result's manifest, and returns its record and the changes to its name.
 func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, groups *placement.Groups, audited bool) (*Record, []catalog.Op, error) {
+	first := h.Latest == 0
 	h, err := h.Next(r.Caller)
 	if err != nil {
 		return nil, nil, err
@@ -231,12 +232,16 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if err := s.secure(ctx, id.Owner, r, groups, audited); err != nil {
 		return nil, nil, err
 	}
-	v := &Record{Holding: id, Lineage: h.Lineage, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta)}, Signal: api.Signal{
+	v := &Record{Holding: id, ID: h.ID, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta)}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: r.Caller.Name, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
-		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, Embargoes: r.Embargoes,
+		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}}
-	s.embargoes.apply(v)
 	changes := []catalog.Op{h.Put()}
+	if first {
+		changes = append(changes, v.Begin(h, api.Access{})...)
+	}
+	embargoes, _ := s.changes.Apply(v.IDs(), r.Embargoes) // a result has terms of its own only by a change
+	v.Bind(embargoes)
 	if r.Keep > 0 {
 		_, now, err := s.Clock.Bounds(ctx)
 		if err != nil {

@@ -24,13 +24,13 @@ type Record struct {
 	Format int `json:"format"`
 	// In an open ingest the counts are those before its first batch.
 	api.Signal
-	// Lineage is the version's own, and is empty if that began in format 1. Sources are those that it was made from.
-	Lineage string   `json:"lineage,omitempty"`
+	// ID is that of the version's signal, and Sources are those of all that it was made from.
+	ID      string   `json:"lineage,omitempty"`
 	Sources []string `json:"sources,omitempty"`
-	// Original is the lineage that the samples of a copy from the trash or lost+found had first. It binds nothing.
+	// Original is the ID that the samples of a copy from the trash or lost+found had first. It binds nothing.
 	Original string    `json:"original,omitempty"`
 	Holding  HoldingID `json:"holding,omitzero"`
-	// Forks are where a recording's version, or those that it continues, parted from others of its lineage.
+	// Forks are where a recording's version, or those that it continues, parted from others of its signal.
 	Forks []Fork `json:"forks,omitempty"`
 	// Root is the top page. An open ingest has none: its holding has its pages.
 	Root    manifest.Child `json:"root,omitzero"`
@@ -46,6 +46,8 @@ type Record struct {
 
 	// changed is the last revision that did more to the version than move its rows.
 	changed int64
+	// withheld is set by Withhold.
+	withheld bool
 }
 
 // OnlyMoved marks a record that is saved again for no other reason, so that UnchangedSince still holds.
@@ -127,9 +129,6 @@ func decode(e catalog.Entry) (*Record, error) {
 	}
 	if r.Format < 1 || r.Format > Format {
 		return nil, errs.Invalid.Errorf("%s is stored in format %d, and this program reads format %d: upgrade it", r.Ref(), r.Format, Format)
-	}
-	if own := OwnLineage(r.Name, r.Lineage); own != r.Lineage {
-		r.Lineage, r.Original = own, r.Lineage
 	}
 	r.changed, r.Since = cmp.Or(r.Since, e.Rev), 0
 	return &r, nil

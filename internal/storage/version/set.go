@@ -5,28 +5,25 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // Set changes the owner, project or date of a signal, in all its versions. The signal is the one that has the name, or else had
-// it last; NAME@VERSION picks out an earlier one, as does an administrator's exactName.
-// It may be in the trash, or have gone, since its results still follow it.
+// it last; NAME@VERSION or an ID picks out another. It may be in the trash, or have gone, since its results still follow it.
 // Unless it is given away, the rest of its family get the same project and date.
 //
 // A change of project or date is one transaction. A change of owner rewrites each version's record, and so may take
-// several. The name changes hands in the last, so that the same caller can finish it after an interruption.
+// several. The terms change in the last, so that the same caller can finish it after an interruption.
 func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (terms api.Terms, _ error) {
-	ref, exact, err := parseSubject(r.Signal)
-	if err == nil && exact != "" {
-		err = caller.MustBeAdmin()
-	}
+	ref, err := access.ParseID(r.Signal)
 	if err != nil {
 		return terms, err
 	}
@@ -42,18 +39,9 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if err := s.CheckTerms(ctx, r.Owner, *cmp.Or(r.Project, new(""))); err != nil {
 		return terms, err
 	}
-	if err := s.logOlderCopies(ctx); err != nil {
-		return terms, err
-	}
-	if err := s.giveWay(ctx, copyingPrefix, setGivesWay); err != nil {
-		return terms, err
-	}
 	// Only those who may change the signal take turns at it.
-	var first *setting
-	if err := UntilSettled(ctx, func() error {
-		first = &setting{Store: s, caller: caller, ref: ref, exact: exact, request: r}
-		return first.read(ctx)
-	}); err != nil {
+	first, err := s.newSetting(ctx, caller, ref, r)
+	if err != nil {
 		return terms, err
 	}
 	if seen := catalog.Seen(ctx); seen != 0 && first.head.Same.Rev > seen { // the name may be another signal's by now
@@ -64,11 +52,11 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	}
 	for more := true; more && err == nil; {
 		err = UntilSettled(ctx, func() (err error) {
-			t := &setting{Store: s, caller: caller, ref: ref, exact: exact, request: r}
-			if err := t.read(ctx); err != nil {
+			t, err := s.newSetting(ctx, caller, ref, r)
+			if err != nil {
 				return err
 			}
-			if t.head.Lineage != first.head.Lineage {
+			if t.head.ID != first.head.ID {
 				return catalog.ErrOvertaken
 			}
 			terms, err = t.commit(ctx)
@@ -84,41 +72,137 @@ type setting struct {
 	*Store
 	caller  api.Caller
 	ref     signal.Ref
-	exact   string // the lineage, if the request gives its exact name
 	request api.SetRequest
 
-	edit *logEdit
+	edit *access.Edit
 	head Head
-	// versions are the name's, live or in the trash, and newest has the newest of them in each lineage that changes.
+	// versions are the name's, live or in the trash.
 	versions []*Version
-	newest   map[string]*Record
-	subject  *Record // the newest of all that change
-	conds    []catalog.Cond
-	ops      []catalog.Op
+	// signals has the record of each that changes, by ID. An undrop can leave a name with versions of several.
+	signals map[string]access.Record
+	// subject is the newest of their versions. It has only an ID if none is left.
+	subject *Record
+	conds   []catalog.Cond
+	ops     []catalog.Op
 	// unfinished is set if some changes did not fit.
 	unfinished bool
 }
 
-func (t *setting) read(ctx context.Context) (err error) {
-	if err := t.catchUpNow(ctx); err != nil {
-		return err
+// newSetting finds the signals that a request means, and checks that the caller may change them.
+func (s *Store) newSetting(ctx context.Context, caller api.Caller, ref signal.Ref, r api.SetRequest) (t *setting, err error) {
+	t = &setting{Store: s, caller: caller, ref: ref, request: r, edit: access.NewEdit(s.Catalog), signals: map[string]access.Record{}}
+	if t.head, err = s.Head(ctx, ref.Name); err != nil {
+		return nil, err
 	}
-	if err := t.choose(ctx); err != nil {
-		return err
+	ids, err := t.choose(ctx)
+	if err != nil {
+		return nil, err
 	}
-	// This comes last, since the commit needs it unchanged, and a name with many versions is slow to read.
-	t.edit, err = t.editLog(ctx)
-	return err
+	for id := range ids {
+		was, err := t.edit.Get(ctx, id)
+		switch {
+		case err != nil:
+		case !was.Known() && (r.Owner == "" || r.Project == nil):
+			err = errs.NotFound.Errorf("no signal has the ID %s: if a restore has lost it, %s", id, sayWhose(id))
+		case was.Owner == "":
+			err = caller.MustBeAdmin()
+		default:
+			err = MustOwn(caller, was.Owner, r.Signal)
+		}
+		if err != nil {
+			return nil, err
+		}
+		t.signals[id] = was
+	}
+	return t, nil
 }
 
-func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
-	was := t.subject.Owner
-	owner := cmp.Or(t.request.Owner, was)
-	before, after, err := t.changeEmbargoes(ctx, owner)
+// choose reads the name's versions, and returns the IDs that the request means.
+func (t *setting) choose(ctx context.Context) (ids map[string]bool, err error) {
+	ids, id := map[string]bool{}, ""
+	byID, nameIsFree := strings.Contains(t.request.Signal, ":"), t.ref.Version == 0 && t.head.Latest == 0
+	if byID {
+		id = strings.TrimSuffix(t.request.Signal, ":")
+	} else if nameIsFree {
+		id = t.head.ID
+	}
+	for e, err := range t.all(ctx, versionsOf(t.ref.Name), catalog.ListOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		r, err := decode(e)
+		if err != nil {
+			return nil, err
+		}
+		if !r.Dropped || r.InTrash {
+			t.versions = append(t.versions, &Version{Record: *r, Same: e.Same()})
+		}
+		named := r.Version == t.ref.Version || t.ref.Version == 0 && !r.Dropped
+		if r.ID == id || id == "" && named {
+			ids[r.ID], t.subject = true, r
+		}
+	}
+	if nameIsFree && !byID {
+		if err := t.checkUnambiguous(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if t.subject != nil {
+		return ids, nil
+	}
+	if id == "" {
+		id, err = t.idOfDeleted(ctx)
+	}
+	t.subject = &Record{ID: id}
+	return map[string]bool{id: true}, err
+}
+
+// checkUnambiguous refuses a free name without a version if an undrop of it would bring back more than the request changes.
+func (t *setting) checkUnambiguous(ctx context.Context) error {
+	for _, v := range slices.Backward(t.versions) {
+		if v.ID == t.head.ID || !t.caller.Owns(v.Owner) {
+			continue
+		}
+		last, unread := t.edit.Get(ctx, t.head.ID)
+		other, err := t.edit.Get(ctx, v.ID)
+		if err := cmp.Or(unread, err); err != nil {
+			return err
+		}
+		if t.request.Owner != "" || last.Family == "" || last.Family != other.Family {
+			return errs.Invalid.Errorf("%s is in the trash, and the name has also been that of another signal, %s: give the one that you mean", v.Ref(), t.head.ID)
+		}
+	}
+	return nil
+}
+
+// idOfDeleted returns the ID of the signal that began with the request's version. Nothing records whose its later versions were.
+func (t *setting) idOfDeleted(ctx context.Context) (string, error) {
+	if r, err := t.edit.Get(ctx, t.ref.String()); err != nil || r.Known() {
+		return r.Signal, err
+	}
+	ids, err := access.IDsWith(ctx, t.Catalog, t.ref.String()+":")
+	if len(ids) == 1 {
+		return ids[0], nil
+	}
+	if err == nil && len(ids) == 0 {
+		numbered, unread := access.IDsWith(ctx, t.Catalog, t.ref.Name+"@")
+		ids, err = access.IDsWith(ctx, t.Catalog, t.ref.Name+":")
+		ids, err = append(ids, numbered...), cmp.Or(err, unread)
+	}
+	if err != nil || len(ids) == 0 {
+		return "", cmp.Or(err, NotFound(t.ref))
+	}
+	return "", errs.NotFound.Errorf("there is no %s: for a signal that has been deleted, give its ID, such as %s", t.ref, strings.Join(ids, " or "))
+}
+
+func (t *setting) commit(ctx context.Context) (terms api.Terms, _ error) {
+	before := t.signals[t.subject.ID]
+	owner := cmp.Or(t.request.Owner, before.Owner)
+	after, err := t.changeTerms(owner)
 	if err != nil {
 		return terms, err
 	}
-	// An embargo covers later versions by itself, so appends hold up only a change to the records.
+	// The terms cover later versions by themselves, so appends hold up only a change to the versions' records.
 	if t.request.Owner != "" {
 		if err := t.changeRecords(ctx, owner); err != nil {
 			return terms, err
@@ -126,190 +210,52 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 		//guard:set-head t.head.Same
 		t.conds = append(t.conds, t.head.Same)
 	}
-	t.subject.Embargoes = append(t.subject.Embargoes, after)
-	t.embargoes.apply(t.subject)
+	same, changes, err := t.subject.bindBy(ctx, t.edit)
 	terms = api.Terms{Name: t.ref.Name, Owner: owner, Access: t.subject.Access, Embargoes: t.subject.Embargoes}
-	if len(t.ops) == 0 {
-		return terms, nil
+	if err != nil || len(t.ops)+len(changes) == 0 {
+		return terms, err
 	}
-	detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
+	detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after, before.Owner, before.Access)
 	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.unfinished {
-		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
+		t.ops = slices.Concat(t.ops, changes, catalog.Outcome(ctx, terms))
 	}
-	//guard:set-log t.edit.end.Same()
-	return terms, t.Commit(ctx, append(t.conds, t.edit.end.Same()), t.ops...)
+	return terms, t.Commit(ctx, append(t.conds, same...), t.ops...)
 }
 
-// choose finds the lineages that the request means, and checks that the caller may change them.
-func (t *setting) choose(ctx context.Context) (err error) {
-	if t.head, err = t.mendedHead(ctx, t.ref.Name); err != nil {
-		return err
-	}
-	t.newest = map[string]*Record{}
-	for e, err := range t.all(ctx, versionsOf(t.ref.Name), catalog.ListOptions{}) {
-		if err != nil {
-			return err
+// changeTerms edits the record of each signal, and returns the subject's new access.
+func (t *setting) changeTerms(owner string) (after api.Access, _ error) {
+	asked := t.request
+	for id, was := range t.signals {
+		terms := api.Embargo{Signal: id, Owner: owner, Access: was.Access, Changed: t.Clock.Now().Round(0)}
+		if asked.Project != nil && *asked.Project == "" {
+			terms.Access = api.Access{}
+		} else if asked.Project != nil {
+			terms.Project = *asked.Project
 		}
-		r, err := decode(e)
-		if err != nil {
-			return err
+		if terms.PublicFrom = *cmp.Or(asked.PublicFrom, &terms.PublicFrom); terms.Check() != nil {
+			return after, errs.Invalid.Errorf("%s has no project of its own for a date to apply to: give one too, or change the signal that it was made from", t.ref)
 		}
-		if !r.Dropped || r.InTrash {
-			t.versions = append(t.versions, &Version{Record: *r, Same: e.Same()})
+		kinMayDiffer := was.Family != "" && (asked.Project != nil || asked.PublicFrom != nil)
+		if terms.Access != was.Access || owner != was.Owner || kinMayDiffer {
+			t.edit.Set(was, terms)
 		}
-		meant := r.Version == t.ref.Version && t.exact == ""
-		if t.ref.Version == 0 {
-			meant = !r.Dropped || t.head.Latest == 0 && r.lineage() == t.head.lineage()
-		}
-		if meant {
-			t.newest[r.lineage()], t.subject = r, r
+		if id == t.subject.ID {
+			after = terms.Access
 		}
 	}
-	if err := t.checkUnambiguous(); err != nil {
-		return err
-	}
-	if t.subject == nil {
-		return t.chooseGone(ctx)
-	}
-	if t.changesName() {
-		t.subject.Owner = t.head.Owner
-	}
-	return MustOwn(t.caller, t.subject.Owner, t.ref.String())
+	return after, nil
 }
 
-// checkUnambiguous refuses a free name without a version if an undrop of it would bring back more than the request changes.
-func (t *setting) checkUnambiguous() error {
-	if t.ref.Version != 0 || t.head.Latest != 0 {
-		return nil
-	}
-	for _, v := range slices.Backward(t.versions) {
-		if last := t.head.lineage(); v.lineage() != last && t.caller.Owns(v.Owner) && !t.coversKin(last, v.lineage()) {
-			return errs.Invalid.Errorf("%s is in the trash, and the name has also been that of another signal, %s: give the one that you mean with its version", v.Ref(), last)
-		}
-	}
-	return nil
-}
-
-// coversKin reports whether the request, if it is made of one lineage, also changes another.
-func (t *setting) coversKin(lineage, other string) bool {
-	family := t.embargoes.entry(lineage).Family
-	return t.request.Owner == "" && family != "" && family == t.embargoes.entry(other).Family
-}
-
-// changesName reports whether the subject's lineage has the name now, or had it last.
-func (t *setting) changesName() bool {
-	return t.head.Latest == 0 && t.subject.lineage() == t.head.lineage() ||
-		slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.lineage() == t.subject.lineage() })
-}
-
-// chooseGone is choose when no record is left of the version that was named, or a lineage was named.
-func (t *setting) chooseGone(ctx context.Context) error {
-	last := t.head.Last
-	if t.exact != "" {
-		last = t.head.highest()
-	}
-	if last < max(1, t.ref.Version) {
-		return NotFound(t.ref)
-	}
-	lineage, err := t.lineageOfGone(ctx)
-	if err != nil {
-		return err
-	}
-	logged := t.embargoes.present(lineage, nil)
-	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Name: t.ref.Name, Owner: cmp.Or(t.head.ownerOf(lineage), logged.Owner)}}
-	if i := slices.IndexFunc(t.versions, func(v *Version) bool { return v.lineage() == lineage }); i >= 0 {
-		t.subject = new(t.versions[i].Record)
-	} else if logged.Changed.IsZero() && t.request.Project == nil {
-		return errs.NotFound.Errorf("there is no signal %s: to change the results of one that has been deleted, give their project too", t.ref)
-	}
-	if t.newest[lineage] = t.subject; t.changesName() {
-		t.subject.Owner = t.head.Owner
-	}
-	if t.subject.Version == 0 && logged.Changed.IsZero() {
-		owner, err := t.embargoHolder(ctx, lineage)
-		if err != nil {
-			return err
-		}
-		t.subject.Owner = cmp.Or(owner, t.subject.Owner)
-	}
-	if t.subject.Owner == "" { // the name has been taken since, and its former owner is forgotten
-		t.subject.Owner = t.caller.Name
-		return t.caller.MustBeAdmin()
-	}
-	return MustOwn(t.caller, t.subject.Owner, t.ref.String())
-}
-
-// changeEmbargoes logs the new embargo of each lineage, and returns the subject's.
-func (t *setting) changeEmbargoes(ctx context.Context, owner string) (before, after api.Embargo, _ error) {
-	gift := owner != t.subject.Owner
-	for _, lineage := range slices.Sorted(maps.Keys(t.newest)) {
-		r, entry := t.newest[lineage], t.edit.entry(lineage)
-		was := t.embargoes.present(lineage, r.Embargoes)
-		e := was
-		if p := t.request.Project; p != nil && *p == "" {
-			e.Access = api.Access{}
-		} else if p != nil {
-			e.Project = *p
-		}
-		e.Owner, e.PublicFrom = owner, *cmp.Or(t.request.PublicFrom, &e.PublicFrom)
-		if e.Check() != nil {
-			return was, e, errs.Invalid.Errorf("%s has no project of its own for a date to apply to: give one too, or change the signal that it was made from", t.ref)
-		}
-		// If no record is left, results may have an embargo that the log lacks.
-		changes := e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero()
-		if changes {
-			if r.Version == 0 && was.Project != "" && !t.caller.Owns(was.Owner) {
-				return was, e, errs.Denied.Errorf("%s has the embargo of %s's %s, and only they or an admin may change that", t.ref, was.Owner, lineage)
-			}
-			e.Changed = t.after(was.Changed)
-		}
-		// Even a public signal's new owner is logged, since a copy from lost+found may look for its family when its records have gone.
-		if gift {
-			entry.Family = ""
-		}
-		if entry.Embargo = e; changes || gift {
-			t.edit.put(entry)
-		}
-		if lineage == t.exact && t.head.ownerOf(lineage) == "" {
-			if err := t.recall(ctx, entry, was); err != nil {
-				return was, e, err
-			}
-		}
-		if t.request.Project != nil || t.request.PublicFrom != nil {
-			t.changeFamily(entry)
-		}
-		if r == t.subject {
-			before, after = was, e
-		}
-	}
-	t.ops = append(t.ops, t.edit.ops()...)
-	return before, after, nil
-}
-
-// changeFamily gives a lineage's access to the rest of its family.
-func (t *setting) changeFamily(of loggedEmbargo) {
-	for _, kin := range t.embargoes.family(of.Family) {
-		if t.newest[kin.Signal] != nil || kin.Access == of.Access && !kin.Changed.IsZero() {
-			continue
-		} else if t.edit.full() {
-			t.unfinished = true
-			return
-		}
-		kin.Access, kin.Changed = of.Access, t.after(kin.Changed)
-		t.edit.put(kin)
-	}
-}
-
-// changeRecords gives the lineages' versions to a user, with what they count against quotas.
+// changeRecords gives the signals' versions to a user, with what they count against quotas.
 func (t *setting) changeRecords(ctx context.Context, owner string) error {
-	name := t.changesName()
+	name := slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.ID == t.subject.ID })
 	if name && t.head.Open && t.head.Owner != owner {
 		return errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
 	}
 	var moving []*Version
 	var charged int64
 	for _, v := range t.versions {
-		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped {
+		if _, changes := t.signals[v.ID]; name && !changes && !v.Dropped {
 			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
 		} else if changes && v.Owner != owner {
 			if moving = append(moving, v); !v.Charge.Exempt {
@@ -346,9 +292,12 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	if t.unfinished {
 		return nil
 	}
-	t.ops = append(t.ops, t.changeHead(name, owner)...)
-	for lineage := range t.newest {
-		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) { return extent{owner, was.Branches}, nil })
+	if h := t.head; name && h.Owner != owner {
+		h.Owner = owner
+		t.ops = append(t.ops, h.Put())
+	}
+	for id := range t.signals {
+		same, ops, err := t.resize(ctx, t.ref.Name, id, func(was extent) (extent, error) { return extent{owner, was.Branches}, nil })
 		if err != nil {
 			return err
 		}
@@ -356,21 +305,4 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil
-}
-
-// changeHead notes the lineages' new owner in the head, and gives them the name if it goes with those.
-func (t *setting) changeHead(name bool, owner string) []catalog.Op {
-	h := t.head
-	if name {
-		h.Owner = owner
-	}
-	for _, lineage := range slices.Sorted(maps.Keys(t.newest)) {
-		if h.ownerOf(lineage) != owner {
-			h.noteOwner(lineage, owner)
-		}
-	}
-	if h.Owner == t.head.Owner && slices.Equal(h.Former, t.head.Former) {
-		return nil
-	}
-	return []catalog.Op{h.Put()}
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -56,10 +57,10 @@ type Config struct {
 type Store struct {
 	Config
 
-	groups    atomic.Pointer[placement.Groups]
-	pages     pageCache
-	pins      pins
-	embargoes embargoLog
+	groups  atomic.Pointer[placement.Groups]
+	pages   pageCache
+	pins    pins
+	changes *access.Changes
 	// gates has a semaphore for each line of commits that this node has joined.
 	gates sync.Map
 	// sizingTrash shares one count of the trash between those who ask together.
@@ -71,5 +72,5 @@ type Store struct {
 // New returns a Store without asking the catalog.
 func New(c Config) *Store {
 	c.Leaf = cmp.Or(c.Leaf, defaultLeaf)
-	return &Store{Config: c, embargoes: embargoLog{loading: make(chan struct{}, 1)}}
+	return &Store{Config: c, changes: access.NewChanges(c.Catalog)}
 }

@@ -24,7 +24,7 @@ var ErrRaced = errs.Conflict.Errorf("the signal kept changing: try again")
 // on a name that they depend on, which it sees off before it returns.
 func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
 	if slices.ContainsFunc(ops, func(op catalog.Op) bool { return op.Key() == EpochKey }) {
-		if err := s.giveWay(ctx, waitingPrefix, epochGivesWay); err != nil {
+		if err := s.giveWay(ctx); err != nil {
 			return err
 		}
 	}

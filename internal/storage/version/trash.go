@@ -38,7 +38,7 @@ func NotInTrash(ref signal.Ref) error {
 
 // undropSome brings back as many versions as fit in a transaction, and adds them to back.
 func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Ref, back *api.Dropped) (more bool, _ error) {
-	h, err := s.mendedHead(ctx, ref.Name)
+	h, err := s.Head(ctx, ref.Name)
 	if err != nil {
 		return false, err
 	}
@@ -75,8 +75,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 			break
 		}
 		if newest {
-			h.returnTo(v)
-			h.Owner, h.Latest, h.Open, recording = v.Owner, v.Version, v.Open, true
+			h.ID, h.Owner, h.Latest, h.Open, recording = v.ID, v.Owner, v.Version, v.Open, true
 		}
 		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
 		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}

@@ -24,7 +24,7 @@ type Fork struct {
 	From   int64  `json:"from,omitempty"`
 }
 
-// StandApart marks a record as sharing no files with the rest of its lineage.
+// StandApart marks a record as sharing no files with the rest of its signal.
 func (r *Record) StandApart() { r.Forks = []Fork{{Branch: rand.Uint64()}} }
 
 // ShareFiles marks a name's next record as beginning with the files of base. Commit it while h is the same.
@@ -82,9 +82,9 @@ func addUsage(a, b api.Usage) api.Usage {
 }
 
 // resize returns the transaction that changes a recording's extent, and its users' usage.
-func (s *Store) resize(ctx context.Context, name, lineage string, change func(extent) (extent, error)) (same []catalog.Cond, ops []catalog.Op, err error) {
+func (s *Store) resize(ctx context.Context, name, id string, change func(extent) (extent, error)) (same []catalog.Cond, ops []catalog.Op, err error) {
 	was := extent{Branches: map[uint64]int64{}}
-	e, err := s.Catalog.Get(ctx, extentPrefix+name+" "+cmp.Or(sharedBy(lineage), lineage))
+	e, err := s.Catalog.Get(ctx, extentPrefix+name+" "+id)
 	if err := cmp.Or(err, e.Decode(&was)); err != nil {
 		return same, nil, err
 	}
@@ -117,7 +117,7 @@ func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Con
 		r.Charge = Charge{User: r.Owner, Bytes: bytes, Exempt: true}
 		return nil, []catalog.Op{r.Charge.enter(bytes)}, nil
 	}
-	return s.resize(ctx, r.Name, r.lineage(), func(was extent) (extent, error) {
+	return s.resize(ctx, r.Name, r.ID, func(was extent) (extent, error) {
 		now := extent{r.Owner, maps.Clone(was.Branches)}
 		now.cover(r, bytes)
 		return now, nil
@@ -126,7 +126,7 @@ func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Con
 
 // shrink returns the transaction that leaves a version out of its owner's usage.
 func (s *Store) shrink(ctx context.Context, r *Record) ([]catalog.Cond, []catalog.Op, error) {
-	return s.resize(ctx, r.Name, r.lineage(), func(was extent) (extent, error) {
+	return s.resize(ctx, r.Name, r.ID, func(was extent) (extent, error) {
 		if end := r.lastFork(); !r.Open && end.From+was.Branches[end.Branch] != r.Bytes {
 			return was, nil // another reaches further, or this one has been left out already
 		}
@@ -136,7 +136,7 @@ func (s *Store) shrink(ctx context.Context, r *Record) ([]catalog.Cond, []catalo
 			if err != nil {
 				return was, err
 			}
-			if other.lineage() != r.lineage() || other.Dropped && !other.InTrash {
+			if other.ID != r.ID || other.Dropped && !other.InTrash {
 				continue
 			}
 			bytes := other.Bytes

@@ -1,0 +1,84 @@
+package access
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+// A family is an original and its copies from the trash or lost+found. Each has its own ID, so that its results stay with it
+// when it is given away and leaves. Until then they share one record, which a change to the terms of any of them writes.
+
+// FamilyOf returns the ID of such a record, which is like no signal's.
+func FamilyOf(founder, owner string) string { return "~" + founder + " of " + owner }
+
+// foundProject keeps private what is found after a restore, if it was written public. It need not exist.
+const foundProject = "lost+found"
+
+// Set gives a signal new terms. Its family gets them too, unless they give it away.
+func (e *Edit) Set(was Record, terms api.Embargo) {
+	if was.Family != "" && terms.Owner == was.Owner {
+		terms.Signal = was.Family
+	}
+	e.Put(Record{Embargo: terms})
+}
+
+// join saves a record, in the family of another if the two have one owner.
+func (e *Edit) join(terms api.Embargo, kin Record) Record {
+	r := Record{Embargo: terms}
+	if kin.Owner == r.Owner {
+		if kin.Family == "" {
+			kin.Family = FamilyOf(r.Signal, r.Owner)
+			e.Put(kin)
+		}
+		r.Family = kin.Family
+	}
+	e.Put(r)
+	return r
+}
+
+// Claim is what a version's top page or dump says of its signal. It may be out of date.
+type Claim struct {
+	ID, Owner, Project string
+	// Original is the ID that a copy's samples had first.
+	Original string
+}
+
+// Copy gives the ID of a copy from the trash its record.
+func (e *Edit) Copy(ctx context.Context, id string, of Claim) error {
+	source, err := e.Get(ctx, of.ID)
+	if err == nil && !source.Known() {
+		return e.CopyFound(ctx, id, of)
+	}
+	e.join(api.Embargo{Signal: id, Owner: of.Owner, Access: source.Access}, source)
+	return err
+}
+
+// CopyFound gives the ID of a copy from lost+found its record. Neither the page nor the restored catalog need
+// have the signal's last terms, so the copy is private, with no date, until the next change to its family.
+func (e *Edit) CopyFound(ctx context.Context, id string, of Claim) error {
+	source, err := e.Get(ctx, of.ID)
+	if err == nil && !source.Known() { // its results still list it, and only this cluster's nodes write pages
+		source, err = e.Adopt(ctx, of.ID, of)
+	}
+	if err != nil {
+		return err
+	}
+	project := cmp.Or(source.Project, of.Project, foundProject)
+	if disputed := source.Owner != of.Owner || of.Project != "" && of.Project != project; disputed {
+		project = foundProject
+	}
+	e.join(api.Embargo{Signal: id, Owner: of.Owner, Access: api.Access{Project: project}}, source)
+	return nil
+}
+
+// Adopt gives an ID a private record, for samples whose own ID is unknown. It joins their original only if that is the same user's.
+func (e *Edit) Adopt(ctx context.Context, id string, of Claim) (Record, error) {
+	first := cmp.Or(of.Original, of.ID)
+	original, err := e.Get(ctx, first)
+	if !original.Known() { // so that one owner's copies meet, in whatever order they come back
+		original.Owner, original.Family = of.Owner, FamilyOf(first, of.Owner)
+	}
+	return e.join(api.Embargo{Signal: id, Owner: of.Owner, Access: api.Access{Project: cmp.Or(of.Project, foundProject)}}, original), err
+}

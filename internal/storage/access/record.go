@@ -1,0 +1,71 @@
+package access
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+)
+
+// The catalog's keys.
+const (
+	recordPrefix  = "table/access/"        // ID: a Record, kept for ever
+	changePrefix  = "table/access-change/" // NUMBER: a copy of the Record whose last change had that number
+	LastChangeKey = "table/access-last"    // the highest such number
+)
+
+// Record is the owner, project and date of the signal whose ID is Signal. With no owner, only administrators may change it.
+type Record struct {
+	api.Embargo
+	// Family is the ID of the record that it shares with its copies and its original, if it has any.
+	Family string `json:"family,omitempty"`
+	// Change is the number of its entry in the log, or 0 if it has none.
+	Change int64 `json:"change,omitempty"`
+}
+
+// Known reports whether the record exists. A restore with loss forgets some.
+func (r Record) Known() bool { return r.Signal != "" }
+
+func changeKey(number int64) string { return fmt.Sprintf("%s%012d", changePrefix, number) }
+
+// Put saves the record, and its entry in the log if it has a number there.
+func (r Record) Put() []catalog.Op {
+	ops := []catalog.Op{catalog.PutJSON(recordPrefix+r.Signal, r)}
+	if r.Change != 0 {
+		ops = append(ops, catalog.PutJSON(changeKey(r.Change), r))
+	}
+	return ops
+}
+
+// Create returns the changes that give a new ID its record.
+func Create(terms api.Embargo) []catalog.Op {
+	ops := Record{Embargo: terms}.Put()
+	if terms.Project != "" {
+		ops = append(ops, user.Entrust(terms.Owner))
+	}
+	return ops
+}
+
+// IDsWith returns the first few IDs that have a prefix.
+func IDsWith(ctx context.Context, c *catalog.Catalog, prefix string) (ids []string, _ error) {
+	entries, _, err := c.List(ctx, recordPrefix+prefix, catalog.ListOptions{Limit: 5, KeysOnly: true})
+	for _, e := range entries {
+		ids = append(ids, strings.TrimPrefix(e.Key, recordPrefix))
+	}
+	return ids, err
+}
+
+// records maps an ID to its record.
+type records map[string]Record
+
+// present returns a record with its present terms, which are its family's if those were changed last.
+func (all records) present(id string) Record {
+	r := all[id]
+	if shared := all[r.Family]; shared.Change > r.Change {
+		r.Access, r.Changed = shared.Access, shared.Changed
+	}
+	return r
+}

@@ -1,0 +1,172 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const (
+	amendmentPrefix = "table/amendment/" // REF: an amendment, until all have been made
+	// accessPlannedKey holds an accessPlan, once every access record and amendment has been saved.
+	accessPlannedKey = "table/access-planned"
+)
+
+// accessPlan says how many versions got a notice, and when.
+type accessPlan struct {
+	Restricted int       `json:"restricted"`
+	Time       time.Time `json:"time"`
+}
+
+// giveAccessRecords gives every signal an ID and an access record.
+// It saves all its answers before it changes anything that they were inferred from, so it can be cut short anywhere.
+func (u *Upgrader) giveAccessRecords(ctx context.Context) error {
+	planned, err := u.versions.Catalog.Get(ctx, accessPlannedKey)
+	if err == nil && planned.Rev == 0 {
+		err = u.planAccess(ctx)
+	}
+	if err == nil {
+		err = u.amendVersions(ctx)
+	}
+	if err == nil {
+		err = u.rewrite(ctx, oldExtentPrefix, renameExtent)
+	}
+	if err != nil {
+		return err
+	}
+	return u.commit(ctx, nil, catalog.DeletePrefix(oldLogPrefix), catalog.Delete(copiesLoggedKey))
+}
+
+// planAccess saves the records and the amendments. It writes only keys that earlier releases did not have.
+func (u *Upgrader) planAccess(ctx context.Context) error {
+	old, err := u.readOldAccess(ctx)
+	if err != nil {
+		return err
+	}
+	in, plan, out := infer(old), accessPlan{Time: u.versions.Clock.Now()}, u.newBatcher(ctx)
+	for _, v := range old.versions {
+		if a := in.amend(v); a != nil {
+			if out.add(nil, catalog.PutJSON(version.RefKey(amendmentPrefix, v.Ref), a)); a.Notice != "" {
+				plan.Restricted++
+			}
+		}
+	}
+	for name, h := range old.heads {
+		if id := IDOf(old.headLineage(name)); id != h.ID {
+			out.add(nil, catalog.PutJSON(amendmentPrefix+name, amendment{ID: id}))
+		}
+	}
+	var last int64
+	entrusted := map[string]bool{}
+	end, err := u.versions.Catalog.Get(ctx, access.LastChangeKey)
+	err = cmp.Or(err, end.Decode(&last), decodeEach(ctx, u, oldProjectPrefix, func(_ string, p *api.Project) {
+		for _, member := range p.Members {
+			entrusted[member] = true
+		}
+	}))
+	if err != nil {
+		return errors.Join(err, out.wait())
+	}
+	for _, lineage := range slices.Sorted(maps.Keys(in.records)) {
+		r := in.records[lineage]
+		if r.Change != 0 {
+			last++
+			r.Change = last
+		}
+		if out.add(nil, r.Put()...); r.Project != "" {
+			entrusted[r.Owner] = true
+		}
+		u.advance(ctx)
+	}
+	for name := range entrusted {
+		out.add(nil, user.Entrust(name))
+	}
+	if err := out.wait(); err != nil || len(in.records) == 0 {
+		return err
+	}
+	if plan.Restricted > 0 {
+		slog.Warn("the upgrade has restricted who may read some versions: the events with the action restrict say which, and why", "versions", plan.Restricted)
+	}
+	return u.commit(ctx, nil, catalog.PutJSON(access.LastChangeKey, last), catalog.PutJSON(accessPlannedKey, plan))
+}
+
+// amendVersions makes the amendments. That of a head has only a name in its key.
+func (u *Upgrader) amendVersions(ctx context.Context) error {
+	amendments := map[string]*amendment{}
+	if err := decodeEach(ctx, u, amendmentPrefix, func(key string, a *amendment) { amendments[key] = a }); err != nil {
+		return err
+	}
+	out := u.newBatcher(ctx)
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(amendments)), pageKeys) {
+		keys := make([]string, len(some))
+		for i, key := range some {
+			if keys[i] = oldHeadPrefix + key; strings.Contains(key, " ") {
+				keys[i] = version.RecordPrefix + key
+			}
+		}
+		entries, err := u.versions.Catalog.GetMany(ctx, keys...)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			var ops []catalog.Op
+			if ops, err = amendments[some[i]].apply(ctx, entries[i]); err == nil {
+				out.add([]catalog.Cond{entries[i].Same()}, append(ops, catalog.Delete(amendmentPrefix+some[i]))...)
+			}
+			u.advance(ctx)
+		}
+		if err != nil {
+			return errors.Join(err, out.wait())
+		}
+	}
+	return out.wait()
+}
+
+// apply returns the changes to a version's record or a head.
+func (a *amendment) apply(ctx context.Context, e catalog.Entry) (ops []catalog.Op, _ error) {
+	if strings.HasPrefix(e.Key, oldHeadPrefix) {
+		h := version.Head{Same: e.Same()}
+		err := e.Decode(&h)
+		h.ID = a.ID
+		return []catalog.Op{h.Put()}, err
+	}
+	var r version.Record
+	if err := e.Decode(&r); err != nil || e.Rev == 0 {
+		return nil, err
+	}
+	r.ID, r.Original, r.Sources = a.ID, a.Original, a.Sources
+	if r.Bind(a.Embargoes); a.Notice != "" {
+		ops = append(ops, event.OfSignal(ctx, "restrict", r.Ref(), fmt.Sprintf("owner %s, %s; %s", r.Owner, r.Access, a.Notice)))
+	}
+	return append(ops, r.Put()), nil
+}
+
+// renameExtent keys a recording's usage by its ID, in place of the lineage that its records stored.
+func renameExtent(e catalog.Entry) ([]catalog.Op, error) {
+	name, stored, _ := strings.Cut(strings.TrimPrefix(e.Key, oldExtentPrefix), " ")
+	if id := IDOf(ownLineage(name, stored)); id != stored {
+		return []catalog.Op{catalog.Delete(e.Key), catalog.Put(oldExtentPrefix+name+" "+id, e.Value)}, nil
+	}
+	return nil, nil
+}
+
+// Restricted returns how many versions got a notice, until that is a month old.
+func (u *Upgrader) Restricted(ctx context.Context) (int, error) {
+	const shownFor = 30 * 24 * time.Hour
+	var plan accessPlan
+	e, err := u.versions.Catalog.Get(ctx, accessPlannedKey)
+	if err := cmp.Or(err, e.Decode(&plan)); err != nil || u.versions.Clock.Since(plan.Time) > shownFor {
+		return 0, err
+	}
+	return plan.Restricted, nil
+}

@@ -1,0 +1,133 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Before signals had IDs, each was known by its lineage. This file maps one to the other.
+//
+//	raw@1                    began with that version, and keeps this as its ID
+//	raw                      every signal of format 1 that had the name
+//	copy@(raw@1)             an older copy: 0.3.0.dev0 stored it in its original's lineage, and its results name only that
+//	raw@1, dumped (0123abcd) an embargo that a loaded result brought with it
+//	raw@2 of format 1        a mark, which bound nothing
+
+// sharedLineagesRelease is the one that made the older copies.
+const sharedLineagesRelease = "0.3.0.dev0"
+
+// isOldLineage reports whether a lineage began in format 1.
+func isOldLineage(lineage string) bool { return signal.CheckName(lineage) == nil }
+
+func isMark(lineage string) bool { return strings.HasSuffix(lineage, " of format 1") }
+
+// ownLineage returns the lineage of a version or a head, given its name and the lineage that it stores.
+func ownLineage(name, stored string) string {
+	if stored == "" || access.NameOf(stored) == name {
+		return cmp.Or(stored, name)
+	}
+	return name + "@(" + stored + ")"
+}
+
+// sharedBy returns the lineage in which an older copy was stored, or "" if lineage is not such a copy's.
+func sharedBy(lineage string) string {
+	if _, shared, _ := strings.Cut(lineage, "@("); !strings.Contains(shared, " ") {
+		return strings.TrimSuffix(shared, ")")
+	}
+	return ""
+}
+
+// IDOf returns the ID of a lineage. An ID is returned as it is.
+// Most lineages are their own IDs, so that few records need rewriting. No new signal gets an ID of that form.
+func IDOf(lineage string) string {
+	if _, err := access.ParseID(lineage); lineage == "" || err == nil && strings.ContainsAny(lineage, "@:") {
+		return lineage
+	}
+	name, _, _ := strings.Cut(access.NameOf(lineage), ",")
+	if signal.CheckName(name) != nil { // a dump may hold any text
+		name = "unnamed"
+	}
+	return fmt.Sprintf("%s:%.8x", name, sha256.Sum256([]byte(lineage)))
+}
+
+// idsOf returns the IDs of a result's sources, in order.
+func idsOf(lineages []string) (ids []string) {
+	for _, lineage := range lineages {
+		if lineage != "" && !isMark(lineage) {
+			ids = append(ids, IDOf(lineage))
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// giveIDs replaces the lineages in a record that was kept outside the catalog.
+func giveIDs(r *version.Record) {
+	own := ownLineage(r.Name, r.ID)
+	r.ID, r.Original, r.Sources = IDOf(own), IDOf(cmp.Or(r.Original, sharedBy(own))), idsOf(r.Sources)
+	for i, e := range r.Embargoes {
+		if r.Embargoes[i].Signal = IDOf(e.Signal); r.Made == nil {
+			r.Embargoes[i].Signal = r.ID
+		}
+	}
+}
+
+// DecodeTop parses the file that describes a version, whichever release wrote it.
+func DecodeTop(data []byte) (r *version.Record, top *manifest.Page, err error) {
+	if !manifest.IsPage(data) {
+		r, top, err = Decode(data)
+	} else if top, err = manifest.Decode(data); err == nil && len(top.Note) == 0 {
+		err = errs.NotFound.Errorf("it describes no version")
+	} else if err == nil {
+		r, err = version.RecordIn(top)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	giveIDs(r)
+	return r, top, nil
+}
+
+// UpgradeDump replaces the lineages in a dump of this cluster.
+//
+// An earlier release's dump may not list all that a result came from. An input that is still stored says what is missing.
+// If it has gone, the result gets an embargo that only its loader can lift, as a stored one does in the migration.
+func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
+	r := &version.Record{Signal: h.Signal, ID: h.IDs[0], Sources: h.IDs[1:], Original: h.Original}
+	old := slimmed(r)
+	giveIDs(r)
+	if r.Made != nil && strings.HasPrefix(h.Release, "0.3.") && (old.release == "" || old.release == sharedLineagesRelease) {
+		if err := u.completeDumped(ctx, r, old); err != nil {
+			return err
+		}
+	}
+	h.Signal, h.IDs, h.Original = r.Signal, r.IDs(), r.Original
+	return nil
+}
+
+func (u *Upgrader) completeDumped(ctx context.Context, r *version.Record, old *oldVersion) error {
+	if input, err := u.versions.LoadRecord(ctx, r.Made.Input); err == nil {
+		r.Sources = idsOf(slices.Concat(r.Sources, input.IDs()))
+		return nil
+	} else if !errors.Is(err, errs.NotFound) {
+		return err
+	}
+	mayBeOfCopy := old.release == sharedLineagesRelease && len(old.copiesBesideInputs(r.Made.Input)) > 0
+	if old.isCut() || mayBeOfCopy {
+		r.Embargoes = append(r.Embargoes, api.Embargo{Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}})
+	}
+	return nil
+}

@@ -1,0 +1,265 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// This file reads all that earlier releases kept about who may read what, and applies their rule to it.
+
+const (
+	oldHeadPrefix    = "table/name/"
+	oldExtentPrefix  = "table/extent/"
+	oldProjectPrefix = "project/"
+	oldLogPrefix     = "table/embargo" // "/NUMBER": an oldEntry; "-last": the highest number
+	// copiesLoggedKey was written by 0.3.0 once it had given the older copies entries in that log.
+	copiesLoggedKey = "table/copies-logged"
+)
+
+// oldAccess is what the catalog shows of lineages.
+type oldAccess struct {
+	versions     []*oldVersion // in order of name and number
+	byName       map[string][]*oldVersion
+	heads        map[string]oldHead
+	log          oldLog
+	copiesLogged bool
+	history      copyHistory
+	jobs         jobInputs
+}
+
+// oldVersion is the little of a record that bears on access, since there may be millions.
+type oldVersion struct {
+	signal.Ref
+	// stored is the lineage as the record has it, and lineage as 0.3.0 read it.
+	stored, lineage, original, owner string
+	sources                          []string
+	embargoes                        []api.Embargo
+	// kept is set if it is live or in the trash.
+	kept     bool
+	isResult bool
+	// scan counts the ingests before a recording's.
+	scan int64
+	// inputs, release and reachesRecording are from a result's provenance.
+	inputs           []signal.Ref
+	release          string
+	reachesRecording bool
+}
+
+func slimmed(r *version.Record) *oldVersion {
+	v := &oldVersion{
+		Ref: r.Ref(), stored: r.ID, lineage: ownLineage(r.Name, r.ID), original: r.Original, owner: r.Owner,
+		sources: r.Sources, embargoes: r.Embargoes, kept: !r.Dropped || r.InTrash,
+	}
+	if r.Ingest != nil {
+		v.scan = int64(r.Ingest.Scan)
+	}
+	if made := r.Made; made != nil {
+		v.inputs = slices.DeleteFunc([]signal.Ref{made.Input, made.Response}, func(input signal.Ref) bool { return input.Name == "" })
+		v.isResult, v.release, v.reachesRecording = true, made.Release, made.RecordingStart != nil
+	}
+	return v
+}
+
+// isCut reports whether a result's chain passes through a version of format 1 that had gone before any release traced it.
+func (v *oldVersion) isCut() bool {
+	return !v.reachesRecording && (isOldLineage(v.lineage) || slices.ContainsFunc(v.sources, isOldLineage))
+}
+
+// copiesNamed returns the lineages that one of a result's inputs would have, were it an older copy of one of the result's sources.
+func (v *oldVersion) copiesNamed(input signal.Ref) (lineages []string) {
+	for _, source := range v.sources {
+		if access.NameOf(source) != input.Name && !strings.ContainsAny(source, " (:") {
+			lineages = append(lineages, ownLineage(input.Name, source))
+		}
+	}
+	return lineages
+}
+
+// copiesBesideInputs is copiesNamed, without the sources that the other input accounts for.
+func (v *oldVersion) copiesBesideInputs(input signal.Ref) []string {
+	return slices.DeleteFunc(v.copiesNamed(input), func(copied string) bool {
+		return slices.ContainsFunc(v.inputs, func(other signal.Ref) bool { return other.Name == access.NameOf(sharedBy(copied)) })
+	})
+}
+
+// oldHead is a name's head.
+type oldHead struct {
+	version.Head
+	// Since is 0 unless 0.3.0 gave the name its lineage.
+	Since int64 `json:"since"`
+	// Former has the owners of the last few lineages before that one.
+	Former []struct {
+		Suffix string `json:"of"` // the lineage without the name
+		Owner  string `json:"by"`
+	} `json:"former"`
+}
+
+// oldEntry is the last change to a lineage's embargo. One with no time of change yields to any record's embargo.
+type oldEntry struct {
+	api.Embargo
+	// Family is the same for an original and its copies, until they are given away.
+	Family string `json:"family"`
+	// Copies are the older copies from which the lineage's results were made.
+	Copies []string `json:"copies"`
+}
+
+// oldLog has the entries by lineage.
+type oldLog map[string]oldEntry
+
+func (u *Upgrader) readOldLog(ctx context.Context, log *oldLog) error {
+	*log = oldLog{}
+	return decodeEach(ctx, u, oldLogPrefix+"/", func(_ string, e *oldEntry) { (*log)[e.Signal] = *e })
+}
+
+// present returns the latest embargo of a lineage, among the log's and some that records repeat.
+func (log oldLog) present(lineage string, repeated []api.Embargo) api.Embargo {
+	entry, logged := log[lineage]
+	latest := entry.Embargo
+	if shared := sharedBy(lineage); shared != "" && !logged {
+		latest = log.present(shared, repeated)
+	}
+	for _, e := range repeated {
+		if e.Signal == lineage && (latest.Changed.IsZero() || e.Changed.After(latest.Changed)) {
+			latest = e
+		}
+	}
+	latest.Signal = lineage
+	return latest
+}
+
+// binding returns the lineages whose embargoes bind a version, its own first.
+func (log oldLog) binding(v *oldVersion) []string {
+	lineages := slices.DeleteFunc(append([]string{v.lineage}, v.sources...), isMark)
+	for _, lineage := range lineages {
+		for _, copied := range log[lineage].Copies {
+			if slices.Contains(v.sources, sharedBy(copied)) {
+				lineages = append(lineages, copied)
+			}
+		}
+	}
+	return lineages
+}
+
+// embargoes returns those by which a version's readers were checked.
+func (log oldLog) embargoes(v *oldVersion) (embargoes []api.Embargo) {
+	for _, lineage := range log.binding(v) {
+		if e := log.present(lineage, v.embargoes); e.Project != "" {
+			embargoes = append(embargoes, e)
+		}
+	}
+	return embargoes
+}
+
+// version returns nil if the version has gone.
+func (old *oldAccess) version(ref signal.Ref) *oldVersion {
+	versions := old.byName[ref.Name]
+	if i, found := slices.BinarySearchFunc(versions, ref.Version, func(v *oldVersion, n int64) int { return cmp.Compare(v.Version, n) }); found {
+		return versions[i]
+	}
+	return nil
+}
+
+// decodeEach calls take with each value under a prefix, and the rest of its key.
+func decodeEach[T any](ctx context.Context, u *Upgrader, prefix string, take func(string, *T)) error {
+	for e, err := range u.versions.Walk(ctx, prefix, pageKeys, pageKeys) {
+		var value T
+		if err := cmp.Or(err, e.Decode(&value)); err != nil {
+			return err
+		}
+		take(e.Key[len(prefix):], &value)
+		u.advance(ctx)
+	}
+	return nil
+}
+
+// readOldAccess reads the events and the jobs only if there is something that they may explain.
+func (u *Upgrader) readOldAccess(ctx context.Context) (*oldAccess, error) {
+	logged, err := u.versions.Catalog.Get(ctx, copiesLoggedKey)
+	old := &oldAccess{byName: map[string][]*oldVersion{}, heads: map[string]oldHead{}, copiesLogged: logged.Rev != 0}
+	needsJobs, needsEvents := false, false
+	err = cmp.Or(err,
+		decodeEach(ctx, u, version.RecordPrefix, func(_ string, r *version.Record) {
+			v := slimmed(r)
+			old.versions, old.byName[v.Name] = append(old.versions, v), append(old.byName[v.Name], v)
+			needsJobs, needsEvents = needsJobs || v.isResult && (v.stored == "" || v.isCut()), needsEvents || v.release == sharedLineagesRelease
+		}),
+		decodeEach(ctx, u, oldHeadPrefix, func(name string, h *oldHead) {
+			old.heads[name], needsEvents = *h, needsEvents || h.Since == 0 && h.ID != ""
+		}),
+		u.readOldLog(ctx, &old.log))
+	if err == nil && needsJobs {
+		old.jobs, err = u.madeByJobs(ctx)
+	}
+	if err == nil && (needsEvents || len(old.log) > 0 && !old.copiesLogged) {
+		old.history, err = u.readCopyHistory(ctx)
+	}
+	return old, err
+}
+
+// copyHistory is what the events say, by name. Release 0.3.0.dev0 logged a gift of a copy as if it were of the
+// original, and no gift of a public signal at all. So only the events can show that two signals had one owner.
+type copyHistory struct {
+	copiedFrom, givenTo map[string][]string
+	// oldest is the time of the first event that remains.
+	oldest time.Time
+}
+
+// The details of that release's events.
+var (
+	copyDetail = regexp.MustCompile(`^a copy of ([^@ ]+)@`)
+	setDetail  = regexp.MustCompile(`^owner ([^,]+),.*; was owner ([^,]+),`)
+)
+
+func (u *Upgrader) readCopyHistory(ctx context.Context) (copyHistory, error) {
+	h := copyHistory{map[string][]string{}, map[string][]string{}, u.versions.Clock.Now()}
+	for e, err := range (event.Log{Catalog: u.versions.Catalog}).Latest(ctx, "") {
+		if err != nil {
+			return h, err
+		}
+		h.oldest = e.Time
+		switch {
+		case e.Kind != event.Signal:
+		case e.Action == "undrop":
+			if from := copyDetail.FindStringSubmatch(e.Detail); from != nil {
+				h.copiedFrom[e.Name] = append(h.copiedFrom[e.Name], from[1])
+			}
+		case e.Action == "set":
+			if owners := setDetail.FindStringSubmatch(e.Detail); owners != nil && owners[1] != owners[2] {
+				h.givenTo[e.Name] = append(h.givenTo[e.Name], owners[1])
+			}
+		}
+	}
+	return h, nil
+}
+
+// trail returns a name, and then all those from which it was copied, by any number of steps.
+func (h copyHistory) trail(name string) []string {
+	names := []string{name}
+	for i := 0; i < len(names); i++ {
+		for _, from := range h.copiedFrom[names[i]] {
+			if !slices.Contains(names, from) {
+				names = append(names, from)
+			}
+		}
+	}
+	return names
+}
+
+// neverGiven reports whether the events lead from a copy back to its original, and no name on the way has changed hands.
+// The oldest events go first, so while that of a copy remains, so does that of any later gift.
+func (h copyHistory) neverGiven(copied, original string) bool {
+	names := h.trail(copied)
+	return slices.Contains(names, original) && !slices.ContainsFunc(names, func(name string) bool {
+		return h.givenTo[name] != nil || name != original && h.copiedFrom[name] == nil
+	})
+}
