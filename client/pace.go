@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -23,6 +25,9 @@ const (
 	shunFactor = 10
 	// overhead is the fixed cost of a batch, as bytes.
 	overhead = 256 << 10
+	// mostParts bounds the parts that all of a client's reads and dumps receive at once.
+	// More would only share the link, so that no read ended until nearly all did.
+	mostParts = 64
 )
 
 var errLagging = errors.New("other nodes take batches much sooner")
@@ -32,6 +37,7 @@ var errLagging = errors.New("other nodes take batches much sooner")
 // The parts of reads and dumps are compared in the same way. The Python client's pace.py has the same rule.
 type pace struct {
 	client *Client
+	parts  *semaphore.Weighted
 
 	mu    sync.Mutex
 	nodes map[int]*nodePace
@@ -55,7 +61,9 @@ type attempt struct {
 // cost returns the seconds that the attempt has taken for each byte.
 func (a *attempt) cost() float64 { return time.Since(a.began).Seconds() / float64(a.size+overhead) }
 
-func newPace(c *Client) *pace { return &pace{client: c, nodes: map[int]*nodePace{}} }
+func newPace(c *Client) *pace {
+	return &pace{client: c, parts: semaphore.NewWeighted(mostParts), nodes: map[int]*nodePace{}}
+}
 
 // deliver sends a batch to the best node, and through another if it lags there.
 func (p *pace) deliver(ctx context.Context, best int, size int64, send func(ctx context.Context, node int) error) error {
@@ -76,6 +84,15 @@ func (p *pace) receive(ctx context.Context, best int, size int64, path string, t
 	if size <= overhead {
 		return p.client.retry(ctx, reading, p.route(best), func(node int) error { return fetch(ctx, node) })
 	}
+	return p.inTurn(ctx, best, size, fetch)
+}
+
+// inTurn fetches a part once it is among the first mostParts. The wait does not count as a node's lag.
+func (p *pace) inTurn(ctx context.Context, best int, size int64, fetch func(ctx context.Context, node int) error) error {
+	if err := p.parts.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.parts.Release(1)
 	return p.retry(ctx, reading, best, size, fetch)
 }
 

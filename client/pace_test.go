@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,4 +89,34 @@ func TestABatchLeavesOnlyANodeThatIsSlowerThanTheOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestManyReadsOverASlowLinkEndOneAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts, size, step = 400, 1 << 20, 64 << 10
+		client := &Client{peers: &vettedPeers{Peers: rpc.NewPeers(-1, nil, nil)}, only: []int{0}}
+		client.addresses.Store(&[]string{"somewhere"})
+		client.refreshed.Store(new(time.Now()))
+		ctx, cancel := context.WithTimeout(t.Context(), parts/2*time.Second)
+		defer cancel()
+		pace, own := newPace(client), &link{rate: size}
+		var received atomic.Int32
+		var reads sync.WaitGroup
+		for range parts {
+			reads.Go(func() {
+				_ = pace.inTurn(ctx, 0, size, func(ctx context.Context, _ int) error { // half run out of time
+					for range size / step {
+						if !own.carry(ctx, step) {
+							return ctx.Err()
+						}
+					}
+					received.Add(1)
+					return nil
+				})
+			})
+		}
+		if reads.Wait(); received.Load() < parts/2-mostParts {
+			t.Errorf("%d parts arrived in the time that the link carries %d", received.Load(), parts/2)
+		}
+	})
 }
