@@ -239,6 +239,7 @@ func (d *driver) finish(ctx context.Context) {
 			return
 		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled, err):
 			sleep.For(ctx, min(retryPause+waited/10, longestPause))
+			d.awaitRoom(ctx, &stalled, err)
 		case r.mayStartAfresh() && d.freshStartMayHelp(ctx, err):
 			d.dismiss()
 			d.enter(unplanned)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
@@ -25,6 +26,8 @@ const (
 	// to reach. After maxResignations the next waits on, in case every node has that trouble.
 	resignAfter     = 2 * time.Second
 	maxResignations = 8
+	// longestRoomWait bounds the time between tries on full disks. Each try asks again for the room of the caches.
+	longestRoomWait = 30 * time.Second
 	// maxTakeovers ends a job that stops one driver after another, as by taking all of a node's memory.
 	maxTakeovers = 6
 )
@@ -110,6 +113,16 @@ func (d *driver) mayWait(s *stall, err error) bool {
 		s.excused = monotonic.Now()
 	}
 	return time.Since(s.since) < limit || time.Since(s.excused) < stallLimit
+}
+
+// awaitRoom puts off the next try of a job that lacked room, while the disks are known to be full.
+// That try would compute rows on every node, only to have them refused.
+func (d *driver) awaitRoom(ctx context.Context, s *stall, err error) {
+	ctx, cancel := context.WithTimeout(ctx, longestRoomWait)
+	defer cancel()
+	for ctx.Err() == nil && errors.Is(err, errs.Overloaded) && !d.Store.Files.Roster().TakesResults() && d.mayWait(s, err) {
+		sleep.For(ctx, retryPause)
+	}
 }
 
 // someNodeIsLate reports whether this node has lately started, and another is down that may have stopped with it. It

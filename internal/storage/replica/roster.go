@@ -152,6 +152,17 @@ func (r *Roster) TakesWrites(site Site) bool {
 	return r.Is(site.Node, member.Active) && !r.Failed[site.Segment] && !r.Full[site.Segment]
 }
 
+// TakesResults reports whether enough live nodes have room for the copies of a job's rows.
+func (r *Roster) TakesResults() bool {
+	roomy := map[int]bool{}
+	for _, site := range r.Sites {
+		if r.IsLive(site.Node) && r.TakesWrites(site) && r.notice(site.Segment) != reserved {
+			roomy[site.Node] = true
+		}
+	}
+	return len(roomy) >= Copies
+}
+
 func (r *Roster) notice(segment int) notice {
 	if n, ok := r.notices[segment]; ok {
 		return n
