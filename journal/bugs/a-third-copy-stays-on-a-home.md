@@ -11,3 +11,6 @@ The collector labels both, as it goes by name. Repair removes only what is on ne
 A safe fix must delete it in repair, once the home has read the copy that has its own name.
 
 **Test.** `TestAThirdCopyIsRemovedThoughItsDiskIsThenGivenTheSecond` in `storage/store`, which is expected to fail.
+
+**One cure for this and an ingest's spare files?** By reading, none is simple. Those are unlabelled files of a live writer, which go only once it is released, and a release has every batch in flight written again.
+This is a labelled file of a writer that has ended. Having each write withdraw its spare copies would make both rarer, but would miss a write that ends late, or whose node stops.
