@@ -86,6 +86,7 @@ func NewServer(cfg config.ServerConfig) (*etcdserver.EtcdServer, error) {
 	if err != nil {
 		return nil, err
 	}
+	replaceLeaseTimer(s)
 	store := &checkedStore{WatchableKV: s.KV()}
 	replaceStore(s, store)
 	return s, store.Restore(s.Backend()) // nothing else puts a checkedHistory under it

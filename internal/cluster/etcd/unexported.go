@@ -8,8 +8,10 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3"
 )
 
 // This file has all that reaches into etcd and bbolt, where they have no hook for something that safety needs.
@@ -29,6 +31,15 @@ func replaceStore(s *etcdserver.EtcdServer, store mvcc.WatchableKV) {
 	*field[mvcc.WatchableKV](s, "kv") = store
 	*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier()
 }
+
+// replaceLeaseTimer has a server that has yet to start leave the renewal and expiry of leases to a leaseTimer.
+func replaceLeaseTimer(s *etcdserver.EtcdServer) {
+	lessor := field[lease.Lessor](s, "lessor")
+	*lessor = &leaseTimer{Lessor: *lessor, server: s}
+}
+
+// raftNode returns a server's Raft, which unlike the server takes proposals that are bound to a term.
+func raftNode(s *etcdserver.EtcdServer) raft.Node { return *field[raft.Node](s, "r", "Node") }
 
 // secureCalls has a server that has yet to start make its TLS connections to other members with secure.
 func secureCalls(s *etcdserver.EtcdServer, secure func(*http.Transport)) error {

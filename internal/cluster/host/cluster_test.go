@@ -92,6 +92,7 @@ type cluster struct {
 	closePort func()
 	view      *member.View
 	keys      int // how many have been acknowledged
+	clients   int // how many claim has made
 }
 
 // Ports stay above those that outgoing connections and other packages' tests take, since nodes stop and start.

@@ -37,9 +37,12 @@ func TestARunningNodeTakesTheTimeoutsOfAClusterThatHasGrown(t *testing.T) {
 		if err != nil || len(live.Kvs) == 0 {
 			t.Fatalf("the node counts as down: %v", err)
 		}
-		lease, err := pb.NewLeaseClient(conn).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: live.Kvs[0].Lease})
+		renewals, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
 		want(t, err, nil)
-		return time.Duration(lease.GrantedTTL) * time.Second
+		want(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: live.Kvs[0].Lease}), nil)
+		lease, err := renewals.Recv()
+		want(t, err, nil)
+		return time.Duration(lease.TTL) * time.Second
 	}
 	for lifetime() != timeouts.For(1000).Claim {
 		time.Sleep(10 * time.Millisecond)
