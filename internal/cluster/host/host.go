@@ -151,6 +151,7 @@ func Open(cfg Config) (*Host, error) {
 	h.life, h.stop = context.WithCancel(context.Background())
 	h.tasks.Go(func() {
 		if h.disks.awaitLock(h.life) {
+			h.askBeforeFounding(h.life)
 			h.node.Run(h.life)
 		}
 	})

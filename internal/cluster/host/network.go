@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -89,8 +90,8 @@ func (h *Host) addr(node int) string {
 	return ""
 }
 
-// askAround finds a catalog that moved while this node was away. On a large cluster it
-// asks seldom, and one seat at a time, since a silent catalog is likelier to be swamped.
+// askAround finds a catalog that moved while this node was away. It asks one other node too, since all the seats
+// that it knows may be in a rack that is down. On a large cluster it asks seldom, and one seat at a time, since a silent catalog is likelier to be swamped.
 func (h *Host) askAround(ctx context.Context) {
 	for sleep.For(ctx, h.catalog.Timeouts().Lonely) {
 		if t := h.catalog.Timeouts(); time.Since(h.catalog.Heard()) > t.Lonely {
@@ -98,9 +99,30 @@ func (h *Host) askAround(ctx context.Context) {
 			if t.Slack > 1 {
 				seats = []int{seats[rand.IntN(len(seats))]}
 			}
-			h.greetAll(ctx, seats)
+			h.greetAll(ctx, append(seats, h.unseated(1)...))
 		}
 	}
+}
+
+// askBeforeFounding has a node that takes itself for a founder ask some others for a roster. The seats may have left
+// the founders' rack, and its machines, if set up afresh, would otherwise agree among themselves that the cluster is new.
+func (h *Host) askBeforeFounding(ctx context.Context) {
+	if r := h.Roster(); r.Version == 0 && r.Holds(h.cfg.Node) {
+		ctx, cancel := context.WithTimeout(ctx, h.catalog.Timeouts().Check)
+		defer cancel()
+		h.greetAll(ctx, h.unseated(2*recovery.MaxSeats))
+	}
+}
+
+// unseated draws at most so many of the nodes that have no seat, as far as this one knows.
+func (h *Host) unseated(most int) (nodes []int) {
+	r := h.Roster()
+	for _, node := range rand.Perm(len(h.cfg.Nodes)) {
+		if len(nodes) < most && node != h.cfg.Node && h.cfg.Nodes[node].State != member.Removed && !r.Holds(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (h *Host) greetAll(ctx context.Context, nodes []int) {

@@ -133,7 +133,7 @@ func (h *Host) standings(records []member.Node, r recovery.Roster, c recovery.Cl
 		}
 		// A node can be up and its member never get going, as with a full disk.
 		lost := overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])
-		nodes = append(nodes, standing{Node: n, live: view.Live(n.ID), lost: lost, maintained: n.Maintained(*h.now.Load())})
+		nodes = append(nodes, standing{Node: n, live: view.Live(n.ID), lost: lost, maintained: n.Maintained(*h.now.Load()), joining: r.Holds(n.ID) && !c.Votes(n.ID)})
 	}
 	return nodes
 }

@@ -14,7 +14,7 @@ const certificatePrefix = "certificate/"
 
 // Introduce compares a node's settings with its record, before it joins. It refuses a machine whose number has gone to another,
 // and registers one whose directory was made while the catalog was down, which withdraws the earlier certificates.
-// serial is that of the machine's certificate.
+// It records the node's rack, so that this is known whenever the node is live. serial is that of the machine's certificate.
 func Introduce(ctx context.Context, c *catalog.Catalog, own Node, serial string) error {
 	if err := register(ctx, c, own); err != nil || own.Generation == 0 {
 		return err
@@ -53,10 +53,14 @@ func register(ctx context.Context, c *catalog.Catalog, own Node) error {
 		case restored && (!sameNode(n, own) || own.Generation == n.Generation && own.Addr != n.Addr):
 			return errs.Conflict.Errorf("the restored catalog did not know of this machine, and node %d is another, at %s: keep the directories of segments %v, "+
 				"which may hold lost versions, and give them to a new node that `chirpdb cluster add` makes for this machine", n.ID, n.Addr, own.Segments)
-		case own.Generation <= n.Generation || n.State == Removed:
+		case own.Generation < n.Generation || n.State == Removed:
+			return nil
+		case own.Generation > n.Generation:
+			n.Generation, n.Addrs = own.Generation, own.Addrs
+		case own.Rack == n.Rack:
 			return nil
 		}
-		n.Generation, n.Addrs = own.Generation, own.Addrs
+		n.Rack = own.Rack
 		if _, err := c.Commit(ctx, []catalog.Cond{entries[0].Same()}, catalog.PutJSON(entries[0].Key, n)); !errors.Is(err, errs.Conflict) {
 			return err
 		}

@@ -2,8 +2,8 @@ package member
 
 import (
 	"context"
-	"hash/crc32"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
@@ -15,9 +15,9 @@ import (
 const (
 	// stagger spaces the live nodes' claims for a vacancy, so that a thousand do not all claim it at once.
 	stagger = 50 * time.Millisecond
-	// The first nodes are likely to keep the catalog. If there are enough others, each name has its home among the next few.
-	firstHome, homes = recovery.MaxSeats, 6
-	noHome           = -1
+	// Duties have homes only in a cluster of at least homesFrom nodes.
+	homesFrom = 2 * recovery.MaxSeats
+	noHome    = -1
 
 	// A node gives up a duty once it has been cut off for cutOffLimit. For holdOff after that it takes the duty from nobody, and
 	// takes a vacancy only after the others have had cutOffLimit to. Someone must lead even if every node is cut off.
@@ -25,15 +25,24 @@ const (
 	holdOff     = 30 * time.Second
 )
 
+// duties lists the names that have homes.
+var duties = []string{"admission", "catalog", "table"}
+
 // Lead is Hold for a duty that any node can do. The name has a home node, which takes it over whenever it is up.
 // Otherwise the first node to start would have every duty, and probably the catalog's leader as well.
 func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Context, fence catalog.Cond)) {
-	v.compete(ctx, name, func() int {
-		if len(v.Nodes()) < firstHome+homes {
-			return noHome
-		}
-		return firstHome + int(crc32.ChecksumIEEE([]byte(name))%homes)
-	}, work)
+	v.compete(ctx, name, func() int { return homeOf(name, v.Nodes()) }, work)
+}
+
+// homeOf returns a duty's home. Taken across the racks, the first nodes are likely to keep the catalog, and the next are the homes.
+// It ignores who is up, so that one node's failure moves no other's duty.
+func homeOf(name string, nodes []Node) int {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Removed })
+	duty := slices.Index(duties, name)
+	if duty < 0 || len(nodes) < homesFrom {
+		return noHome
+	}
+	return AcrossRacks(nodes)[recovery.MaxSeats+duty].ID
 }
 
 // Hold competes for a name until ctx ends, and runs work whenever this node has it.
@@ -48,7 +57,8 @@ func (v *View) compete(ctx context.Context, name string, home func() int, work f
 	key := leadPrefix + name
 	var gaveWay time.Time
 	for ctx.Err() == nil {
-		changed, home, wait := v.follower.Changed(), home(), time.Duration(0)
+		changed, nodesChanged := v.follower.Changed(), v.Changed()
+		home, wait := home(), time.Duration(0)
 		var again <-chan time.Time
 		if time.Since(gaveWay) < holdOff || !gaveWay.IsZero() && v.cutOff() {
 			home, wait, again = noHome, cutOffLimit, time.After(holdOff)
@@ -56,6 +66,7 @@ func (v *View) compete(ctx context.Context, name string, home func() int, work f
 		if !v.mayTake(v.follower.Get(key), home) {
 			select {
 			case <-changed:
+			case <-nodesChanged:
 			case <-again:
 			case <-ctx.Done():
 			}

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// NeededToRecover returns how many of some seats must be up for the catalog to serve after all have stopped.
+func NeededToRecover(seats int) int { return max(readQuorum(seats), Majority(seats)) }
+
 // Advance takes one step to make Raft's voters those that a roster calls for. c must have been read while r was the record.
 // It reports whether a change of roster is done, in which case the caller commits a record with r.Next as its seats.
 //
