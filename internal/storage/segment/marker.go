@@ -15,7 +15,7 @@ import (
 // So renaming the marker shuts out the earlier builds, which would delete the files that they don't understand.
 const (
 	markerPrefix = "segment-"
-	formatInfix  = "-format-"
+	formatInfix  = ".format"
 	// migratedPrefix and a migration's name mark a directory that has been through its step for disks.
 	migratedPrefix = "migrated-"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
-func markerOf(format int) string { return fmt.Sprint("segment-7-format-", format) }
+func markerOf(format int) string { return fmt.Sprint("segment-7.format", format) }
 
 func diskWith(t *testing.T, names ...string) *segmenttest.Disk {
 	d := segmenttest.NewDisk()
@@ -45,7 +45,7 @@ func TestAMountShutsOutEarlierBuildsAndRefusesALaterOnesDirectory(t *testing.T) 
 		{[]string{"segment-7", fence}, []string{markerOf(now), fence}, ""},
 		{[]string{markerOf(now - 1)}, []string{markerOf(now)}, ""},
 		{[]string{markerOf(now + 1)}, []string{markerOf(now + 1)}, "a later release"},
-		{[]string{"segment-71-format-1"}, []string{"segment-71-format-1"}, "segment 71:"},
+		{[]string{"segment-71.format1"}, []string{"segment-71.format1"}, "segment 71:"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d := diskWith(t, c.before...)
