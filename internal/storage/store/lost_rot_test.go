@@ -234,9 +234,10 @@ func TestARuinedFileIsMendedFromAnOldDisk(t *testing.T) {
 		c.run(there.Node).comesBack("x", small(1))
 		c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes()) })
 		for _, disk := range c.disks {
-			if names, _ := disk.List(); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "ruined-") }) {
-				c.t.Error("the file is sound, and still has its note")
-			}
+			c.eventually(func() error { // the note goes just after the file
+				names, _ := disk.List()
+				return errIf(slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "ruined-") }))
+			})
 		}
 	})
 }
