@@ -88,7 +88,7 @@ func (s *site) read(name string) []byte {
 func (s *site) files(links bool) (names []string) {
 	_ = filepath.WalkDir(s.Dir, func(path string, e fs.DirEntry, err error) error { // files go as it walks
 		var name segment.Name
-		if err == nil && name.UnmarshalText([]byte(e.Name())) == nil && !version.IsNote(name) && (name.Origin != 0) == links {
+		if err == nil && name.UnmarshalText([]byte(e.Name())) == nil && !version.IsNote(name.First()) && (name.Origin != 0) == links {
 			names = append(names, filepath.Join(filepath.Dir(path), name.First().String()))
 		}
 		return nil

@@ -142,7 +142,7 @@ func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, er
 	if err != nil {
 		return nil, err
 	}
-	if record.Open && !version.IsNote(file.Copies[0].File) {
+	if record.Open && !version.IsNote(file.Copies[0].File.First()) {
 		return nil, errs.NotFound.Errorf("it lists only a part of an earlier release's ingest")
 	}
 	groups, err := k.versions.Groups(ctx)

@@ -242,3 +242,33 @@ func TestAnAppendOutlastsItsBaseThoughTwoNodesStartedLate(t *testing.T) {
 	c.run(late...).eventually(c.emptied)
 	c.comesBack("x", whole)
 }
+
+func TestAnAdoptionThatWasCutShortLeavesNothingToAdopt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.paired("x", tiny(1))
+	c.must(errors.Join(c.stores[0].Files.Link(c.ctx, c.notes(), 7)...))
+	c.purge("x")
+	c.chores()
+	if listed, lost := c.splitByLost(); len(listed)+len(lost) > 0 {
+		t.Errorf("%v and %v are left", listed, lost)
+	}
+}
+
+// The restore forgets the first move, so the second goes to segments whose lost+found may have the same files.
+func TestAMoveThatIsRepeatedAfterARestoreLeavesNothingDependingOnLostAndFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1)) // it is open, so lost+found takes links wherever its files are
+	c.chores()
+	backup := c.backup()
+	c.beginMove(0, 4)
+	c.chores()
+	c.acceptLoss(backup)
+	c.eventually(c.settled)
+	c.beginMove(0, 4)
+	c.eventually(func() error { return errors.Join(errIf(c.pieces("x")[0].Copies[0].Segment != 0), c.settled()) })
+	c.inLost(c.pieces("x")[0].Copies...)
+	c.deleteLost()
+	c.must(errors.Join(c.reads("x", small(1)), second(c.safe())))
+}

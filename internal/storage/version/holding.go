@@ -106,7 +106,7 @@ func decodeHoldings(entries []catalog.Entry) (map[HoldingID]*Holding, error) {
 
 // Keeps reports whether a holding, which is nil if it has gone, may still list a file that has its label. Notes go when their ingest closes.
 func (h *Holding) Keeps(name segment.Name) bool {
-	return h != nil && (h.Open || !IsNote(name) || name.Origin != 0)
+	return h != nil && (h.Open || !IsNote(name))
 }
 
 // Put saves the holding.

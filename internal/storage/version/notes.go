@@ -28,8 +28,8 @@ const (
 	batchBit, batchShift = 1 << 62, 32
 )
 
-// IsNote reports whether a file is a note.
-func IsNote(name segment.Name) bool { return name.Serial&noteBits == noteBits }
+// IsNote reports whether a file is a note of its owner's. A link to one in lost+found is not.
+func IsNote(name segment.Name) bool { return name.Serial&noteBits == noteBits && name.Origin == 0 }
 
 // IsNoted reports whether a version is an open ingest that has notes.
 func (r *Record) IsNoted() bool { return r.Open && r.Ingest != nil && r.Ingest.Noted }
