@@ -49,6 +49,8 @@ type Disks struct {
 	Dirs map[int]string
 	// Duplicates has the other directories of a segment that is on several disks.
 	Duplicates map[int][]string
+	// Missing says why a segment has no directory, where that is known.
+	Missing map[int]error
 
 	given   []string // the disks that the options name
 	hung    []string // those that did not answer
@@ -80,7 +82,7 @@ var errHung = errors.New("it does not answer")
 
 // FindDisks looks for the node's segments on segmentDirs, in dataDir and in the node's directory. It changes nothing.
 func (d *NodeDir) FindDisks(dataDir string, segmentDirs []string) (*Disks, error) {
-	ds := &Disks{Dirs: map[int]string{}, Duplicates: map[int][]string{}, node: d, grows: len(segmentDirs) > 0}
+	ds := &Disks{Dirs: map[int]string{}, Duplicates: map[int][]string{}, Missing: map[int]error{}, node: d, grows: len(segmentDirs) > 0}
 	ds.record = diskRecord{header: header{format}, Segments: map[int]string{}, Mounts: map[string]string{}}
 	if err := readSettings(filepath.Join(d.Dir, disksFile), &ds.record); err != nil && !errors.Is(err, errs.NotFound) {
 		return nil, err
@@ -194,6 +196,10 @@ func numbered(dir, prefix string) (numbers []int, err error) {
 		}
 	}
 	return numbers, err
+}
+
+func (s *survey) unusable() error {
+	return fmt.Errorf("the disk %s cannot be used: %w", s.path, s.problem)
 }
 
 func (s *survey) same(other *survey) bool {
@@ -311,9 +317,12 @@ func (ds *Disks) Place(segments []int) error {
 		switch {
 		case !seen:
 			unseen = append(unseen, id)
-		case i < 0 || errors.Is(ds.listed[i].problem, errHung):
+		case i < 0:
 		case ds.listed[i].problem != nil:
-			ds.note(id, ds.listed[i]) // it comes back if the disk is mounted
+			ds.Missing[id] = ds.listed[i].unusable()
+			if !errors.Is(ds.listed[i].problem, errHung) {
+				ds.note(id, ds.listed[i]) // it comes back if the disk is mounted
+			}
 		case !ds.listed[i].moved:
 			made[id] = ds.listed[i]
 		}
@@ -324,8 +333,13 @@ func (ds *Disks) Place(segments []int) error {
 	if !ds.grows {
 		targets = ds.listed
 	}
-	for i := 0; i < len(unseen) && len(targets) > 0; i++ {
-		made[unseen[i]] = targets[i%len(targets)]
+	broken := slices.IndexFunc(ds.listed, func(s *survey) bool { return s.problem != nil })
+	for i, id := range unseen {
+		if len(targets) > 0 {
+			made[id] = targets[i%len(targets)]
+		} else if broken >= 0 {
+			ds.Missing[id] = ds.listed[broken].unusable()
+		}
 	}
 	ds.take(made)
 
@@ -335,7 +349,7 @@ func (ds *Disks) Place(segments []int) error {
 	}
 	for id := range made {
 		if err := disk.MkdirAll(ds.Dirs[id], 0o700); err != nil {
-			slog.Warn("a segment's directory cannot be made", "segment", id, "error", err) // so it starts as failed
+			ds.Missing[id] = fmt.Errorf("its directory cannot be made: %w: put that right, and start the node again", err)
 		}
 	}
 	return nil

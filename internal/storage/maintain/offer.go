@@ -68,7 +68,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 		return reply, errs.Unavailable.Errorf("segment %d is handing over group %s", o.To.Segment, o.Group)
 	}
 	if o.Digest != nil {
-		return taken{Same: seg.Digest(o.Group.String()) == *o.Digest && allInRole(seg, o.Group, o.Role)}, nil
+		return taken{Same: seg.Digest(o.Group.String()) == *o.Digest && allServe(seg, o.Group, o.Role)}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -93,13 +93,13 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
-// allInRole reports whether a segment's files of a group have the names of one role. A digest is the same for
-// both, and a disk from before the group left and came back may have them under the other's.
-func allInRole(seg *segment.Segment, g placement.Group, role int) bool {
+// allServe reports whether a segment's files of a group can be read as the copies of one role, which their digest does not show.
+// Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other role's names.
+func allServe(seg *segment.Segment, g placement.Group, role int) bool {
 	for after := (segment.Name{}); ; {
 		entries := seg.InGroup(g.String(), after, offerFiles)
 		for _, e := range entries {
-			if l, _ := parseLabel(e.Label); e.Name != l.Names[role] {
+			if l, _ := parseLabel(e.Label); e.Name != l.Names[role] || seg.IsRotten(e.Name) {
 				return false
 			}
 			after = e.Name

@@ -24,7 +24,11 @@ func (s *Store) openSegments(c Config) {
 		for _, duplicate := range c.Duplicates[id] {
 			disks = append(disks, c.Disk(duplicate))
 		}
-		s.segments[id] = segment.Open(id, segment.Union(disks...), s.noteDamage)
+		all := segment.Union(disks...)
+		if cause := c.Missing[id]; cause != nil {
+			all = segment.Missing(all, cause)
+		}
+		s.segments[id] = segment.Open(id, all, s.noteDamage)
 		pool, err := disk.Pool(dir)
 		if err != nil {
 			pool = strconv.Itoa(id)

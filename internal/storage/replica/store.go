@@ -45,9 +45,10 @@ const MostBuffers = 256 << 20
 // Config is what a node gives its Store.
 type Config struct {
 	Node int
-	// Dirs and Duplicates are those of config.Disks.
+	// Dirs, Duplicates and Missing are those of config.Disks.
 	Dirs       map[int]string
 	Duplicates map[int][]string
+	Missing    map[int]error
 	Catalog    *catalog.Catalog
 	Members    *member.View
 	Peers      *rpc.Peers

@@ -146,6 +146,7 @@ func (s *Segment) readyIndex(path string) (_ *database, err error) {
 
 // compare totals the index, and notes how the directory differs from it, in 9 bytes of memory a file. A
 // file torn by a crash is noted too: nothing refers to it, so it gets collected.
+// It opens each file, since one that another user wrote would otherwise count as a copy until it was read.
 func (s *Segment) compare(db *database) error {
 	var known []uint64
 	hash, sums := func(name Name) uint64 { return xxh3.Hash(name.key()) }, newTotals()
@@ -161,6 +162,7 @@ func (s *Segment) compare(db *database) error {
 	s.mu.Unlock()
 	slices.Sort(known)
 	seen := make([]bool, len(known))
+	denied, denial := 0, error(nil)
 	walkErr := s.disk.Walk("", func(text string) {
 		var name Name
 		if name.UnmarshalText([]byte(text)) != nil {
@@ -168,12 +170,20 @@ func (s *Segment) compare(db *database) error {
 			if s.leftOver(text) {
 				_ = s.disk.Remove(text) // the next mount tries again
 			}
-		} else if i, ok := slices.BinarySearch(known, hash(name)); ok {
+			return
+		}
+		if unopened := s.tryOpen(name); errors.Is(unopened, fs.ErrPermission) {
+			denied, denial = denied+1, unopened
+		}
+		if i, ok := slices.BinarySearch(known, hash(name)); ok {
 			seen[i] = true
 		} else if err == nil {
 			err = s.discover(db, name)
 		}
 	})
+	if denied > 0 {
+		slog.Warn("some stored files can't be opened, and are being replaced from their other copies", "segment", s.ID, "files", denied, "error", denial)
+	}
 	if walkErr != nil && !shortage(walkErr) {
 		return s.fail(walkErr)
 	}

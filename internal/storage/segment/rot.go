@@ -2,6 +2,8 @@ package segment
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"strings"
 )
 
@@ -22,6 +24,26 @@ func (s *Segment) noteRotten(name Name) {
 		_ = s.unlessHung(func() error { return touch(s.disk, rottenPrefix+name.String()) }) // a disk that refuses this will soon have failed
 	}
 	s.damaged(name)
+}
+
+// noteDenied is noteRotten for a file that the node's user may not open. It leaves no note, since each mount looks again.
+func (s *Segment) noteDenied(name Name) {
+	s.mu.Lock()
+	s.rotten[name] = true
+	s.mu.Unlock()
+	s.damaged(name)
+}
+
+// tryOpen returns the error of opening a file, and notes one that the node's user may not open.
+func (s *Segment) tryOpen(name Name) error {
+	f, err := s.disk.Open(name.String())
+	if err == nil {
+		return f.Close()
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		s.noteDenied(name)
+	}
+	return err
 }
 
 // clearRotten undoes noteRotten.

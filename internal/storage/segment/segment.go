@@ -231,7 +231,7 @@ func (s *Segment) readFailed(name Name, err error) error {
 	return errs.Corrupt.Errorf("file %s on segment %d is damaged: %w", name, s.ID, err)
 }
 
-// Has reports whether a file is present, whole and not known to be rotten, on a
+// Has reports whether a file is present and whole, can be opened, and is not known to be rotten, on a
 // disk that has not failed. It reads no data.
 func (s *Segment) Has(name Name, size int64) bool { return s.Check(name, size) == nil }
 
@@ -244,8 +244,10 @@ func (s *Segment) Check(name Name, size int64) error {
 		}
 		if err == nil && stored != layout(size).storedSize() && stored != layout(size).version1Size() {
 			return io.ErrUnexpectedEOF
+		} else if err != nil {
+			return err
 		}
-		return err
+		return s.tryOpen(name)
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()

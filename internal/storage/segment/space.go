@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -55,10 +56,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	free, total, err := s.disk.Space()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil {
-		s.failure = err
-	}
-	if s.failure != nil {
+	if s.failure = cmp.Or(s.failure, err); s.failure != nil { // the first cause says the most
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
 	capacity, reserve := min(free+s.totals.all.Bytes, total), min(total/reserveShare, maxReserve)

@@ -82,6 +82,22 @@ func directories(d Disk) []Disk {
 	return []Disk{d}
 }
 
+// Missing returns the Disk of a directory that is known not to be there, whose mounts fail with the cause for as long as that lasts.
+func Missing(d Disk, cause error) Disk { return missing{d, cause} }
+
+type missing struct {
+	Disk
+	cause error
+}
+
+func (m missing) Walk(dir string, visit func(name string)) error {
+	err := m.Disk.Walk(dir, visit)
+	if dir == "" && err != nil && !shortage(err) {
+		return m.cause
+	}
+	return err
+}
+
 var errAbsent = errors.New("it is on none of the node's disks")
 
 type absent struct{}

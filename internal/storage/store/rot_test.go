@@ -2,11 +2,14 @@ package store
 
 import (
 	"errors"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -62,4 +65,53 @@ func TestAnAuditFindsFilesUnderTheOtherRolesNames(t *testing.T) {
 	c.boot(twin.Node)
 	c.repairAt(twin.Node, p.Copies[0].Node)
 	c.must(errors.Join(errIf(!c.onDisk()[twin]), second(c.safe())))
+}
+
+// foreign is a disk with some files of another user, which can be replaced but not opened.
+type foreign struct {
+	segment.Disk
+	files *sync.Map
+}
+
+func (d foreign) Open(name string) (segment.File, error) {
+	if _, ok := d.files.Load(name); ok {
+		return nil, syscall.EACCES
+	}
+	return d.Disk.Open(name)
+}
+
+func (d foreign) Move(from, to string) error {
+	d.files.Delete(to)
+	return d.Disk.Move(from, to)
+}
+
+func TestFilesThatANodeCannotOpenAreNoCopies(t *testing.T) {
+	t.Parallel()
+	for name, notice := range map[string]func(*cluster){
+		"after a start": func(c *cluster) {
+			c.boot(3)
+			c.must(c.stores[1].Repair(c.ctx)) // the audit, on whose end the all-clear waits
+		},
+		"while it runs": func(c *cluster) {
+			found, err := c.stores[0].Files.Survey(c.ctx, c.pieces("x"), replica.ByName, replica.EveryNode)
+			if c.must(err); replica.ReadableCopies(found[0]) != 1 {
+				c.t.Errorf("the copies are %v", found[0])
+			}
+			c.must(c.stores[3].MendDamage(c.ctx))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, files := newCluster(t, 4), make([]sync.Map, 4*perNode)
+			c.open = func(id int) segment.Disk { return foreign{c.disks[id], &files[id]} }
+			c.useLeaf(0)
+			c.paired("x", small(1))
+			c.chores()
+			for _, p := range c.pieces("x") {
+				files[6].Store(p.Copies[1].File.String(), true)
+			}
+			notice(c)
+			c.must(second(c.safe()))
+		})
+	}
 }
