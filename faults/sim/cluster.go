@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
@@ -50,8 +51,9 @@ type cluster struct {
 
 // machine is what outlives a node's processes. The lock is the cluster's.
 type machine struct {
-	disk    *segmenttest.Disk // that of its one segment
-	process *process          // the latest
+	disk     *segmenttest.Disk // that of its one segment
+	capacity atomic.Int64      // of that disk, or 0 for ample
+	process  *process          // the latest
 	// downs counts the reasons for which no process may run.
 	downs int
 	// leaving is set if the node is being removed, and so may end by itself.
@@ -224,7 +226,40 @@ func (p *process) openDisk(string) segment.Disk {
 	}
 	disk := p.machines[p.node].disk
 	disk.Intercept(p.beforeDisk)
-	return disk
+	return limited{disk, &p.machines[p.node].capacity}
+}
+
+// limited is a disk whose capacity can be set.
+type limited struct {
+	*segmenttest.Disk
+	capacity *atomic.Int64
+}
+
+func (d limited) Space() (free, total int64, err error) {
+	if capacity := d.capacity.Load(); capacity > 0 {
+		return max(0, capacity-bytesOn(d.Disk)), 1, nil // so that no room is reserved
+	}
+	return d.Disk.Space()
+}
+
+func bytesOn(d *segmenttest.Disk) (bytes int64) {
+	d = d.Clone()        // whose calls are no steps
+	names, _ := d.List() // it never fails
+	for _, name := range names {
+		size, _ := d.Size(name) // it has just been listed
+		bytes += size
+	}
+	return bytes
+}
+
+// leaveRoom lets a node's disk take only so many more bytes, or with 0 any number.
+func (c *cluster) leaveRoom(n int, bytes int64) {
+	if bytes > 0 {
+		bytes += bytesOn(c.disk(n))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machines[n].capacity.Store(bytes)
 }
 
 // down ends some nodes' processes at once, and keeps them down until up is called. A machine that loses

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -312,6 +313,25 @@ var scenarios = map[string]func(*stage){
 		s.awaitClear()
 		s.remove(first)
 	},
+	"split": func(s *stage) { // as two-losses, with a group that fits on no one disk
+		first, second := s.stockTooLarge()
+		s.down(true, second)
+		s.begin()
+		s.awaitSplit()
+		s.awaitClear()
+		up := s.down(true, first)
+		s.setDisk(first, segmenttest.NewDisk())
+		up()
+		s.awaitClear()
+		s.remove(second)
+	},
+	"split-in-drain": func(s *stage) { // so both homes try to split it, and one hands its parts over
+		_, second := s.stockTooLarge()
+		s.begin()
+		s.Administer("draining", func(c *client.Client) error { _, err := c.DrainNode(s.life, second, true); return err })
+		s.awaitSplit()
+		s.remove(second)
+	},
 	"retire-stopped": func(s *stage) { // the manual's steps, each as soon as it is allowed
 		first, _ := s.stockPair()
 		s.age()
@@ -453,8 +473,41 @@ func (s *stage) stock() (fullest int) {
 // stockPair is stock, and a recording that is all in one group. It returns the nodes that have that.
 func (s *stage) stockPair() (first, second int) {
 	s.stock()
-	s.Ingest("paired")
-	ref := s.Ingest("paired")
+	return s.storePaired(2)
+}
+
+// stockTooLarge stores only such a recording, and leaves each other disk room for most of it.
+func (s *stage) stockTooLarge() (first, second int) {
+	first, second = s.storePaired(8)
+	time.Sleep(10 * tick) // for the files from before its move to go
+	size := min(bytesOn(s.disk(first)), bytesOn(s.disk(second)))
+	for n := range s.nodes() {
+		s.leaveRoom(n, size*3/4)
+	}
+	return first, second
+}
+
+// awaitSplit waits until a part of a group has ended its move. It then gives every disk ample room, for whatever else the faults have moved.
+func (s *stage) awaitSplit() {
+	s.work.Await(history.Repaired, func() error {
+		for key, place := range s.catalogNow() {
+			if group, ok := strings.CutPrefix(key, "table/group/"); ok && strings.Contains(group, "/") && !strings.Contains(string(place), `"next"`) {
+				return nil
+			}
+		}
+		return errors.New("no part of a group has moved")
+	})
+	for n := range s.nodes() {
+		s.leaveRoom(n, 0)
+	}
+}
+
+// storePaired stores so many scans of a recording in one group, and returns the nodes that have it.
+func (s *stage) storePaired(scans int) (first, second int) {
+	var ref client.Ref
+	for range scans {
+		ref = s.Ingest("paired")
+	}
 	first = int(s.Seed) % s.nodes()
 	s.Move(ref, client.Distribution{Key: api.ByStream, OnSegments: []int{first}, Mirrors: api.Paired})
 	s.Administer("looking", func(c *client.Client) error {

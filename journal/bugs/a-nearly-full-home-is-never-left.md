@@ -1,12 +1,15 @@
-# A home that refuses a piece, but does not count as full, is never left
+# A home that refused a piece, but did not count as full, was never left
 
-**Found by** a model tester. Release 73ec1df shows it too. It is open.
+**Found by** a model tester. Release 73ec1df shows it too.
 
 **How it showed.** A node's disk was replaced by one smaller than its group. Rows kept one copy and the audit stayed open, though three other nodes had room.
 
-**Cause.** A segment refuses a file that would take over half its reserve, and counts as full only once it has no room outside that. `LeaveFull` and the split act only on a home that counts as full.
-So it takes a piece of over 1% of the disk. The tester saw it on disks of 20 to 500 MiB.
+**Cause.** There were two tests of "full". A segment refused a file that would take over half its reserve, but a group left only a home that had no room at all outside that.
+So it took a piece of over 1% of the disk.
 
-**Not tried.** Counting such a disk as full changes where every write goes, which was too much just before a release.
+**Fix.** The refusal is now the only test. Marking the whole disk full at a refusal was rejected: one piece of 1 GiB would shut an empty small disk to every write.
+The cost is that one passing refusal moves a group, once the caches have nothing to give.
 
-**Test.** `TestAGroupLeavesAHomeThatHasLessRoomThanAPiece` is expected to fail. With the disk counted as full, its rows get their copies.
+**A wrong guess.** Removing the second test passed the old test, and still failed on real nodes. There the home was the one segment of the signal's `--on-segments`, so it was chosen as its own replacement.
+
+**Test.** `TestAGroupLeavesAHomeThatHasLessRoomThanAPiece`, for each home.

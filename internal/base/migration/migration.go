@@ -23,6 +23,7 @@ var Known = []string{
 	"provenance",
 	Holdings,
 	"access-records",
+	"split-groups",
 	"pages",
 }
 

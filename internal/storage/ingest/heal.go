@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -264,8 +263,7 @@ func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.P
 	if err != nil {
 		return err
 	}
-	g := placement.GroupOf(p)
-	if err := s.Resettle(ctx, g, groups.Of(g), v.OnSegments); err != nil {
+	if err := s.Resettle(ctx, groups.Find(p), v.OnSegments); err != nil {
 		return err
 	}
 	var failures []error

@@ -2,35 +2,32 @@ package maintain
 
 import (
 	"context"
-	"maps"
+	"errors"
+	"fmt"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// anchors are the groups whose first copies should stay where they are.
-type anchors struct {
-	// all are the paired ones, and those that can't move without splitting a scan or a stream:
-	// a version that is distributed so has first copies on the same segment in another group.
-	all map[placement.Group]bool
-	// paired have pieces of a version with paired mirrors. The segment that took them might have another mirror already.
-	paired map[placement.Group]bool
-}
+type anchors = map[placement.Group]placement.Anchor
 
+// anchoredGroups returns what the versions that are distributed by scan or by stream, or have paired mirrors, ask of their groups.
 func (k *Keeper) anchoredGroups(ctx context.Context) (anchors, error) {
-	anchored := anchors{map[placement.Group]bool{}, map[placement.Group]bool{}}
+	anchored := anchors{}
 	for v, err := range k.versions.Records(ctx, "") {
 		if err != nil {
-			return anchors{}, err
+			return nil, err
 		}
 		if v.Dropped || v.Root.Pieces < 2 || v.Key != api.ByScan && v.Key != api.ByStream && v.Mirrors != api.Paired {
 			continue
 		}
-		if err := k.anchor(ctx, v.Ref(), anchored); err != nil && !beyondMoving(err) {
-			return anchors{}, cantMove(v.Ref(), err)
+		// No wait would help a version that is gone, or has lost a page.
+		if err := k.anchor(ctx, v.Ref(), anchored); err != nil && !errors.Is(err, errLost) && !errors.Is(err, errs.Corrupt) && !errors.Is(err, errs.NotFound) {
+			return nil, fmt.Errorf("%s can't be moved yet: %w", v.Ref(), err)
 		}
 	}
 	return anchored, nil
@@ -42,21 +39,25 @@ func (k *Keeper) anchor(ctx context.Context, ref signal.Ref, anchored anchors) e
 	if err != nil {
 		return err
 	}
-	seen, groups := map[replica.Site]placement.Group{}, map[placement.Group]bool{}
+	firsts, beside := map[placement.Group]replica.Site{}, map[replica.Site]int{}
 	for p, err := range v.All().All(k.opener(ctx, segment.Background, v.Groups)) {
 		if err != nil {
 			return k.racedOr(ctx, v, err)
 		}
-		g := placement.GroupOf(p)
-		first := v.Groups.Of(g).Homes[0]
-		if other, ok := seen[first]; ok && other != g {
-			anchored.all[g], anchored.all[other] = true, true
-		}
-		seen[first], groups[g] = g, true
+		h := v.Groups.Find(p)
+		firsts[h.Group] = h.Place.Homes[0]
 	}
-	if v.Mirrors == api.Paired && len(groups) > 1 {
-		maps.Copy(anchored.all, groups)
-		maps.Copy(anchored.paired, groups)
+	for _, first := range firsts {
+		beside[first]++
+	}
+	together, paired := v.Key != api.ByBlock, v.Mirrors == api.Paired
+	for g, first := range firsts {
+		a := anchored[g]
+		a.Together, a.Paired = a.Together || together, a.Paired || paired
+		// The segment that took paired first copies might have another mirror already.
+		a.Stay[0] = a.Stay[0] || beside[first] > 1 || paired && len(firsts) > 1
+		a.Stay[1] = a.Stay[1] || beside[first] > 1 && paired
+		anchored[g] = a
 	}
 	return nil
 }

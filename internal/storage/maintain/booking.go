@@ -4,66 +4,52 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"slices"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // A half copy is kept until its group's move has ended, since it may be the only sound copy of some rows. So moves that
 // filled a disk together could each keep the others from ending. Instead a move first books room for its whole group,
-// and copies nothing to a disk that can't take it all.
+// and copies nothing to a disk that can't take it all. A group that no disk can take is split into some that fit.
 //
 // Bookings are in memory, and bind only other moves. They decide where and when files are copied, never whether they are safe.
 
 const (
 	bookPath = "/node/maintain/book"
-	bulkPath = "/node/maintain/bulk"
 	// bookingPaces is how long a booking lasts while none of its files arrive.
 	bookingPaces = 150
-	// mostAsked bounds the other sites that one try asks for room.
+	// mostAsked bounds the sites that one try asks for room.
 	mostAsked = 64
-	// blockSize is the most that a file system adds to a file, as a rule.
-	blockSize = 4 << 10
+	// mostSlices bounds the places at which one split can cut a group.
+	mostSlices = 1024
 )
 
-// errNoRoom says that no disk can take a group that has to move.
-var errNoRoom = errors.New("no disk has room for the whole group")
-
-// bulk is the size of a share.
-type bulk struct {
-	Files int   `json:"files"`
-	Bytes int64 `json:"bytes"`
-	// Distinct says that the links to a file count as one. That takes a walk of the share, so it is only for one that seems too large.
-	Distinct bool `json:"distinct,omitempty"`
-}
-
-// bulkRequest asks for the size of a share.
-type bulkRequest struct {
-	Segment  int             `json:"segment"`
-	Group    placement.Group `json:"group"`
-	Role     int             `json:"role"`
-	Distinct bool            `json:"distinct,omitempty"`
-}
+// errNoRoom says that the disks can't take a group that has to move, whole or split.
+var errNoRoom = errors.New("the disks have no room for the group")
 
 // roomRequest asks whether a segment has room for what it lacks of a group.
 type roomRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
-	Role    int             `json:"role"`
-	Size    bulk            `json:"size"`
-	// Book keeps the room, if there is enough.
-	Book bool `json:"book,omitempty"`
-	// Place is the revision of the group's place. It goes with Book.
+	Room    int64           `json:"room"` // that the whole group takes
+	// Distinct says that the links to a file count as one. That takes a walk of the share, so it is only for one that seems too large.
+	Distinct bool `json:"distinct,omitempty"`
+	// Book keeps the room, if there is enough. Place is then the revision of the group's place.
+	Book  bool  `json:"book,omitempty"`
 	Place int64 `json:"place,omitempty"`
 }
 
 type roomReply struct {
 	Granted bool `json:"granted,omitempty"`
+	// Free goes with a refusal. It is the room that no other move has booked, which the node's segments on one Disk share.
+	Free int64  `json:"free,omitempty"`
+	Disk string `json:"disk,omitempty"`
 }
 
 // bookings is the moves that one disk has taken on.
@@ -73,76 +59,107 @@ type bookings struct {
 }
 
 type booking struct {
-	place int64 // the revision of the group's place when it was made
-	role  int
-	size  bulk
+	roomRequest
 	lacks int64     // the room that it needed at the last look
 	since time.Time // when that changed
 }
 
-// book has the site in one role of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere, or else errNoRoom.
+func (k *Keeper) askRoom(ctx context.Context, site replica.Site, r roomRequest) (reply roomReply, err error) {
+	r.Segment = site.Segment
+	err = k.peers.Call(ctx, site.Node, bookPath, r, &reply)
+	return reply, err
+}
+
+// book has the site in one role of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it, or else errNoRoom.
 func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role int) error {
 	site := place.Next[role]
 	if place.Homes.Has(site) {
 		return nil
 	}
-	request := roomRequest{Segment: site.Segment, Group: sh.group, Role: role, Book: true, Place: place.Rev}
-	for _, distinct := range []bool{false, true} {
-		size := k.groupBulk(ctx, sh, place.Homes, role, distinct)
-		if distinct && size.Files == request.Size.Files { // it has no links
-			break
-		}
-		request.Size = size
-		var reply roomReply
-		if err := k.peers.Call(ctx, site.Node, bookPath, request, &reply); err != nil || reply.Granted {
-			return err
-		}
-	}
-	if err := k.redirect(ctx, sh.group, place, role, request.Size); err != nil {
+	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
+	request := roomRequest{Group: sh.group, Room: size.Room, Book: true, Place: place.Rev}
+	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err
 	}
-	k.files.EmptyCaches(ctx)
-	return errNoRoom
-}
-
-// redirect gives one role of a group's goal to a site that has room, and then returns ErrRaced. It returns nil if none has.
-func (k *Keeper) redirect(ctx context.Context, g placement.Group, place placement.Place, role int, size bulk) error {
-	within, err := k.listOf(ctx, g)
+	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
+	request.Room = placement.Sum(size.Slices).Room
+	request.Distinct = request.Room < size.Room
+	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
+		return err
+	}
+	request.Book = false
+	sites, rooms, err := k.redirect(ctx, request, place, role, short)
 	if err != nil {
 		return err
 	}
+	// A split is for ever, so it waits for the caches' room. It fills disks to no end only if rows lack a copy.
+	to := placement.Fit(size.Slices, rooms, short)
+	if k.files.EmptyCaches(ctx) || to == nil {
+		return errNoRoom
+	}
+	goals := slices.Repeat([]placement.Pair{*place.Next}, len(to))
+	for i, disk := range to {
+		if goals[i][role] = (replica.Site{Segment: placement.Nowhere}); disk != placement.Nowhere {
+			goals[i][role] = sites[disk]
+		}
+	}
+	return cmp.Or(k.split(ctx, place, role, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
+}
+
+// redirect gives one role of a group's goal to a site that has room, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
+func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, role int, short bool) (sites []replica.Site, rooms []int64, _ error) {
+	within, err := k.listOf(ctx, r.Group)
+	if err != nil {
+		return nil, nil, err
+	}
 	s, roster, goal := k.versions, k.files.Roster(), *place.Next
 	// Only need puts both copies in one rack, since they would be parted again.
-	needed := s.Unfit(roster, place.Homes[0]) || s.Unfit(roster, place.Homes[1]) || roster.Full[place.Homes[role].Segment]
-	to := replica.Target{Within: within, Not: []replica.Site{goal[role]}}
+	needed := short || s.Unfit(roster, place.Homes[0]) || s.Unfit(roster, place.Homes[1])
+	to, disks := replica.Target{Within: within}, map[int][]string{}
 	to.Kept[1-role] = &replica.Copy{Site: goal[1-role]}
 	for range mostAsked {
 		site, ok := k.files.Choose(to, role)
 		if !ok || !k.files.Reachable(roster, site.Node) || !needed && !roster.Apart(site.Node, goal[1-role].Node) {
 			break
 		}
-		var reply roomReply
-		err := k.peers.Call(ctx, site.Node, bookPath, roomRequest{Segment: site.Segment, Group: g, Role: role, Size: size}, &reply)
-		if err == nil && reply.Granted {
+		reply, _ := k.askRoom(ctx, site, r) // one that does not answer has no room
+		if reply.Granted {
 			goal[role], place.Next = site, &goal
-			return cmp.Or(s.SetPlace(ctx, g, place), version.ErrRaced)
+			return nil, nil, cmp.Or(s.SetPlace(ctx, r.Group, place), version.ErrRaced)
+		}
+		if reply.Free > 0 && !slices.Contains(disks[site.Node], reply.Disk) {
+			sites, rooms, disks[site.Node] = append(sites, site), append(rooms, reply.Free), append(disks[site.Node], reply.Disk)
 		}
 		to.Not = append(to.Not, site)
+	}
+	return sites, rooms, nil
+}
+
+// split commits the parts of a group, each with its own site in one role of its goal. One that has Nowhere keeps the group's.
+func (k *Keeper) split(ctx context.Context, place placement.Place, role int, parts []placement.Part) error {
+	places := place.Split(parts)
+	parts = slices.DeleteFunc(parts, func(p placement.Part) bool { return p.To[role].Segment == placement.Nowhere })
+	for _, part := range parts {
+		own := places[part.Group]
+		own.Next = &part.To
+		places[part.Group] = own
+	}
+	if err := k.versions.SetPlaces(ctx, places); err != nil {
+		return err
+	}
+	slog.Info("a group that fits on no disk has been split", "group", parts[0].Group.Whole().String(), "parts", len(places))
+	for _, part := range parts { // at once, or other groups would be split to fit the same room
+		_, _ = k.askRoom(ctx, part.To[role], roomRequest{Group: part.Group, Room: part.Room, Book: true}) // its move books again
 	}
 	return nil
 }
 
 // bookHere answers a roomRequest.
 func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, _ error) {
-	seg, sh := k.files.Local()[r.Segment], share{r.Segment, r.Group}
-	if seg == nil {
-		return reply, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
-	}
-	if r.Role < 0 || r.Role >= replica.Copies {
-		return reply, errs.Invalid.Errorf("a group has no role %d", r.Role)
-	}
-	if _, leaving := k.leaving.Load(sh); leaving { // so what it has may go
-		return reply, errs.Unavailable.Errorf("segment %d is handing over group %s", r.Segment, r.Group)
+	sh := share{r.Segment, r.Group}
+	seg, err := k.staying(sh)
+	if err != nil {
+		return reply, err
 	}
 	ctx, cancel := seg.Awake(ctx) // a repair has no deadline
 	defer cancel()
@@ -158,22 +175,20 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	if err != nil {
 		return reply, err
 	}
+	own, lacks := disk.moves[sh], k.lacks(r)
 	// A group that has been elsewhere may need more than it did, and the room may have gone meanwhile.
-	if old, ok := disk.moves[sh]; ok && old.place < r.Place {
-		others -= old.lacks
-		delete(disk.moves, sh)
-	}
-	own, lacks := disk.moves[sh], k.lacks(sh, r.Role, r.Size)
-	if lacks == 0 || own.size.Bytes >= r.Size.Bytes {
+	if lacks == 0 || own.Place >= r.Place && own.Room >= r.Room {
 		return roomReply{Granted: true}, nil
 	}
-	others -= own.lacks
 	room, err := seg.Room() // last, so that a file that arrives meanwhile is not missed in both
 	if err != nil {
 		return reply, err
 	}
-	if reply.Granted = lacks+others <= room; reply.Granted && r.Book {
-		disk.moves[sh] = booking{r.Place, r.Role, r.Size, lacks, monotonic.Now()}
+	reply = roomReply{Free: room - others + own.lacks, Disk: k.files.DiskOf(r.Segment)}
+	if reply.Granted = lacks <= reply.Free; reply.Granted && r.Book {
+		disk.moves[sh] = booking{r, lacks, monotonic.Now()}
+	} else if own.Place < r.Place {
+		delete(disk.moves, sh)
 	}
 	return reply, nil
 }
@@ -188,11 +203,11 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (byte
 		return 0, err
 	}
 	for sh, b := range moves {
-		next := groups.Of(sh.group).Next
-		if lacks := k.lacks(sh, b.role, b.size); lacks != b.lacks {
+		place, _ := groups.Of(sh.group) // one that has split has no goal
+		if lacks := k.lacks(b.roomRequest); lacks != b.lacks {
 			b.lacks, b.since = lacks, monotonic.Now()
 		}
-		if b.lacks == 0 || next == nil || !next.Has(k.site(sh.segment)) || time.Since(b.since) > bookingPaces*k.versions.Pace {
+		if b.lacks == 0 || place.Next == nil || !place.Next.Has(k.site(sh.segment)) || time.Since(b.since) > bookingPaces*k.versions.Pace {
 			delete(moves, sh)
 		} else {
 			moves[sh], bytes = b, bytes+b.lacks
@@ -201,54 +216,13 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (byte
 	return bytes, nil
 }
 
-// lacks returns about how much more room a share here needs to reach a size.
-func (k *Keeper) lacks(sh share, role int, size bulk) int64 {
-	has := k.bulkOf(sh, role, size.Distinct)
-	bytes, files := size.Bytes-has.Bytes, int64(max(1, size.Files-has.Files))
-	if bytes <= 0 {
-		return 0
+// lacks returns how much more room a segment here needs to have all of a group.
+func (k *Keeper) lacks(r roomRequest) int64 {
+	sh := share{r.Segment, r.Group}
+	if r.Distinct {
+		return max(0, r.Room-placement.Sum(k.slicesOf(sh, r.Room)).Room)
 	}
-	return files * (segment.ImageSize(bytes/files+1) + blockSize)
-}
-
-// groupBulk returns the size of the largest of a share and those on its group's homes. A home may have only a part, which would fit where the whole does not.
-func (k *Keeper) groupBulk(ctx context.Context, sh share, homes placement.Pair, role int, distinct bool) bulk {
-	size, roster := k.bulkOf(sh, role, distinct), k.files.Roster()
-	for _, home := range homes {
-		if home == k.site(sh.segment) || roster.Failed[home.Segment] || !roster.IsLive(home.Node) || !k.files.Reachable(roster, home.Node) {
-			continue
-		}
-		var other bulk
-		if k.peers.Call(ctx, home.Node, bulkPath, bulkRequest{home.Segment, sh.group, role, distinct}, &other) == nil && other.Bytes > size.Bytes {
-			size = other
-		}
-	}
-	return size
-}
-
-func (k *Keeper) bulkHere(_ context.Context, r bulkRequest) (bulk, error) {
-	if k.files.Local()[r.Segment] == nil || r.Role < 0 || r.Role >= replica.Copies {
-		return bulk{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
-	}
-	return k.bulkOf(share{r.Segment, r.Group}, r.Role, r.Distinct), nil
-}
-
-// bulkOf measures a share here, as it would be on the home that has some role.
-func (k *Keeper) bulkOf(sh share, role int, distinct bool) bulk {
-	if !distinct {
-		digest := k.digestOf(sh)
-		return bulk{Files: digest.Files, Bytes: digest.Bytes}
-	}
-	size, seen := bulk{Distinct: true}, map[segment.Name]bool{}
-	for entries := range k.batchesOf(sh) {
-		for _, e := range entries {
-			l, _ := parseLabel(e.Label)
-			if first := l.Names[role].First(); !seen[first] {
-				seen[first], size.Files, size.Bytes = true, size.Files+1, size.Bytes+e.Size
-			}
-		}
-	}
-	return size
+	return max(0, r.Room-k.digestOf(sh).Room)
 }
 
 // freeRoom is for work that has found no site for a copy. If some are full, the caches give up their room for its next try.

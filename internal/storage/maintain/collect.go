@@ -209,7 +209,7 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 		unread = k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
 			for _, c := range p.Copies {
 				if _, here := labels[c.File]; here {
-					labels[c.File] = labelOf(p, id).in(placement.GroupOf(p))
+					labels[c.File] = labelOf(p, id).in(placement.FirstGroup(p))
 				}
 			}
 		})

@@ -17,8 +17,6 @@ const exposedPath = "/node/maintain/exposed"
 type exposure struct {
 	Nodes    []int `json:"nodes"`
 	Segments []int `json:"segments,omitempty"`
-	// Groups also counts the files of these groups, wherever they are.
-	Groups []placement.Group `json:"groups,omitempty"`
 	// Coming also counts the files that are on their way there.
 	Coming bool `json:"coming,omitempty"`
 	// Beside narrows it to the files whose other copy is on this node, now or once their move has ended.
@@ -64,14 +62,14 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 			ids[h.ID] = true
 		}
 	}
-	for sh := range k.shares() {
-		if !q.covers(groups.Of(sh.group), k.site(sh.segment)) && !slices.Contains(q.Groups, sh.group) {
+	for sh, now := range k.shares(groups) {
+		if !q.covers(now.place, k.site(sh.segment)) {
 			continue
 		}
 		if len(ids) > maxAssessed || looked >= maxFiles {
 			break
 		}
-		for _, e := range k.files.Local()[sh.segment].InGroup(sh.group.String(), segment.Name{}, maxFiles-looked) {
+		for _, e := range k.files.Local()[sh.segment].InGroup(sh.group.Whole().String(), sh.group.Range, segment.Name{}, maxFiles-looked) {
 			l, _ := parseLabel(e.Label)
 			ids[l.holding()], looked = true, looked+1
 		}
@@ -82,7 +80,7 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 
 // exposedAnywhere puts a question to every node, and returns up to maxAssessed holdings. It adds the nodes that don't answer to those that are down.
 func (k *Keeper) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
-	if len(q.Nodes)+len(q.Segments)+len(q.Groups) == 0 {
+	if len(q.Nodes)+len(q.Segments) == 0 {
 		return all
 	}
 	replies, silent := askAll[exposed](ctx, k, exposedPath, q)

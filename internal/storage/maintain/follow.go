@@ -102,6 +102,7 @@ func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref
 		return err
 	}
 	next := old.Record
+	next.OnlyRebased()
 	return (&rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, &base.Record)
 }
 

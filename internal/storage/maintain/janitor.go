@@ -190,8 +190,8 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 
 // rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk, or a link in lost+found, can still be read. It then returns ErrRaced.
 func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition, links []replica.Copy) error {
-	roster, groups, g := k.files.Roster(), v.Groups, placement.GroupOf(p)
-	homes := groups.Of(g).Homes
+	roster, groups, group := k.files.Roster(), v.Groups, v.Groups.Find(p)
+	homes := group.Place.Homes
 	if !replica.AllGone(found) || !k.versions.Unfit(roster, homes[0]) || !k.versions.Unfit(roster, homes[1]) {
 		return nil
 	}
@@ -203,7 +203,7 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 	if readable := k.files.FetchSpan(ctx, segment.Background, p, segment.Span{To: 1}, make([]byte, 1)) == nil; !readable {
 		return nil
 	}
-	return k.versions.Resettle(ctx, g, groups.Of(g), v.OnSegments)
+	return k.versions.Resettle(ctx, group, v.OnSegments)
 }
 
 func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int, links []replica.Copy) bool {
@@ -212,6 +212,6 @@ func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p repli
 		return false
 	}
 	file := offered{labelOf(p, version.HoldingID{}), append(groups.Anywhere(p).Copies, links...), true}
-	reply, err := k.send(ctx, offer{Group: placement.GroupOf(p), To: home, Role: role, Files: []offered{file}})
+	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Role: role, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

@@ -2,8 +2,8 @@
 //
 // Each node labels its files with their placement groups as they are committed, and deletes the rest
 // (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
-// and compares one with its other home after a restart. So a repair reads no manifest and changes no version,
-// unless the group fits on no disk (split).
+// and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
+// A group that fits on no disk is split into some that do (booking).
 //
 // A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
 // segment and two other nodes have said that they have it. Those are the group's homes, unless it has nowhere to go (surplus).
@@ -102,8 +102,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
-	mux.Handle("POST "+bulkPath, rpc.JSON(k.bulkHere))
-	mux.Handle("POST "+roomPath, rpc.JSON(k.roomHere))
+	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
 	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
 	mux.Handle("POST "+givenPath, rpc.JSON(k.givenHere))
@@ -153,7 +152,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 		all := Duties{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
-			"adopting files into lost+found": (&adopter{Keeper: k}).step, "splitting groups that fit nowhere": (&splitter{Keeper: k}).step,
+			"adopting files into lost+found": (&adopter{Keeper: k}).step,
 		}
 		maps.Copy(all, janitors)
 		var leading sync.WaitGroup

@@ -13,7 +13,7 @@ import (
 // label is what a segment keeps beside a committed file, so that its group can be copied without
 // reading a manifest. Both copies of a piece have the same.
 type label struct {
-	// Names are the files' names on the group's first and second homes.
+	// Names are the files' names on the group's first and second homes. They come first, for segment.Label.Piece.
 	Names [replica.Copies]segment.Name `json:"names"`
 	// Size is the manifest's. The file's own may be less, if a crash tore it.
 	Size int64 `json:"size"`
@@ -30,7 +30,7 @@ func labelOf(p replica.Piece, id version.HoldingID) label {
 
 func (l label) in(g placement.Group) segment.Label {
 	data, _ := binary.Append(nil, binary.LittleEndian, l) // its size is fixed
-	return segment.Label{Group: g.String(), Data: string(data)}
+	return segment.Label{Group: g.Whole().String(), Data: string(data)}
 }
 
 // parseLabel reports whether a file is in a group.
@@ -53,7 +53,7 @@ type share struct {
 func (k *Keeper) batchesOf(sh share) iter.Seq[[]segment.Entry] {
 	return func(yield func([]segment.Entry) bool) {
 		for after := (segment.Name{}); ; {
-			entries := k.files.Local()[sh.segment].InGroup(sh.group.String(), after, offerFiles)
+			entries := k.files.Local()[sh.segment].InGroup(sh.group.Whole().String(), sh.group.Range, after, offerFiles)
 			if len(entries) == 0 {
 				return
 			}
@@ -64,13 +64,33 @@ func (k *Keeper) batchesOf(sh share) iter.Seq[[]segment.Entry] {
 	}
 }
 
-// shares yields this node's shares, with their digests.
-func (k *Keeper) shares() iter.Seq2[share, segment.Digest] {
-	return func(yield func(share, segment.Digest) bool) {
+func (k *Keeper) digestOf(sh share) segment.Digest {
+	return k.files.Local()[sh.segment].Digest(sh.group.Whole().String(), sh.group.Range)
+}
+
+// standing is where a share's group is, and what the share has.
+type standing struct {
+	place  placement.Place
+	digest segment.Digest
+}
+
+// shares yields this node's shares of some groups.
+func (k *Keeper) shares(groups *placement.Groups) iter.Seq2[share, standing] {
+	return func(yield func(share, standing) bool) {
 		for id, seg := range k.files.Local() {
 			for text, digest := range seg.Groups() {
-				if g, err := placement.ParseGroup(text); err == nil && !yield(share{id, g}, digest) {
-					return
+				whole, err := placement.ParseGroup(text)
+				if err != nil {
+					continue
+				}
+				for _, part := range groups.Parts(whole) {
+					sh := share{id, part.Group}
+					if part.Group != whole {
+						digest = k.digestOf(sh)
+					}
+					if digest.Files > 0 && !yield(sh, standing{part.Place, digest}) {
+						return
+					}
 				}
 			}
 		}

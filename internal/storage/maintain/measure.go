@@ -44,10 +44,10 @@ func (k *Keeper) measureHere(ctx context.Context, _ struct{}) (c contents, _ err
 		return c, err
 	}
 	c.Groups = map[string]int64{}
-	for sh, digest := range k.shares() {
-		if place, site := groups.Of(sh.group), k.site(sh.segment); place.Homes.Has(site) {
-			c.Groups[sh.group.String()] = digest.Bytes
-		} else if place.Next == nil && !k.repairer.stuck(sh) {
+	for sh, now := range k.shares(groups) {
+		if now.place.Homes.Has(k.site(sh.segment)) {
+			c.Groups[sh.group.String()] = now.digest.Bytes
+		} else if now.place.Next == nil && !k.repairer.stuck(sh) {
 			c.Leaving = true
 		}
 	}
@@ -110,7 +110,10 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	w.Usage, w.held = placement.NewUsage(disks), placement.NewUsage(disks)
 	for name, bytes := range sizes {
 		g, _ := placement.ParseGroup(name) // a node's shares are all of groups
-		place := groups.Of(g)
+		place, ok := groups.Of(g)
+		if !ok {
+			return w, errs.Unavailable.Errorf("a group is being split")
+		}
 		m := placement.Move{Group: g, Bytes: bytes, From: place.Homes, To: place.Goal()}
 		for role, site := range m.To {
 			if s.Unfit(roster, m.From[role]) {
@@ -126,15 +129,4 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 		}
 	}
 	return w, nil
-}
-
-// even reports whether the disks are so nearly even that no move is worth its cost.
-func (w measurement) even() bool {
-	_, disks := w.Spread()
-	return w.nodesEven() && disks <= 0.1
-}
-
-func (w measurement) nodesEven() bool {
-	nodes, _ := w.Spread()
-	return nodes <= 0.04
 }

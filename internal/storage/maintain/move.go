@@ -31,7 +31,7 @@ func (k *Keeper) Redistribute(ctx context.Context, caller api.Caller, r api.Redi
 		return api.Redistributed{}, err
 	}
 	moved, err := k.move(ctx, segment.Background, l.Ref(), r.Distribution, func(v *version.Version) error {
-		if seen := catalog.Seen(ctx); seen != 0 && v.Same.Rev > seen { // a later move may be what this one would undo
+		if seen := catalog.Seen(ctx); seen != 0 && v.PlacedAfter(seen) { // a later move may be what this one would undo
 			return catalog.ErrOvertaken
 		}
 		return version.MustOwn(caller, v.Owner, v.Name)
@@ -70,7 +70,7 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 		}
 		place := layout(placement.New(k.files.Roster(), next, old.Root.Pieces).Place)
 		if placement.Anywhere(old.Distribution) && placement.Anywhere(next.Distribution) {
-			pairs, _, err := k.pairsOf(ctx, class, old)
+			pairs, err := k.pairsOf(ctx, class, old)
 			if err != nil {
 				return err
 			}
@@ -101,15 +101,15 @@ func inPlace(within []int) layout {
 	}
 }
 
-// pairsOf returns where each of a version's pieces is, and its size.
-func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, sizes []int64, _ error) {
+// pairsOf returns where each of a version's pieces is.
+func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, _ error) {
 	for p, err := range v.All().All(k.opener(ctx, class, v.Groups)) {
 		if err != nil {
-			return nil, nil, k.racedOr(ctx, v, err)
+			return nil, k.racedOr(ctx, v, err)
 		}
-		pairs, sizes = append(pairs, v.Groups.Of(placement.GroupOf(p)).Homes), append(sizes, p.Size)
+		pairs = append(pairs, v.Groups.Find(p).Place.Homes)
 	}
-	return pairs, sizes, nil
+	return pairs, nil
 }
 
 // chainOf returns the versions that move with one, the oldest first, and then that one.
@@ -148,16 +148,11 @@ func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Di
 
 // replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
 func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base *version.Record) error {
-	return m.rewriting(ctx, old, func(w *version.Mover) error {
-		if m.heldUp != nil {
-			return m.persist(ctx, w, old, next, base)
-		}
-		return m.try(ctx, w, old, next, base)
-	})
+	return m.rewriting(ctx, old, func(w *version.Mover) error { return m.publish(ctx, w, old, next, base) })
 }
 
-// try is one attempt at replace.
-func (m *rowMover) try(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
+// publish is the work of replace.
+func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
 	var from int64
 	if base != nil {
 		if err := w.Extend(ctx, base.Holding); err != nil {
@@ -255,12 +250,6 @@ type rowMover struct {
 	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
 	keepsOldNames bool
 	ordinal       int // of the next piece
-	// heldUp, if set, makes the move patient. It is told why a try has failed, and says whether another is worth waiting for.
-	heldUp func(cause error) bool
-	// made has the pieces that a patient move's earlier tries made of the present version, by ordinal.
-	made map[int]replica.Piece
-	// chainCopied is the bytes that a patient move has copied for the versions before the present one.
-	chainCopied int64
 }
 
 // piecesFrom yields a version's pieces from some sample on.
@@ -275,63 +264,26 @@ func piecesFrom(v *version.Version, open manifest.Opener, from int64) iter.Seq2[
 func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) error {
 	pieces := piecesFrom(old, m.opener(ctx, m.class, w.Groups), from)
 	err := m.survey(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
-		if err := w.AwaitAnswers(ctx, chunk.pieces, chunk.found); err != nil {
-			return err
-		}
 		var orders []replica.Recopy
-		first, roster := m.ordinal, m.files.Roster()
+		roster := m.files.Roster()
 		for i, p := range chunk.pieces {
 			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
 					keep(roster, &part.Target, p.Copies, chunk.found[i], m.sameMirrors)
 				}
-				part.Exact = w.Patient && replica.AllSound(chunk.found[i])
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}
 			m.ordinal++
 		}
 		before := w.Copied
 		defer func() { m.moved.Add(w.Copied - before) }()
-		return m.adopt(ctx, w, orders, first)
+		return w.AdoptAll(ctx, orders)
 	})
 	//guard:move-checksum t.Rows != old.Root.Rows || t.Sum != old.Root.Sum
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
 		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
 	}
 	return err
-}
-
-// adopt carries out orders, and adds their pieces. A patient mover repeats those that fail, so that the rest are not wasted.
-// It has one order for each piece, of which the first is the ordinal-th.
-func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica.Recopy, ordinal int) error {
-	made := make([]replica.Piece, len(orders))
-	left, err := m.reuse(ctx, w, made, ordinal)
-	if err != nil {
-		return err
-	}
-	all := orders
-	orders = nil
-	for _, i := range left {
-		orders = append(orders, all[i])
-	}
-	for tries := 0; ; tries++ {
-		pieces, failures := w.Adopt(ctx, orders)
-		var again []replica.Recopy
-		var places []int
-		for i, err := range failures {
-			if made[left[i]] = pieces[i]; err != nil {
-				again, places = append(again, orders[i]), append(places, left[i])
-			} else if w.Patient {
-				m.made[ordinal+left[i]] = pieces[i]
-			}
-		}
-		if orders, left = again, places; len(orders) == 0 {
-			return w.Add(made...)
-		}
-		if err := m.lostOr(ctx, orders[0].From, cmp.Or(failures...)); errors.Is(err, errLost) || !w.MayRetry(ctx, tries) {
-			return err
-		}
-	}
 }
 
 // keep keeps the sound copies that are already where the target wants them. A

@@ -44,10 +44,9 @@ type taken struct {
 	Unreadable []int `json:"unreadable,omitempty"`
 }
 
-// send makes an offer. If a site has no room for what it lacks, the caches give up theirs, and its group begins to leave it.
+// send makes an offer. If a site has no room for what it lacks, the caches give up theirs. If that is not enough, its group begins to leave it.
 func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
-	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
-		k.files.EmptyCaches(ctx)
+	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) && !k.files.EmptyCaches(ctx) {
 		within, unread := k.listOf(ctx, o.Group)
 		if unread != nil {
 			return reply, unread
@@ -59,16 +58,17 @@ func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
 
 // take answers an offer. When it returns, the segment has every file that is not Unreadable.
 func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
-	seg := k.files.Local()[o.To.Segment]
-	if seg == nil || o.Role < 0 || o.Role >= replica.Copies {
-		return reply, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, o.To.Segment)
+	//guard:offer-leaving o.Group => placement.Group{}
+	seg, err := k.staying(share{o.To.Segment, o.Group})
+	if err != nil {
+		return reply, err
 	}
-	//guard:offer-leaving share{o.To.Segment, o.Group}
-	if _, leaving := k.leaving.Load(share{o.To.Segment, o.Group}); leaving {
-		return reply, errs.Unavailable.Errorf("segment %d is handing over group %s", o.To.Segment, o.Group)
+	if o.Role < 0 || o.Role >= replica.Copies {
+		return reply, errs.Invalid.Errorf("a group has no role %d", o.Role)
 	}
 	if o.Digest != nil {
-		return taken{Same: seg.Digest(o.Group.String()) == *o.Digest && allServe(seg, o.Group, o.Role)}, nil
+		sh := share{o.To.Segment, o.Group}
+		return taken{Same: k.digestOf(sh) == *o.Digest && k.allServe(sh, o.Role)}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -93,21 +93,17 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
-// allServe reports whether a segment's files of a group can be read as the copies of one role, which their digest does not show.
+// allServe reports whether a share's files can be read as the copies of one role, which their digest does not show.
 // Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other role's names.
-func allServe(seg *segment.Segment, g placement.Group, role int) bool {
-	for after := (segment.Name{}); ; {
-		entries := seg.InGroup(g.String(), after, offerFiles)
+func (k *Keeper) allServe(sh share, role int) bool {
+	for entries := range k.batchesOf(sh) {
 		for _, e := range entries {
-			if l, _ := parseLabel(e.Label); e.Name != l.Names[role] || seg.IsRotten(e.Name) {
+			if l, _ := parseLabel(e.Label); e.Name != l.Names[role] || k.files.Local()[sh.segment].IsRotten(e.Name) {
 				return false
 			}
-			after = e.Name
-		}
-		if len(entries) < offerFiles {
-			return true
 		}
 	}
+	return true
 }
 
 // restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once,

@@ -6,19 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -32,8 +33,8 @@ const (
 	segmentBacklog = 1 << 30
 	// movesTogether is the most moves that one transaction begins.
 	movesTogether = 500
-	// mostSplit is how many of the largest versions may have single pieces moved.
-	mostSplit = 1024
+	// mostFailures is about an hour of tries, for which a move that keeps failing keeps the copies that it has made.
+	mostFailures = 120
 	// waitPaces is the pause before a rebalance that was held up tries again.
 	waitPaces = 3
 	// checkPaces is the time between looks for moves that will never end.
@@ -77,7 +78,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 	if err != nil || !began.Running {
 		return err
 	}
-	r := &rebalancer{Keeper: j.Keeper, passedOver: map[signal.Ref]bool{}}
+	r := &rebalancer{Keeper: j.Keeper}
 	r.moved.Store(began.MovedBytes)
 	r.total.Store(began.MovedBytes + began.LeftBytes)
 	working, stop := context.WithCancel(ctx)
@@ -87,7 +88,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 	for {
 		select {
 		case <-time.After(j.versions.Pace):
-			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = r.waiting() }); errors.Is(err, errs.Cancelled) {
+			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting, _ = r.heldUp.Load().(string) }); errors.Is(err, errs.Cancelled) {
 				stop()
 				<-ended //nolint:errcheck // it was cancelled
 				return nil
@@ -110,22 +111,8 @@ type rebalancer struct {
 	*Keeper
 	moved, total atomic.Int64 // bytes
 	spread       float64      // at the end
-	delay        atomic.Pointer[delay]
-	passedOver   map[signal.Ref]bool // the versions that are beyond moving
-}
-
-// delay is why the move of a version was last held up, and how many bytes had moved by then.
-type delay struct {
-	cause string
-	moved int64
-}
-
-// waiting says what holds up the move of a version, if nothing has moved since.
-func (r *rebalancer) waiting() string {
-	if d := r.delay.Load(); d != nil && d.moved == r.moved.Load() {
-		return d.cause
-	}
-	return ""
+	// heldUp is why a move keeps failing, or "".
+	heldUp atomic.Value
 }
 
 // record saves the progress, and what edit adds. It returns errs.Cancelled if this rebalance is no longer wanted.
@@ -145,7 +132,7 @@ func (r *rebalancer) record(ctx context.Context, began api.Rebalancing, edit fun
 func (r *rebalancer) run(ctx context.Context) error {
 	const mostRounds = 4
 	w, err := r.measure(ctx)
-	for round := 0; err == nil && round < mostRounds && (len(w.moving) > 0 || !w.even()); round++ {
+	for round := 0; err == nil && round < mostRounds && (len(w.moving) > 0 || !w.Even()); round++ {
 		before := r.moved.Load()
 		if w, err = r.round(ctx, w); r.moved.Load() == before {
 			break
@@ -157,35 +144,31 @@ func (r *rebalancer) run(ctx context.Context) error {
 	return err
 }
 
-// round first moves whole groups, which changes no version. Where they are too few or too large for that to be enough, single pieces follow.
-// The groups whose moves would split a scan or a stream come last.
+// round first moves whole groups. Where they are too few or too large for that to be enough, it splits some and moves their parts.
 func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, err error) {
 	total, planned := r.moved.Load(), []placement.Move(nil)
 	for _, m := range w.moving {
 		total += m.Copied()
 	}
-	var anchored anchors
-	if !w.even() {
-		if anchored, err = r.anchoredGroups(ctx); err != nil {
+	if !w.Even() {
+		anchored, err := r.anchoredGroups(ctx)
+		if err != nil {
 			return w, err
 		}
 		total += int64(w.Excess())
-		planned = w.Regroup(r.files.Roster(), w.staying, anchored.all)
+		planned = w.Regroup(r.files.Roster(), w.staying, anchored)
 	}
 	r.total.Store(total)
 	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
 		return w, err
 	}
-	if w, err = r.measureAtRest(ctx); err != nil || w.even() {
+	if w, err = r.measureAtRest(ctx); err != nil || w.Even() {
 		return w, err
 	}
-	if err := r.movePieces(ctx, w); err != nil {
+	if planned, err = r.carve(ctx, w); err != nil {
 		return w, err
 	}
-	if w, err = r.measureAtRest(ctx); err != nil || w.nodesEven() || len(anchored.all) == len(anchored.paired) {
-		return w, err
-	}
-	if err := r.moveGroups(ctx, w.Regroup(r.files.Roster(), w.staying, anchored.paired), w.moving); err != nil {
+	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
 		return w, err
 	}
 	return r.measureAtRest(ctx)
@@ -203,17 +186,18 @@ func (r *rebalancer) measureAtRest(ctx context.Context) (measurement, error) {
 // moveGroups begins the planned moves a few at a time. The groups' homes carry them out, as they do a repair.
 func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement.Move) error {
 	s, troubles := r.versions, fmt.Sprint(r.troubled())
+	defer r.heldUp.Store("")
 	for ticks := 1; len(planned)+len(moving) > 0; ticks++ {
 		groups, err := s.Groups(ctx)
 		if err != nil {
 			return err
 		}
 		moving = slices.DeleteFunc(moving, func(m placement.Move) bool {
-			ended := groups.Of(m.Group).Next == nil
-			if ended {
+			place, _ := groups.Of(m.Group) // the parts of one that has split are left to the next round
+			if place.Homes == m.To {
 				r.moved.Add(m.Copied())
 			}
-			return ended
+			return place.Next == nil || place.Homes == m.To
 		})
 		if err := r.steady(r.files.Roster()); err != nil {
 			return err
@@ -233,9 +217,9 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 			load(m)
 		}
 		planned = slices.DeleteFunc(planned, func(m placement.Move) bool {
-			place := groups.Of(m.Group)
-			if place.Next != nil || place.Homes != m.From {
-				return true // a repair has moved it
+			place, ok := groups.Of(m.Group)
+			if !ok || place.Next != nil || place.Homes != m.From {
+				return true // a repair has moved or split it
 			}
 			busy := func(site replica.Site) bool { return queued[site] >= segmentBacklog }
 			if len(places) >= movesTogether || slices.ContainsFunc(m.From[:], busy) || slices.ContainsFunc(m.To[:], busy) {
@@ -258,150 +242,127 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 	return nil
 }
 
-// callOffStuck returns moving without the moves that no home will finish: the group's files have
-// all been deleted, or copying them keeps failing. It adds those groups' old places to places.
+// callOffStuck returns moving without the moves that no home will finish: the group's files have all been deleted,
+// or there is no room for them, or copying them has long failed. It adds those groups' old places to places.
 func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups, moving []placement.Move, places map[placement.Group]placement.Place) []placement.Move {
 	asked := make([]placement.Group, len(moving))
 	for i, m := range moving {
 		asked[i] = m.Group
 	}
-	replies, _ := askAll[[]bool](ctx, r.Keeper, movablePath, asked)
+	replies, _ := askAll[[]prospect](ctx, r.Keeper, movablePath, asked)
 	var going []placement.Move
+	heldUp := ""
 	for i, m := range moving {
-		able := func(home replica.Site) bool { return len(replies[home.Node]) != len(asked) || replies[home.Node][i] }
-		if place := groups.Of(m.Group); slices.ContainsFunc(m.From[:], able) {
+		hasFiles, givenUp := false, false
+		for _, home := range m.From {
+			p := prospect{HasFiles: true}
+			if reply := replies[home.Node]; len(reply) == len(asked) {
+				p = reply[i]
+			}
+			hasFiles, givenUp, heldUp = hasFiles || p.HasFiles, givenUp || p.GivenUp, cmp.Or(heldUp, p.Failure)
+		}
+		if place, ok := groups.Of(m.Group); hasFiles && !givenUp {
 			going = append(going, m)
-		} else {
+		} else if ok {
 			place.Next = nil
 			places[m.Group] = place
 		}
 	}
+	r.heldUp.Store(heldUp)
 	return going
 }
 
-// movable says of each of some groups whether this node has files of it still to copy, and has not kept failing at that.
-func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]bool, error) {
+// prospect is how a node fares with its part in a group's move.
+type prospect struct {
+	HasFiles bool `json:"has_files,omitempty"`
+	// Failure says why it keeps failing, and GivenUp that the move should be called off for that.
+	Failure string `json:"failure,omitempty"`
+	GivenUp bool   `json:"given_up,omitempty"`
+}
+
+func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]prospect, error) {
+	prospects := make([]prospect, len(groups))
+	for i, g := range groups {
+		for id := range r.files.Local() {
+			if r.digestOf(share{id, g}).Files > 0 {
+				prospects[i] = cmp.Or(prospects[i], r.prospectOf(share{id, g}))
+			}
+		}
+	}
+	return prospects, nil
+}
+
+func (r *repairer) prospectOf(sh share) prospect {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	able := make([]bool, len(groups))
-	for i, g := range groups {
-		able[i] = !r.begun
-		for id := range r.files.Local() {
-			state := r.states[share{id, g}]
-			able[i] = able[i] || state != nil && state.failures < 3 && !state.waiting
-		}
+	state := r.states[sh] // a part that has just split off has none
+	if state == nil || state.failures < 3 && state.waits < retryPaces {
+		return prospect{HasFiles: true}
 	}
-	return able, nil
+	hopeless := max(state.failures, state.waits) >= mostFailures || errors.Is(state.failure, errNoRoom) || errors.Is(state.failure, errNoNode)
+	return prospect{true, fmt.Sprintf("some rows on segment %d can't be moved yet: %v", sh.segment, state.failure), hopeless}
 }
 
-// movePieces moves single pieces of the largest versions, until the disks are even or no piece is small enough to help.
-// It returns an error if they are still uneven, and another try might move more.
-func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
-	r.total.Store(r.moved.Load() + int64(w.Excess()))
-	largest, err := r.largestVersions(ctx)
+// carve splits the groups of which only parts should move, and returns the moves.
+func (r *rebalancer) carve(ctx context.Context, w measurement) (planned []placement.Move, _ error) {
+	anchored, err := r.anchoredGroups(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var passing error
-	for _, pass := range []shedding{{aim: placement.NoOvershoot}, {aim: placement.EvenDisks}, {placement.EvenDisks, true}} {
-		for _, v := range largest {
-			if r.passedOver[v.Ref()] {
-				continue
+	sliced, err := r.slice(ctx, w, anchored)
+	if err != nil {
+		return nil, err
+	}
+	groups, err := r.versions.Groups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.total.Store(r.moved.Load())
+	split, places := w.Carve(r.files.Roster(), sliced, anchored), map[placement.Group]placement.Place{}
+	for i, parts := range split {
+		g := parts[0].Group
+		g.Range.To = parts[len(parts)-1].Group.Range.To
+		if place, ok := groups.Of(g); ok && len(parts) > 1 {
+			maps.Copy(places, place.Split(parts))
+		}
+		for _, part := range parts {
+			if part.To != part.From {
+				planned = append(planned, part.Move)
+				r.total.Add(part.Copied())
 			}
-			if pass.splits && (v.Key == api.ByBlock || passing != nil || w.nodesEven()) || w.even() || !w.Uneven(float64(v.Root.Bytes)/float64(v.Root.Pieces), pass.aim) {
-				continue
+		}
+		if len(places) >= movesTogether || len(places) > 0 && i == len(split)-1 {
+			if err := r.versions.SetPlaces(ctx, places); err != nil {
+				return nil, err
 			}
-			if err := r.steady(r.files.Roster()); err != nil {
+			clear(places)
+		}
+	}
+	return planned, nil
+}
+
+// slice asks the first home of each large group where it can be split. It leaves out groups that are too small to matter,
+// but for paired ones, which tie a segment to its mirror.
+func (r *rebalancer) slice(ctx context.Context, w measurement, anchored anchors) (sliced []placement.Sliced, _ error) {
+	const width = 32
+	grain := w.Grain()
+	for _, m := range w.staying {
+		if m.Bytes >= grain/2 || anchored[m.Group].Paired {
+			sliced = append(sliced, placement.Sliced{Move: m, Slices: []placement.Slice{{Bytes: m.Bytes}}})
+		}
+	}
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(width)
+	for i, g := range sliced {
+		if g.Bytes >= 2*grain {
+			asking.Go(func() error {
+				size, err := r.askSize(ctx, g.From[0], g.Group, grain)
+				if len(size.Slices) > 0 {
+					sliced[i].Slices = size.Slices
+				}
 				return err
-			}
-			before := w.Clone()
-			switch err := r.shed(ctx, w, v.Ref(), pass); {
-			case ctx.Err() != nil:
-				return ctx.Err()
-			case err == nil:
-				continue
-			case beyondMoving(err):
-				r.passedOver[v.Ref()] = true
-				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
-			default:
-				passing = cantMove(v.Ref(), err)
-			}
-			w.Usage = before
+			})
 		}
 	}
-	if w.even() {
-		return nil
-	}
-	return passing
-}
-
-// beyondMoving reports whether an error says that a version is gone or has lost rows, so that no wait will help.
-func beyondMoving(err error) bool {
-	return errors.Is(err, errLost) || errors.Is(err, errs.Corrupt) || errors.Is(err, errs.NotFound)
-}
-
-func cantMove(ref signal.Ref, cause error) error {
-	return fmt.Errorf("%s can't be moved yet: %w", ref, cause)
-}
-
-// shedding is one pass over the versions.
-type shedding struct {
-	aim placement.Aim
-	// splits lets the first copies of a scan or a stream leave their one segment. It is the last resort.
-	splits bool
-}
-
-func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, pass shedding) error {
-	old, err := r.versions.Load(ctx, ref)
-	if err != nil {
-		return err
-	}
-	// If an append shares the files, they would stay where they are for its sake. They move with the later version.
-	if held, err := r.versions.Holding(ctx, old.Holding); err != nil || held.Refs > 1 {
-		return err
-	}
-	pairs, sizes, err := r.pairsOf(ctx, segment.Background, old)
-	if err != nil {
-		return err
-	}
-	var moves int
-	switch firstStay := len(old.OnSegments) > 0 || old.Key != api.ByBlock && !pass.splits; {
-	case old.Mirrors != api.Paired && firstStay:
-		moves = w.Shed(r.files.Roster(), pairs, sizes, pass.aim, 1)
-	case old.Mirrors != api.Paired:
-		moves = w.Shed(r.files.Roster(), pairs, sizes, pass.aim, 0, 1)
-	case !firstStay && pass.aim == placement.EvenDisks: // two copies move for each that has to, so other versions go first
-		moves = w.ShedPaired(r.files.Roster(), pairs, sizes)
-	}
-	if moves == 0 {
-		return nil
-	}
-	defer r.delay.Store(nil)
-	troubles := fmt.Sprint(r.troubled())
-	heldUp := func(cause error) bool {
-		r.delay.Store(&delay{cantMove(ref, cause).Error(), r.moved.Load()})
-		return fmt.Sprint(r.troubled()) == troubles // or else the plan is out of date
-	}
-	rows := rowMover{Keeper: r.Keeper, class: segment.Background, place: toPairs(pairs, old.OnSegments), moved: &r.moved, heldUp: heldUp}
-	return rows.rewrite(ctx, old, old.Distribution)
-}
-
-// largestVersions returns those whose pieces may be moved one by one, the largest first.
-func (k *Keeper) largestVersions(ctx context.Context) (largest []*version.Record, _ error) {
-	trim := func() {
-		slices.SortStableFunc(largest, func(a, b *version.Record) int { return cmp.Compare(b.Root.Bytes, a.Root.Bytes) })
-		largest = largest[:min(len(largest), mostSplit)]
-	}
-	for v, err := range k.versions.Records(ctx, "") {
-		if err != nil {
-			return nil, err
-		}
-		if v.Root.Pieces > 0 && !v.Open && (!v.Dropped || v.InTrash) {
-			if largest = append(largest, v); len(largest) == 2*mostSplit {
-				trim()
-			}
-		}
-	}
-	trim()
-	return largest, nil
+	return sliced, asking.Wait()
 }

@@ -26,9 +26,6 @@ const givenPath = "/node/maintain/given"
 // errWaiting says that a share's move can go no further until another node has done its part.
 var errWaiting = errors.New("the group's other home has yet to give its files")
 
-// errStopped is errWaiting for a home that may never start again. The other has no files, so nothing is being copied.
-var errStopped = fmt.Errorf("%w, and has been stopped", errWaiting)
-
 // attempt is one try at a move. If the place changes, or a new home starts again and so may have lost what it was given, another begins.
 type attempt struct {
 	Place  int64                 `json:"place"`  // the revision of the group's place
@@ -145,10 +142,6 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	return nil
 }
 
-func (k *Keeper) digestOf(sh share) segment.Digest {
-	return k.files.Local()[sh.segment].Digest(sh.group.String())
-}
-
 func (k *Keeper) hasGiven(sh share, try attempt) bool {
 	last, ok := k.gifts.Load(sh)
 	return ok && last == gift{try, k.digestOf(sh), false}
@@ -181,7 +174,7 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 		files += answer.Files
 	}
 	if stopped && files == 0 {
-		return 0, errStopped
+		return 0, errWaiting
 	}
 	return files, nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -96,7 +95,7 @@ func (k *Keeper) uses(ctx context.Context, v *version.Version, node int) bool {
 	roster := k.files.Roster()
 	err := k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.listed {
-			place, found := v.Groups.Of(placement.GroupOf(p)), chunk.found[i]
+			place, found := v.Groups.Find(p).Place, chunk.found[i]
 			home := place.Homes.HasNode(node) || place.Goal().HasNode(node)
 			spare := slices.Contains(found, replica.Gone) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
 			last := replica.ReadableCopies(found) == 0 && replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node)

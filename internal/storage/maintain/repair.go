@@ -49,15 +49,14 @@ type repairer struct {
 type shareState struct {
 	// doubts counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
 	doubts, compared int
-	// place and digest are as at the last tick.
-	place    placement.Place
-	digest   segment.Digest
-	busy     bool
-	failures int
-	marked   bool // the last try failed only for files that can't be read, whose versions are now marked as hurt
-	waiting  bool // the last try ended in errWaiting
-	patience int  // the ticks from such a try to the next
-	due      time.Time
+	standing         // at the last tick
+	busy             bool
+	failures         int
+	failure          error // of the last try
+	marked           bool  // the last try failed only for files that can't be read, whose versions are now marked as hurt
+	waiting          bool  // the last try ended in errWaiting
+	waits            int   // such tries since the place last changed
+	due              time.Time
 }
 
 func (r *repairer) step(ctx context.Context) (err error) {
@@ -88,12 +87,12 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 	}
 	r.ticks++
-	shares := maps.Collect(r.shares()) // before the lock, since a disk may be slow to list them
+	shares := maps.Collect(r.shares(groups)) // before the lock, since a disk may be slow to list them
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	states := map[share]*shareState{}
-	for sh, digest := range shares {
-		place, state := groups.Of(sh.group), r.states[sh]
+	for sh, now := range shares {
+		place, state := now.place, r.states[sh]
 		if state == nil {
 			if state = (&shareState{}); !r.begun {
 				state.doubts++
@@ -101,11 +100,14 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
 		missed := place.Rev != 0 || late[place.Homes[0].Node] || late[place.Homes[1].Node]
-		changed := place.Rev != state.place.Rev || missed && digest != state.digest
+		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest
 		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
 		}
-		state.place, state.digest, states[sh] = place, digest, state
+		if place.Rev != state.place.Rev {
+			state.waits = 0
+		}
+		state.standing, states[sh] = now, state
 	}
 	for sh, state := range r.states {
 		if state.busy {
@@ -113,7 +115,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 	}
 	for sh := range r.gifts.Range {
-		if place := groups.Of(sh.(share).group); place.Next == nil && place.Rev != 0 {
+		if place, ok := groups.Of(sh.(share).group); !ok || place.Next == nil && place.Rev != 0 {
 			r.gifts.Delete(sh)
 		}
 	}
@@ -214,9 +216,9 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
-	if state.waiting { // the home that finishes last commits, so this is only for one that never does
-		state.patience = min(state.patience+1, retryPaces)
-		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(state.patience)*r.versions.Pace)
+	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
+		state.waits++
+		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(min(state.waits, retryPaces))*r.versions.Pace)
 		return
 	}
 	if err == nil {
@@ -235,11 +237,10 @@ func (r *repairer) work(ctx context.Context, sh share) {
 // repair takes a share's next step. It returns ErrRaced when it has changed the group's place, as another step follows.
 func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) error {
 	s := k.versions
-	groups, err := s.Groups(ctx)
+	place, err := s.PlaceOf(ctx, sh.group) // ErrSplit leaves the share in doubt, until its parts take over at the next tick
 	if err != nil {
 		return err
 	}
-	place := groups.Of(sh.group)
 	within, err := k.listOf(ctx, sh.group)
 	if err != nil {
 		return err
@@ -248,13 +249,13 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	switch {
 	case !ok:
 		k.freeRoom(ctx)
-		return k.stay(ctx, sh, place, digest, "there is no node for another copy")
+		return k.stay(ctx, sh, place, digest, errNoNode)
 	case goal != place.Goal():
 		place.Next = &goal
 		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
 	case place.Next != nil:
 		if err = k.finishMove(ctx, sh, place); errors.Is(err, errNoRoom) {
-			return k.stay(ctx, sh, place, digest, err.Error())
+			return k.stay(ctx, sh, place, digest, err)
 		}
 		return cmp.Or(err, version.ErrRaced)
 	case place.Homes.Has(k.site(sh.segment)):
@@ -266,28 +267,30 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	return err
 }
 
+var errNoNode = errors.New("there is no node for another copy")
+
 // errHomesHaveAll is in the chain of the error of a share that can't move, but is not in doubt.
 var errHomesHaveAll = errors.New("both homes have the files")
 
 // stay is the step of a share that should move, but has nowhere to go. It always fails. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
-func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, stuck string) error {
+func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, stuck error) error {
 	homes, roster := place.Homes, k.files.Roster()
 	if isStray(place, k.site(sh.segment)) {
 		if err := k.dropSurplus(ctx, sh); err != nil {
-			return fmt.Errorf("%s, and %w", stuck, err)
+			return fmt.Errorf("%w, and %w", stuck, err)
 		}
 	}
 	out := func(site replica.Site) bool {
 		return roster.Failed[site.Segment] || !k.files.Reachable(roster, site.Node)
 	}
 	if slices.ContainsFunc(homes[:], out) {
-		return errs.Unavailable.Errorf("%s", stuck)
+		return errs.Unavailable.Errorf("%w", stuck)
 	}
 	if err := k.compare(ctx, sh, homes, digest); err != nil {
-		return fmt.Errorf("%s, and %w", stuck, err)
+		return fmt.Errorf("%w, and %w", stuck, err)
 	}
-	return errs.Unavailable.Errorf("%s, though %w", stuck, errHomesHaveAll)
+	return errs.Unavailable.Errorf("%w, though %w", stuck, errHomesHaveAll)
 }
 
 // listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
@@ -297,7 +300,7 @@ func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 	}
 	var ids []version.HoldingID
 	for _, seg := range k.files.Local() {
-		for _, e := range seg.InGroup(g.String(), segment.Name{}, offerFiles/len(k.files.Local())+1) {
+		for _, e := range seg.InGroup(g.Whole().String(), segment.Range{}, segment.Name{}, offerFiles/len(k.files.Local())+1) {
 			l, _ := parseLabel(e.Label)
 			ids = append(ids, l.holding())
 		}
@@ -361,12 +364,31 @@ func (k *Keeper) whileLeaving(ctx context.Context, sh share, work func(place pla
 	if err != nil {
 		return err
 	}
-	place := groups.Of(sh.group)
+	place, ok := groups.Of(sh.group)
+	if !ok {
+		return version.ErrSplit
+	}
 	//guard:handover-stray !isStray(place, k.site(sh.segment))
 	if !isStray(place, k.site(sh.segment)) {
 		return version.ErrRaced
 	}
 	return work(place, func(files []held) error { return k.discard(ctx, files, catalog.LastRestore(entries[1])) })
+}
+
+// staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving
+// as those of a larger or smaller group, since nodes hear of a split at different times.
+func (k *Keeper) staying(sh share) (*segment.Segment, error) {
+	seg := k.files.Local()[sh.segment]
+	if seg == nil {
+		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.segment)
+	}
+	for key := range k.leaving.Range {
+		//guard:leaving-overlaps other.group.Overlaps(sh.group) => other.group == sh.group
+		if other := key.(share); other.segment == sh.segment && other.group.Overlaps(sh.group) {
+			return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", sh.segment, other.group)
+		}
+	}
+	return seg, nil
 }
 
 var errUnreadable = errors.New("can't be read")
@@ -413,8 +435,12 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 
 // Repair takes every share on this node through its steps now, as the background work does when they are due.
 func (k *Keeper) Repair(ctx context.Context) (failure error) {
-	for sh, digest := range k.shares() {
-		if err := version.UntilSettled(ctx, func() error { return k.repair(ctx, sh, digest) }); !errors.Is(err, errWaiting) {
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	for sh, now := range k.shares(groups) {
+		if err := version.UntilSettled(ctx, func() error { return k.repair(ctx, sh, now.digest) }); !errors.Is(err, errWaiting) {
 			failure = errors.Join(failure, err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -116,13 +115,10 @@ func (k *Keeper) holdersHere(_ context.Context, g placement.Group) (ids []int, _
 
 // vouchHere answers a vouchRequest.
 func (k *Keeper) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
-	seg := k.files.Local()[r.Segment]
-	if seg == nil {
-		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
-	}
-	//guard:vouch-leaving share{r.Segment, r.Group}
-	if _, leaving := k.leaving.Load(share{r.Segment, r.Group}); leaving {
-		return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", r.Segment, r.Group)
+	//guard:vouch-leaving r.Group => placement.Group{}
+	seg, err := k.staying(share{r.Segment, r.Group})
+	if err != nil {
+		return nil, err
 	}
 	has := make([]bool, len(r.Files))
 	for i, l := range r.Files {

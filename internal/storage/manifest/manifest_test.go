@@ -210,7 +210,7 @@ func TestSummariesGiveWhatThePiecesWould(t *testing.T) {
 			if start := from + random.Int64N(2); random.Uint64N(4) <= seed%4 && start < p.Box.To {
 				p.Gaps = []signal.Gap{{Stream: random.IntN(2), Streams: 1, From: start, To: max(start+1, p.Box.To-random.Int64N(3))}}
 			}
-			g := placement.GroupOf(p)
+			g := placement.FirstGroup(p)
 			shares[g], gaps = Share{g, shares[g].Rows + int64(p.Box.Streams), shares[g].Bytes + p.Size}, append(gaps, p.Gaps...)
 			must(0, b.Add(p))
 		}

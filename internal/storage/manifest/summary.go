@@ -34,6 +34,8 @@ type Share struct {
 type Tally struct {
 	// Within is the part of the signal whose gaps count.
 	Within signal.Box
+	// Groups says which have split. A summary counts only whole groups, so it can't answer for those.
+	Groups placement.Groups
 	// Listed has the first gaps, up to List of them.
 	List   int
 	Listed []signal.Gap
@@ -46,7 +48,7 @@ type Tally struct {
 }
 
 // AddPage adds the pieces of a page that want accepts. want must accept a child as Search's does,
-// and whole says that it accepts all of it. Only leaves, and pages with gaps yet to be listed, are gone through.
+// and whole says that it accepts all of it. Only leaves, and pages with split groups or with gaps yet to be listed, are gone through.
 func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) error {
 	for _, c := range p.Children {
 		if !want(c.Totals) {
@@ -59,7 +61,7 @@ func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) err
 		if c.Gapped {
 			t.settle(c.From)
 		}
-		if below.Summary != nil && !below.Summary.Overcounts && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List) {
+		if t.canUse(below.Summary) && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List) {
 			t.addSummary(below.Summary)
 		} else if err := t.AddPage(below, open, want, whole); err != nil {
 			return err
@@ -71,6 +73,11 @@ func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) err
 		}
 	}
 	return nil
+}
+
+func (t *Tally) canUse(s *Summary) bool {
+	hasSplit := func(share Share) bool { return len(t.Groups.Parts(share.Group)) > 1 }
+	return s != nil && !s.Overcounts && !slices.ContainsFunc(s.Shares, hasSplit)
 }
 
 func (t *Tally) addShare(s Share) {
@@ -95,7 +102,7 @@ func (t *Tally) addPiece(p *replica.Piece) {
 	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
 		t.settle(p.Box.From)
 	}
-	t.addShare(Share{placement.GroupOf(*p), int64(p.Box.Streams), p.Size})
+	t.addShare(Share{t.Groups.Find(*p).Group, int64(p.Box.Streams), p.Size})
 	span := t.Within
 	span.From, span.To = p.Box.From, min(p.Box.To, span.To)
 	t.sum.Edges, t.sum.LastFrom = signal.ClipGaps(t.sum.Edges, p.Gaps, span), p.Box.From

@@ -3,23 +3,28 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // Pair is the sites of a piece's copies, the primary first.
 type Pair [replica.Copies]replica.Site
 
-// Group names the pieces that were first written to one pair. They stay together for ever, so a
-// repair moves them all by changing one record, and no manifest changes.
+// Group names the pieces that were first written to one pair, or once it has split, a range of them.
+// They have one place, so a repair moves them all by changing one record, and no manifest changes.
 type Group struct {
 	First Pair
 	// Gen counts the earlier groups of that pair, from a FirstGen. A group takes no new pieces once it has begun to move.
 	Gen uint32
+	// Range has the first names of the pieces' first copies. Manifests and labels know only whole groups.
+	Range segment.Range `json:",omitzero"`
 }
 
 // gensPerList is how many generations lie between one FirstGen and the next.
@@ -38,22 +43,42 @@ func FirstGen(within []int) uint32 {
 // ConfinedTo reports whether a group's first copies should stay on a list of segments. The empty list is any segment.
 func (g Group) ConfinedTo(within []int) bool { return g.Gen-g.Gen%gensPerList == FirstGen(within) }
 
-// GroupOf returns the group of a piece as a manifest lists it.
-func GroupOf(p replica.Piece) Group { return Group{Pair{p.Copies[0].Site, p.Copies[1].Site}, p.Gen} }
+// FirstGroup returns the whole group that a manifest's piece was written to.
+func FirstGroup(p replica.Piece) Group {
+	return Group{First: Pair{p.Copies[0].Site, p.Copies[1].Site}, Gen: p.Gen}
+}
+
+// Whole returns the group as it was before any split.
+func (g Group) Whole() Group { return Group{First: g.First, Gen: g.Gen} }
+
+// Overlaps reports whether a piece could be in both groups, as when one has split from the other.
+func (g Group) Overlaps(o Group) bool { return g.Whole() == o.Whole() && g.Range.Overlaps(o.Range) }
 
 const groupFormat = "%d.%d-%d.%d-%d"
 
+// String begins with the first site and a hyphen, and ends with the bounds of any range.
 func (g Group) String() string {
-	return fmt.Sprintf(groupFormat, g.First[0].Node, g.First[0].Segment, g.First[1].Node, g.First[1].Segment, g.Gen)
+	text := fmt.Sprintf(groupFormat, g.First[0].Node, g.First[0].Segment, g.First[1].Node, g.First[1].Segment, g.Gen)
+	if g.Range != (segment.Range{}) {
+		text += "/" + g.Range.From.String()
+	}
+	if g.Range.To != (segment.Name{}) {
+		text += "/" + g.Range.To.String()
+	}
+	return text
 }
 
 // ParseGroup reverses String.
 func ParseGroup(text string) (g Group, err error) {
-	_, err = fmt.Sscanf(text, groupFormat, &g.First[0].Node, &g.First[0].Segment, &g.First[1].Node, &g.First[1].Segment, &g.Gen)
+	fields, bounds := strings.SplitN(text, "/", 3), []*segment.Name{&g.Range.From, &g.Range.To}
+	_, err = fmt.Sscanf(fields[0], groupFormat, &g.First[0].Node, &g.First[0].Segment, &g.First[1].Node, &g.First[1].Segment, &g.Gen)
+	for i, bound := range fields[1:] {
+		err = cmp.Or(err, bounds[i].UnmarshalText([]byte(bound)))
+	}
 	return g, err
 }
 
-// Place is where a group is. The catalog has one only for a group that has begun to move.
+// Place is where a group is. The catalog has one only for a group that has begun to move, or has split.
 type Place struct {
 	Homes Pair `json:"homes"`
 	// Next is where the group is being copied to.
@@ -77,22 +102,84 @@ func (p Pair) HasNode(node int) bool { return p[0].Node == node || p[1].Node == 
 type Groups struct {
 	// Epoch is the revision of the key that is rewritten with any place, and whenever a disk may have lost files.
 	Epoch int64
-	Moved map[Group]Place
+	// Rev is a revision up to which it has every change of a place.
+	Rev int64
+	// moved has the parts of each whole group, in order. They cover every name, since each ends where the next begins.
+	// It is keyed first by the groups' first sites, so that a later Groups shares most of it.
+	moved map[replica.Site]map[Group][]Housed
 }
 
-// Of returns a group's place.
-func (gs *Groups) Of(g Group) Place {
-	if place, ok := gs.Moved[g]; ok {
-		return place
+// Housed is a group and its place.
+type Housed struct {
+	Group Group
+	Place Place
+}
+
+// With returns the places once some records have been read again. Those must be all the records of the groups with
+// some first sites. A record gives only the start of its range.
+func (gs *Groups) With(records []Housed) *Groups {
+	slices.SortFunc(records, func(a, b Housed) int { return a.Group.Range.From.Compare(b.Group.Range.From) })
+	read := map[replica.Site]map[Group][]Housed{}
+	for _, r := range records {
+		whole := r.Group.Whole()
+		if read[whole.First[0]] == nil {
+			read[whole.First[0]] = map[Group][]Housed{}
+		}
+		parts := read[whole.First[0]][whole]
+		if len(parts) > 0 {
+			parts[len(parts)-1].Group.Range.To = r.Group.Range.From
+		}
+		read[whole.First[0]][whole] = append(parts, r)
 	}
-	return Place{Homes: g.First}
+	next := Groups{gs.Epoch, gs.Rev, map[replica.Site]map[Group][]Housed{}}
+	maps.Copy(next.moved, gs.moved)
+	maps.Copy(next.moved, read)
+	return &next
+}
+
+// AnyMoved reports whether any group has a record.
+func (gs *Groups) AnyMoved() bool { return len(gs.moved) > 0 }
+
+// Moved reports whether a whole group has a record, and so takes no new pieces.
+func (gs *Groups) Moved(whole Group) bool { return gs.moved[whole.First[0]][whole] != nil }
+
+// Parts returns the groups that a whole one has split into, or else that one.
+func (gs *Groups) Parts(whole Group) []Housed {
+	if parts := gs.moved[whole.First[0]][whole]; parts != nil {
+		return parts
+	}
+	return []Housed{{whole, Place{Homes: whole.First}}}
+}
+
+// part returns the part of a whole group whose range has a name.
+func (gs *Groups) part(whole Group, name segment.Name) Housed {
+	parts := gs.Parts(whole)
+	i, starts := slices.BinarySearchFunc(parts[1:], name, func(h Housed, name segment.Name) int { return h.Group.Range.From.Compare(name) })
+	if starts {
+		i++
+	}
+	return parts[i]
+}
+
+// Find returns the present group of a manifest's piece, and its place.
+func (gs *Groups) Find(p replica.Piece) Housed {
+	return gs.part(FirstGroup(p), p.Copies[0].File.First())
+}
+
+// Of returns a group's place, or false if there is no such group, as once it has split.
+func (gs *Groups) Of(g Group) (Place, bool) {
+	//guard:group-unsplit h.Group == g => true
+	if h := gs.part(g.Whole(), g.Range.From); h.Group == g {
+		return h.Place, true
+	}
+	return Place{}, false
 }
 
 // Enter puts pieces whose copies have just been made in the open group of their pair and list.
 func (gs *Groups) Enter(pieces []replica.Piece) {
 	for i := range pieces {
 		p := &pieces[i]
-		for p.Gen -= p.Gen % gensPerList; gs.Of(GroupOf(*p)).Rev != 0; {
+		for p.Gen -= p.Gen % gensPerList; gs.Moved(FirstGroup(*p)); {
 			p.Gen++
 		}
 	}
@@ -100,8 +187,8 @@ func (gs *Groups) Enter(pieces []replica.Piece) {
 
 // Locate returns a manifest's piece with its copies where they are now. The result has no group.
 func (gs *Groups) Locate(p replica.Piece) replica.Piece {
-	if place, ok := gs.Moved[GroupOf(p)]; ok {
-		p.Copies = place.Homes.copies(p)
+	if gs.Moved(FirstGroup(p)) {
+		p.Copies = gs.Find(p).Place.Homes.copies(p)
 	}
 	return p
 }
@@ -117,10 +204,9 @@ func (gs *Groups) LocateAll(pieces []replica.Piece) []replica.Piece {
 
 // Anywhere is Locate, but also lists where copies may be that the homes have yet to be given.
 func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
-	g := GroupOf(p)
-	place := gs.Of(g)
+	place := gs.Find(p).Place
 	all := place.Homes.copies(p)
-	for _, pair := range []*Pair{place.Next, place.Former, &g.First} {
+	for _, pair := range []*Pair{place.Next, place.Former, new(FirstGroup(p).First)} {
 		for _, c := range cmp.Or(pair, &place.Homes).copies(p) {
 			if !slices.Contains(all, c) {
 				all = append(all, c)
@@ -136,7 +222,7 @@ func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
 func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
 	all := gs.Anywhere(p)
 	known := all.Copies
-	if gs.Of(GroupOf(p)).Former != nil {
+	if gs.Find(p).Place.Former != nil {
 		for node, n := range r.Nodes {
 			for _, segment := range n.Segments {
 				site := replica.Site{Segment: segment, Node: node}

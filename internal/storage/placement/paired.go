@@ -7,14 +7,18 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// ShedPaired is Shed for a version with paired mirrors. A piece moves to a pair that the version has already, or to a
-// first segment that has none of it, so that no first segment gets another mirror. It returns how many moves it made.
-func (s *Usage) ShedPaired(r *replica.Roster, pairs []Pair, sizes []int64) (moved int) {
+// ShedPaired is Shed for slices with paired mirrors, beside some fixed ones that stay. One moves to a pair that is in use already, or to a
+// first segment that has none of them, so that no first segment gets another mirror. It returns how many moves it made.
+func (s *Usage) ShedPaired(r *replica.Roster, pairs []Pair, sizes []int64, fixed ...Pair) (moved int) {
 	sites := slices.DeleteFunc(slices.Clone(r.Sites), func(site replica.Site) bool { return s.disks[site] == nil || !r.TakesWrites(site) })
-	moved = s.remirror(r, sites, pairs, sizes)
+	moved = s.remirror(r, sites, pairs, sizes, count(fixed, 0))
 	usable := func(p Pair) bool { return s.disks[p[0]] != nil && s.disks[p[1]] != nil }
-	firsts, mirrors := count(pairs, 0), map[replica.Site]replica.Site{}
-	for _, p := range pairs {
+	all := slices.Concat(pairs, fixed)
+	firsts, mirrors := count(all, 0), map[replica.Site]replica.Site{}
+	for _, p := range all {
+		if mirror, ok := mirrors[p[0]]; ok && mirror != p[1] {
+			p[1] = replica.Site{Segment: Nowhere} // its versions have different mirrors, so it takes no more
+		}
 		mirrors[p[0]] = p[1]
 	}
 	level, apart := s.level(), apartIn(r)
@@ -55,13 +59,13 @@ func (s *Usage) ShedPaired(r *replica.Roster, pairs []Pair, sizes []int64) (move
 }
 
 // remirror gives whole first segments other mirrors among some sites, where that helps. It returns how many pieces that moves.
-func (s *Usage) remirror(r *replica.Roster, sites []replica.Site, pairs []Pair, sizes []int64) (moved int) {
+func (s *Usage) remirror(r *replica.Roster, sites []replica.Site, pairs []Pair, sizes []int64, fixed map[replica.Site]int) (moved int) {
 	apart, pieces := apartIn(r), map[replica.Site][]int{}
 	for i, p := range pairs {
 		pieces[p[0]] = append(pieces[p[0]], i)
 	}
 	for _, first := range r.Sites {
-		if len(pieces[first]) == 0 {
+		if len(pieces[first]) == 0 || fixed[first] > 0 {
 			continue
 		}
 		from, size := pairs[pieces[first][0]][1], 0.0

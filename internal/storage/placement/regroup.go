@@ -27,11 +27,19 @@ func (m Move) Copied() (bytes int64) {
 	return bytes
 }
 
+// Anchor is what the distributions of a group's versions ask of it.
+type Anchor struct {
+	// Together says that it has first copies of a scan or a stream, and Paired that it has pieces with paired mirrors.
+	Together, Paired bool
+	// Stay is set for each role that can't move without that of another group.
+	Stay [replica.Copies]bool
+}
+
 // Regroup brings the disks nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
 //
 // No disk or node gives more than it has too much, or takes more than it lacks, so no byte moves needlessly. The groups that two nodes
-// share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined or anchored group stay.
-func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchored map[Group]bool) []Move {
+// share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined group stay.
+func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anchor) []Move {
 	type candidate struct {
 		Move
 		bundle uint64
@@ -56,7 +64,7 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchored map[Group]boo
 			}
 			role, size := (g.bundle+pass)%replica.Copies, float64(g.Bytes)
 			from, node := s.disks[g.To[role]], s.byID[g.To[role].Node]
-			if from == nil || from.fill(-size) < level || role == 0 && (anchored[g.Group] || !g.Group.ConfinedTo(nil)) {
+			if from == nil || from.fill(-size) < level || anchors[g.Group].Stay[role] || role == 0 && !g.Group.ConfinedTo(nil) {
 				continue
 			}
 			fits := func(p *nodeUsage) bool {

@@ -43,13 +43,12 @@ func shortestRuns(pairs []Pair) bool {
 	return runs > 1 && slices.Max(slices.Collect(maps.Values(held))) <= (len(pairs)+runs-1)/runs && len(held) == runs
 }
 
-// Shed changes the pairs of a version's pieces, which have some sizes, so that the disks come nearer to even.
+// Shed changes the pairs of some slices, which have some sizes, so that the disks come nearer to even.
 // It moves only the copies of some roles, and returns how many.
 func (s *Usage) Shed(r *replica.Roster, pairs []Pair, sizes []int64, aim Aim, roles ...int) (moved int) {
-	const classesPerDoubling = 8
 	classes := map[int][]int{}
 	for i, size := range sizes {
-		class := int(classesPerDoubling * math.Log2(float64(max(1, size))))
+		class := sizeClass(size)
 		classes[class] = append(classes[class], i)
 	}
 	for _, class := range slices.Backward(slices.Sorted(maps.Keys(classes))) {
@@ -64,6 +63,12 @@ func (s *Usage) Shed(r *replica.Roster, pairs []Pair, sizes []int64, aim Aim, ro
 		}
 	}
 	return moved
+}
+
+// sizeClass is the same for sizes that are about equal.
+func sizeClass(size int64) int {
+	const classesPerDoubling = 8
+	return int(classesPerDoubling * math.Log2(float64(max(1, size))))
 }
 
 // shedAlike is Shed for pieces of about one size.
@@ -89,15 +94,6 @@ func (s *Usage) shedAlike(r *replica.Roster, pairs []Pair, size float64, aim Aim
 		s.Add(site, size*float64(n))
 	}
 	return moved
-}
-
-// Uneven reports whether any move of a piece of some size could make the disks more even.
-func (s *Usage) Uneven(size float64, aim Aim) bool {
-	one := map[replica.Site]int{}
-	for site := range s.disks {
-		one[site] = 1
-	}
-	return len(s.deltas(size, one, aim)) > 0
 }
 
 func count(pairs []Pair, roles ...int) map[replica.Site]int {

@@ -93,6 +93,18 @@ func (s *Usage) Spread() (nodes, disks float64) {
 	return (fullest(s.nodes, 0).fill(0) - emptiest(s.nodes, 0).fill(0)) / level, disks / level
 }
 
+// Even reports whether the disks are so nearly even that no move is worth its cost.
+func (s *Usage) Even() bool {
+	_, disks := s.Spread()
+	return s.NodesEven() && disks <= 0.1
+}
+
+// NodesEven is Even for the nodes' totals alone.
+func (s *Usage) NodesEven() bool {
+	nodes, _ := s.Spread()
+	return nodes <= 0.04
+}
+
 type filler interface{ fill(more float64) float64 }
 
 func fullest[T filler](all []T, more float64) T {

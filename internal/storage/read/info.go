@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -36,10 +35,11 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 	want := snap.within(func(manifest.Totals) bool { return true })
 	whole := func(t manifest.Totals) bool { return t.To <= snap.totals.To }
 	for {
-		at, tally := snap.current.Load(), manifest.Tally{Within: snap.Range(0, snap.Samples), List: api.GapsInInfo}
+		at := snap.current.Load()
+		tally := manifest.Tally{Within: snap.Range(0, snap.Samples), Groups: *at.groups, List: api.GapsInInfo}
 		failure := tally.AddPage(at.page, snap.store.Opener(ctx, snap.class, at.groups), want, whole)
 		if failure == nil {
-			return snap.describe(&tally, at.groups)
+			return snap.describe(&tally)
 		}
 		if err := snap.follow(ctx, at, failure); err != nil {
 			return api.SignalInfo{}, fmt.Errorf("%s: %w", snap.Ref(), err)
@@ -47,7 +47,7 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 	}
 }
 
-func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) (api.SignalInfo, error) {
+func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	sum := tally.Finish(math.MaxInt64)
 	first, err := signal.Apart(tally.Listed)
 	if err != nil {
@@ -55,7 +55,8 @@ func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) 
 	}
 	held := [replica.Copies]map[int]api.SegmentRows{{}, {}}
 	for _, share := range sum.Shares {
-		for role, site := range groups.Of(share.Group).Homes {
+		place, _ := tally.Groups.Of(share.Group) // it has counted by these groups
+		for role, site := range place.Homes {
 			h := held[role][site.Segment]
 			held[role][site.Segment] = api.SegmentRows{Segment: site.Segment, Node: site.Node, Rows: h.Rows + share.Rows, Bytes: h.Bytes + share.Bytes}
 		}

@@ -178,7 +178,7 @@ func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) err
 	} else if err != nil {
 		return failure
 	}
-	sameGroups := len(v.Groups.Moved) == 0 || at.doubted && v.Groups.Epoch == at.groups.Epoch
+	sameGroups := !v.Groups.AnyMoved() || at.doubted && v.Groups.Epoch == at.groups.Epoch
 	if v.Holding == at.holding && sameGroups {
 		return failure
 	}

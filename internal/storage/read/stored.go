@@ -46,7 +46,7 @@ func (snap *Snapshot) ReadStored(ctx context.Context, pieces []replica.Piece, ds
 	for i, p := range pieces {
 		reads.Go(func() error {
 			err := files.FetchRows(ctx, snap.class, groups.Locate(p), p, dst[i])
-			if errors.Is(err, replica.ErrNoCopy) && len(groups.Moved) > 0 {
+			if errors.Is(err, replica.ErrNoCopy) && groups.AnyMoved() {
 				err = files.FetchRows(ctx, snap.class, groups.Anywhere(p), p, dst[i])
 			}
 			if errors.Is(err, replica.ErrNoCopy) {

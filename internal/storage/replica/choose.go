@@ -52,9 +52,7 @@ func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok 
 	c := choice{Store: s, Target: to, roster: s.Roster(), role: role, attempts: attempts, packed: map[int]bool{}}
 	if c.rank = to.Rank[role]; to.Want[role] == nil {
 		c.rank = rand.Float64()
-	} else if want := *to.Want[role]; to.Exact {
-		return want, c.unfit(want) < barred
-	} else if c.unfit(want) == 0 && c.rank <= c.roster.Share(want.Segment) {
+	} else if want := *to.Want[role]; c.unfit(want) == 0 && c.rank <= c.roster.Share(want.Segment) {
 		return want, true
 	}
 	for _, segment := range to.Within {

@@ -52,7 +52,6 @@ func TestFullDisksAreBlamedWhileANodeIsDownUnlessItsReturnWouldDo(t *testing.T) 
 		free  []int64 // by node; the last is down
 		lost  bool
 		class segment.Class
-		exact bool
 		want  errs.Kind
 	}{
 		"the others are full":                {free: []int64{filled, filled, roomy}, want: errs.Overloaded},
@@ -60,7 +59,6 @@ func TestFullDisksAreBlamedWhileANodeIsDownUnlessItsReturnWouldDo(t *testing.T) 
 		"one has room":                       {free: []int64{roomy, filled, roomy}, want: errs.Unavailable},
 		"one has room, and it is lost":       {free: []int64{roomy, filled, roomy}, lost: true, want: errs.Overloaded},
 		"the only other has room for ingest": {free: []int64{forIngest, roomy}, lost: true, want: errs.Unavailable},
-		"only that node will do":             {free: []int64{roomy, filled, roomy}, lost: true, exact: true, want: errs.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,11 +76,7 @@ func TestFullDisksAreBlamedWhileANodeIsDownUnlessItsReturnWouldDo(t *testing.T) 
 			for changed := s.members.Changed(); s.members.Live(down); changed = s.members.Changed() {
 				<-changed
 			}
-			var to Target
-			if test.exact {
-				to = Target{Want: [Copies]*Site{{0, 0}, {down * perNode, down}}, Exact: true}
-			}
-			if _, err := s.Write(c.ctx, test.class, NewName(1), Blob(1), []byte{1}, to); !errors.Is(err, test.want) {
+			if _, err := s.Write(c.ctx, test.class, NewName(1), Blob(1), []byte{1}, Target{}); !errors.Is(err, test.want) {
 				t.Errorf("got %v", err)
 			}
 		})

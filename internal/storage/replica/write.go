@@ -64,8 +64,6 @@ type Target struct {
 	Within []int `json:"within,omitempty"`
 	// Not lists the sites that are ruled out.
 	Not []Site `json:"not,omitempty"`
-	// Exact allows only the wanted sites. The write waits for one that is slow, and fails with one that fails.
-	Exact bool `json:"exact,omitempty"`
 	// Rank, between 0 and 1, lets a wanted site that is short of room pass a copy on: it takes those ranked up to its share.
 	Rank   [Copies]float64 `json:"rank,omitzero"`
 	hints  Hints
@@ -285,7 +283,7 @@ func (s *Store) lacksRoomWithNodesDown(to Target, attempts []*attempt) bool {
 			roomy[a.Node] = true
 		}
 	}
-	return !to.Exact && len(roomy) < Copies && slices.ContainsFunc(roster.Sites, func(site Site) bool {
+	return len(roomy) < Copies && slices.ContainsFunc(roster.Sites, func(site Site) bool {
 		return roster.IsLive(site.Node) && !roomy[site.Node] && (roster.Full[site.Segment] || to.result && roster.notice(site.Segment) == reserved)
 	})
 }

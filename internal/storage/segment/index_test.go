@@ -38,15 +38,30 @@ func agrees(t *testing.T, s *segment.Segment, model map[segment.Name]segment.Ent
 			byOwner[e.Name] = e
 		}
 	}
+	add := func(d segment.Digest, e segment.Entry) segment.Digest {
+		return segment.Digest{Files: d.Files + 1, Bytes: d.Bytes + e.Size, Room: d.Room + e.Room(), Hash: d.Hash + xxh3.HashString(e.Label.Data)}
+	}
 	for name, e := range model {
-		if d := groups[e.Label.Group]; e.Label == (segment.Label{}) {
+		if e.Label == (segment.Label{}) {
 			unlabelled[name.Owner], byGroup[name] = true, e
 		} else {
-			groups[e.Label.Group] = segment.Digest{Files: d.Files + 1, Bytes: d.Bytes + e.Size, Hash: d.Hash + xxh3.HashString(e.Label.Data)}
+			groups[e.Label.Group] = add(groups[e.Label.Group], e)
 		}
 	}
+	middle := segment.Label{Data: "5555555555555555555"}.Piece()
 	for group := range groups {
-		for page := s.InGroup(group, segment.Name{}, 2); len(page) > 0; page = s.InGroup(group, page[len(page)-1].Name, 2) {
+		for _, names := range []segment.Range{{To: middle}, {From: middle}} {
+			var want segment.Digest
+			for _, e := range model {
+				if e.Label.Group == group && names.Has(e.Label.Piece()) {
+					want = add(want, e)
+				}
+			}
+			if got := s.Digest(group, names); got != want || len(s.InGroup(group, names, segment.Name{}, len(model))) != want.Files {
+				t.Fatalf("range %v has %+v, and should have %+v", names, got, want)
+			}
+		}
+		for page := s.InGroup(group, segment.Range{}, segment.Name{}, 2); len(page) > 0; page = s.InGroup(group, segment.Range{}, page[len(page)-1].Name, 2) {
 			for _, e := range page {
 				byGroup[e.Name] = e
 			}
@@ -235,7 +250,7 @@ func BenchmarkLargeSegment(b *testing.B) {
 			timed("indexed", func() { s.Groups() })
 			timed("groups", func() { s.Groups() })
 			timed("owner", func() { s.Entries(first.Owner) })
-			timed("page", func() { s.InGroup("0000000007", segment.Name{}, 1000) })
+			timed("page", func() { s.InGroup("0000000007", segment.Range{}, segment.Name{}, 1000) })
 			timed("remove", func() { must(b, s.Remove(b.Context(), first)) })
 			if status := s.Status(); status.Files != int(files)-1 || len(s.Unlabelled()) > 0 {
 				b.Fatalf("%+v", status)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -12,7 +13,16 @@ import (
 // set, and on a failed disk they find nothing.
 
 // Label is what the caller knows of a committed file. A file that loses its label is only labelled again.
+// Data begins with the name of its piece's first copy, as three little-endian numbers.
 type Label struct{ Group, Data string }
+
+// Piece returns the name by which the file lies in a range of its group. It is the same for both copies, and for all links to them.
+func (l Label) Piece() Name {
+	var key [keySize]byte
+	copy(key[:], l.Data)
+	word := binary.LittleEndian.Uint64
+	return Name{word(key[:]), word(key[8:]), word(key[16:])}.First()
+}
 
 // Entry is a file, with the bytes of its data. Its label is zero until it is given one.
 type Entry struct {
@@ -21,21 +31,36 @@ type Entry struct {
 	Label Label
 }
 
+// Room returns about how much of a disk the file takes.
+func (e Entry) Room() int64 {
+	const blockSize = 4 << 10 // the most that a file system adds, as a rule
+	return ImageSize(e.Size) + blockSize
+}
+
 // Digest sums up the files of a group.
 type Digest struct {
 	Files int
 	Bytes int64
+	Room  int64
 	Hash  uint64 // the sum of the hashes of their labels' Data
+}
+
+// with adds an entry, or with a sign of -1 takes it out.
+func (d Digest) with(e Entry, sign int) Digest {
+	return Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Room + int64(sign)*e.Room(), d.Hash + uint64(sign)*xxh3.HashString(e.Label.Data)}
 }
 
 // totals sums up the rows of an index.
 type totals struct {
 	all        Digest
 	groups     map[string]Digest
-	unlabelled map[uint64]int // files, by owner
+	ranges     map[string]map[Range]Digest // by group: those that have been asked for
+	unlabelled map[uint64]int              // files, by owner
 }
 
-func newTotals() totals { return totals{groups: map[string]Digest{}, unlabelled: map[uint64]int{}} }
+func newTotals() totals {
+	return totals{groups: map[string]Digest{}, ranges: map[string]map[Range]Digest{}, unlabelled: map[uint64]int{}}
+}
 
 // count adds an entry, or with a sign of -1 takes it out.
 func (t *totals) count(e Entry, sign int) {
@@ -47,10 +72,15 @@ func (t *totals) count(e Entry, sign int) {
 		}
 		return
 	}
-	d := t.groups[e.Label.Group]
-	d = Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Hash + uint64(sign)*xxh3.HashString(e.Label.Data)}
-	if t.groups[e.Label.Group] = d; d.Files == 0 {
-		delete(t.groups, e.Label.Group)
+	group := e.Label.Group
+	for names, d := range t.ranges[group] {
+		if names.Has(e.Label.Piece()) {
+			t.ranges[group][names] = d.with(e, sign)
+		}
+	}
+	if t.groups[group] = t.groups[group].with(e, sign); t.groups[group].Files == 0 {
+		delete(t.groups, group)
+		delete(t.ranges, group)
 	}
 }
 
@@ -87,17 +117,39 @@ func (s *Segment) Groups() map[string]Digest {
 	return groups
 }
 
-// Digest returns that of one group.
-func (s *Segment) Digest(group string) Digest {
-	digest, _ := withIndex(s, func(*database) (Digest, error) { return s.totals.groups[group], nil })
+// Digest returns that of a range of a group. The first call for a range since the mount goes through the group's files.
+func (s *Segment) Digest(group string, names Range) Digest {
+	digest, _ := withIndex(s, func(db *database) (Digest, error) {
+		whole, known := s.totals.groups[group], s.totals.ranges[group]
+		if names == (Range{}) || whole.Files == 0 {
+			return whole, nil
+		}
+		d, ok := known[names]
+		if ok {
+			return d, nil
+		}
+		err := db.inGroup(group, Name{}, func(e Entry) bool {
+			if names.Has(e.Label.Piece()) {
+				d = d.with(e, 1)
+			}
+			return true
+		})
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if known == nil {
+			s.totals.ranges[group] = map[Range]Digest{}
+		}
+		s.totals.ranges[group][names] = d // after an error, all totals are made again
+		return d, err
+	})
 	return digest
 }
 
-// InGroup returns up to limit of a group's files, in order of name, from just after one. The zero Name starts the list.
-func (s *Segment) InGroup(group string, after Name, limit int) []Entry {
+// InGroup returns up to limit of the files in a range of a group, in order of their own names, from just after one. The zero Name starts the list.
+func (s *Segment) InGroup(group string, names Range, after Name, limit int) []Entry {
 	entries, _ := withIndex(s, func(db *database) (entries []Entry, err error) {
 		err = db.inGroup(group, after, func(e Entry) bool {
-			if e.Label != (Label{}) && len(entries) < limit {
+			if e.Label != (Label{}) && names.Has(e.Label.Piece()) && len(entries) < limit {
 				entries = append(entries, e)
 			}
 			return len(entries) < limit

@@ -30,6 +30,22 @@ func (n Name) First() Name { return n.As(n.writer()) }
 
 func (n Name) writer() uint64 { return cmp.Or(n.Origin, n.Owner) }
 
+// Compare orders names by their owners first.
+func (n Name) Compare(o Name) int {
+	return cmp.Or(cmp.Compare(n.Owner, o.Owner), cmp.Compare(n.Serial, o.Serial), cmp.Compare(n.Origin, o.Origin))
+}
+
+// Range is the names from one up to another, or to the end if that is zero. So the zero Range has all.
+type Range struct{ From, To Name }
+
+// Has reports whether a name is in the range.
+func (r Range) Has(n Name) bool {
+	return n.Compare(r.From) >= 0 && (r.To == Name{} || n.Compare(r.To) < 0)
+}
+
+// Overlaps reports whether some name is in both ranges.
+func (r Range) Overlaps(o Range) bool { return r.Has(o.From) || o.Has(r.From) }
+
 func (n Name) String() string {
 	if n.Origin != 0 {
 		return fmt.Sprintf("%016x-%016x-%016x", n.Owner, n.Serial, n.Origin)

@@ -39,14 +39,14 @@ func TestAnIndexWhoseLogHasRottedListsEveryFileThatItCounts(t *testing.T) {
 		}
 		log[at]--
 		s := open(segment.Dir(dir))
-		listed := len(s.InGroup("a", segment.Name{}, 2*files)) + len(s.InGroup("b", segment.Name{}, 2*files))
+		listed := len(s.InGroup("a", segment.Range{}, segment.Name{}, 2*files)) + len(s.InGroup("b", segment.Range{}, segment.Name{}, 2*files))
 		unlabelled := 0
 		for _, e := range s.Entries(1) {
 			if e.Label == (segment.Label{}) {
 				unlabelled++
 			}
 		}
-		if counted := s.Digest("a").Files + s.Digest("b").Files; listed != counted || listed+unlabelled != files {
+		if counted := s.Digest("a", segment.Range{}).Files + s.Digest("b", segment.Range{}).Files; listed != counted || listed+unlabelled != files {
 			t.Fatalf("with byte %d rotten, %d files are counted, %d listed and %d unlabelled", at, counted, listed, unlabelled)
 		}
 	}

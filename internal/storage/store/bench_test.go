@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -74,5 +75,25 @@ func BenchmarkReadRange(b *testing.B) {
 				c.must(snap.Read(c.ctx, snap.Range(i, i+part), dst))
 			}
 		})
+	}
+}
+
+// BenchmarkHearingOfAMove has a record for every pair of 300 segments.
+func BenchmarkHearingOfAMove(b *testing.B) {
+	const segments = 300
+	c := newCluster(b, 2)
+	for first := range segments {
+		places := map[placement.Group]placement.Place{}
+		for second := range segments {
+			places[placement.Group{First: pairOf(first, second)}] = placement.Place{Homes: pairOf(0, 2), Former: new(pairOf(first, second))}
+		}
+		c.must(c.stores[0].SetPlaces(c.ctx, places))
+	}
+	c.must(second(c.stores[1].Groups(c.ctx)))
+	for gen := uint32(1); b.Loop(); gen++ {
+		b.StopTimer()
+		c.must(c.stores[0].SetPlace(c.ctx, placement.Group{First: pairOf(int(gen%segments), 0), Gen: gen}, placement.Place{}))
+		b.StartTimer()
+		c.must(second(c.stores[1].Groups(c.ctx)))
 	}
 }

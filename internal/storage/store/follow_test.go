@@ -10,11 +10,9 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const scanLength = 3000
@@ -111,10 +109,10 @@ func TestTheJanitorsCatchingUpOvertakesNoMove(t *testing.T) {
 	c.run().eventually(func() error { return c.keepsEachScanOnce(2) })
 
 	_, err = c.stores[0].Redistribute(catalog.AsOf(c.ctx, seen.Same.Rev), ann, api.RedistributeRequest{Signal: "x"})
-	if !errors.Is(err, catalog.ErrOvertaken) {
-		c.must(err)
+	c.must(err)
+	if _, err = c.stores[0].Redistribute(catalog.AsOf(c.ctx, seen.Same.Rev), ann, api.RedistributeRequest{Signal: "x"}); !errors.Is(err, catalog.ErrOvertaken) {
+		t.Errorf("a move that another has overtaken gave %v", err)
 	}
-	knownbug.Expect(t, "a second move of a growing recording can be told that it was overtaken", err)
 }
 
 // Each append that closes rewrites the key that counts the recording's bytes. Here that never pauses.
@@ -152,26 +150,21 @@ func TestARebalanceBesideAnAppendEndsEven(t *testing.T) {
 	r.Append = true
 	var begun atomic.Bool
 	begin := sync.OnceFunc(func() { begun.Store(second(c.stores[0].BeginIngest(c.ctx, ann, r)) == nil) })
-	for node := range c.routes { // a move of pieces has begun
-		c.refuse(node, "/node/replica/link", func() bool { begin(); return false })
+	for node := range c.routes { // a move has begun
+		c.refuse(node, "/node/maintain/book", func() bool { begin(); return false })
 	}
 	c.run().rebalance()
 	if !begun.Load() {
 		t.Fatal("no append began during the rebalance")
 	}
 	c.send(more, r)
-	c.eventually(func() error {
-		behind, _, err := c.stores[0].Catalog.List(c.ctx, version.BehindPrefix, catalog.ListOptions{})
-		return errors.Join(err, errIf(len(behind) > 0), c.settled())
-	})
-	var uneven error
+	c.eventually(c.settled)
 	if bytes, _ := c.stored(); float64(slices.Max(bytes)) > 1.2*float64(slices.Min(bytes)) {
-		uneven = fmt.Errorf("the nodes hold %v", bytes)
+		t.Errorf("the nodes hold %v", bytes)
 	}
-	knownbug.Expect(t, "a rebalance beside a growing recording can end uneven", uneven)
 }
 
-// The append can't be closed in the trash. If it is brought back and closed, it follows the split.
+// The append can't be closed in the trash.
 func TestAnOpenAppendInTheTrashHoldsUpNoSplit(t *testing.T) {
 	t.Parallel()
 	more := newSource(2, signal.Int8, 1, scanLength)

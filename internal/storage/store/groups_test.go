@@ -83,7 +83,8 @@ func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
 	c.wipe(3)
 	c.wipe(home.Node)
 	c.disks[6].Intercept(failing(syscall.ENOSPC, "write"))
-	if err := c.stores[1].Repair(c.ctx); err == nil || len(c.stores[1].Files.Local()[2].InGroup(group.String(), segment.Name{}, 6)) != 5 { // four batches and a note
+	// The group begins to leave that home, and so the hand-over waits.
+	if err := c.stores[1].Repair(c.ctx); c.placeOf(group).Next == nil || len(c.stores[1].Files.Local()[2].InGroup(group.String(), segment.Range{}, segment.Name{}, 6)) != 5 { // four batches and a note
 		t.Fatalf("with one home full, the hand-over gave %v and left %+v", err, c.stores[1].Files.Segments())
 	}
 	c.disks[6].Intercept(nil)

@@ -169,7 +169,7 @@ func TestARepairDoesNotWaitForAGoalThatIsStoppedForMaintenance(t *testing.T) {
 	p := c.pieces("x")[0]
 	homes := placement.Pair{p.Copies[0].Site, p.Copies[1].Site}
 	goal := placement.Pair{{Segment: 8, Node: 4}, homes[1]}
-	c.must(c.stores[0].SetPlace(c.ctx, placement.GroupOf(p), placement.Place{Homes: homes, Next: &goal}))
+	c.must(c.stores[0].SetPlace(c.ctx, placement.FirstGroup(p), placement.Place{Homes: homes, Next: &goal}))
 	c.maintain(4, time.Hour)
 	c.stop(4)
 	c.stop(homes[0].Node)

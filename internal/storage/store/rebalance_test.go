@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -228,6 +229,17 @@ func (c *cluster) refuse(node int, path string, when func() bool) {
 	c.routes[node].Store(mux)
 }
 
+// counting is a disk that adds up the sizes of its new files.
+type counting struct {
+	segment.Disk
+	bytes *atomic.Int64
+}
+
+func (d counting) Create(name string, size int64) (segment.File, error) {
+	d.bytes.Add(size)
+	return d.Disk.Create(name, size)
+}
+
 func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 	t.Parallel()
 	twice := func() func() bool {
@@ -235,24 +247,16 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 		return func() bool { return calls.Add(1) <= 2 }
 	}
 	for name, slow := range map[string]func(*cluster){
-		"to answer": func(c *cluster) { c.refuse(0, "/node/replica/inspect", twice()) },
-		"to link":   func(c *cluster) { c.refuse(0, "/node/replica/link", twice()) },
-		"to confirm": func(c *cluster) { // after a new epoch, the move looks at its copies again
-			var copied atomic.Bool
-			begin, unanswered := sync.OnceFunc(func() { copied.Store(second(c.stores[0].Catalog.Commit(c.ctx, nil, version.NewEpoch())) == nil) }), twice()
-			c.refuse(0, "/node/replica/link", func() bool { begin(); return false })
-			c.refuse(0, "/node/replica/inspect", func() bool { return copied.Load() && unanswered() })
-		},
+		"to answer":  func(c *cluster) { c.refuse(0, "/node/maintain/size", twice()) },
+		"to book":    func(c *cluster) { c.refuse(3, "/node/maintain/book", twice()) },
+		"to confirm": func(c *cluster) { c.refuse(0, "/node/maintain/given", twice()) },
 		"for long after some pieces are copied": func(c *cluster) {
 			var calls atomic.Int64
-			c.refuse(3, "/node/replica/recopy", func() bool { n := calls.Add(1); return n > 2 && n < 200 })
+			c.refuse(3, offerPath, func() bool { n := calls.Add(1); return n > 2 && n < 200 })
 		},
 		"for long at the commit": func(c *cluster) {
-			var copied atomic.Bool
 			var calls atomic.Int64
-			begin := sync.OnceFunc(func() { copied.Store(second(c.stores[0].Catalog.Commit(c.ctx, nil, version.NewEpoch())) == nil) })
-			c.refuse(0, "/node/replica/link", func() bool { begin(); return false })
-			c.refuse(0, "/node/replica/inspect", func() bool { return copied.Load() && calls.Add(1) < 40 })
+			c.refuse(0, "/node/maintain/given", func() bool { return calls.Add(1) < 40 })
 		},
 		"while the version changes": func(c *cluster) {
 			change := sync.OnceFunc(func() {
@@ -264,7 +268,7 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 					c.t.Error(err)
 				}
 			})
-			c.refuse(0, "/node/replica/link", func() bool { change(); return false })
+			c.refuse(3, "/node/maintain/book", func() bool { change(); return false })
 		},
 		"to write": func(c *cluster) {
 			wake := sync.OnceFunc(func() { time.Sleep(5 * time.Second) }) // a placed write stalls after 3 s
@@ -284,10 +288,13 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 			src := c.ingestSmall("x", 12, api.Distribution{})
 			c.eventually(func() error { c.chores(); return c.settled() })
 			grow()
+			var created atomic.Int64
+			c.open = func(id int) segment.Disk { return counting{c.disks[id], &created} }
+			c.useLeaf(0)
 			slow(c)
 			const least = 6 * smallBatch
-			if state := c.run().rebalance(); state.MovedBytes > least+smallBatch/2 || state.Spread > 0.04 {
-				t.Errorf("%d bytes would do, and it has ended at %+v", least, state)
+			if state := c.run().rebalance(); max(state.MovedBytes, created.Load()) > least+smallBatch/2 || state.Spread > 0.04 {
+				t.Errorf("%d bytes would do, and it has written %d and ended at %+v", least, created.Load(), state)
 			}
 			c.must(c.reads("x", src))
 			c.eventually(c.settled)
@@ -295,53 +302,38 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 	}
 }
 
-func TestARebalanceCopiesNoMoreForAFailureBetweenTheVersionsOfARecording(t *testing.T) {
+func TestARebalanceSplitsGroupsAndRewritesNoVersion(t *testing.T) {
 	t.Parallel()
-	c, grow := growing(t, 8, 10)
-	src := c.appendTo("x", c.ingestSmall("x", 64, api.Distribution{}), 2)
-	c.eventually(func() error { c.chores(); return c.settled() })
+	c, grow := growing(t, 3, 5)
+	src := c.appendTo("x", c.ingestSmall("x", 48, api.Distribution{}), 2)
+	open := newSource(2, signal.Int8, 1, 11*smallBatch)
+	c.leaveOpen(open, open.request("open", api.Distribution{}), 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	c.chores()
 	grow()
 	_, old := c.stored()
-	least := c.leastToMove(old)
-	first, err := c.stores[0].Resolve(c.ctx, "x@1")
-	c.must(err)
-	var over atomic.Bool
-	for node := range c.routes { // once x@1 has moved, the nodes are silent for longer than one try waits, but not two
-		var calls atomic.Int64
-		c.refuse(node, "/node/replica/inspect", func() bool {
-			if v, err := c.stores[0].Resolve(c.ctx, "x@1"); err != nil || v.Holding == first.Holding {
-				return false
-			}
-			if calls.Add(1) > 24 {
-				over.Store(true)
-			}
-			return !over.Load()
-		})
-	}
+	least, unchanged := c.leastToMove(old), c.keepVersions()
 	if state := c.run().rebalance(); float64(state.MovedBytes) > 1.2*float64(least) || state.Spread > 0.1 {
 		t.Errorf("%d bytes would do, and it has ended at %+v", least, state)
 	}
-	c.must(c.reads("x", src))
-	c.eventually(c.settled)
+	isPart := func(e catalog.Entry) bool { return strings.Count(e.Key, "/") > 2 }
+	c.must(errors.Join(c.reads("x", src), unchanged(), second(c.safe()), errIf(!slices.ContainsFunc(c.under(c.ctx, "table/group/"), isPart))))
 }
 
-func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
+func TestARebalanceWaitsOutAFailureToMoveAGroup(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)
 	src := c.ingestSmall("x", 12, api.Distribution{})
 	grow()
 	var refusing atomic.Bool
 	refusing.Store(true)
-	for node := range c.routes { // only the moves of single pieces are refused
-		c.refuse(node, "/node/replica/recopy", refusing.Load)
-	}
+	c.refuse(3, offerPath, refusing.Load)
 	c.must(second(c.run().stores[0].SetRebalancing(c.ctx, true)))
 	c.eventually(func() error {
 		state, err := c.stores[0].Rebalancing(c.ctx)
 		if err == nil && !state.Running {
 			t.Fatalf("it has ended, at %+v", state)
 		}
-		return errors.Join(err, errIf(!strings.Contains(state.Waiting, "x@1")))
+		return errors.Join(err, errIf(!strings.Contains(state.Waiting, "not now")))
 	})
 	refusing.Store(false)
 	if state := c.rebalance(); state.Spread > 0.04 {

@@ -31,11 +31,11 @@ func (c *cluster) place() (placement.Group, placement.Place) {
 	v, err := c.stores[0].Resolve(c.ctx, "x")
 	c.must(err)
 	for p, err := range v.All().All(c.stores[0].Opener(c.ctx, segment.Job, groups)) {
-		if c.must(err); placement.GroupOf(p) != g {
-			c.t.Fatalf("a piece of x is in group %s", placement.GroupOf(p))
+		if c.must(err); placement.FirstGroup(p) != g {
+			c.t.Fatalf("a piece of x is in group %s", placement.FirstGroup(p))
 		}
 	}
-	return g, groups.Of(g)
+	return g, c.placeOf(g)
 }
 
 // beginMove has x's group start for some segments.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // groupBytes is the size of a recording of eight pieces.
@@ -101,10 +101,8 @@ func newLockstep(t *testing.T, groups func(id int) float64) *lockstep {
 
 // send begins to move a recording's copies from node 3 to a segment.
 func (c *lockstep) send(name string, id int) {
-	groups, err := c.stores[0].Groups(c.ctx)
-	c.must(err)
-	g := placement.GroupOf(c.pieces(name)[0])
-	place := groups.Of(g)
+	g := placement.FirstGroup(c.pieces(name)[0])
+	place := c.placeOf(g)
 	goal := place.Homes
 	for role, site := range goal {
 		if site.Node == 3 {
@@ -132,7 +130,7 @@ func (c *lockstep) stepUpTo(id, files int) (short error) {
 	c.watchDisks()
 	for _, name := range []string{"x2", "x3", "x6", "x7"} {
 		p := c.pieces(name)[0]
-		if has := c.stores[id/perNode].Files.Local()[id].Digest(placement.GroupOf(p).String()).Files; has < files {
+		if has := c.stores[id/perNode].Files.Local()[id].Digest(placement.FirstGroup(p).String(), segment.Range{}).Files; has < files {
 			short = fmt.Errorf("segment %d has %d files of %s", id, has, name)
 		} else {
 			c.served.Store(p.Copies[0].File.Owner, true)
@@ -324,7 +322,7 @@ func TestAGroupThatFitsNowhereIsSplit(t *testing.T) {
 	}
 }
 
-// The drop comes once x@1 has its new copies, and they leave too little room to make them again.
+// Once some parts have files on their new homes, which leave too little room to make them again, every node forgets what it was doing.
 func TestASplitThatIsInterruptedResumes(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(*cluster, int){"rebuild": (*cluster).retire, "drain": (*cluster).drain} {
@@ -335,25 +333,24 @@ func TestASplitThatIsInterruptedResumes(t *testing.T) {
 				ingestX(c, src)
 				whole = c.appendTo("x", src, 1, 1)
 			})
-			first, err := c.stores[0].Resolve(c.ctx, "x@1")
-			c.must(err)
 			leave(c.cluster, 1)
-			var dropped atomic.Bool
+			for id := 4; id < len(c.disks); id += perNode {
+				c.takeOnly(id, 4)
+			}
+			c.eventually(func() error {
+				c.repairAt(0)
+				return errIf(c.status(4).Bytes+c.status(6).Bytes+c.status(8).Bytes+c.status(10).Bytes < 10*smallBatch)
+			})
+			c.must(second(c.stores[0].Drop(c.ctx, ann, "x@2", 0)))
 			for _, node := range []int{0, 2, 3, 4, 5} {
-				c.refuse(node, "/node/replica/inspect", func() bool {
-					if v, err := c.stores[0].Resolve(c.ctx, "x@1"); err == nil && v.Holding != first.Holding && !dropped.Load() {
-						if _, err := c.stores[0].Drop(c.ctx, ann, "x@2", 0); err == nil {
-							dropped.Store(true)
-						}
-					}
-					return false
-				})
+				c.disks[node*perNode].Intercept(nil)
+				c.boot(node)
 			}
 			c.run(0, 2, 3, 4, 5)
 			if name == "drain" {
 				c.run(1)
 			}
-			c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy(), errIf(!dropped.Load())) })
+			c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy()) })
 			c.must(errors.Join(c.reads("x@1", c.src), c.reads("x@3", whole)))
 		})
 	}
@@ -369,18 +366,13 @@ func TestASplitCountsTheRoomOfTheRoomiestNode(t *testing.T) {
 	c.must(c.reads("x", src))
 }
 
-// It would fill that node's disks, and then fail to store the manifest.
-func TestNoSplitBeginsWhileOnlyOneNodeHasRoom(t *testing.T) {
+// A split writes no manifest, and so needs no second node with room.
+func TestAGroupIsSplitOverTheDisksOfOneNode(t *testing.T) {
 	t.Parallel()
 	c, src := newPlanted(t)
 	c.setRoom(map[int]int64{4: src.meta.Samples * 8 / 10, 5: src.meta.Samples * 8 / 10})
 	c.retire(1)
-	c.run(0, 2, 3, 4, 5)
-	for end := time.Now().Add(150 * testPace); time.Now().Before(end); time.Sleep(testPace / 4) {
-		if bytes := c.status(4).Bytes + c.status(5).Bytes; bytes >= smallBatch {
-			t.Fatalf("node 2 has been given %d bytes", bytes)
-		}
-	}
+	c.run(0, 2, 3, 4, 5).eventually(func() error { return second(c.safe(1)) })
 }
 
 // The other nodes have room for 2.8 copies.
@@ -389,12 +381,8 @@ func TestAGroupThatFitsNowhereLeavesBothItsHomes(t *testing.T) {
 	c := newTooLarge(t, 0.7, ingestX)
 	c.drain(0)
 	c.drain(1)
-	c.run()
-	stays := second(c.safe(0, 1))
-	for end := time.Now().Add(150 * testPace); stays != nil && time.Now().Before(end); time.Sleep(testPace) {
-		stays = second(c.safe(0, 1))
-	}
-	knownbug.Expect(t, "a group that fits on no disk can keep one copy", stays)
+	c.run().eventually(func() error { return errors.Join(second(c.safe(0, 1)), c.settled()) })
+	c.must(c.reads("x", c.src))
 }
 
 // planted is a cluster with x in one group on segments 0 and 2, and any room on each disk.
@@ -434,10 +422,8 @@ func (c planted) setRoom(room map[int]int64) {
 
 // replan changes the place of x's group.
 func (c planted) replan(change func(*placement.Place)) {
-	g := placement.GroupOf(c.pieces("x")[0])
-	groups, err := c.stores[0].Groups(c.ctx)
-	c.must(err)
-	place := groups.Of(g)
+	g := placement.FirstGroup(c.pieces("x")[0])
+	place := c.placeOf(g)
 	change(&place)
 	c.must(c.stores[0].SetPlace(c.ctx, g, place))
 }
@@ -547,14 +533,14 @@ func TestAnEmptiedGroupHoldsUpNoSplit(t *testing.T) {
 		ingestX(c, src)
 		c.ingest("y", newSource(2, signal.Int8, 1, 16*smallBatch), api.Distribution{OnSegments: []int{perNode}})
 	})
-	emptied := placement.GroupOf(c.pieces("y")[0])
+	emptied := placement.FirstGroup(c.pieces("y")[0])
 	c.maintain(1, time.Hour)
 	c.stop(1)
 	c.drain(1)
 	c.eventually(func() error {
 		_ = c.stores[0].Repair(c.ctx) // the moves can't end
 		groups, err := c.stores[0].Groups(c.ctx)
-		return errIf(err != nil || groups.Of(emptied).Next == nil)
+		return errIf(err != nil || !groups.Moved(emptied))
 	})
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "y", 0)))
 	c.run(0, 2, 3, 4, 5).eventually(func() error { return second(c.safe(1)) })
@@ -574,10 +560,11 @@ func TestAGroupIsSplitThatOutgrowsItsHome(t *testing.T) {
 		c.watchDisks()
 		return errIf(!c.stores[0].Files.Roster().Full[perNode] || c.status(perNode).Indexing)
 	})
-	for range 3 {
-		for _, s := range c.stores {
-			_ = s.Repair(c.ctx) // the move can't end
-		}
+	g := placement.FirstGroup(c.pieces("x")[0])
+	c.sendGroup(g, 0, 4)
+	c.repairAt(1)
+	if _, err := c.stores[0].PlaceOf(c.ctx, g); !errors.Is(err, version.ErrSplit) {
+		t.Errorf("the small home has not split the group: %v", err)
 	}
 	c.noRowsAreCopied()
 	c.run().eventually(func() error { return errors.Join(second(c.safe()), c.healthy()) })
@@ -591,12 +578,9 @@ func TestAnOpenIngestThatFitsNowhereGetsItsSecondCopies(t *testing.T) {
 		c.leaveOpen(src, r, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14)
 	})
 	c.retire(1)
-	c.run(0, 2, 3, 4, 5)
-	short := second(c.safe(1))
-	for end := time.Now().Add(150 * testPace); short != nil && time.Now().Before(end); time.Sleep(testPace) {
-		short = second(c.safe(1))
-	}
-	knownbug.Expect(t, "a group that fits on no disk can keep one copy", short)
+	c.run(0, 2, 3, 4, 5).eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy()) })
+	c.send(c.src, c.src.request("x", onePair))
+	c.must(errors.Join(c.reads("x", c.src), second(c.safe(1))))
 }
 
 func TestTheLinksToAFileNeedItsRoomOnce(t *testing.T) {
@@ -685,17 +669,22 @@ func TestAMoveOrACopyGetsTheRoomOfTheCaches(t *testing.T) {
 	}
 }
 
-func TestCopiesThatShareARackWaitForRoomInAnother(t *testing.T) {
+func TestCopiesThatShareARackAreSplitOverTheOthers(t *testing.T) {
 	t.Parallel()
 	c := newTooLarge(t, 0.7, ingestX)
+	c.nameRacks()
+	c.soon(func() error { c.repairAt(0, 1); return errIf(c.inOneRack("x")) })
+}
+
+func TestCopiesThatShareARackWaitForRoomInAnother(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.2, ingestX)
 	c.nameRacks()
 	for range 3 {
 		_ = c.stores[0].Repair(c.ctx) // the move can't end
 	}
 	c.noRowsAreCopied()
-	groups, err := c.stores[0].Groups(c.ctx)
-	c.must(err)
-	other := map[bool]int64{true: 6, false: 4}[groups.Of(placement.GroupOf(c.pieces("x")[0])).Goal()[1].Segment == 4]
+	other := map[bool]int64{true: 6, false: 4}[c.placeOf(placement.FirstGroup(c.pieces("x")[0])).Goal()[1].Segment == 4]
 	c.roomy.Store(other)
 	c.soon(func() error {
 		for _, s := range c.stores {
@@ -705,21 +694,23 @@ func TestCopiesThatShareARackWaitForRoomInAnother(t *testing.T) {
 	})
 }
 
-// Segment 2 has a quarter of a piece left, so it refuses those that it lacks and does not count as full.
+// The home has a quarter of a piece left, so it refuses those that it lacks and is not shown as full. The first is also the one that x is confined to.
 func TestAGroupLeavesAHomeThatHasLessRoomThanAPiece(t *testing.T) {
 	t.Parallel()
-	c, _ := newPlanted(t)
-	for _, p := range c.pieces("x")[8:] {
-		c.remove(p.Copies[1])
+	for role, id := range []int{0, 2} {
+		c, _ := newPlanted(t)
+		for _, p := range c.pieces("x")[8:] {
+			c.remove(p.Copies[role])
+		}
+		free, _, err := cramped{Disk: c.disks[id], holds: func() int64 { return 40 << 20 }}.Space()
+		c.must(err)
+		used := 41<<20 - free // with the reserve
+		c.boot(id / perNode)
+		c.setRoom(map[int]int64{2 - id: 40 << 20, id: used + smallBatch/4, 4: 40 << 20})
+		for range 5 {
+			c.repairAt(0, 1, 2)
+			c.watchDisks()
+		}
+		c.must(second(c.safe()))
 	}
-	free, _, err := cramped{Disk: c.disks[2], holds: func() int64 { return 40 << 20 }}.Space()
-	c.must(err)
-	used := 41<<20 - free // with the reserve
-	c.boot(1)
-	c.setRoom(map[int]int64{0: 40 << 20, 2: used + smallBatch/4, 4: 40 << 20})
-	for range 5 {
-		c.repairAt(0, 1, 2)
-		c.watchDisks()
-	}
-	knownbug.Expect(t, "a small disk that is nearly full can leave rows with one copy", second(c.safe()))
 }

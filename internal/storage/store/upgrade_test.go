@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -86,17 +85,18 @@ func (c *cluster) oldWriter(src *source) *oldWriter {
 
 // write makes exactly two copies. A write that may go anywhere leaves a third if it stalls, and old names are kept for a week.
 func (w *oldWriter) write(p replica.Piece, data []byte) replica.Piece {
-	to := replica.Target{Exact: true}
+	name := replica.NewName(w.owner)
+	p.Sum, p.Copies = p.SumOf(data), nil
 	var chosen replica.Target
 	for role, node := range w.on {
 		site := replica.Site{Node: node, Segment: node * perNode}
 		if w.on == [2]int{} {
 			site, _ = w.stores[0].Files.Choose(chosen, role)
 		}
-		chosen.Kept[role], to.Want[role] = &replica.Copy{Site: site}, &site
+		file := replica.Copy{Site: site, File: name}
+		chosen.Kept[role], p.Copies = &file, append(p.Copies, file)
+		w.must(w.stores[0].Files.Overwrite(w.ctx, file, data))
 	}
-	p, err := w.stores[0].Files.Write(w.ctx, segment.Interactive, replica.NewName(w.owner), p, data, to)
-	w.must(err)
 	return p
 }
 

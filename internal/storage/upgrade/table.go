@@ -31,6 +31,8 @@ var table = []Migration{
 	{Name: "provenance", Catalog: (*Upgrader).completeAll},
 	{Name: migration.Holdings, Catalog: (*Upgrader).holdEverything, Disk: (*Upgrader).emptyLostDirectory},
 	{Name: "access-records", Catalog: (*Upgrader).giveAccessRecords},
+	// An earlier build would take the place of a part for that of its whole group. The records from before are of whole groups, and serve as they are.
+	{Name: "split-groups"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -37,7 +37,8 @@ const (
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows
 	HurtPrefix     = "table/hurt/"        // REF: known to lack a copy
 	BehindPrefix   = "table/behind/"      // REF: the version that it continues has moved while it was open
-	groupPrefix    = "table/group/"       // GROUP: a placement.Place
+	groupPrefix    = "table/group/"       // GROUP, with only the start of any range: a placement.Place. None is ever deleted
+	regroupPrefix  = "table/regrouped/"   // GROUP up to its first hyphen: rewritten with the place of any such group
 	quotaPrefix    = "table/quota/"       // USER: the most bytes that their results may take
 	spentPrefix    = "table/spent/"       // USER/RANDOM: bytes that their results have taken, or given back
 	extentPrefix   = "table/extent/"      // NAME ID: the bytes of a recording's versions together

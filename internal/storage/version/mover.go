@@ -3,12 +3,9 @@ package version
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -28,8 +25,6 @@ type Mover struct {
 	Groups *placement.Groups
 	// Copied counts the bytes of the new copies.
 	Copied int64
-	// Patient has it wait for nodes that are out of reach, and not make copies that would have to move again.
-	Patient bool
 	// OldNames is for the holding that Publish makes.
 	OldNames string
 	// SameRows says that Publish replaces a version's record with one of the same rows, on the condition that it has not changed.
@@ -55,20 +50,6 @@ func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error
 	return s.Uncache(ctx, work(w))
 }
 
-// Restart empties the mover's list, so that it can try again with the files that it has. It returns ErrRaced if it is no longer live.
-func (w *Mover) Restart(ctx context.Context) error {
-	live, err := w.store.Catalog.Get(ctx, LiveKey(w.Owner))
-	if err != nil || live.Rev != w.registered {
-		return cmp.Or(err, ErrRaced)
-	}
-	groups, err := w.store.Groups(ctx)
-	if err != nil {
-		return err
-	}
-	w.Groups, w.Builder, w.base = groups, w.store.NewBuilder(ctx, w.Owner, groups), nil
-	return nil
-}
-
 // Extend begins the mover's list with all the pieces of a closed version, whose files it then shares as an append does.
 func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	if w.base, err = w.store.Holding(ctx, base); err != nil {
@@ -81,30 +62,8 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	return w.Continue(w.base.Tree)
 }
 
-// MayRetry pauses before another try, if the mover is patient and has tries left.
-func (w *Mover) MayRetry(ctx context.Context, tries int) bool {
-	const mostTries = 15
-	return w.Patient && tries < mostTries && sleep.For(ctx, w.store.Pace)
-}
-
-// AwaitAnswers has a patient mover survey some pieces again, and update found, until no copy is out of reach.
-func (w *Mover) AwaitAnswers(ctx context.Context, pieces []replica.Piece, found [][]replica.Condition) error {
-	away := func(copies []replica.Condition) bool { return slices.Contains(copies, replica.Away) }
-	for tries := 0; w.Patient && slices.ContainsFunc(found, away); tries++ {
-		if !w.MayRetry(ctx, tries) {
-			return errs.Unavailable.Errorf("a node that has some of its rows does not answer")
-		}
-		now, err := w.store.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
-		if err != nil {
-			return err
-		}
-		copy(found, now)
-	}
-	return nil
-}
-
 // Adopt carries out orders, and returns each one's piece or its error. It links the copies that
-// they keep, and makes the others. A copy that can't be linked is made anew, unless the order is Exact and the copy may still be there.
+// they keep, and makes the others. A copy that can't be linked is made anew.
 func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.Piece, []error) {
 	var kept []replica.Copy
 	for _, o := range orders {
@@ -125,13 +84,8 @@ func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.P
 			}
 			if o.To.Kept[role] = nil; unlinked[0] == nil {
 				o.To.Kept[role] = &replica.Copy{Site: c.Site, File: c.File.As(w.Owner)}
-			} else if o.To.Exact && !errors.Is(unlinked[0], errs.NotFound) {
-				failures[i] = unlinked[0]
 			}
 			unlinked = unlinked[1:]
-		}
-		if failures[i] != nil {
-			continue
 		}
 		if o.Owner = w.Owner; slices.Contains(o.To.Kept[:], nil) {
 			copying, at = append(copying, o), append(at, i)
@@ -197,16 +151,13 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			return err
 		}
 		found, err := w.store.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
-		if err == nil {
-			err = w.AwaitAnswers(ctx, pieces, found)
-		}
 		if err != nil {
 			return err
 		}
 		for i, p := range pieces {
-			//guard:mover-copies-fit !w.Fit(p, found[i])
-			//guard:mover-group-unmoved groups.Of(placement.GroupOf(p)).Rev != 0
-			if !w.Fit(p, found[i]) || groups.Of(placement.GroupOf(p)).Rev != 0 {
+			//guard:mover-copies-fit !w.fit(p, found[i])
+			//guard:mover-group-unmoved groups.Moved(placement.FirstGroup(p))
+			if !w.fit(p, found[i]) || groups.Moved(placement.FirstGroup(p)) {
 				return ErrRaced
 			}
 		}
@@ -214,8 +165,8 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 	return nil
 }
 
-// Fit reports whether a piece of the mover's may be committed, given the condition of its copies.
-func (w *Mover) Fit(p replica.Piece, found []replica.Condition) bool {
+// fit reports whether a piece of the mover's may be committed, given the condition of its copies.
+func (w *Mover) fit(p replica.Piece, found []replica.Condition) bool {
 	files := w.store.Files
 	return replica.AllSound(found) && !files.BothMaintained(files.Roster(), p.Copies[0].Node, p.Copies[1].Node)
 }

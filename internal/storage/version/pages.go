@@ -62,7 +62,7 @@ func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placeme
 		data := make([]byte, file.Size)
 		err := s.Files.FetchRows(ctx, class, groups.Locate(file), file, data)
 		if errors.Is(err, replica.ErrNoCopy) {
-			if now, unread := s.Groups(ctx); unread == nil && now.Of(placement.GroupOf(file)).Rev != 0 {
+			if now, unread := s.Groups(ctx); unread == nil && now.Moved(placement.FirstGroup(file)) {
 				err = s.Files.FetchRows(ctx, class, now.Anywhere(file), file, data)
 			}
 		}

@@ -41,17 +41,26 @@ type Record struct {
 	Charge  Charge `json:"charge,omitzero"`
 	// Common is set if the record's polyco and header are kept once for all of a job's results.
 	Common *CommonRef `json:"common,omitempty"`
-	// Since is set only for saving, by OnlyMoved.
-	Since int64 `json:"since,omitempty"`
+	// Since and PlacedSince are set only for saving, by OnlyMoved and OnlyRebased.
+	Since       int64 `json:"since,omitempty"`
+	PlacedSince int64 `json:"placed_since,omitempty"`
 
 	// changed is the last revision that did more to the version than move its rows.
 	changed int64
+	// placed is the last that did more than rebase it.
+	placed int64
 	// withheld is set by Withhold.
 	withheld bool
 }
 
 // OnlyMoved marks a record that is saved again for no other reason, so that UnchangedSince still holds.
 func (r *Record) OnlyMoved() { r.Since = r.changed }
+
+// OnlyRebased marks a record that is saved again only to share the files of the version that it continues.
+func (r *Record) OnlyRebased() { r.PlacedSince = r.placed }
+
+// PlacedAfter reports whether anything but a rebase has rewritten the record since a revision.
+func (r *Record) PlacedAfter(seen int64) bool { return r.placed > seen }
 
 // UnchangedSince refuses a version that has been made, closed, dropped, brought back or handed over since the revision
 // at which a caller looked, unless that is 0. So no request takes what its caller never saw, or undoes a later one.
@@ -131,6 +140,7 @@ func decode(e catalog.Entry) (*Record, error) {
 		return nil, errs.Invalid.Errorf("%s is stored in format %d, and this program reads format %d: upgrade it", r.Ref(), r.Format, Format)
 	}
 	r.changed, r.Since = cmp.Or(r.Since, e.Rev), 0
+	r.placed, r.PlacedSince = cmp.Or(r.PlacedSince, e.Rev), 0
 	return &r, nil
 }
 

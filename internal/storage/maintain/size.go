@@ -1,0 +1,73 @@
+package maintain
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const sizePath = "/node/maintain/size"
+
+// sizeRequest asks for the size of a share, and unless Grain is 0 for its slices.
+type sizeRequest struct {
+	Segment int             `json:"segment"`
+	Group   placement.Group `json:"group"`
+	Grain   int64           `json:"grain,omitempty"`
+}
+
+type shareSize struct {
+	segment.Digest
+	Slices []placement.Slice `json:"slices,omitempty"`
+}
+
+func (k *Keeper) askSize(ctx context.Context, site replica.Site, g placement.Group, grain int64) (size shareSize, err error) {
+	err = k.peers.Call(ctx, site.Node, sizePath, sizeRequest{site.Segment, g, grain}, &size)
+	return size, err
+}
+
+func (k *Keeper) sizeHere(_ context.Context, r sizeRequest) (shareSize, error) {
+	if k.files.Local()[r.Segment] == nil {
+		return shareSize{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+	}
+	return k.sizeOf(share{r.Segment, r.Group}, r.Grain), nil
+}
+
+func (k *Keeper) sizeOf(sh share, grain int64) shareSize {
+	size := shareSize{Digest: k.digestOf(sh)}
+	if grain > 0 {
+		size.Slices = k.slicesOf(sh, grain)
+	}
+	return size
+}
+
+func (k *Keeper) slicesOf(sh share, grain int64) []placement.Slice {
+	var files []placement.Slice
+	for entries := range k.batchesOf(sh) {
+		for _, e := range entries {
+			files = append(files, placement.Slice{From: e.Label.Piece(), Bytes: e.Size, Room: e.Room()})
+		}
+	}
+	return placement.Gather(files, grain)
+}
+
+// sizeOfGroup returns the largest of a share and those on its group's homes. A home may have only some
+// of the files, which would fit where all do not. short says that one lacks some, or can't say.
+func (k *Keeper) sizeOfGroup(ctx context.Context, sh share, homes placement.Pair, grain int64) (largest shareSize, short bool) {
+	own, roster := k.sizeOf(sh, grain), k.files.Roster()
+	var sizes [replica.Copies]shareSize
+	largest = own
+	for role, home := range homes {
+		if home == k.site(sh.segment) {
+			sizes[role] = own
+		} else if !roster.Failed[home.Segment] && roster.IsLive(home.Node) && k.files.Reachable(roster, home.Node) {
+			sizes[role], _ = k.askSize(ctx, home, sh.group, grain) // one that does not answer counts as empty
+		}
+		if sizes[role].Bytes > largest.Bytes {
+			largest = sizes[role]
+		}
+	}
+	return largest, min(sizes[0].Bytes, sizes[1].Bytes) < largest.Bytes
+}

@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Sliced is a group that may be split, as a move to where it is.
+type Sliced struct {
+	Move
+	Slices []Slice
+}
+
+// Grain returns the size of slices that are fine enough to make the disks Even.
+func (s *Usage) Grain() int64 {
+	const slicesPerDisk = 128
+	var used float64
+	for _, node := range s.nodes {
+		used += node.Used
+	}
+	return 1 + int64(used)/int64(slicesPerDisk*len(s.disks))
+}
+
+// Carve is Regroup for groups that are too few or too large: it moves slices. It returns the parts of each group of which any is to move.
+//
+// Confined first copies stay, and no segment gets a second mirror for paired groups. The first copies
+// of a scan or a stream leave their segment only if nothing else will even the nodes.
+func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anchor) (split [][]Part) {
+	slices.SortFunc(groups, func(a, b Sliced) int {
+		return cmp.Or(a.From.compare(b.From), a.Slices[0].From.Compare(b.Slices[0].From))
+	})
+	goals := make([][]Pair, len(groups))
+	for i, g := range groups {
+		goals[i] = slices.Repeat([]Pair{g.From}, len(g.Slices))
+	}
+	// gather returns the goals and sizes of the slices of some groups, and those groups' indexes.
+	gather := func(want func(confined bool, a Anchor) bool) (pairs []Pair, sizes []int64, at []int) {
+		for i, g := range groups {
+			if want(!g.Group.ConfinedTo(nil), anchors[g.Group]) {
+				pairs, at = append(pairs, goals[i]...), append(at, i)
+				for _, slice := range g.Slices {
+					sizes = append(sizes, slice.Bytes)
+				}
+			}
+		}
+		return pairs, sizes, at
+	}
+	move := func(want func(confined bool, a Anchor) bool, shed func([]Pair, []int64)) {
+		if pairs, sizes, at := gather(want); len(pairs) > 0 && !s.Even() {
+			shed(pairs, sizes)
+			for _, i := range at {
+				pairs = pairs[copy(goals[i], pairs):]
+			}
+		}
+	}
+	pass := func(aim Aim, lastResort bool) {
+		firstStays := func(confined bool, a Anchor) bool { return confined || a.Together && !lastResort }
+		move(func(confined bool, a Anchor) bool { return !a.Paired && !firstStays(confined, a) },
+			func(pairs []Pair, sizes []int64) { s.Shed(r, pairs, sizes, aim, 0, 1) })
+		move(func(confined bool, a Anchor) bool { return !a.Paired && firstStays(confined, a) },
+			func(pairs []Pair, sizes []int64) { s.Shed(r, pairs, sizes, aim, 1) })
+		if aim == EvenDisks { // two copies move for each that has to, so other groups go first
+			fixed, _, _ := gather(func(confined bool, a Anchor) bool { return a.Paired && !confined && firstStays(confined, a) })
+			move(func(confined bool, a Anchor) bool { return a.Paired && !firstStays(confined, a) },
+				func(pairs []Pair, sizes []int64) { s.ShedPaired(r, pairs, sizes, fixed...) })
+		}
+	}
+	pass(NoOvershoot, false)
+	pass(EvenDisks, false)
+	if !s.NodesEven() {
+		pass(EvenDisks, true)
+	}
+	for i, g := range groups {
+		bunch(g.Slices, goals[i])
+		if parts := Cut(g.Group, g.From, g.Slices, goals[i]); len(parts) > 1 || parts[0].To != g.From {
+			split = append(split, parts)
+		}
+	}
+	return split
+}
+
+// bunch has neighbouring slices of about one size trade goals, so that equal goals are together and make one part.
+func bunch(all []Slice, goals []Pair) {
+	for from, to := 0, 0; from < len(all); from = to {
+		for to < len(all) && sizeClass(all[to].Bytes) == sizeClass(all[from].Bytes) {
+			to++
+		}
+		slices.SortFunc(goals[from:to], Pair.compare)
+	}
+}
+
+// compare keeps together the pairs of two nodes, over which a recording's run is dealt.
+func (p Pair) compare(q Pair) int {
+	return cmp.Or(p[0].Node-q[0].Node, p[1].Node-q[1].Node, p[0].Segment-q[0].Segment, p[1].Segment-q[1].Segment)
+}
