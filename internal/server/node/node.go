@@ -228,14 +228,13 @@ func (n *node) work(ctx context.Context) (err error) {
 	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context) error{s.store.Run, s.jobs.Run} {
-		group.Go(func() error {
-			if err := openGate(); err != nil {
-				return err
-			}
-			return run(ctx)
-		})
-	}
+	group.Go(func() error { // only one waits for the gate, since a second would wait on a lock, which stops a simulated clock
+		if err := openGate(); err != nil {
+			return err
+		}
+		group.Go(func() error { return s.jobs.Run(ctx) })
+		return s.store.Run(ctx)
+	})
 	n.joined.Store(s)
 	slog.Info("serving", "address", n.Self().Address, "segments", n.disks.Dirs)
 	<-ctx.Done()
