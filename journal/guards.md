@@ -3,7 +3,7 @@
 **Problem.** A model's review removed ten of storage's safety guards, and the tests passed without seven. One of those keeps an acknowledged batch from being lost.
 Storage was about to be rebuilt on them.
 
-**What was counted.** Every condition of a commit and every check before a deletion in `internal/storage`, found by reading, and the conditions of a job's commit and checkpoint: 148.
+**What was counted.** Every condition of a commit and every check before a deletion in `internal/storage`, found by reading, and the conditions of a job's commit and checkpoint: 148 at the time.
 `grep -r //guard: internal` lists them. Nothing finds a guard that nobody has marked.
 
 **How a guard is removed.**
@@ -31,5 +31,7 @@ Two checks only save work, and are proved with their backstops: `collect-skips-l
 - Of 15 older tests that seemed by their names to prove a guard, four passed without it. In both tests of one wrong clock, the node had already learnt the cluster's time, so the check of two clocks was never reached. The new ones restart it first.
 - A drain does not show that a job's commit looks at its copies again, since the roster alone rules that node out. A disk that comes back empty does.
 - Some of the review's seven were thought to have backstops. But each has a test that fails with only that guard removed.
+
+The first rebuilding of storage showed both limits. Three of its new marks named tests that passed without them, which only `make guards` finds, and eight guards had no mark.
 
 The tests found no bug in the guards themselves.

@@ -65,6 +65,7 @@ func (a *adopter) step(ctx context.Context) error {
 	case len(s.Damaged) > 0 || !s.seesAll():
 		return errs.Unavailable.Errorf("nodes %v may have the only sound copies of files that belong in lost+found: bring them back, replace their failed disks, or remove them", s.out)
 	}
+	//guard:adoption-end state.adopted.Same()
 	return a.versions.Commit(ctx, []catalog.Cond{state.adopted.Same()}, catalog.PutJSON(adoptedKey, state.restore))
 }
 
@@ -73,6 +74,7 @@ func (a *adopter) step(ctx context.Context) error {
 func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error) {
 	// One node may miss a call, since another has each of its files, and adoption makes a second copy from the first.
 	enough := func(silent []int) error {
+		//guard:linked-enough len(missed) >= replica.Copies
 		if missed := union(silent, out); len(missed) >= replica.Copies {
 			return errs.Unavailable.Errorf("nodes %v may have files that lost+found needs: start or remove them", missed)
 		}

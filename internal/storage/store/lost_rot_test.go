@@ -216,7 +216,6 @@ func TestANodeIsNotRemovedWithASoundThirdCopyOfAnUnknownFile(t *testing.T) {
 	c.comesBack("x", small(1))
 }
 
-//proves:adopted-twice
 func TestARuinedFileIsMendedFromAnOldDisk(t *testing.T) {
 	t.Parallel()
 	var old sync.Map // of each cluster to a disk from before the damage

@@ -293,7 +293,7 @@ func TestDisksThatLostAndFoundDoesWithoutStaySoAfterARestart(t *testing.T) {
 }
 
 //proves:collect-linked
-//proves:linked-sees-all
+//proves:linked-sees-all+linked-enough
 func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
 	keepsAllWithout(t, []int{2, 6})
 }

@@ -128,6 +128,8 @@ func TestACheckpointIsRefusedOnceItsFilesMayHaveBeenCollected(t *testing.T) {
 func TestTheCheckpointsOfAJobGoOnlyWhenItIsReleased(t *testing.T) {
 	t.Parallel()
 	c, results := withCheckpoint(t, 3)
+	c.chores()
+	c.expectSome("table/holding/")
 	c.must(c.stores[0].ReadSaved(c.ctx, results[0].Pieces[0], 0, make([]byte, 1)))
 	c.commit(version.Release("job"))
 	c.chores()

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -68,4 +70,35 @@ func TestAVersionThatAnotherNodeHasJustConvertedKeepsItsOldNames(t *testing.T) {
 	c.convertRest()
 	c.must(p.finish())
 	c.expectSome("table/use/")
+}
+
+//proves:migration-begin
+func TestAMigrationThatAnotherNodeHasFinishedIsNotBegunAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.commit(unmigrated)
+	late := c.pause(changing(catalog.MigrationPrefix), c.stores[1].upgrader.Step)
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.refused(errs.Conflict, late.commit())
+}
+
+//proves:amend-record
+func TestWhatGivingASignalItsIDDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 2)
+		c.commit(unmigrated, catalog.Delete("table/access-planned"))
+		return c.pause(deleting("table/amendment/"), c.stores[0].upgrader.Step)
+	}, version.RecordPrefix)
+}
+
+//proves:upgrade-problem
+func TestWhatNotingAFailedConversionDependsOn(t *testing.T) {
+	dependsOn(t, func(c *cluster) *paused {
+		c.storeOld("x", newSource(1, signal.Int8, 1, 2000), 2)
+		c.upgradeWithoutManifests()
+		for _, disk := range c.disks {
+			disk.Intercept(failing(syscall.ENOSPC, "create"))
+		}
+		return c.pause(changing("table/unconverted/"), c.stores[0].upgrader.ConvertRest)
+	}, "table/unconverted/")
 }

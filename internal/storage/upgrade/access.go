@@ -121,6 +121,7 @@ func (u *Upgrader) amendVersions(ctx context.Context) error {
 		for i := 0; i < len(entries) && err == nil; i++ {
 			var ops []catalog.Op
 			if ops, err = amendments[some[i]].apply(ctx, entries[i]); err == nil {
+				//guard:amend-record entries[i].Same()
 				out.add([]catalog.Cond{entries[i].Same()}, append(ops, catalog.Delete(amendmentPrefix+some[i]))...)
 			}
 			u.advance(ctx)

@@ -130,6 +130,7 @@ func (u *Upgrader) convertAll(ctx context.Context, patient bool, advance func(co
 				return nil
 			}
 			fields.Problem = problem.Error()
+			//guard:upgrade-problem e.Same()
 			return u.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.PutJSON(e.Key, fields))
 		})
 	}

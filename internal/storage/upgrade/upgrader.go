@@ -112,6 +112,7 @@ func (u *Upgrader) run(ctx context.Context, m Migration) error {
 	if err := errors.Join(err, record.Decode(&state)); err != nil || state == catalog.MigrationDone {
 		return err
 	}
+	//guard:migration-begin record.Same()
 	if record.Rev, err = cat.Commit(ctx, []catalog.Cond{record.Same()}, catalog.PutMigration(m.Name, catalog.MigrationBegun)); err != nil {
 		return err
 	}

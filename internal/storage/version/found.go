@@ -61,6 +61,7 @@ func (s *Store) FoundHoldings(ctx context.Context, writers ...uint64) (found []F
 func (s *Store) FreeFound(ctx context.Context) error {
 	return s.EachKey(ctx, namelessPrefix+ForFound.prefix(), "", func(ctx context.Context, e catalog.Entry) error {
 		var id HoldingID
+		//guard:found-seen e.Rev > seen
 		if seen := catalog.Seen(ctx); seen != 0 && e.Rev > seen {
 			return errs.Conflict.Errorf("lost+found has gained files since this request was made, and keeps those: look at it, and purge it again")
 		} else if err := e.Decode(&id); err != nil {
@@ -70,6 +71,8 @@ func (s *Store) FreeFound(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		//guard:found-listed e.Same()
+		//guard:found-holding held.Same
 		return s.Commit(ctx, []catalog.Cond{e.Same(), held.Same}, append(held.Release(), catalog.Delete(e.Key))...)
 	})
 }
