@@ -188,13 +188,14 @@ func startNodes(ctx context.Context, dir *config.Cluster, nodes ...config.Node) 
 
 // awaitUpgrade returns the nodes' statuses once none is upgrading. It shows the progress meanwhile.
 func awaitUpgrade(ctx context.Context, dir *config.Cluster) ([]config.Status, error) {
-	const poll, pollsPerReport = time.Second / 10, 50
-	for polls := 1; ; polls++ {
+	const reportEvery = 5 * time.Second
+	for poll, reported := time.Second/20, time.Now(); ; poll = min(2*poll, time.Second) {
 		statuses, err := dir.Status(ctx)
 		if err != nil || !slices.ContainsFunc(statuses, func(s config.Status) bool { return s.Upgrading }) {
 			return statuses, err
 		}
-		if polls%pollsPerReport == 0 {
+		if time.Since(reported) >= reportEvery {
+			reported = time.Now()
 			if s, err := statusOf(ctx, dir); err == nil && s.Storage != nil && s.Storage.Migration != nil {
 				fmt.Fprintf(os.Stderr, "Upgrading: %s.\n", s.Storage.Migration)
 			}

@@ -24,8 +24,11 @@ var ungated = map[string]bool{
 // It is shorter than any SQL driver waits for a login, so that those show the reason too.
 const gateWait = time.Second
 
-// openGate returns once it has done so.
+// openGate returns once the gate is open. Its calls must not overlap.
 func (s *services) openGate(ctx context.Context) error {
+	if !s.gateIsShut() {
+		return nil
+	}
 	if err := s.store.Migrate(ctx); err != nil {
 		return err
 	}

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -208,9 +207,8 @@ func (n *node) work(ctx context.Context) (err error) {
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
 	})
 	// With nothing to migrate, the node does not say that it serves until it serves everything.
-	openGate := sync.OnceValue(func() error { return s.openGate(ctx) })
 	if migration, err := s.store.Migrating(ctx); migration == nil && err == nil {
-		if err := openGate(); err != nil {
+		if err := s.openGate(ctx); err != nil {
 			return err
 		}
 	}
@@ -228,12 +226,12 @@ func (n *node) work(ctx context.Context) (err error) {
 	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
-	group.Go(func() error { // only one waits for the gate, since a second would wait on a lock, which stops a simulated clock
-		if err := openGate(); err != nil {
+	group.Go(func() error {
+		if err := s.openGate(ctx); err != nil {
 			return err
 		}
-		group.Go(func() error { return s.jobs.Run(ctx) })
-		return s.store.Run(ctx)
+		group.Go(func() error { return s.store.Run(ctx) })
+		return s.jobs.Run(ctx)
 	})
 	n.joined.Store(s)
 	slog.Info("serving", "address", n.Self().Address, "segments", n.disks.Dirs)

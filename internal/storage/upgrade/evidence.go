@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -14,9 +16,10 @@ import (
 
 // evidence is what tracing needs of the whole catalog. Format 1 gains no versions or jobs, so each part is read when needed, and kept for a while.
 type evidence struct {
-	old  lazy[oldVersions]
-	jobs lazy[jobInputs]
-	log  lazy[oldLog]
+	old    lazy[oldVersions]
+	jobs   lazy[jobInputs]
+	log    lazy[oldLog]
+	inputs *lru.Cache[signal.Ref, *version.Version] // nil for one that has gone
 }
 
 // evidenceLife bounds how long that takes memory.

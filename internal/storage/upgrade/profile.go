@@ -21,7 +21,7 @@ func (u *Upgrader) measureProfile(ctx context.Context, r *version.Record) error 
 		if ref.Name == "" {
 			continue
 		}
-		v, err := u.versions.LoadRecord(ctx, ref)
+		v, err := u.input(ctx, ref)
 		if errors.Is(err, errs.NotFound) {
 			return nil
 		} else if err != nil {

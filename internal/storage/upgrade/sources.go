@@ -81,7 +81,7 @@ func (u *Upgrader) predates(ctx context.Context, r *version.Record, name string)
 		if ref.Name == "" || ref.Name == name && old.retaken(ref) {
 			continue
 		}
-		input, err := u.versions.LoadRecord(ctx, ref)
+		input, err := u.input(ctx, ref)
 		if errors.Is(err, errs.NotFound) {
 			return false, nil
 		} else if err != nil {
@@ -173,7 +173,7 @@ func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Reco
 	if t.seen[ref] = true; ref.Version == 0 {
 		return t.followName(ctx, ref.Name, heir)
 	}
-	if v, err := t.versions.LoadRecord(ctx, ref); err == nil && v.ID == "" {
+	if v, err := t.input(ctx, ref); err == nil && v.ID == "" {
 		t.add(ref.Name)
 		t.add(v.Sources...)
 		return t.inputs(ctx, &v.Record)
