@@ -54,7 +54,8 @@ type routes struct {
 	moved   context.CancelFunc
 }
 
-// SetMembers replaces the members that calls go to.
+// SetMembers replaces the members that calls go to. It keeps its connections to those that stay,
+// or each step of a change of seats would send the members a handshake from every node.
 func (c *Catalog) SetMembers(members []Member) error {
 	if len(members) == 0 {
 		return errs.Invalid.Errorf("no catalog members are configured")
@@ -65,7 +66,7 @@ func (c *Catalog) SetMembers(members []Member) error {
 	if slices.EqualFunc(r.all, members, func(a route, m Member) bool { return a.Member == m }) {
 		return nil
 	}
-	return c.connectLocked(members)
+	return c.connectLocked(members, r.all)
 }
 
 // reconnect replaces the connections, which keep the timeouts that they were made with.
@@ -77,28 +78,39 @@ func (c *Catalog) reconnect() {
 	for _, to := range r.all {
 		members = append(members, to.Member)
 	}
-	_ = c.connectLocked(members) // these addresses have been accepted before
+	_ = c.connectLocked(members, nil) // these addresses have been accepted before
 }
 
-func (c *Catalog) connectLocked(members []Member) error {
+func (c *Catalog) connectLocked(members []Member, reusable []route) error {
 	r := &c.routes
 	var all []route
 	for _, m := range members {
+		if i := slices.IndexFunc(reusable, func(to route) bool { return to.Member == m }); i >= 0 {
+			all = append(all, reusable[i])
+			continue
+		}
 		conn, err := c.dial(m.Addr)
 		if err != nil {
 			return errs.Invalid.Errorf("catalog member at %q: %w", m.Addr, err)
 		}
 		all = append(all, route{m, conn})
 	}
-	for _, old := range r.all {
-		_ = old.conn.Close() // calls on it are repeated on the new routes
+	first := -1
+	for i, old := range r.all {
+		if kept := slices.Index(all, old); kept < 0 {
+			_ = old.conn.Close() // calls on it are repeated on the new routes
+		} else if i == r.first {
+			first = kept
+		}
 	}
 	r.all = all
 	c.dials.Store(c.dialBudget(len(all)))
 	if r.own = slices.IndexFunc(members, func(m Member) bool { return m.Node == c.cfg.Node }); r.own < 0 {
 		r.own = c.cfg.Node % len(all)
 	}
-	r.moveLocked(r.own)
+	if r.first = first; first < 0 {
+		r.moveLocked(r.own)
+	}
 	return nil
 }
 

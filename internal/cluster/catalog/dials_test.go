@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,26 @@ func TestACallOnALargeClusterGetsPastTwoLostMembersInTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAChangeOfSeatsKeepsTheConnectionsToMembersThatStay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		port := (&reader{stuck: "none"}).serve(t)
+		var dials atomic.Int32
+		members := []catalog.Member{{Node: 1, Addr: "node1:1"}, {Node: 2, Addr: "node2:1"}, {Node: 3, Addr: "node3:1"}}
+		c := must(catalog.New(catalog.Config{Members: members[1:], Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			dials.Add(1)
+			return port.DialContext(ctx)
+		}}))
+		defer c.Close()
+		for _, seats := range [][]catalog.Member{members[1:], members, members[:2]} {
+			if err := c.SetMembers(seats); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := c.Get(t.Context(), "quick"); err != nil || dials.Load() != 1 {
+				t.Errorf("with members %v there have been %d dials: %v", seats, dials.Load(), err)
+			}
+		}
+	})
 }

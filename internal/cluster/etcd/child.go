@@ -36,6 +36,8 @@ const (
 	exitOlder = 4
 )
 
+var errUnseated = errors.New("it is no longer one of the catalog's replicas")
+
 // wasted is how much of the database file must be free, besides half, to be worth rewriting.
 const wasted = 256 << 20
 
@@ -48,7 +50,11 @@ func init() {
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	status, err := serve(json.NewDecoder(PolledStdin()))
-	slog.Error("the catalog member stopped", "error", err)
+	if errors.Is(err, errUnseated) {
+		slog.Info("the catalog member stopped", "because", err)
+	} else {
+		slog.Error("the catalog member stopped", "error", err)
+	}
 	os.Exit(status)
 }
 
@@ -133,7 +139,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	case err := <-failed:
 		return exitInnocent, err
 	case <-server.StoppingNotify():
-		return exitInnocent, errors.New("it is no longer one of the catalog's replicas")
+		return exitInnocent, errUnseated
 	}
 }
 

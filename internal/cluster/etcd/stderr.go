@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
@@ -54,8 +55,8 @@ func parseLine(line string) (level slog.Level, message string, details []slog.At
 	if level.UnmarshalText(fmt.Append(nil, fields[slog.LevelKey])) != nil {
 		level = slog.LevelError
 	}
-	// A call is given up whenever another member has answered first.
-	if strings.Contains(fmt.Sprint(fields["error"]), context.Canceled.Error()) {
+	// A call is given up whenever another member has answered first, and a removal may be asked of several.
+	if cause := fmt.Sprint(fields["error"]); strings.Contains(cause, context.Canceled.Error()) || cause == membership.ErrIDRemoved.Error() {
 		level = slog.LevelDebug
 	}
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
