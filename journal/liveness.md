@@ -60,3 +60,21 @@ saved a sixth. With members on one thread each the last figure is 32%. Killing t
 
 The leading member is thus well above what an ordinary idle node costs, at about 260 MB resident. Renewing once a second
 should halve its work, at the price of half a second of a busy node's slack. That was not tried.
+
+## Live nodes under hogs
+
+Two hogged nodes of 75 were once counted as down. To show that, ten nodes ran four jobs at a time, with two of the nodes and `chirpdb hog` on one core, for 20 s a step.
+It ran once with etcd's expiry of leases, and once with [our own](bugs/paused-leader-evicted-nodes.md).
+
+| Hogs on the core | Also on it | Counted as down, with etcd's and with ours |
+|---|---|---|
+| 2 | | 0, 0 |
+| 16 | | 0, 0 |
+| 64 | | 1, 2 |
+| 16, then 64 | three of the six members | 0, 0, though with 64 hardly a job ended |
+
+So triple load did not show it, and the case on 75 machines is unexplained. A build that logged each renewal lost one lease with 32 hogs and one with 64.
+The guess had been that a renewal timed out after 250 ms and then spent its time on handshakes. It did not: the sleep of 0.5 s between renewals lasted 6.1 s and 3.1 s.
+The first held two collections, of 1.7 and 1.2 s, for a heap of 30 MB. With a thirtieth of a core, the whole process stands still for seconds.
+
+Nothing was changed. Renewing from a process of its own would keep such a node up, but its peers would still wait seconds for each answer.
