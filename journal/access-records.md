@@ -52,9 +52,10 @@ and so took on their owners' embargoes. The embargo now has its own ID, which on
 ## Python
 
 The client kept a note of every private signal that a program had read, and still missed files. Now the node decides. Whether a user "can read private data" would take a search of all signals, and would
-miss one who has just left a project with the samples in memory. So a key is written, once and for good, when a user joins a project or comes to own a private signal.
+miss one who has just left a project with the samples in memory. So a key is written, once and for good, when a user joins a project or comes to own one of its signals.
 
-An append is held to the same rule, even to a signal that is private to a project, since the samples may be another project's. Such users must name the project in each append.
+An append is refused if the samples could reach anyone outside their project. At first that meant every append but to an owner's own signal, which broke the plainest program:
+a member of one project who ingests to it and then appends. So the key names the project, and that case is let through if the signal has no date.
 
 ## What it costs
 

@@ -119,6 +119,8 @@ def test_an_array_that_is_like_a_private_signal_is_private(db, user, name, noise
 
 @pytest.mark.parametrize("day", [None, "never", "2020-01-01", "2999-01-01"])
 def test_an_append_that_others_could_read_must_name_the_terms(db, name, noise, project, day):
+    db.add_project(other := f"other_{day}", ["admin"])
+    db.ingest(f"{name}.other", noise(8), project=other)
     secret = db.ingest(f"{name}.secret", noise(64), project=OWNER_ONLY)
     terms = {"project": project, "public_from": day} if day else {"project": "none"}
     db.ingest(name, noise(64, seed=2), **terms)
@@ -126,6 +128,16 @@ def test_an_append_that_others_could_read_must_name_the_terms(db, name, noise, p
         db.ingest(name, secret[...], append=True)
     assert len(db.ingest(name, secret[...], append=True, **terms)) == 128
     assert len(db.ingest(secret.name, noise(8), append=True)) == 72
+
+
+def test_a_member_of_one_project_appends_to_what_stays_in_it(db, user, name, noise, project):
+    loyal = user("loyal")
+    db.set_project(project, add=["loyal"])
+    loyal.ingest(name, noise(64), project=project)
+    assert len(loyal.ingest(name, noise(8), append=True)) == 72
+    loyal.set(name, public_from="2999-01-01")
+    with pytest.raises(chirpdb.Exists, match="until 2999"):
+        loyal.ingest(name, noise(9), append=True)
 
 
 def test_an_exported_file_stays_private_to_a_project_that_does_not_exist(cluster, db, name, noise, tmp_path):

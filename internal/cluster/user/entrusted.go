@@ -2,24 +2,34 @@ package user
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// entrustedPrefix is followed by a user who has been in a project, or has owned a private signal.
+// entrustedPrefix is followed by USER/PROJECT, for a user who has been in the project or has owned one of its signals.
 // The key stays when that ends, since they may still have the samples.
 const entrustedPrefix = "entrusted/"
 
-// Entrust notes that a user may now read private samples.
-func Entrust(name string) catalog.Op { return catalog.Put(entrustedPrefix+name, nil) }
+// Entrust notes that a user may now read private samples of a project.
+func Entrust(name, project string) catalog.Op {
+	return catalog.Put(entrustedPrefix+name+"/"+project, nil)
+}
 
-// IsEntrusted reports whether a caller has ever been able to read private samples. An administrator has if anyone has.
-func IsEntrusted(ctx context.Context, c *catalog.Catalog, caller api.Caller) (bool, error) {
-	if caller.Admin {
-		anyone, _, err := c.List(ctx, entrustedPrefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
-		return len(anyone) > 0, err
+// EntrustedWith returns the projects whose private samples a caller has ever been able to read. An administrator has everyone's.
+func EntrustedWith(ctx context.Context, c *catalog.Catalog, caller api.Caller) (projects []string, _ error) {
+	prefix := entrustedPrefix
+	if !caller.Admin {
+		prefix += caller.Name + "/"
 	}
-	own, err := c.Get(ctx, entrustedPrefix+caller.Name)
-	return own.Rev != 0, err
+	for e, err := range c.All(ctx, prefix, catalog.ListOptions{KeysOnly: true}) {
+		if err != nil {
+			return nil, err
+		}
+		projects = append(projects, e.Key[strings.LastIndexByte(e.Key, '/')+1:])
+	}
+	slices.Sort(projects)
+	return slices.Compact(projects), nil
 }

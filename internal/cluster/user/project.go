@@ -105,7 +105,7 @@ func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name 
 			if err := MustExist(ctx, r.catalog, member); err != nil {
 				return was, err
 			}
-			conds, ops = append(conds, catalog.Exists(prefix+member)), append(ops, Entrust(member))
+			conds, ops = append(conds, catalog.Exists(prefix+member)), append(ops, Entrust(member, name))
 		}
 		if _, err = r.catalog.Commit(ctx, conds, ops...); !errors.Is(err, errs.Conflict) {
 			return p, err

@@ -116,10 +116,11 @@ func (e *Edit) Transaction(ctx context.Context) (conds []catalog.Cond, ops []cat
 		//guard:set-log end.Same()
 		conds, ops = append(conds, end.Same()), append(ops, catalog.PutJSON(LastChangeKey, last))
 	}
-	entrusted := map[string]bool{}
+	entrusted := map[[2]string]bool{}
 	for _, r := range saved {
-		if ops = append(ops, r.Put()...); r.Project != "" && !entrusted[r.Owner] {
-			ops, entrusted[r.Owner] = append(ops, user.Entrust(r.Owner)), true
+		pair := [2]string{r.Owner, r.Project}
+		if ops = append(ops, r.Put()...); r.Project != "" && !entrusted[pair] {
+			ops, entrusted[pair] = append(ops, user.Entrust(r.Owner, r.Project)), true
 		}
 	}
 	return conds, ops, nil

@@ -44,7 +44,7 @@ func (r Record) Put() []catalog.Op {
 func Create(terms api.Embargo) []catalog.Op {
 	ops := Record{Embargo: terms}.Put()
 	if terms.Project != "" {
-		ops = append(ops, user.Entrust(terms.Owner))
+		ops = append(ops, user.Entrust(terms.Owner, terms.Project))
 	}
 	return ops
 }

@@ -156,13 +156,13 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if r.RestoreFrom > 0 {
 		return in.offerHealing(ctx, caller, r, errs.Exists.Errorf("no later scan of %s is like this source and has lost rows", r.Name))
 	}
-	private, err := in.mayBePrivate(ctx, caller, r)
+	projects, err := in.mayComeFrom(ctx, caller, r)
 	if err != nil {
 		return api.Ingest{}, err
 	}
 	var v *version.Version
 	err = version.UntilSettled(ctx, func() (err error) {
-		v, err = in.begin(ctx, caller, r, private)
+		v, err = in.begin(ctx, caller, r, projects)
 		return err
 	})
 	if last, ok := errors.AsType[otherLast](err); ok {
@@ -205,8 +205,8 @@ type otherLast int64
 
 func (otherLast) Error() string { return "the name has had other versions" }
 
-// begin is one try of BeginIngest. private says that only their owner may read the samples.
-func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest, private bool) (*version.Version, error) {
+// begin is one try of BeginIngest. The samples may have been made from private ones of some projects.
+func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest, projects []string) (*version.Version, error) {
 	s := in.versions
 	h, err := s.Head(ctx, r.Name)
 	if err != nil {
@@ -248,11 +248,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
 		}
-		if private && base.Access != ownerOnly {
-			return nil, errs.Exists.Errorf("%s is %s, and these samples may have been made from more private ones: give the project %q to append them all the same",
-				r.Name, base.Access, cmp.Or(base.Project, api.NoProject))
-		}
-		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
+		if err := cmp.Or(checkAppend(base.Signal, projects), follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
 			return nil, err
 		}
 	}
@@ -278,7 +274,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	var terms []catalog.Op
 	if first {
 		h.Owner = cmp.Or(r.Owner, h.Owner)
-		if private {
+		if len(projects) > 0 {
 			r.Project = api.OwnerOnly
 		}
 		terms = v.Begin(h, r.Access())
@@ -289,7 +285,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 }
 
 // open commits a new ingest, which continues base if that is not nil, and some other changes.
-func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head, ops []catalog.Op) error {
+func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head, with []catalog.Op) error {
 	s := in.versions
 	action := "ingest"
 	if base != nil {
@@ -297,7 +293,7 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 	}
 	//guard:begin-head h.Same
 	conds := []catalog.Cond{h.Same}
-	ops = append(ops, h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access)))
+	ops := append([]catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access))}, with...)
 	v.Held = v.NewHolding()
 	if base != nil {
 		parent, err := s.Holding(ctx, base.Holding)

@@ -4,31 +4,43 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
-var ownerOnly = api.Access{Project: api.OwnerOnly}
-
-// mayBePrivate reports whether a request names no project for samples that may have been made from private ones.
-func (in *Ingester) mayBePrivate(ctx context.Context, caller api.Caller, r api.IngestRequest) (bool, error) {
+// mayComeFrom returns the projects from whose private samples a request's may have been made. It returns none if the request names a project.
+func (in *Ingester) mayComeFrom(ctx context.Context, caller api.Caller, r api.IngestRequest) ([]string, error) {
 	if !r.UnknownOrigin || r.Project != "" {
-		return false, nil
+		return nil, nil
 	}
-	entrusted, err := user.IsEntrusted(ctx, in.versions.Catalog, caller)
-	if err != nil || entrusted || r.Like == "" {
-		return entrusted, err
+	projects, err := user.EntrustedWith(ctx, in.versions.Catalog, caller)
+	if err != nil || len(projects) > 0 || r.Like == "" {
+		return projects, err
 	}
 	like, err := in.reader.Peek(ctx, r.Like)
 	if err == nil {
 		err = in.versions.MayRead(ctx, caller, like.Signal)
 	}
-	if denied := errors.Is(err, errs.Denied); denied || errors.Is(err, errs.NotFound) {
-		return denied, nil
+	if errors.Is(err, errs.Denied) {
+		return []string{api.OwnerOnly}, nil
+	} else if errors.Is(err, errs.NotFound) {
+		return nil, nil
 	}
-	return false, err
+	return nil, err
+}
+
+// checkAppend refuses to add samples that may come from some projects to a signal that anyone outside those could ever read.
+func checkAppend(to api.Signal, projects []string) error {
+	isOther := func(project string) bool { return project != to.Project && project != api.OwnerOnly }
+	staysInProject := slices.Contains(projects, to.Project) && to.PublicFrom.IsZero() && !slices.ContainsFunc(projects, isOther)
+	if len(projects) == 0 || staysInProject || to.Access == (api.Access{Project: api.OwnerOnly}) {
+		return nil
+	}
+	return errs.Exists.Errorf("%s is %s, and these samples may have been made from more private ones: give the project %q to append them all the same",
+		to.Name, to.Access, cmp.Or(to.Project, api.NoProject))
 }
 
 // takeAccess keeps the embargo that an exported file's header names, unless two nodes' clocks have passed its date.

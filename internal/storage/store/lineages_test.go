@@ -143,9 +143,9 @@ func TestACopyFromLostAndFoundIsInNeitherProjectIfItsPageAndTheCatalogDisagree(t
 	}
 }
 
-// BenchmarkAccessRecords upgrades a year of 0.3.0: a million versions, of which a tenth are recordings and half are private.
+// BenchmarkAccessRecords upgrades a fifth of a year of 0.3.0: 200,000 versions, of which a tenth are recordings and half are private.
 func BenchmarkAccessRecords(b *testing.B) {
-	const recordings, resultsOfEach = 100_000, 9
+	const recordings, resultsOfEach = 20_000, 9
 	c := newCluster(b, 2).withProjects()
 	for i, project := range []string{"", "ann"} {
 		r := tiny(1).request(fmt.Sprint("scan", i), api.Distribution{})

@@ -70,11 +70,11 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 		}
 	}
 	var last int64
-	entrusted := map[string]bool{}
+	entrusted := map[[2]string]bool{} // by user and project
 	end, err := u.versions.Catalog.Get(ctx, access.LastChangeKey)
 	err = cmp.Or(err, end.Decode(&last), decodeEach(ctx, u, oldProjectPrefix, func(_ string, p *api.Project) {
 		for _, member := range p.Members {
-			entrusted[member] = true
+			entrusted[[2]string{member, p.Name}] = true
 		}
 	}))
 	if err != nil {
@@ -87,12 +87,12 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 			r.Change = last
 		}
 		if out.add(nil, r.Put()...); r.Project != "" {
-			entrusted[r.Owner] = true
+			entrusted[[2]string{r.Owner, r.Project}] = true
 		}
 		u.advance(ctx)
 	}
-	for name := range entrusted {
-		out.add(nil, user.Entrust(name))
+	for pair := range entrusted {
+		out.add(nil, user.Entrust(pair[0], pair[1]))
 	}
 	if err := out.wait(); err != nil || len(in.records) == 0 {
 		return err
