@@ -41,6 +41,9 @@ that old dumps and top pages need is a pure function, and a cluster that began w
 The old inference runs once, in memory. Its answers are saved before anything that they came from is changed, so another node can finish the work. Then each version's embargoes under
 the old rule are compared with those under the new. One that would be lost is kept under an ID of its own, and any difference becomes an event. So the list does not rest on our having foreseen every case.
 
+`BenchmarkAccessRecords` upgrades 200,000 versions of 0.3.0, with the catalog in the same process, on five cores of a busy machine. It took 8.9 to 10.5 s, of which a third was decoding JSON.
+Decoding several pages at once gave 5.8 to 6.3 s. Before that change, a million versions on a cluster of real processes took 261 s, in one run on the same busy machine, and the migrating node reached 580 MiB.
+
 ### Where it can't tell
 
 Release 0.2.0 recorded only a result's own inputs. If one was deleted and no kept job made it, it was either a recording or a result of something unknown. Nothing tells which, so the result

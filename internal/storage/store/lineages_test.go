@@ -169,6 +169,7 @@ func BenchmarkAccessRecords(b *testing.B) {
 			ops = nil
 		}
 	}
+	c.commit(catalog.Put("table/upgrade-completed", nil))
 	for b.Loop() {
 		c.upgrade()
 	}

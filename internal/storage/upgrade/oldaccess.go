@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -169,17 +173,41 @@ func (old *oldAccess) version(ref signal.Ref) *oldVersion {
 	return nil
 }
 
-// decodeEach calls take with each value under a prefix, and the rest of its key.
+// decodeEach calls take, in order, with each value under a prefix and the rest of its key. It decodes several pages at once.
 func decodeEach[T any](ctx context.Context, u *Upgrader, prefix string, take func(string, *T)) error {
-	for e, err := range u.versions.Walk(ctx, prefix, pageKeys, pageKeys) {
-		var value T
-		if err := cmp.Or(err, e.Decode(&value)); err != nil {
+	var decoders errgroup.Group
+	decoders.SetLimit(runtime.GOMAXPROCS(0))
+	taken := make(chan struct{}) // is closed once every page so far has been taken
+	close(taken)
+	decode := func(page []catalog.Entry) {
+		earlier, done := taken, make(chan struct{})
+		taken = done
+		decoders.Go(func() (err error) {
+			defer close(done)
+			values := make([]T, len(page))
+			for i, e := range page {
+				err = cmp.Or(err, e.Decode(&values[i]))
+			}
+			<-earlier
+			for i := 0; i < len(page) && err == nil; i++ {
+				take(page[i].Key[len(prefix):], &values[i])
+			}
 			return err
+		})
+	}
+	var page []catalog.Entry
+	for e, err := range u.versions.Walk(ctx, prefix, pageKeys, pageKeys) {
+		if err != nil {
+			return cmp.Or(decoders.Wait(), err)
 		}
-		take(e.Key[len(prefix):], &value)
+		if page = append(page, e); len(page) == pageKeys {
+			decode(page)
+			page = nil
+		}
 		u.advance(ctx)
 	}
-	return nil
+	decode(page)
+	return decoders.Wait()
 }
 
 // readOldAccess reads the events and the jobs only if there is something that they may explain.

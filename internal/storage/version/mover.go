@@ -115,11 +115,6 @@ func (w *Mover) Add(pieces ...replica.Piece) error {
 // Commit makes a transaction that lists the files of page, while the mover is live. A new epoch alone does not
 // waste its work: it looks at its copies again, and returns ErrRaced only if one is missing or has to move.
 func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog.Cond, ops ...catalog.Op) error {
-	return w.commitBy(ctx, page, func(own []catalog.Cond) error { return w.store.Commit(ctx, slices.Concat(conds, own), ops...) })
-}
-
-// commitBy is Commit for a transaction that the caller makes, with the mover's own conditions.
-func (w *Mover) commitBy(ctx context.Context, page *manifest.Page, commit func(own []catalog.Cond) error) error {
 	s := w.store
 	var outcome error
 	var tried *placement.Groups
@@ -138,7 +133,7 @@ func (w *Mover) commitBy(ctx context.Context, page *manifest.Page, commit func(o
 		tried = groups
 		//guard:mover-live {Key: LiveKey(w.Owner), Rev: w.registered}
 		//guard:mover-epoch InEpoch(groups)
-		return commit([]catalog.Cond{{Key: LiveKey(w.Owner), Rev: w.registered}, InEpoch(groups)})
+		return s.Commit(ctx, slices.Concat(conds, []catalog.Cond{{Key: LiveKey(w.Owner), Rev: w.registered}, InEpoch(groups)}), ops...)
 	})
 	return cmp.Or(err, outcome)
 }
