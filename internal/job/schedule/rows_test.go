@@ -60,3 +60,50 @@ func TestANodeThatIsKnownToBeSlowKeepsOnlyTheMiddleOfItsRun(t *testing.T) {
 		t.Errorf("it was dealt splits %v", own)
 	}
 }
+
+// dealtSplits returns how many splits each node has in the first deal.
+func dealtSplits(t *testing.T, graph Graph, nodes int) []int {
+	s, dealt := simulate(t, graph, nodes), make([]int, nodes)
+	s.review()
+	for _, task := range s.stages[splitStage].tasks {
+		dealt[task.owner]++
+	}
+	return dealt
+}
+
+func TestALongSweepGivesAHolderNoMoreThanAShortOne(t *testing.T) {
+	const nodes, each = 40, 10
+	graph := subbands(nodes, nodes*each, nodes*each/4, false)
+	graph.Near = func(flow.Task) []int { return []int{0, 1} }
+	if dealt := dealtSplits(t, graph, nodes); slices.Max(dealt) > each*3/2 {
+		t.Errorf("an even share is %d splits, and the nodes were dealt %v", each, dealt)
+	}
+}
+
+func TestAHoldersShareIsNotSpentOnPadding(t *testing.T) {
+	const nodes, each = 10, 10
+	graph := subbands(nodes, nodes*each, 4, false)
+	graph.Near = func(t flow.Task) []int {
+		if t.Index >= each {
+			return nil
+		}
+		return []int{3, 4}
+	}
+	s := simulate(t, graph, nodes)
+	s.review()
+	for i, task := range s.stages[splitStage].tasks[:each] {
+		if task.owner != 3 {
+			t.Errorf("split %d went to node %d, and not to its rows", i, task.owner)
+		}
+	}
+}
+
+func TestASlowNodeIsRelievedUnderALongSweep(t *testing.T) {
+	const nodes, each = 16, 24
+	graph := subbands(nodes, nodes*each, nodes*each/4, false)
+	s := simulate(t, graph, nodes)
+	s.speed[5] = 1.0 / 3
+	if over := s.run(func() {}).Seconds() / ideal(graph, nodes-2.0/3).Seconds(); over > 1.5 {
+		t.Errorf("the job took %.2f times the ideal", over)
+	}
+}
