@@ -62,6 +62,7 @@ a member of one project who ingests to it and then appends. So the key names the
 
 ## What it costs
 
+- The source grew by about 400 lines, where a saving of 550 had been guessed. The migration has 1,000 lines, since it must keep the old inference, and adds the doubts and the comparison. The code that serves requests shrank by about 600.
 - About 100 bytes of the catalog for each signal, for ever, beside its name's head.
 - A deleted append's number no longer finds its signal. The refusal lists the name's IDs.
 - A result of 0.3.0.dev0's copies, or of a name that 0.2.0 used twice, is still bound by every candidate. Another owner can therefore lock it, though no longer publish it.

@@ -143,6 +143,34 @@ func TestACopyFromLostAndFoundIsInNeitherProjectIfItsPageAndTheCatalogDisagree(t
 	}
 }
 
+func TestALoadThatSpansTheUpgradeKeepsItsTerms(t *testing.T) {
+	t.Parallel()
+	for _, private := range []bool{false, true} {
+		c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
+		c.storeOld("raw", src, 1)
+		c.storeOldResult("result", src, "raw")
+		c.upgrade()
+		head, pieces := c.dumpHere("result")
+		id := c.beginLoad(head, "loaded")
+		c.loadPieces(id, 0, pieces)
+		c.forgetIDs()
+		c.must(catalog.Update(c.ctx, c.stores[0].Catalog, "table/load/"+id+"/about", func(l *version.Loading, _ bool) error {
+			r := &l.Record
+			if r.ID, r.Sources = "result", []string{"result", "raw"}; private {
+				brought := api.Embargo{Signal: "gone@1, dumped (0123abcd)", Owner: "ann", Access: api.Access{Project: "bob"}}
+				r.Sources, r.Embargoes = append(r.Sources, brought.Signal), []api.Embargo{brought}
+			}
+			return nil
+		}))
+		c.upgrade()
+		c.must(second(c.stores[0].FinishLoad(c.ctx, ann, id)))
+		c.expectReaders(bob, map[string]bool{"loaded": true})
+		if c.expectReaders(eve, map[string]bool{"loaded": !private}); !private {
+			c.expectBound("loaded", map[string]bool{"raw": true, "result": true})
+		}
+	}
+}
+
 // BenchmarkAccessRecords upgrades a fifth of a year of 0.3.0: 200,000 versions, of which a tenth are recordings and half are private.
 func BenchmarkAccessRecords(b *testing.B) {
 	const recordings, resultsOfEach = 20_000, 9

@@ -44,6 +44,9 @@ func (u *Upgrader) giveAccessRecords(ctx context.Context) error {
 	if err == nil {
 		err = u.rewrite(ctx, oldExtentPrefix, renameExtent)
 	}
+	if err == nil {
+		err = u.rewrite(ctx, loadsPrefix, giveLoadIDs)
+	}
 	if err != nil {
 		return err
 	}
@@ -159,6 +162,28 @@ func renameExtent(e catalog.Entry) ([]catalog.Op, error) {
 		return []catalog.Op{catalog.Delete(e.Key), catalog.Put(oldExtentPrefix+name+" "+id, e.Value)}, nil
 	}
 	return nil, nil
+}
+
+// giveLoadIDs leaves a load that is under way as this release would have begun it.
+// The embargoes that it brought with it are no longer among its sources, and so get records when it ends.
+func giveLoadIDs(e catalog.Entry) ([]catalog.Op, error) {
+	if !strings.HasSuffix(e.Key, "/about") {
+		return nil, nil
+	}
+	var l version.Loading
+	if err := e.Decode(&l); err != nil {
+		return nil, err
+	}
+	r := &l.Record
+	r.Sources = idsOf(slices.DeleteFunc(r.Sources, func(lineage string) bool { return lineage == r.ID || strings.Contains(lineage, ", dumped") }))
+	r.ID = IDOf(r.ID)
+	for i, embargo := range r.Embargoes {
+		r.Embargoes[i].Signal = IDOf(embargo.Signal)
+	}
+	if r.Made != nil && r.Project != "" { // it was to have terms of its own
+		r.Embargoes, r.Access = append(r.Embargoes, api.Embargo{Owner: r.Owner, Access: r.Access}), api.Access{}
+	}
+	return []catalog.Op{catalog.PutJSON(e.Key, l)}, nil
 }
 
 // Restricted returns how many versions got a notice, until that is a month old.
