@@ -271,3 +271,23 @@ func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece
 	err := copying.Wait()
 	return slices.DeleteFunc(linked, func(p replica.Piece) bool { return p.Copies == nil }), err
 }
+
+// isBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
+// One of lost+found would then be marked as hurt until a purge, as after the restore of a backup from before one.
+func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
+	roster := k.files.Roster()
+	err := k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
+		for i, p := range chunk.listed {
+			if replica.ReadableCopies(chunk.found[i]) > 0 {
+				continue
+			}
+			// Its group may have left a dead node that has the last sound copy.
+			found, err := k.files.Survey(ctx, []replica.Piece{v.Groups.Everywhere(roster, p)}, replica.ByName, replica.EveryNode)
+			if lost = err == nil && replica.LostForGood(found[0]); !lost {
+				return errEnough
+			}
+		}
+		return nil
+	})
+	return lost && err == nil
+}

@@ -184,6 +184,10 @@ func orphaning(owners []*version.Owner, files map[uint64][]held) (ids []uint64) 
 // settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.
 func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held, freed bool) error {
 	forgotten := !freed && slices.ContainsFunc(files, func(f held) bool { return isOrphan(f, o) })
+	if own := o.Holdings[version.HoldingID{Owner: o.ID}]; own != nil {
+		//guard:collect-dissolved own.Dissolved
+		forgotten = forgotten || own.Dissolved
+	}
 	if o.Open() {
 		again, err := k.versions.Owners(ctx, []uint64{o.ID}, true)
 		if err != nil {

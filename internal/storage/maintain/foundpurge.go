@@ -2,15 +2,15 @@ package maintain
 
 import (
 	"context"
+	"math"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// PurgeFound deletes all of lost+found. It refuses while the list may lack something, or by a report that has just been made
-// a listed version may need one of its files.
-func (k *Keeper) PurgeFound(ctx context.Context, health api.StorageHealth) error {
+// PurgeFound deletes all of lost+found. It refuses while the list may lack something, or a listed version may need one of its files.
+func (k *Keeper) PurgeFound(ctx context.Context) error {
 	state, err := k.adoption(ctx)
 	if err != nil {
 		return err
@@ -26,18 +26,36 @@ func (k *Keeper) PurgeFound(ctx context.Context, health api.StorageHealth) error
 	if len(unsearched) > 0 {
 		return errs.Conflict.Errorf("nodes %v may hold more of lost+found than `chirpdb catalog found` lists: wait until it names no such node, or remove them", unsearched)
 	}
-	if len(health.Auditing) > 0 || health.Converting || health.MayBeUnavailable {
-		return errs.Conflict.Errorf("listed signals may still need files in lost+found: wait until `chirpdb cluster status` shows two copies of every row")
-	}
-	for _, risk := range health.AtRisk {
-		//guard:purge-found-unneeded risk.UnavailableRows > 0
-		if risk.UnavailableRows > 0 {
-			return errs.Conflict.Errorf("%s lacks rows that lost+found may have: wait until it is mended, or drop it with --purge", risk.Ref)
-		}
+	if err := k.checkFoundUnneeded(ctx); err != nil {
+		return err
 	}
 	if err := k.versions.Commit(ctx, nil, event.Of(ctx, "purge", event.Catalog, "", "lost+found")); err != nil {
 		return err
 	}
 	askAll[struct{}](ctx, k, claimPath, claim{Delete: s.Ruined})
 	return k.versions.FreeFound(ctx)
+}
+
+// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such is marked as hurt.
+func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
+	d, err := k.doubts(ctx)
+	if err != nil {
+		return err
+	} else if doubted := union(d.out(), d.unproven()); len(doubted) > 0 {
+		return errs.Conflict.Errorf("listed signals may still need files in lost+found, since nodes %v have yet to be audited: try again shortly", doubted)
+	}
+	for ref, err := range k.versions.RefsUnder(ctx, version.HurtPrefix) {
+		var risk assessment
+		if purpose, _ := version.PurposeOf(ref); err == nil && purpose == "" {
+			risk, _, err = k.riskOf(ctx, ref, math.MaxInt)
+		}
+		if err != nil {
+			return err
+		}
+		//guard:purge-found-unneeded risk.UnavailableRows > 0
+		if risk.UnavailableRows > 0 {
+			return errs.Conflict.Errorf("%s lacks rows that lost+found may have: wait until it is mended, or drop it with --purge", ref)
+		}
+	}
+	return nil
 }

@@ -157,6 +157,9 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 		}
 		return page, err
 	}))
+	if purpose, _ := version.PurposeOf(ref); purpose == version.ForFound && cmp.Or(unread, err) != nil && k.isBeyondMending(ctx, v) {
+		return k.versions.Dissolve(ctx, v.Held)
+	}
 	return cmp.Or(unread, err, unnoted)
 }
 

@@ -214,7 +214,7 @@ func (k *Keeper) unclaimedOn(ctx context.Context, node int) (bool, error) {
 		return true, err
 	}
 	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
-	unsearched := state.pending() && slices.Contains(s.out, node)
+	unsearched := (state.pending() || !s.settled()) && slices.Contains(s.out, node)
 	if unsearched && len(s.out) >= replica.Copies {
 		return true, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
 			"If one will never return, or had been removed and a restore listed it again, give it up with `chirpdb cluster remove N --accept-loss`", s.out)

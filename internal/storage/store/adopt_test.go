@@ -94,6 +94,11 @@ func TestLostAndFoundIsNotPurgedWhileANodeIsUnsearched(t *testing.T) {
 	t.Parallel()
 	c := withLostPair(t, 4)
 	c.eventually(c.healthy)
+	c.halt(2) // so that a file stays unclaimed
+	seg, unknown := c.stores[2].Files.Local()[4], replica.NewName(7).As(segment.Unclaimed)
+	c.must(c.stores[0].Files.Overwrite(c.ctx, replica.Copy{Site: replica.Site{Segment: 4, Node: 2}, File: unknown}, []byte("samples")))
+	c.refused(errs.Conflict, c.stores[0].PurgeFound(c.ctx))
+	c.must(seg.Remove(c.ctx, unknown))
 	c.stop(2)
 	c.refused(errs.Conflict, c.stores[0].PurgeFound(c.ctx))
 }
@@ -271,4 +276,36 @@ func TestAMoveThatIsRepeatedAfterARestoreLeavesNothingDependingOnLostAndFound(t 
 	c.inLost(c.pieces("x")[0].Copies...)
 	c.deleteLost()
 	c.must(errors.Join(c.reads("x", small(1)), second(c.safe())))
+}
+
+func TestABackupFromBeforeAPurgeLeavesNothingInDoubt(t *testing.T) {
+	t.Parallel()
+	c := withLostPair(t, 4)
+	backup := c.backup()
+	c.deleteLost()
+	c.run(c.restoreAs(6, backup)...).awaitStarts()
+	c.eventually(c.healthy)
+	c.stop(2)
+	c.drainAndRemove(2)
+}
+
+func TestLostAndFoundOutlastsThePagesThatListIt(t *testing.T) {
+	t.Parallel()
+	c := withLostPair(t, 4)
+	_, lost := c.splitByLost()
+	c.remove(slices.DeleteFunc(lost, func(file replica.Copy) bool { return file.File.Origin != 0 })...)
+	c.eventually(func() error { return errors.Join(c.settled(), c.healthy()) })
+	c.comesBack("x", small(1))
+}
+
+//proves:dissolve-holding
+func TestDissolvingAHoldingUndoesNoPurge(t *testing.T) {
+	t.Parallel()
+	c := withLostPair(t, 4)
+	found, err := c.stores[0].FoundHoldings(c.ctx)
+	c.must(err)
+	v, err := c.stores[0].LoadKept(c.ctx, found[0].Ref())
+	c.must(err)
+	c.deleteLost()
+	c.refused(errs.Conflict, c.stores[0].Dissolve(c.ctx, v.Held))
 }

@@ -161,11 +161,13 @@ func beforeAndAfterAdoption(t *testing.T, nodes int, damage func(*cluster, []rep
 				c.acceptLoss(backup)
 				c.eventually(c.healthy)
 				damage(c, c.inLost(copies...))
-				c.eventually(func() error { return errIf(c.healthy() == nil) })
 			} else {
 				damage(c, copies)
 				c.acceptLoss(backup)
 			}
+			c.eventually(func() error {
+				return errors.Join(second(c.disks[copies[0].Segment].Size("ruined-"+copies[0].File.As(segment.Unclaimed).String())), c.healthy())
+			})
 			test(c, copies)
 		})
 	}
@@ -216,6 +218,7 @@ func TestANodeIsNotRemovedWithASoundThirdCopyOfAnUnknownFile(t *testing.T) {
 	c.comesBack("x", small(1))
 }
 
+//proves:collect-dissolved
 func TestARuinedFileIsMendedFromAnOldDisk(t *testing.T) {
 	t.Parallel()
 	var old sync.Map // of each cluster to a disk from before the damage

@@ -121,6 +121,10 @@ func (c *cluster) deleteLost() (files int) {
 	for _, file := range lost {
 		c.eventually(func() error { return errIf(second(c.disks[file.Segment].Size(file.File.String())) == nil) })
 	}
+	c.eventually(func() error {
+		freeing, _, err := c.stores[0].Catalog.List(c.ctx, "table/free/", catalog.ListOptions{})
+		return errors.Join(err, errIf(len(freeing) > 0))
+	})
 	return len(lost)
 }
 

@@ -83,11 +83,12 @@ func (s *Store) Spare(ctx context.Context, node int, maintained []int) error {
 	return s.Keeper.Spare(ctx, node, maintained)
 }
 
-// PurgeFound is the Keeper's, by this Store's Health.
+// PurgeFound is the Keeper's, but is refused while any version is unconverted.
 func (s *Store) PurgeFound(ctx context.Context) error {
-	health, err := s.Health(ctx)
-	if err != nil {
+	if unconverted, err := s.upgrader.Unconverted(ctx, 1); err != nil {
 		return err
+	} else if len(unconverted) > 0 {
+		return errs.Conflict.Errorf("%s has yet to be converted, and may need files in lost+found: wait for that, or drop it with --purge", unconverted[0].Ref)
 	}
-	return s.Keeper.PurgeFound(ctx, health)
+	return s.Keeper.PurgeFound(ctx)
 }

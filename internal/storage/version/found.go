@@ -76,3 +76,10 @@ func (s *Store) FreeFound(ctx context.Context) error {
 		return s.Commit(ctx, []catalog.Cond{e.Same(), held.Same}, append(held.Release(), catalog.Delete(e.Key))...)
 	})
 }
+
+// Dissolve marks a holding of lost+found as Dissolved. Its record stays until a purge, for the sake of disks that are away.
+func (s *Store) Dissolve(ctx context.Context, held *Holding) error {
+	held.Tree, held.Dissolved = nil, true
+	//guard:dissolve-holding held.Same
+	return s.Commit(ctx, []catalog.Cond{held.Same}, held.Put(), SweepNotice([]uint64{held.ID.Owner}))
+}

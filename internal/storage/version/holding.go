@@ -48,6 +48,8 @@ type Holding struct {
 	Term int `json:"term,omitempty"`
 	// Trimmed says that it no longer lists some files that it did while it was open.
 	Trimmed bool `json:"trimmed,omitempty"`
+	// Dissolved marks a holding of lost+found that lists nothing any more. Whatever is left of its files is set aside, to be adopted again.
+	Dissolved bool `json:"dissolved,omitempty"`
 	// OldNames is the key that keeps the files' names of format 1, if it was converted from that.
 	OldNames string `json:"old_names,omitempty"`
 
@@ -106,7 +108,7 @@ func decodeHoldings(entries []catalog.Entry) (map[HoldingID]*Holding, error) {
 
 // Keeps reports whether a holding, which is nil if it has gone, may still list a file that has its label. Notes go when their ingest closes.
 func (h *Holding) Keeps(name segment.Name) bool {
-	return h != nil && (h.Open || !IsNote(name))
+	return h != nil && !h.Dissolved && (h.Open || !IsNote(name))
 }
 
 // Put saves the holding.
