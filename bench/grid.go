@@ -12,18 +12,20 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
-// The values on a grid's axes. A paired or scattered signal has its first
-// copies on a few segments, and mirrors of that kind.
+// The values on a grid's axes, beside Layouts. A job that is named after a method makes voltages by that method.
 var (
 	GridCodings = []string{"8bit", "float32"}
-	GridLayouts = []string{"even", "paired", "scattered"}
-	GridJobs    = []string{method.Subbands, method.Transpose, "fold", "search"}
-	GridPlans   = []string{plan.Stay, plan.Spread, plan.Naive, plan.Rebalance}
+	GridJobs    = []string{"voltages", "fold", "search", method.Subbands, method.Transpose}
+	// GridPlans can be forced: a method, a way to make the second copy, or a placement.
+	GridPlans      = slices.Concat([]string{method.Subbands, method.Transpose, api.Sent, api.Computed}, gridPlacements)
+	gridPlacements = []string{plan.Stay, plan.Spread, plan.Naive, plan.Cache, plan.Rebalance}
 )
 
 // searchDMs is how many DMs a search folds: much arithmetic for each byte read.
@@ -39,6 +41,8 @@ type Case struct {
 	Coding string `json:"coding"`
 	Layout string `json:"layout"`
 	Job    string `json:"job"`
+	// Sweep is a share of the signal's length. 0 stands for 2^20 samples, or a sixteenth if that is less.
+	Sweep float64 `json:"sweep"`
 }
 
 // Grid sets the planner's choices against forced plans.
@@ -64,6 +68,7 @@ type Trial struct {
 	Plan    string       `json:"plan"`
 	Seconds float64      `json:"seconds"`
 	Jobs    []client.Job `json:"jobs"`
+	Tails   []float64    `json:"tails"` // each job's Tail
 }
 
 // Outcome is how a case went.
@@ -90,9 +95,21 @@ func (t Trial) Predicted() float64 {
 	return Quantile(ratios, 0.5)
 }
 
+// Tail is the median of the jobs' Tails.
+func (t Trial) Tail() float64 { return Quantile(t.Tails, 0.5) }
+
+func (at Case) String() string {
+	return fmt.Sprintf("2^%d %-7s %-9s %-9s sweep %-6.2g", at.Log2, at.Coding, at.Layout, at.Job, float64(at.sweep())/float64(int64(1)<<at.Log2))
+}
+
+// sweep returns the case's sweep in samples.
+func (at Case) sweep() int64 {
+	return cmp.Or(int64(at.Sweep*float64(int64(1)<<at.Log2)), 1<<min(20, at.Log2-4))
+}
+
 func (o Outcome) String() string {
-	line := fmt.Sprintf("2^%d %-7s %-9s %-9s %-12s %6.3f s  /best %.2f  predicted %.2f |",
-		o.Log2, o.Coding, o.Layout, o.Job, o.Chosen.Plan, o.Chosen.Seconds, o.OverBest(), o.Chosen.Predicted())
+	line := fmt.Sprintf("%v %-12s %6.3f s (first %.3f)  /best %.2f  predicted %.2f  tail %2.0f%% |",
+		o.Case, o.Chosen.Plan, o.Chosen.Seconds, o.Chosen.Jobs[0].Seconds, o.OverBest(), o.Chosen.Predicted(), 100*o.Chosen.Tail())
 	for _, t := range o.Forced {
 		line += fmt.Sprintf(" %s %.2f", t.Plan, t.Seconds/o.Chosen.Seconds)
 	}
@@ -104,26 +121,27 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	if g.samples == nil {
 		g.seed, g.samples = rand.Uint64(), map[Case]*Sample{}
 	}
-	o := Observation{Samples: 1 << at.Log2, DM: Band{}.DMFor(1 << min(20, at.Log2-4)), Float: at.Coding == "float32", Seed: g.seed}
+	// The pulsar's own sweep is short, since a long one is dear to generate.
+	o := Observation{Samples: 1 << at.Log2, DM: Band{}.DMFor(Case{Log2: at.Log2}.sweep()), Float: at.Coding == "float32", Seed: g.seed}
 	sample, err := g.sample(ctx, at, o)
 	if err != nil {
 		return out, err
 	}
-	if at.Layout != "even" {
-		o.Mirrors = at.Layout
-		if o.OnSegments, err = Packed(ctx, g.Client, g.Packed); err != nil {
-			return out, err
-		}
+	if o.Distribution, err = LayOut(ctx, g.Client, at.Layout, g.Packed); err != nil {
+		return out, err
 	}
 	// The planner's choice and a forced rebalance each have a signal to themselves.
-	inputs := make([]*Stored, 3)
+	inputs := make([]*Stored, 2)
+	if at.Layout != Even && slices.Contains(g.Plans, plan.Rebalance) {
+		inputs = append(inputs, nil)
+	}
 	for i := range inputs {
 		if inputs[i], err = o.Ingest(ctx, g.Client, nil); err != nil {
 			return out, err
 		}
 		defer func() { err = errors.Join(err, inputs[i].Drop(context.WithoutCancel(ctx), g.Client)) }()
 	}
-	forced, err := g.forced(ctx, at.request(inputs[1]), at.Layout != "even")
+	forced, err := g.forced(ctx, at.request(inputs[1]), at.Layout != Even)
 	if err != nil {
 		return out, err
 	}
@@ -131,10 +149,10 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	if last := &requests[len(requests)-1]; last.Placement == plan.Rebalance {
 		last.Input = inputs[2].Name
 	}
-	if len(forced) > 0 && forced[0].Placement != plan.Rebalance {
-		if _, err := g.try(ctx, forced[0], sample); err != nil { // untimed: the first job after an ingest is slow
-			return out, err
-		}
+	warmUp := at.request(inputs[1]) // the first job after an ingest is slow
+	warmUp.Placement = plan.Spread
+	if _, _, err := g.try(ctx, warmUp, sample); err != nil {
+		return out, err
 	}
 	trials, err := g.compete(ctx, requests, sample)
 	if err != nil {
@@ -150,12 +168,19 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 func rebalanced(job client.Job) bool { return job.Placement == plan.Rebalance }
 
 func (at Case) request(input *Stored) client.JobRequest {
-	r := client.JobRequest{Args: client.Args{Op: client.Dedisperse, DMs: []float64{input.DM}}, Input: input.Name, Method: at.Job}
-	if at.Job == "search" {
-		r.DMs = floats.Span(make([]float64, searchDMs), input.DM, 1.1*input.DM)
+	dm := Band{}.DMFor(at.sweep())
+	r := client.JobRequest{Args: client.Args{Op: client.Dedisperse, DMs: []float64{dm}}, Input: input.Name}
+	if at.Sweep > 0 {
+		r.Edges = "pad" // trimming would leave little or nothing
 	}
-	if at.Job == "fold" || at.Job == "search" {
-		r.Method, r.Output, r.Channels, r.Period = "", signal.Profile, 16, 1e-3
+	switch at.Job {
+	case method.Subbands, method.Transpose:
+		r.Method = at.Job
+	case "search":
+		r.DMs = floats.Span(make([]float64, searchDMs), dm, 1.1*dm)
+		fallthrough
+	case "fold":
+		r.Output, r.Channels, r.Period = signal.Profile, 16, 1e-3
 	}
 	return r
 }
@@ -171,19 +196,45 @@ func (g *Grid) forced(ctx context.Context, r client.JobRequest, packed bool) (al
 		up := len(slices.DeleteFunc(nodes, func(n client.Node) bool { return !n.Up }))
 		widths = slices.Compact([]int{up, max(1, up/2), max(1, up/4)})
 	}
-	for _, r.Placement = range GridPlans {
-		switch {
-		case !slices.Contains(g.Plans, r.Placement), r.Placement == plan.Rebalance && !packed:
-		case r.Placement == plan.Spread:
-			for _, width := range widths {
-				all = append(all, r)
-				all[len(all)-1].Width = width
+	for _, name := range GridPlans {
+		if !slices.Contains(g.Plans, name) || !packed && (name == plan.Cache || name == plan.Rebalance) {
+			continue
+		}
+		for _, forced := range force(r, name, widths) {
+			if _, err := g.Client.Explain(ctx, forced); err == nil {
+				all = append(all, forced)
+			} else if forced.Method == r.Method || !errors.Is(err, errs.Invalid) { // or else that method can't do the job
+				return nil, err
 			}
-		default:
-			all = append(all, r)
 		}
 	}
 	return all, nil
+}
+
+// force returns the requests that force one of GridPlans. A forced method or copy is spread
+// as the planner likes, since it might otherwise move the signal that the rest are timed on.
+func force(r client.JobRequest, name string, widths []int) (all []client.JobRequest) {
+	r.Placement = plan.Spread
+	switch name {
+	case plan.Spread:
+		for _, r.Width = range widths {
+			all = append(all, r)
+		}
+		return all
+	case method.Subbands, method.Transpose:
+		if r.Method != "" {
+			return nil
+		}
+		r.Method = name
+	case api.Sent, api.Computed:
+		if r.Output == signal.Profile {
+			return nil
+		}
+		r.SecondCopy = name
+	default:
+		r.Placement = name
+	}
+	return []client.JobRequest{r}
 }
 
 // compete runs the requests in turn, Repeats times over, so that a slow spell of
@@ -197,17 +248,19 @@ func (g *Grid) compete(ctx context.Context, requests []client.JobRequest, sample
 			if round > 0 && r.Placement != "" && t.Seconds > hopeless*trials[0].Seconds {
 				continue
 			}
-			job, err := g.try(ctx, *r, sample)
+			job, tail, err := g.try(ctx, *r, sample)
 			if err != nil {
 				return nil, err
 			}
-			if t.Plan == "" || rebalanced(job) {
-				t.Plan = planName(job)
+			if t.Plan == "" || rebalanced(job) || i == 0 && job.Placement == plan.Cache {
+				if t.Plan = planName(job); r.Method != requests[0].Method || r.SecondCopy != "" {
+					t.Plan = fmt.Sprint(cmp.Or(r.SecondCopy, r.Method), job.Nodes)
+				}
 			}
 			if rebalanced(job) {
 				r.Placement = ""
 			}
-			t.Jobs = append(t.Jobs, job)
+			t.Jobs, t.Tails = append(t.Jobs, job), append(t.Tails, tail)
 			t.Seconds += (job.Seconds - t.Seconds) / float64(len(t.Jobs))
 		}
 	}
@@ -216,19 +269,23 @@ func (g *Grid) compete(ctx context.Context, requests []client.JobRequest, sample
 
 func planName(job client.Job) string { return fmt.Sprint(job.Placement, job.Nodes) }
 
-// try runs, checks and logs one job.
-func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample) (client.Job, error) {
-	job, err := g.Hogs.run(ctx, g.Client, r)
-	if err != nil {
-		return job, err
+// try runs, checks and logs one job, and returns its Tail too.
+func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample) (job client.Job, tail float64, err error) {
+	if job, err = g.Hogs.run(ctx, g.Client, r); err != nil {
+		return job, 0, err
 	}
-	fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone, %.0f MB moved: %.3f s (predicted %.3f);", cmp.Or(r.Placement, plan.Auto),
-		planName(job), job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, float64(job.WireBytes)/1e6, job.Seconds, job.PredictedSeconds)
+	timeline, err := g.Client.Timeline(ctx, job.ID)
+	if err != nil {
+		return job, 0, err
+	}
+	tail = Tail(job, timeline)
+	fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone, %.0f MB moved: %.3f s (predicted %.3f), tail %.0f%%;", cmp.Or(r.Placement, plan.Auto),
+		planName(job), job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, float64(job.WireBytes)/1e6, job.Seconds, job.PredictedSeconds, 100*tail)
 	for _, stage := range job.Stages {
 		fmt.Fprintf(g.Log, " %s %.3f (%.3f) on %d", stage.Name, stage.Seconds, stage.PredictedSeconds, stage.Nodes)
 	}
 	fmt.Fprintln(g.Log)
-	return job, sample.Check(ctx, g.Client, job)
+	return job, tail, sample.checkAll(ctx, g.Client, job)
 }
 
 // sample returns what a case's results must match. Making it also warms the cluster.

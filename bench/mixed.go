@@ -27,6 +27,9 @@ var Phases = []string{"steady", "bursts", "flood", "full", "quiet"}
 // checksAtOnce is how many chains' first results wait for the reference, and so take room, at a time.
 const checksAtOnce = 3
 
+// packedOn is how many nodes have the first copies of a signal that is not even.
+const packedOn = 3
+
 // An ingest burst is this many recorders at once, each with this many scans in a row.
 const burstRecorders, burstScans = 16, 8
 
@@ -41,7 +44,9 @@ type Mixed struct {
 	Flood    int              // jobs that a flood keeps submitted
 	Workers  int              // chains kept going at full load
 	Method   string
-	Mirrors  string
+	// Hog is a shell command that loads this machine. In each phase that has jobs, it rests and runs in turns of HogTurn.
+	Hog     string
+	HogTurn time.Duration
 	// NoReference compares results only with the first of their kind. That saves most of the set-up on a small client,
 	// but misses an error that every run makes. It suits an older build, some of whose results the reference can't check.
 	NoReference bool
@@ -104,13 +109,13 @@ func (m *Mixed) parsePhase(text string) (name string, span time.Duration, err er
 func (m *Mixed) ingest(ctx context.Context) error {
 	m.announce("storing %d signals", len(m.signals))
 	c := m.Users[0]
-	packed, err := Packed(ctx, c, 3)
+	nodes, err := c.Nodes(ctx)
 	if err != nil {
 		return err
 	}
 	for _, s := range m.signals {
-		if s.packed {
-			s.OnSegments, s.Mirrors = packed, m.Mirrors
+		if s.Distribution, err = Distribution(s.layout, nodes, packedOn); err != nil {
+			return err
 		}
 		stored, err := s.Ingest(ctx, c, nil)
 		if err != nil {
@@ -290,6 +295,9 @@ func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Pha
 				return nil
 			})
 		}
+	}
+	if m.Hog != "" && name != "quiet" && name != "warm-up" {
+		group.Go(func() error { return hogInTurns(ctx, m.Hog, m.HogTurn, until) })
 	}
 	m.traffic(ctx, group, t)
 	err := group.Wait()

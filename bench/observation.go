@@ -101,25 +101,13 @@ func (s *Stored) Drop(ctx context.Context, c *client.Client) error {
 	return err
 }
 
-// Packed returns the first segments of n nodes that are evenly spaced, so that
-// their paired mirrors fall on n others.
-func Packed(ctx context.Context, c *client.Client, n int) ([]int, error) {
-	nodes, err := c.Nodes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if n > len(nodes) {
-		return nil, errs.Invalid.Errorf("a signal cannot be packed on %d of %d nodes", n, len(nodes))
-	}
-	var segments []int
-	for i := range n {
-		segments = append(segments, nodes[i*len(nodes)/n].Segments[0])
-	}
-	return segments, nil
-}
-
 // Quantile returns the least value that a share q of the values do not exceed.
 func Quantile(values []float64, q float64) float64 {
 	sorted := slices.Sorted(slices.Values(values))
 	return sorted[max(0, int(math.Ceil(q*float64(len(sorted))))-1)]
+}
+
+// Spread prints the median, the 95th percentile and the largest of some values.
+func Spread(values []float64) string {
+	return fmt.Sprintf("%.2f %.2f %.2f", Quantile(values, 0.5), Quantile(values, 0.95), Quantile(values, 1))
 }

@@ -83,6 +83,11 @@ func readFloats(ctx context.Context, c *client.Client, s client.Signal, box clie
 	return values, c.Read(ctx, s, box, signal.As[byte](values))
 }
 
+// checkAll is Check with every window.
+func (s *Sample) checkAll(ctx context.Context, c *client.Client, job client.Job) error {
+	return errors.Join(s.matchesIn(ctx, c, job, s.windows), DropResults(ctx, c, job))
+}
+
 // Check compares a window of a job's last result with the sample, and drops them all.
 func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) error {
 	if err := s.matches(ctx, c, job); err != nil {
@@ -92,9 +97,13 @@ func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) er
 }
 
 func (s *Sample) matches(ctx context.Context, c *client.Client, job client.Job) error {
+	return s.matchesIn(ctx, c, job, s.windows[rand.IntN(windows):][:1])
+}
+
+func (s *Sample) matchesIn(ctx context.Context, c *client.Client, job client.Job, some []window) error {
 	info, err := c.Info(ctx, versionOf(lastResult(job)))
 	if err == nil {
-		_, err = s.compare(ctx, c, info.Signal, s.windows[rand.IntN(windows):][:1])
+		_, err = s.compare(ctx, c, info.Signal, some)
 	}
 	return err
 }

@@ -45,7 +45,7 @@ type Script struct {
 type scriptSignal struct {
 	Observation
 	log2   int
-	packed bool
+	layout string
 	stored *Stored
 }
 
@@ -65,20 +65,34 @@ type step struct {
 // chainsPerSignal is how many different things users ask of one signal.
 const chainsPerSignal = 3
 
+// longestSweep is in samples. Much longer ones are refused, since they can't be removed accurately.
+const longestSweep = 1 << 31
+
 // NewScript draws some signals of each size, which is the base-2 logarithm of the samples in
 // all streams. A job of four times the size is half as common. Within a size, popularity
-// falls off as 1/rank, every second signal has an awkward length, and every fourth is packed.
-func NewScript(seed uint64, log2s []int, signalsPerSize int) *Script {
+// falls off as 1/rank, every second signal has an awkward length, and the layouts take turns.
+// Each signal also has a chain for each of some sweeps, which are shares of its length.
+func NewScript(seed uint64, log2s []int, signalsPerSize int, layouts []string, sweeps ...float64) *Script {
 	s, random := &Script{seed: seed}, rand.New(rand.NewPCG(seed, 0))
 	smallest := slices.Min(log2s)
 	for size, log2 := range log2s {
 		for rank := range signalsPerSize {
 			signal, dms := drawSignal(random, log2, 2*size+rank, rank%2 == 1)
-			signal.packed = rank%4 == 3 && log2 <= 30 // or else three disks might not hold it
+			if signal.layout = layouts[rank%len(layouts)]; log2 > 30 { // three disks might not hold it
+				signal.layout = Even
+			}
 			s.signals = append(s.signals, signal)
 			weight := math.Exp2(float64(smallest-log2)/2) / float64(1+rank)
 			for i := range chainsPerSignal {
 				s.chains = append(s.chains, &chain{signal, weight, signal.drawSteps(random, dms, len(s.signals)+i)})
+			}
+			for i, sweep := range sweeps {
+				dm := min(sweep*float64(signal.Samples), longestSweep) / signal.SweepPerDM()
+				steps := signal.drawSteps(random, []float64{dm}, len(s.signals)+chainsPerSignal+i)
+				for _, step := range steps {
+					step.Edges = "pad" // trimming would leave little or nothing
+				}
+				s.chains = append(s.chains, &chain{signal, weight, steps})
 			}
 			// The reference computes these whole, so they are on small signals.
 			if log2 == smallest && rank < 2 {
@@ -192,5 +206,5 @@ func (s *Script) floodChain() *chain {
 }
 
 func (s *scriptSignal) String() string {
-	return fmt.Sprintf("2^%d (%d x %d x %d at %g MHz, packed %t)", s.log2, s.NChan, s.NPol, s.Samples, s.FreqMHz, s.packed)
+	return fmt.Sprintf("2^%d (%d x %d x %d at %g MHz, %s)", s.log2, s.NChan, s.NPol, s.Samples, s.FreqMHz, s.layout)
 }

@@ -11,7 +11,7 @@ import (
 
 func TestASeedFixesTheArrivals(t *testing.T) {
 	of := func(seed uint64, burst time.Duration) []arrival {
-		return NewScript(seed, []int{26, 28}, 4).arrivals(60, 0.5, time.Hour, burst)
+		return NewScript(seed, []int{26, 28}, 4, Layouts).arrivals(60, 0.5, time.Hour, burst)
 	}
 	steady, bursts := of(1, 0), of(1, time.Minute)
 	if !reflect.DeepEqual(steady, of(1, 0)) || reflect.DeepEqual(steady, of(2, 0)) {
@@ -30,7 +30,7 @@ func TestASeedFixesTheArrivals(t *testing.T) {
 
 func TestEveryScriptIsValid(t *testing.T) {
 	for seed := range uint64(6) {
-		for _, c := range NewScript(seed, []int{22, 24, 26, 28, 30, 33}, 4).chains {
+		for _, c := range NewScript(seed, []int{22, 24, 26, 28, 30, 33}, 4, Layouts, 0.25, 1.2).chains {
 			pulsar, err := c.signal.generator()
 			if err != nil {
 				t.Fatalf("%v: %v", c.signal, err)

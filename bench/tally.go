@@ -24,6 +24,8 @@ type Phase struct {
 	Queued   Latency `json:"queued"`
 	Planning Latency `json:"planning"`
 	Commit   Latency `json:"commit"`
+	// OverPredicted is each job's time over its prediction.
+	OverPredicted Latency `json:"over_predicted"`
 	// Nodes is how many each job ran on.
 	Nodes Latency `json:"nodes"`
 	// JobsAnHour counts a job by the share of its life in which jobs were still arriving.
@@ -74,6 +76,7 @@ func (p Phase) Print(to io.Writer) {
 	row("  queued", p.Queued)
 	row("  planning", p.Planning)
 	row("  commit", p.Commit)
+	row("  over the prediction", p.OverPredicted)
 	row("  nodes, not seconds", p.Nodes)
 	row("reads", p.Reads)
 	row("lists", p.Lists)
@@ -86,6 +89,7 @@ type tally struct {
 	until                                 time.Time
 	log                                   io.Writer
 	jobs, queued, planning, commit, nodes waits
+	overPredicted                         waits
 	reads, lists, acks, burstAcks         waits
 
 	mu     sync.Mutex // guards the rest
@@ -114,6 +118,7 @@ func (t *tally) addJob(log2 int, alone float64, job client.Job) {
 	t.queued.add(job.QueuedSeconds)
 	t.planning.add(job.PlanSeconds)
 	t.commit.add(job.CommitSeconds)
+	t.overPredicted.add(job.Seconds / job.PredictedSeconds)
 	t.nodes.add(float64(job.Nodes))
 	t.inTime += max(0, 1-max(0, time.Since(t.until).Seconds())/job.Seconds)
 	t.counts.TasksRedone += job.TasksRedone
@@ -152,7 +157,7 @@ func (t *tally) phase(name string, span time.Duration) Phase {
 	p.Name, p.JobsAnHour, p.Down = name, t.inTime/span.Hours(), slices.Sorted(maps.Keys(t.down))
 	p.Jobs, p.Reads, p.Lists, p.Acks = t.jobs.summary(), t.reads.summary(), t.lists.summary(), t.acks.summary()
 	p.Queued, p.Planning, p.Commit, p.Nodes = t.queued.summary(), t.planning.summary(), t.commit.summary(), t.nodes.summary()
-	p.BurstAcks = t.burstAcks.summary()
+	p.BurstAcks, p.OverPredicted = t.burstAcks.summary(), t.overPredicted.summary()
 	for _, log2 := range slices.Sorted(maps.Keys(t.sizes)) {
 		s := t.sizes[log2]
 		p.Sizes = append(p.Sizes, Size{log2, s.loaded.summary(), s.alone.summary(), s.slowdown.summary()})

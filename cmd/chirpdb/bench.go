@@ -137,9 +137,11 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.OnSegments, err = bench.Packed(ctx, c, b.packed); err != nil {
+	packed, err := bench.LayOut(ctx, c, bench.Scattered, b.packed)
+	if err != nil {
 		return err
 	}
+	b.OnSegments = packed.OnSegments
 	input, err := b.FindOrIngest(ctx, c)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ func init() {
 	var users, signals int
 	var log2s []int
 	var seed uint64
+	var mirrors string
+	var layouts []string
+	var sweeps []float64
 	cmd := &cobra.Command{
 		Use:   "mixed",
 		Short: "Time many users' jobs, beside reads, listings and ingests",
@@ -35,17 +39,23 @@ func init() {
 			"  quiet   no jobs, for a fifth of --for; one always comes first",
 		Args: cobra.NoArgs,
 		RunE: benchmarking(func(ctx context.Context, admin *client.Client) (err error) {
-			if min(users, signals, mixed.Workers, mixed.Flood) < 1 || !(mixed.Rate > 0 && mixed.Rate <= 1e3) || min(mixed.Duration, mixed.Burst) <= 0 {
-				return errs.Invalid.Errorf("--users, --signals, --workers, --flood, --for and --burst must be positive, and --rate too, up to 1000")
+			if min(users, signals, mixed.Workers, mixed.Flood) < 1 || !(mixed.Rate > 0 && mixed.Rate <= 1e3) || min(mixed.Duration, mixed.Burst, mixed.HogTurn) <= 0 {
+				return errs.Invalid.Errorf("--users, --signals, --workers, --flood, --for, --burst and --hog-turn must be positive, and --rate too, up to 1000")
 			}
 			if len(log2s) == 0 || slices.Min(log2s) < 22 || slices.Max(log2s) > 40 {
 				return errs.Invalid.Errorf("each --log2 must be between 22 and 40")
+			}
+			if err := cmp.Or(checkSweeps(sweeps), checkAmong(layouts, bench.Layouts), checkAmong([]string{mirrors}, []string{bench.Paired, bench.Scattered})); err != nil {
+				return err
+			}
+			if len(layouts) == 0 {
+				layouts = []string{bench.Even, bench.Even, bench.Even, mirrors}
 			}
 			if mixed.Users, err = benchUsers(ctx, admin, users+1); err != nil {
 				return err
 			}
 			slices.Sort(log2s)
-			mixed.Script = bench.NewScript(seed, slices.Compact(log2s), signals)
+			mixed.Script = bench.NewScript(seed, slices.Compact(log2s), signals, layouts, sweeps...)
 			result, err := mixed.Run(ctx)
 			if err != nil {
 				return err
@@ -69,8 +79,13 @@ func init() {
 	f.IntVar(&mixed.Flood, "flood", 70, "jobs in a flood")
 	f.IntVar(&mixed.Workers, "workers", 16, "jobs kept going at full load")
 	f.StringVar(&mixed.Method, "method", "", "force subbands or transpose")
-	f.StringVar(&mixed.Mirrors, "mirrors", "paired", "of packed signals: scattered or paired")
+	f.StringVar(&mirrors, "mirrors", "paired", "of packed signals: scattered or paired")
+	f.StringSliceVar(&layouts, "layouts", nil, "of each size's signals in turn, the most popular first: even, hashed, paired or scattered (default: every fourth is packed)")
+	f.Float64SliceVar(&sweeps, "sweeps", nil, "give each signal a further job with each of these sweeps, as shares of its length")
+	f.StringVar(&mixed.Hog, "hog", "", "a shell `command` that loads this machine, off and on while jobs run")
+	f.DurationVar(&mixed.HogTurn, "hog-turn", 5*time.Second, "how long it rests, and then runs")
 	f.BoolVar(&mixed.NoReference, "no-reference", false, "compare results only with each other, as when timing an older build")
+	cmd.MarkFlagsMutuallyExclusive("mirrors", "layouts")
 	benchCommand.AddCommand(cmd)
 }
 

@@ -28,31 +28,43 @@ const (
 
 func init() { root.AddCommand(hogCommand()) }
 
+// hogFlags say how to load a machine.
+type hogFlags struct {
+	threads int
+	dirs    []string
+	length  time.Duration
+}
+
+func (h *hogFlags) declare(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&h.threads, "cpu", 0, "busy `threads`; two for each core make triple load")
+	cmd.Flags().StringArrayVar(&h.dirs, "disk", nil, "keep the disk under this `directory` at triple load (may be repeated)")
+	cmd.Flags().DurationVar(&h.length, "for", time.Minute, "how long, up to 1h")
+}
+
+func (h *hogFlags) check() error {
+	switch {
+	case h.threads < 0 || h.threads > mostHogThreads:
+		return errs.Invalid.Errorf("--cpu is %d; give from 1 to %d threads", h.threads, mostHogThreads)
+	case h.threads == 0 && len(h.dirs) == 0:
+		return errs.Invalid.Errorf("nothing to load; give --cpu THREADS, --disk DIRECTORY or both")
+	case h.length <= 0 || h.length > longestHog:
+		return errs.Invalid.Errorf("--for is %v; give a time up to %v, such as 30s", h.length, longestHog)
+	}
+	return nil
+}
+
 func hogCommand() *cobra.Command {
-	var threads int
-	var dirs []string
-	var length time.Duration
+	var h hogFlags
 	cmd := &cobra.Command{
 		Use:   "hog",
 		Short: "Load this machine's processors or disks for a while",
 		Example: `  taskset -c 0,1 chirpdb hog --cpu 4 --for 30s    # triple load on two cores
   chirpdb hog --disk /data/segment7`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			switch {
-			case threads < 0 || threads > mostHogThreads:
-				return errs.Invalid.Errorf("--cpu is %d; give from 1 to %d threads", threads, mostHogThreads)
-			case threads == 0 && len(dirs) == 0:
-				return errs.Invalid.Errorf("nothing to load; give --cpu THREADS, --disk DIRECTORY or both")
-			case length <= 0 || length > longestHog:
-				return errs.Invalid.Errorf("--for is %v; give a time up to %v, such as 30s", length, longestHog)
-			}
-			return hog(cmd.Context(), threads, dirs, length)
-		},
+		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error { return h.check() },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return hog(cmd.Context(), h.threads, h.dirs, h.length) },
 	}
-	cmd.Flags().IntVar(&threads, "cpu", 0, "busy `threads`; two for each core make triple load")
-	cmd.Flags().StringArrayVar(&dirs, "disk", nil, "keep the disk under this `directory` at triple load (may be repeated)")
-	cmd.Flags().DurationVar(&length, "for", time.Minute, "how long, up to 1h")
+	h.declare(cmd)
 	return cmd
 }
 
