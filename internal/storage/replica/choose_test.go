@@ -21,8 +21,11 @@ func TestCopiesPartByRackAndKeepOffTheCatalogsDisks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, func(c *Config) {
 		home := c.Dirs[c.Node*perNode] + "/catalog"
-		c.Rack, c.CatalogHome = []string{"a", "a", "a", "b"}[c.Node], func() string { return home }
+		c.CatalogHome = func() string { return home }
 	})
+	for node, rack := range []string{"a", "a", "a", "b"} {
+		c.must(c.members.Views[node].SetRack(c.ctx, rack))
+	}
 	c.publish(func(r *Roster) bool { return len(r.notices) == 4 && r.Nodes[3].Rack == "b" })
 	for range 8 {
 		c.stores[0].writes = unhurried()

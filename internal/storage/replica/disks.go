@@ -124,7 +124,7 @@ func (s *Store) DiskOf(id int) string {
 	return ""
 }
 
-// WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed, and how full they are.
+// WatchDisks probes this node's disks, and tells the cluster which disks have failed, and how full they are.
 // Between the two it calls probed, unless that is nil, with whether a failed disk has returned. If that fails, the cluster is told nothing.
 // Call it at each tick, one call at a time.
 func (s *Store) WatchDisks(ctx context.Context, probed func(returned bool) error) error {
@@ -153,11 +153,6 @@ func (s *Store) reportDisks(ctx context.Context) error {
 		s.notices.Store(following)
 	}
 	roster := s.Roster()
-	if s.self < len(roster.Nodes) && roster.Nodes[s.self].Rack != s.rack {
-		if err := s.members.SetRack(ctx, s.rack); err != nil {
-			return err
-		}
-	}
 	var ops []catalog.Op
 	for id, seg := range s.segments {
 		status := seg.Status()

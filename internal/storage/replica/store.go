@@ -52,8 +52,6 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Members    *member.View
 	Peers      *rpc.Peers
-	// Rack names what this node may fail together with, if anything.
-	Rack string
 	// CatalogHome, if set, returns the directory in which this node's member of the catalog runs, or "".
 	CatalogHome func() string
 	// Spared, if set, lists the nodes that jobs keep off.
@@ -83,7 +81,6 @@ type Store struct {
 	peers       *rpc.Peers
 	segments    map[int]*segment.Segment
 	dirs        map[int]string
-	rack        string
 	catalogHome func() string
 	catalogDisk struct{ home, pool string } // as WatchDisks last saw it
 	spared      func() []int
@@ -119,7 +116,7 @@ func New(c Config) *Store {
 		spared: c.Spared, self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
 		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
-		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
+		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
 	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch
 	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
