@@ -65,8 +65,8 @@ type step struct {
 // chainsPerSignal is how many different things users ask of one signal.
 const chainsPerSignal = 3
 
-// longestSweep is in samples. Much longer ones are refused, since they can't be removed accurately.
-const longestSweep = 1 << 31
+// MostDM limits a sweep that is given as a share of a long signal. Much longer ones can't be removed accurately.
+const MostDM = 3000
 
 // NewScript draws some signals of each size, which is the base-2 logarithm of the samples in
 // all streams. A job of four times the size is half as common. Within a size, popularity
@@ -87,7 +87,7 @@ func NewScript(seed uint64, log2s []int, signalsPerSize int, layouts []string, s
 				s.chains = append(s.chains, &chain{signal, weight, signal.drawSteps(random, dms, len(s.signals)+i)})
 			}
 			for i, sweep := range sweeps {
-				dm := min(sweep*float64(signal.Samples), longestSweep) / signal.SweepPerDM()
+				dm := min(sweep*float64(signal.Samples)/signal.SweepPerDM(), MostDM)
 				steps := signal.drawSteps(random, []float64{dm}, len(s.signals)+chainsPerSignal+i)
 				for _, step := range steps {
 					step.Edges = "pad" // trimming would leave little or nothing
