@@ -306,11 +306,7 @@ var scenarios = map[string]func(*stage){
 		defer s.slowCopies()()
 		s.down(true, first)
 		s.begin()
-		s.awaitClear()
-		up := s.down(true, second)
-		s.setDisk(second, segmenttest.NewDisk())
-		up()
-		s.awaitClear()
+		s.wipeOnceClear(second)
 		s.remove(first)
 	},
 	"split": func(s *stage) { // as two-losses, with a group that fits on no one disk
@@ -318,11 +314,7 @@ var scenarios = map[string]func(*stage){
 		s.down(true, second)
 		s.begin()
 		s.awaitSplit()
-		s.awaitClear()
-		up := s.down(true, first)
-		s.setDisk(first, segmenttest.NewDisk())
-		up()
-		s.awaitClear()
+		s.wipeOnceClear(first)
 		s.remove(second)
 	},
 	"split-in-drain": func(s *stage) { // so both homes try to split it, and one hands its parts over
@@ -474,6 +466,15 @@ func (s *stage) stock() (fullest int) {
 func (s *stage) stockPair() (first, second int) {
 	s.stock()
 	return s.storePaired(2)
+}
+
+// wipeOnceClear empties a node's disk as soon as status is clean, and waits until it is clean again.
+func (s *stage) wipeOnceClear(n int) {
+	s.awaitClear()
+	up := s.down(true, n)
+	s.setDisk(n, segmenttest.NewDisk())
+	up()
+	s.awaitClear()
 }
 
 // stockTooLarge stores only such a recording, and leaves each other disk room for most of it.

@@ -44,4 +44,7 @@ func TestFilesThatCannotBeHandedOverAreNotWaitedFor(t *testing.T) {
 		}
 		return nil
 	})
+	if c.status(0).Files+c.status(1).Files == 0 { // which would also end their leaving
+		t.Error("node 0 has deleted the files")
+	}
 }
