@@ -22,6 +22,7 @@ A group splits into ranges of its pieces' first names. Each range has a record, 
 | Relabel the files after a split | Not built. A node that had yet to relabel would say that it had no file of a part, and so let its move end. A restored catalog would not know the labels. |
 | Fill the roomiest disk to the brim, and then the next | Kept only as the second try. It leaves full disks, which refuse ingest. The first try takes at most about half of each one's room. |
 | Split only if all of the group then fits | Kept for drains and racks, whose rows are safe. A rebuild copies what fits: 12 of 16 pieces in its test, against none. |
+| Wait for the caches' room before splitting | Built, and taken out. One node that did not answer held up every split, while rows had one copy. A needless split costs only a record. |
 | Book the parts' room when their moves begin | Not built. Every waiting group would be cut to fit the same room, so the splitter books at once. |
 
 Two checks had to learn of ranges, and each has a guard. A stray that is deleting its files refuses offers for any group that *overlaps* its own, and a worker

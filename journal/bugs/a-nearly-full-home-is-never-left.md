@@ -8,7 +8,7 @@
 So it took a piece of over 1% of the disk.
 
 **Fix.** The refusal is now the only test. Marking the whole disk full at a refusal was rejected: one piece of 1 GiB would shut an empty small disk to every write.
-The cost is that one passing refusal moves a group, once the caches have nothing to give.
+The cost is that one passing refusal moves a group.
 
 **A wrong guess.** Removing the second test passed the old test, and still failed on real nodes. There the home was the one segment of the signal's `--on-segments`, so it was chosen as its own replacement.
 

@@ -92,9 +92,10 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role
 	if err != nil {
 		return err
 	}
-	// A split is for ever, so it waits for the caches' room. It fills disks to no end only if rows lack a copy.
+	k.files.EmptyCaches(ctx) // for the next try, and for other groups
+	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
-	if k.files.EmptyCaches(ctx) || to == nil {
+	if to == nil {
 		return errNoRoom
 	}
 	goals := slices.Repeat([]placement.Pair{*place.Next}, len(to))

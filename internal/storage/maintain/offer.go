@@ -44,9 +44,10 @@ type taken struct {
 	Unreadable []int `json:"unreadable,omitempty"`
 }
 
-// send makes an offer. If a site has no room for what it lacks, the caches give up theirs. If that is not enough, its group begins to leave it.
+// send makes an offer. If a site has no room for what it lacks, the caches give up theirs, and its group begins to leave it.
 func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
-	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) && !k.files.EmptyCaches(ctx) {
+	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
+		k.files.EmptyCaches(ctx)
 		within, unread := k.listOf(ctx, o.Group)
 		if unread != nil {
 			return reply, unread

@@ -220,3 +220,12 @@ func TestAGroupIsNotSplitFromAStalePlace(t *testing.T) {
 	c.refused(errs.Conflict, late.commit())
 	c.must(errIf(c.placeOf(g).Homes != pairOf(0, 4)))
 }
+
+func TestANodeThatWillNotEmptyItsCacheHoldsUpNoSplit(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, ingestX)
+	c.refuse(5, "/node/replica/empty-cache", func() bool { return true })
+	c.wipe(1)
+	c.shrunk.Store(true) // so the group must first leave that home
+	c.soon(func() error { c.repairAt(0); return second(c.safe(1)) })
+}
