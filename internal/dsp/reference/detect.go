@@ -22,6 +22,10 @@ type channelSums struct {
 	misplaced []float64 // by sample, or nil: see job.misplaced
 }
 
+func (s *channelSums) holds(sample int64) bool {
+	return s.from <= sample && sample < s.from+int64(len(s.weights))
+}
+
 func (s *channelSums) drops(frame int64) bool {
 	return len(s.dropped) > 0 && len(touching(s.dropped, frame, frame+1)) > 0
 }
@@ -171,22 +175,22 @@ func (s *sampler) of(frame int64) int64 {
 	return frame/f.Subint*int64(f.Bins) + int64(f.Bin(s.phase+uint64(frame-s.first)*s.step))
 }
 
-// handOut gives the means of consecutive channels of the result to out.
+// handOut gives the means of consecutive channels of the result to out. They all hold the same samples.
 func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, out sink) error {
 	m := j.result.Meta
 	for i, total := range totals {
 		total.misplaced = j.misplaced(channel + i)
 	}
-	streams := len(totals) * m.NPol
-	for from, most := int64(0), max(1, maxChunk/int64(streams)); from < m.Samples; from += most {
-		box := signal.Box{Stream: channel * m.NPol, Streams: streams, From: from, To: min(from+most, m.Samples)}
+	streams, first, samples := len(totals)*m.NPol, totals[0].from, int64(len(totals[0].weights))
+	for from, most := int64(0), max(1, maxChunk/int64(streams)); from < samples; from += most {
+		box := signal.Box{Stream: channel * m.NPol, Streams: streams, From: first + from, To: first + min(from+most, samples)}
 		if err := j.settleWeights(ctx, box, totals); err != nil {
 			return err
 		}
 		values := make([]complex128, int64(streams)*box.Len())
 		for s := range streams {
 			total, row := totals[s/m.NPol], values[int64(s)*box.Len():]
-			for t, sum := range total.powers[int64(s%m.NPol)*m.Samples:][box.From:box.To] {
+			for t, sum := range total.powers[int64(s%m.NPol)*samples+from:][:box.Len()] {
 				if weight := total.weights[from+int64(t)]; weight > 0 {
 					row[t] = complex(sum/weight, 0)
 				}
@@ -213,7 +217,7 @@ func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*chann
 	}
 	var wrong, norm float64
 	for c, total := range totals {
-		sums := total.weights[box.From:box.To]
+		sums := total.weights[box.From-total.from:][:n]
 		for i, sum := range sums {
 			want := sum / unit
 			got := want

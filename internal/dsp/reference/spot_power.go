@@ -6,8 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 const (
@@ -101,7 +99,7 @@ func (j *job) runsOf(p powerPatch, first, end int64) iter.Seq2[int64, int64] {
 }
 
 func (j *job) checkPowerPatch(ctx context.Context, p powerPatch, stored Reader) error {
-	m, frame := j.result.Meta, j.result.Detection.Frame
+	frame := j.result.Detection.Frame
 	chirp, total := newDispersion(j.recipe, j.index, p.channel, p.fine, p.length), j.newSums(p.from, p.samples)
 	err := parallel(ctx, len(p.runs), runtime.GOMAXPROCS(0), func(ctx context.Context, i int) error {
 		first, end := p.runs[i][0], p.runs[i][1]
@@ -120,12 +118,8 @@ func (j *job) checkPowerPatch(ctx context.Context, p powerPatch, stored Reader) 
 	if err != nil {
 		return err
 	}
-	want := make([]complex128, len(total.powers))
-	for i, sum := range total.powers {
-		if weight := total.weights[int64(i)%p.samples]; weight > 0 {
-			want[i] = complex(sum/weight, 0)
-		}
+	if j.recipe.Weighted() {
+		j.loseGaps(p.channel, p.fine, j.result.Detection.Passband(p.fine), total)
 	}
-	box := signal.Box{Stream: (p.channel*frame + p.fine) * m.NPol, Streams: m.NPol, From: p.from, To: p.from + p.samples}
-	return j.compareWith(stored)(ctx, box, want)
+	return j.handOut(ctx, p.channel*frame+p.fine, []*channelSums{total}, j.compareWith(stored))
 }

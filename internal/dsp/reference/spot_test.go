@@ -48,6 +48,7 @@ func TestSpotCheckOfFineChannels(t *testing.T) {
 	}{
 		"trimmed":    {noise(signal.ComplexInt8, 1400, -16, 1, 1, 300_001), fold(dedisperse(100, recipe.Trim, ""))},
 		"real":       {noise(signal.Int8, 1400, 16, 1, 1, 1<<19), fold(dedisperse(20, recipe.Wrap, ""))},
+		"padded":     {noise(signal.ComplexInt8, 1400, 16, 1, 1, 300_001), fold(dedisperse(200, recipe.Pad, ""))},
 		"filterbank": {noise(signal.ComplexInt8, 1400, 16, 2, 2, 1<<16), bank},
 	} {
 		r, y := compute(t, c.args, c.in)

@@ -167,14 +167,14 @@ func (j *job) lose(channel, fine int, band recipe.Passband, share float64, total
 		samples := sampler{Detection: d}
 		for at := first / frame * frame; at < end; {
 			sample, next := samples.of(at/frame), at+frame
-			if total.drops(at / frame) {
+			if !total.holds(sample) || total.drops(at/frame) {
 				at = next
 				continue
 			}
 			for next < end && samples.of(next/frame) == sample && !total.drops(next/frame) {
 				next += frame
 			}
-			total.weights[sample] -= share * overlap(band, float64(next-at), p.after(at-origin), q.after(at-origin))
+			total.weights[sample-total.from] -= share * overlap(band, float64(next-at), p.after(at-origin), q.after(at-origin))
 			at = next
 		}
 	}
