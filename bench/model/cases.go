@@ -1,0 +1,95 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/kestrel-ridge/chirpdb/bench"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+)
+
+// Case is a cluster, a signal, and the jobs on it. Its outcome depends on nothing else.
+type Case struct {
+	Name        string
+	Seed        uint64
+	Nodes, Log2 int
+	Layout      string // see place
+	Load        string // what ails a tenth of the nodes: see afflict
+
+	DM    float64
+	Edges string
+	Fold  bool
+	// Method, SecondCopy and Width force a plan.
+	Method, SecondCopy string
+	Width              int
+
+	// Each of the Users has a signal of their own, and runs Repeats jobs on it in a row.
+	Users, Repeats int
+	Caches         bool // may be filled
+	// CrashAt, unless 0, is when a node is killed, as a share of the time that the case otherwise takes.
+	CrashAt float64
+}
+
+func (c *Case) samples() int64 { return 1 << c.Log2 }
+
+// suites has the function that makes case number i of each suite.
+var suites = map[string]func(seed uint64, i int) Case{
+	"alone": func(seed uint64, i int) Case { return draw(seed, i, 1000) },
+	"crashed": func(seed uint64, i int) Case {
+		c := draw(seed, i, 300)
+		c.CrashAt = 0.2 + 0.15*float64(i%5)
+		return c
+	},
+	"cached": func(seed uint64, i int) Case {
+		c := draw(seed, i, 300)
+		c.Repeats, c.Caches = 3, true
+		return c
+	},
+	"crowded": func(seed uint64, i int) Case {
+		c := draw(seed, i, 75)
+		c.Users, c.Repeats, c.Caches = 6, 2, true
+		return c
+	},
+	"measured": func(seed uint64, i int) Case {
+		c := measured[i%len(measured)]
+		c.Nodes, c.Users, c.Repeats, c.Seed = 75, 1, 1, seed<<32+uint64(i/len(measured))
+		return c
+	},
+}
+
+// draw returns one job on an idle cluster of at most some nodes. Layouts and loads take turns, so 24 cases have every pair.
+func draw(seed uint64, i, mostNodes int) Case {
+	random := rand.New(rand.NewPCG(seed, uint64(i)))
+	c := Case{
+		Seed: seed<<32 + uint64(i), Edges: "pad", Users: 1, Repeats: 1,
+		Nodes:  min(mostNodes, []int{4, 8, 16, 32, 75, 75, 75, 150, 300, 1000}[random.IntN(10)]),
+		Log2:   26 + random.IntN(8),
+		Layout: []string{"even", "hashed", "packed", "paired"}[i%4],
+		Load:   []string{"none", "hog", "unseen", "late", "disk", "link"}[i/4%6],
+		Fold:   random.IntN(4) == 0,
+	}
+	for c.samples() > int64(c.Nodes)<<27 { // or tiles would spill
+		c.Log2--
+	}
+	lengthsPerDM := bench.Band{}.SweepPerDM() / float64(c.samples())
+	c.DM = min(bench.MostDM, []float64{0.0002, 0.004, 0.03, 0.25, 1.2}[random.IntN(5)]/lengthsPerDM)
+	output := map[bool]string{true: "fold", false: "volt"}[c.Fold]
+	c.Name = fmt.Sprintf("%03d/n%d/2^%d/s%.2g/%s/%s/%s", i, c.Nodes, c.Log2, c.DM*lengthsPerDM, c.Layout, c.Load, output)
+	return c
+}
+
+// measured has jobs that were timed on 75 machines (journal/simulated-grid.md).
+var measured = []Case{
+	{Name: "long-packed", Log2: 30, DM: 497, Edges: "pad", Layout: "lopsided", Method: method.Subbands, SecondCopy: "sent"},
+	{Name: "long-packed-16", Log2: 30, DM: 497, Edges: "pad", Layout: "lopsided", Method: method.Subbands, SecondCopy: "sent", Width: 16},
+	{Name: "long-packed-transposes", Log2: 30, DM: 497, Edges: "pad", Layout: "lopsided", Method: method.Transpose},
+	{Name: "even", Log2: 33, DM: 71, Layout: "even"},
+	{Name: "even-500", Log2: 33, DM: 500, Layout: "even"},
+	{Name: "even-fold", Log2: 33, DM: 71, Layout: "even", Fold: true},
+	{Name: "packed", Log2: 33, DM: 71, Layout: "packed", SecondCopy: "computed"},
+	{Name: "packed-fold", Log2: 33, DM: 71, Layout: "packed", Fold: true},
+	{Name: "disks-unseen", Log2: 33, DM: 71, Layout: "even", Load: "newdisk"},
+	{Name: "disks", Log2: 33, DM: 71, Layout: "even", Load: "disk"},
+	{Name: "hogs", Log2: 33, DM: 71, Layout: "even", Load: "hog"},
+	{Name: "hogs-unseen", Log2: 33, DM: 71, Layout: "even", Load: "unseen"},
+}

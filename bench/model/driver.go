@@ -1,0 +1,212 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/bench"
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
+)
+
+// These are seconds.
+const (
+	lookEvery   = 10e-3  // at the schedule, when nothing happens
+	leastTurn   = 0.5e-3 // of the loop, so that it takes events in batches
+	reportEvery = 0.4    // to the admitter
+)
+
+// drivenByACore is about how many nodes' orders fill a core.
+const drivenByACore = 45
+
+// driver stands for a run in package service, and makes all of the simulation's calls to the scheduler.
+// Its loop takes in the events that are waiting, asks for tasks, spends the time that this took, and sends their orders.
+type driver struct {
+	*job
+	node     int
+	schedule *schedule.Schedule
+	runs     map[*schedule.Attempt]*run
+	copies   copies
+	timeline []client.Span
+	finished map[flow.Task]bool
+
+	events                   []func()
+	asleep                   *activity // nil while the loop is busy
+	began, offered, reported float64
+}
+
+func newDriver(j *job) *driver {
+	d := &driver{
+		job: j, node: j.choice.Nodes[j.random.IntN(len(j.choice.Nodes))], began: j.now, reported: j.now,
+		runs: map[*schedule.Attempt]*run{}, finished: map[flow.Task]bool{},
+	}
+	d.copies = copies{driver: d, nodes: map[flow.Task][]int{}}
+	holders := map[int]bool{}
+	for _, pair := range j.sources {
+		holders[pair[0]], holders[pair[1]] = true, true
+	}
+	counted := &j.result.Counted
+	d.schedule = schedule.New(schedule.Graph{
+		Stages: j.stages, Sources: len(holders), Advice: j.choice.Advice,
+		Needs: func(t flow.Task) []flow.Need { counted.Lookups++; return j.program.Needs(t) },
+		Near:  func(t flow.Task) []int { counted.Lookups++; return j.near(t) },
+	})
+	atData := slices.ContainsFunc(j.stages, func(st flow.Stage) bool { return st.AtData })
+	for node := range j.Nodes {
+		if chosen := slices.Contains(j.choice.Nodes, node); chosen || atData && holders[node] {
+			d.join(node, chosen)
+		}
+	}
+	d.asleep = d.after(0, d.turn)
+	return d
+}
+
+func (d *driver) join(node int, chosen bool) {
+	var driving float64
+	if node == d.node {
+		driving = float64(len(d.choice.Nodes)) / (drivenByACore * cores)
+	}
+	d.schedule.Join(schedule.Worker{
+		Node: node, Cores: cores, Slots: schedule.Slots(cores), Speed: d.choice.Speed(node) / (1 + driving),
+		Memory: memoryBudget / 4, Chosen: chosen, Burdened: driving > 0.5,
+	}, nil)
+}
+
+func (d *driver) time() time.Duration { return duration(d.now - d.submitted) }
+
+// post hands an event to the loop.
+func (d *driver) post(event func()) {
+	if d.events = append(d.events, event); len(d.events) == 1 && d.asleep != nil {
+		d.cancel(d.asleep)
+		d.sleep()
+	}
+}
+
+func (d *driver) sleep() {
+	length := lookEvery
+	if len(d.events) > 0 {
+		length = leastTurn
+	}
+	d.asleep = d.after(d.offered+length-d.now, d.turn)
+}
+
+func (d *driver) turn() {
+	events := d.events
+	d.events, d.asleep, d.offered = nil, nil, d.now
+	for _, event := range events {
+		event()
+	}
+	if d.schedule.Done() && d.copies.underWay == 0 {
+		d.commit()
+		return
+	}
+	if d.now >= d.reported+reportEvery {
+		d.reported = d.now
+		d.admitted.Report(d.schedule.Left())
+		d.startJobs()
+	}
+	stop := stopwatch(&d.result.Real.Loop)
+	started := d.schedule.Offer(d.time())
+	stop()
+	d.result.Counted.Looks += len(d.choice.Nodes)
+	owed := d.result.Counted.loopSeconds() - d.result.Thinking
+	d.result.Thinking += owed
+	d.think(owed, func() {
+		for _, a := range started {
+			d.runs[a] = &run{driver: d, Attempt: a, activity: activity{due: d.dueOf(a.Stage)}}
+			d.runs[a].order()
+		}
+		d.sleep()
+	})
+}
+
+// think spends some seconds of one core of the driver's node.
+func (d *driver) think(seconds float64, then func()) {
+	a := new(activity)
+	d.ask(a, &d.machines[d.node].cpu, seconds)
+	a.await(then)
+}
+
+// dueOf returns the job's deadline, but sooner for tasks at the rows, and a little later for stretches.
+func (d *driver) dueOf(stage int) float64 {
+	due := d.admitted.Due.Sub(epoch).Seconds()
+	if d.stages[stage].AtData {
+		factor := max(admit.DeadlineFactor, (due-d.submitted)/d.admitted.Length)
+		due = min(due, d.began+factor*d.choice.Stages[stage].Predicted.Seconds)
+	}
+	if d.stages[stage].Along {
+		due += 1e-6
+	}
+	return due
+}
+
+// answer takes a worker's reply to an order, which it has either carried out or refused.
+func (d *driver) answer(r *run, done bool) {
+	d.post(func() {
+		if r.stopped || d.machines[r.Node].down {
+			return
+		}
+		if d.retire(r.Attempt, done); !done {
+			d.schedule.Fail(r.Attempt)
+			return
+		}
+		stop := stopwatch(&d.result.Real.Loop)
+		_, beaten := d.schedule.Finish(r.Attempt, d.time())
+		stop()
+		for _, a := range beaten {
+			d.retire(a, false)
+		}
+		d.copies.add(r.Task, r.storedOn)
+	})
+}
+
+// retire stops an attempt, and enters it in the timeline.
+func (d *driver) retire(a *schedule.Attempt, counts bool) {
+	d.runs[a].stop()
+	delete(d.runs, a)
+	d.timeline = append(d.timeline, client.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: d.time().Seconds(), Wasted: !counts})
+	if counts && d.finished[a.Task] {
+		d.result.Redone += d.share(a.Stage)
+	}
+	d.finished[a.Task] = d.finished[a.Task] || counts
+}
+
+// share returns the part of the job's arithmetic that one task of a stage has.
+func (d *driver) share(stage int) float64 {
+	var all float64
+	for k := range d.stages {
+		all += arithmetic(&d.stages[k])
+	}
+	return arithmetic(&d.stages[stage]) / float64(d.stages[stage].Tasks) / all
+}
+
+// lose acts on a node's crash.
+func (d *driver) lose(node int) {
+	d.post(func() {
+		for _, span := range d.timeline {
+			if span.Node == node && !span.Wasted {
+				d.result.Lost += d.share(span.Stage)
+			}
+		}
+		for _, a := range d.schedule.Drop(node) {
+			d.retire(a, false)
+		}
+		for _, t := range d.copies.lose(node) {
+			d.schedule.Redo(t)
+		}
+	})
+}
+
+// avoids reports whether a node should not be asked for rows, or given copies of them.
+func (d *driver) avoids(node int) bool {
+	return slices.Contains(d.choice.SlowDisks, node) || slices.Contains(d.schedule.Slow(), node)
+}
+
+func (d *driver) commit() {
+	d.result.Seconds, d.result.Timeline = d.now-d.submitted+overhead, d.timeline
+	d.result.Tail = bench.Tail(client.Job{Nodes: len(d.choice.Nodes), Seconds: d.result.Seconds}, d.timeline)
+	d.admitted.Report(map[int]float64{})
+	d.after(overhead, func() { d.end(d.job) })
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"gonum.org/v1/gonum/mat"
+	"gonum.org/v1/gonum/optimize/convex/lp"
+
+	"github.com/kestrel-ridge/chirpdb/bench"
+)
+
+// sample runs those of a suite's first cases that are quick to simulate.
+func sample(t *testing.T, suite string, count int) []Result {
+	t.Helper()
+	results, err := runSuite(suite, 1, count, false, func(c Case) bool { return c.Nodes <= 150 && int64(c.Users)<<c.Log2 <= 1<<31 })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range results {
+		if r.Seconds < r.Bound {
+			t.Errorf("a job beat its bound: %v", r)
+		}
+	}
+	return results
+}
+
+// hold checks a measure's median and its worst. The times are simulated, so no busy machine changes them.
+func hold(t *testing.T, results []Result, m measure, median, worst float64) {
+	t.Helper()
+	values := m.values(results)
+	t.Logf("%s, of %d: %s", m.name, len(values), bench.Spread(values))
+	if got := bench.Quantile(values, 0.5); got > median {
+		t.Errorf("the median %s is %.2f, and the limit %g", m.name, got, median)
+	}
+	for _, r := range results {
+		if got := m.of(&r); got > worst {
+			t.Errorf("%s is %.2f, and the limit %g: %v", m.name, got, worst, r)
+		}
+	}
+}
+
+func TestNoFewNodesSetAJobsFinish(t *testing.T) {
+	results := sample(t, "alone", 96)
+	hold(t, results, overPrediction, 1.3, 4)
+	hold(t, results, overBound, 2.6, 10)
+}
+
+func TestACrashCostsAboutOneNodesShare(t *testing.T) {
+	results := sample(t, "crashed", 48)
+	hold(t, results, redone, 1.01, 2)
+	// Where the last copy of the node's rows is behind a slow link, no schedule can make up for it.
+	hold(t, slices.DeleteFunc(results, func(r Result) bool { return r.Case.Load == "link" }), overOneShare, 1.25, 2)
+}
+
+func TestLaterJobsOnAPackedSignalGainByItsCache(t *testing.T) {
+	c := Case{Nodes: 16, Log2: 28, DM: 10, Layout: "paired", Users: 1, Repeats: 4}
+	plain := must(simulate(c))[3]
+	c.Caches = true
+	if cached := must(simulate(c))[3]; !strings.HasPrefix(cached.Plan, "cache") || cached.Seconds > 0.8*plain.Seconds || cached.Wire >= plain.Wire {
+		t.Errorf("with caches: %v\nwithout: %v", cached, plain)
+	}
+}
+
+// Six users share the cluster, so a job may fairly take six times what it would alone.
+func TestACrowdSlowsAJobByNoMoreThanItsSize(t *testing.T) {
+	hold(t, sample(t, "crowded", 16), overPrediction, 4, 12)
+}
+
+func TestACaseRepeatsExactly(t *testing.T) {
+	for _, c := range []Case{
+		{Nodes: 16, Log2: 27, DM: 60, Edges: "pad", Layout: "packed", Load: "late", Users: 1, Repeats: 1, CrashAt: 0.5},
+		{Nodes: 8, Log2: 26, DM: 5, Layout: "paired", Load: "link", Users: 3, Repeats: 2, Caches: true},
+	} {
+		first, second := must(simulate(c)), must(simulate(c))
+		for i := range first {
+			first[i].Real = second[i].Real
+		}
+		if !reflect.DeepEqual(first, second) {
+			t.Errorf("%v\nand then %v", first, second)
+		}
+	}
+}
+
+func TestAResourceIsSharedByTheEarliestDue(t *testing.T) {
+	c, link := newClock(), &resource{units: 1, speed: 2, byDeadline: true}
+	ends := make([]float64, 3)
+	for i, d := range []struct{ due, amount float64 }{{9, 2}, {5, 2}, {5, 6}} {
+		a := &activity{due: d.due}
+		c.ask(a, link, d.amount)
+		a.await(func() { ends[i] = c.now })
+	}
+	for len(c.busy) > 0 {
+		c.step()
+	}
+	if !reflect.DeepEqual(ends, []float64{5, 2, 4}) {
+		t.Errorf("they ended at %v", ends)
+	}
+}
+
+func TestTheSolverAgreesWithTheSimplexMethod(t *testing.T) {
+	const kinds, nodes = 3, 5
+	for seed := range uint64(20) {
+		// Each kind of work is divided among the nodes. The columns are those parts, the end, and each node's slack.
+		random, p := rand.New(rand.NewPCG(seed, 0)), programme{variables: kinds*nodes + 1}
+		const end = kinds * nodes
+		for node := range nodes {
+			row := terms{end: -1}
+			for kind := range kinds {
+				row[variable(kind*nodes+node)] = math.Exp(random.NormFloat64())
+			}
+			p.atMost(row, 0)
+		}
+		for kind := range kinds {
+			row := terms{}
+			for node := range nodes {
+				row[variable(kind*nodes+node)] = 1
+			}
+			p.exactly(row, nodes)
+		}
+		a, b, cost := mat.NewDense(len(p.rows), end+1+nodes, nil), make([]float64, len(p.rows)), make([]float64, end+1+nodes)
+		cost[end] = 1
+		for i, row := range p.rows {
+			for k, v := range row.variables {
+				a.Set(i, int(v), row.coefficients[k])
+			}
+			if b[i] = row.limit; !row.exact {
+				a.Set(i, end+1+i, 1)
+			}
+		}
+		want, _, err := lp.Simplex(cost, a, b, 1e-9, nil)
+		if got := p.minimise(end); err != nil || math.Abs(got/want-1) > 0.01 {
+			t.Errorf("seed %d: got %g, against %g (%v)", seed, got, want, err)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// giveUp is the simulated time by which a case is taken to hang.
+const giveUp = 3000
+
+// world is a case as it runs.
+type world struct {
+	Case
+	clock
+	random    *rand.Rand
+	machines  []*machine
+	jobs      []*job // unfinished
+	transfers []*transfer
+	lag       admit.Lag
+	caches    *admit.Caches
+	hogsAt    float64 // when the late hogs start; set by the first job
+	results   []Result
+	err       error
+}
+
+// simulate returns the results of a case's jobs, in the order in which they ended.
+func simulate(c Case) ([]Result, error) {
+	w := newWorld(c)
+	if err := w.run(); err != nil || c.CrashAt == 0 {
+		return w.results, err
+	}
+	unharmed := w.results[0].Seconds
+	w = newWorld(c)
+	w.after(c.CrashAt*(unharmed-overhead), w.crash)
+	if err := w.run(); err != nil {
+		return nil, err
+	}
+	w.results[0].Unharmed = unharmed
+	return w.results, nil
+}
+
+func newWorld(c Case) *world {
+	w := &world{Case: c, clock: newClock(), random: rand.New(rand.NewPCG(c.Seed, 1)), caches: admit.NewCaches(replica.CacheLasts)}
+	first := place(&c, "0", w.random)
+	for node := range c.Nodes {
+		w.machines = append(w.machines, newMachine(node, w.random))
+	}
+	// A tenth of the nodes are afflicted, and one of them holds rows.
+	afflicted := w.random.Perm(c.Nodes)[:max(1, (c.Nodes+5)/10)]
+	if holder := first.pieces[len(first.pieces)/2].Nodes[0]; !slices.Contains(afflicted, holder) {
+		afflicted[0] = holder
+	}
+	for _, node := range afflicted {
+		w.machines[node].afflict(c.Load)
+	}
+	inputs := []*input{first}
+	for user := 1; user < c.Users; user++ {
+		inputs = append(inputs, place(&c, fmt.Sprint(user), w.random))
+	}
+	for _, in := range inputs {
+		w.submit(in)
+	}
+	return w
+}
+
+func (w *world) run() error {
+	for w.err == nil && len(w.results) < w.Users*w.Repeats {
+		if w.step(); w.now > giveUp {
+			w.err = fmt.Errorf("a job had not ended after %d s", giveUp)
+		}
+	}
+	if w.err != nil {
+		return fmt.Errorf("%s: %w", w.Name, w.err)
+	}
+	return nil
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+// epoch is the time of day at which a case begins.
+var epoch = time.Unix(0, 0)
+
+// reports returns those of the nodes that are up.
+func (w *world) reports() (reports []load.Report) {
+	for _, m := range w.machines {
+		if !m.down {
+			reports = append(reports, m.report)
+		}
+	}
+	return reports
+}
+
+// submit prices a job on an input, and gives it to the admitter.
+func (w *world) submit(in *input) {
+	j := &job{world: w, input: in, submitted: w.now}
+	if err := j.price(); err != nil {
+		w.err = err
+		return
+	}
+	in.uses++
+	now := epoch.Add(duration(w.now))
+	j.admitted.Due = admit.Deadline(&j.admitted, now.Add(-w.lag.Advance(now, w.queue())), w.queue())
+	w.jobs = append(w.jobs, j)
+	w.startJobs()
+}
+
+// queue lists the unfinished jobs for the admitter.
+func (w *world) queue() (jobs []*admit.Job) {
+	for _, j := range w.jobs {
+		jobs = append(jobs, &j.admitted)
+	}
+	return jobs
+}
+
+func (w *world) startJobs() {
+	cluster := admit.ClusterOf(w.reports())
+	cluster.Caches = w.caches
+	started := admit.Start(w.queue(), cluster)
+	for _, j := range w.jobs {
+		if slices.Contains(started, &j.admitted) && w.err == nil {
+			w.err = j.start()
+		}
+	}
+}
+
+// startHogs has the late hogs start after some seconds, unless their time is already set.
+func (w *world) startHogs(seconds float64) {
+	if w.hogsAt > 0 {
+		return
+	}
+	w.hogsAt = w.now + seconds
+	w.after(seconds, func() {
+		for _, m := range w.machines {
+			if m.hoggedLater {
+				w.slow(&m.cpu, hogged)
+				m.hoggedLater = false
+			}
+		}
+	})
+}
+
+// end records a job, and has its user submit the next.
+func (w *world) end(j *job) {
+	w.results = append(w.results, j.result)
+	w.jobs = slices.DeleteFunc(w.jobs, func(other *job) bool { return other == j })
+	if w.startJobs(); j.input.uses < w.Repeats {
+		w.submit(j.input)
+	}
+}
+
+// crash kills one of the first job's nodes, other than its driver. As when a process is killed, the rest know at once.
+func (w *world) crash() {
+	j := w.jobs[0]
+	nodes := slices.DeleteFunc(slices.Clone(j.choice.Nodes), func(node int) bool { return node == j.driver.node })
+	if len(nodes) == 0 {
+		return
+	}
+	victim := nodes[w.random.IntN(len(nodes))]
+	w.machines[victim].down = true
+	for _, t := range w.transfers {
+		if w.machines[victim].serves(t.activity) {
+			w.cancel(t.activity)
+			t.begin()
+		}
+	}
+	j.driver.lose(victim)
+}
