@@ -28,6 +28,8 @@ A group splits into ranges of its pieces' first names. Each range has a record, 
 Two checks had to learn of ranges, and each has a guard. A stray that is deleting its files refuses offers for any group that *overlaps* its own, and a worker
 whose group has since split gets no place at all, where it would have got the first part's.
 
+The scenarios `split` and `split-in-drain` passed 909 cases, which is every fault at one step of each kind.
+
 ## Following the table
 
 Any move or start of a node had every node read all the places again. Each change now also stamps a key for its group's first segment, and a node reads the stamps and

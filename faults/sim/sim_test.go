@@ -168,11 +168,11 @@ func TestPastFailures(t *testing.T) {
 		"old-disk,3,0,fail,commit:table.asked+table.audit+table.epoch,1", // a node was shown as sound before it had asked for its audit
 		"heal,3,0,stop,post:ingest,1",                                    // with one home down, lost rows were taken for saved
 		"heal,3,0,crash,disk:sync,1",
-		"old-disk,6,0,lose,call:maintain.offer,5",               // one failed call ended an audit
-		"drop,3,0,repeat,post:undrop,1",                         // and a late undrop a drop
-		"second-thoughts,1,0,repeat,post:nodes,1",               // a late drain undid its cancellation
-		"maintain-in-rebuild,1,0,cut-caller,read:table.group,2", // an empty node's audit ended while it was cut off
-		"two-losses,65539,4",                                    // the repairer held its lock while a slow disk was indexed
+		"old-disk,6,0,lose,call:maintain.offer,5",                                  // one failed call ended an audit
+		"drop,3,0,repeat,post:undrop,1",                                            // and a late undrop a drop
+		"second-thoughts,1,0,repeat,post:nodes,1",                                  // a late drain undid its cancellation
+		"maintain-in-rebuild,1,0,cut-caller,read:table.epoch+table.epoch-places,2", // an empty node's audit ended while it was cut off
+		"two-losses,65539,4",                                                       // the repairer held its lock while a slow disk was indexed
 	} {
 		c, err := ParseCase(text)
 		if err != nil {
