@@ -50,10 +50,11 @@ could stop a rival that came between the test and the write.
   Linking now goes through all of lost+found, once at most one node is out.
 - Notes went to random segments. Once they counted, an ingest that was placed by hand depended on other nodes than it was given, and five tests of single groups said so. They now lie with its first rows.
 - Marking every open holding as damaged, in the migration, kept a converted ingest's old names. Only those with notes are marked.
-- An adoption that was cut short left links to notes, which the collector took for a forgotten ingest's and set aside again, so files came back after a purge. Six of about 1,500 simulated cases showed it.
+- An adoption that was cut short left links to notes, which the collector took for a forgotten ingest's and set aside again, so files came back after a purge. Six of about 1,700 simulated cases showed it.
 - A model tester restored a backup from before a purge. Its holdings had no files, stayed marked as hurt, and with over 500 of them refused their own purge.
   A holding of lost+found that is beyond mending is now dissolved: what is left of it is set aside and adopted again. Its record stays, so that a disk which returns does the same.
   The first try asked only the present homes, and so let a dead node be removed with the last sound copy. Two older tests caught that.
+- The same tester found that on full disks a purge left the files that had no room to be adopted, which then filled the room that it made. It now deletes those first.
 
 ## Costs and limits
 

@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -32,7 +33,18 @@ func (k *Keeper) PurgeFound(ctx context.Context) error {
 	if err := k.versions.Commit(ctx, nil, event.Of(ctx, "purge", event.Catalog, "", "lost+found")); err != nil {
 		return err
 	}
-	askAll[struct{}](ctx, k, claimPath, claim{Delete: s.Ruined})
+	// The unclaimed files go first, or they would be adopted into the room that the others leave.
+	unclaimed := slices.Concat(s.Ruined, s.Damaged)
+	for writers := range slices.Chunk(s.Writers, writersAtOnce) {
+		for _, file := range k.searchUnclaimed(ctx, unclaimedQuery{state.restore, writers}).Files {
+			unclaimed = append(unclaimed, file.Copies[0].File)
+		}
+	}
+	for names := range slices.Chunk(unclaimed, offerFiles) {
+		if _, silent := askAll[struct{}](ctx, k, claimPath, claim{Delete: names}); len(silent) > 0 {
+			return errs.Unavailable.Errorf("nodes %v have yet to delete their part of lost+found: try again", union(silent))
+		}
+	}
 	return k.versions.FreeFound(ctx)
 }
 

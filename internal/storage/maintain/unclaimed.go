@@ -21,7 +21,7 @@ import (
 // A committed file that the catalog does not know is first given to segment.Unclaimed, which waits for no other node.
 // Its holder reads it, since no manifest says what it should be. The janitor then links it into a holding.
 //
-// Invariant: an unclaimed link is deleted only once a holding has two sound copies of its file, or by a purge if no copy is sound.
+// Invariant: an unclaimed link is deleted only once a holding has two sound copies of its file, or by a purge.
 
 const (
 	unclaimedPath = "/node/maintain/unclaimed"

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -308,4 +309,18 @@ func TestDissolvingAHoldingUndoesNoPurge(t *testing.T) {
 	c.must(err)
 	c.deleteLost()
 	c.refused(errs.Conflict, c.stores[0].Dissolve(c.ctx, v.Held))
+}
+
+func TestAPurgeOnFullDisksTakesTheFilesThatHadNoRoomToBeAdopted(t *testing.T) {
+	t.Parallel()
+	c, full := newCluster(t, 4), new(atomic.Bool)
+	c.open = func(id int) segment.Disk { return filling{c.disks[id], full} }
+	backup := c.backup()
+	c.paired("x", small(1))
+	c.wipe(3)
+	full.Store(true)
+	c.run(c.restoreWithLoss(backup)...).eventually(func() error { return c.stores[0].PurgeFound(c.ctx) })
+	if _, lost := c.splitByLost(); len(lost) > 0 {
+		t.Errorf("%v are left", lost)
+	}
 }
