@@ -33,49 +33,67 @@ type Follower struct {
 
 // Follow reads the keys under prefix, and keeps them up to date until ctx ends.
 func (c *Catalog) Follow(ctx context.Context, prefix string) (*Follower, error) {
-	return c.follow(ctx, prefix, false, nil)
+	return c.follow(ctx, prefix, false)
 }
 
 // FollowLarge is Follow for a prefix whose values may be large.
 func (c *Catalog) FollowLarge(ctx context.Context, prefix string) (*Follower, error) {
-	return c.follow(ctx, prefix, true, nil)
+	return c.follow(ctx, prefix, true)
 }
 
-// FollowShared is Follow for a prefix that every node follows. It goes by way of the node's relay, if it has
-// one, and the first state may then be a little old. While the relay fails, the catalog is asked.
+// FollowShared returns this node's one Follower of a prefix that every node follows. That lasts until the Catalog
+// is closed: ctx limits only the first reading. It goes by way of the node's relay, if it has one, and
+// the first state may then be a little old. While the relay fails, the catalog is asked.
 func (c *Catalog) FollowShared(ctx context.Context, prefix string) (*Follower, error) {
-	f, err := c.follow(ctx, prefix, false, c.cfg.Relay)
+	if shared, ok := c.shared.Load(prefix); ok {
+		return shared.(*Follower), nil
+	}
+	f, err := c.newFollower(ctx, prefix, false, c.cfg.Relay)
+	if err != nil {
+		return nil, err
+	}
+	shared, raced := c.shared.LoadOrStore(prefix, f)
+	if !raced {
+		go f.keepUp(c.life, c.cfg.Relay)
+	}
+	return shared.(*Follower), nil
+}
+
+func (c *Catalog) follow(ctx context.Context, prefix string, large bool) (*Follower, error) {
+	f, err := c.newFollower(ctx, prefix, large, nil)
 	if err == nil {
-		c.shared.Store(prefix, f)
-		context.AfterFunc(ctx, func() { c.shared.CompareAndDelete(prefix, f) })
+		go f.keepUp(ctx, nil)
 	}
 	return f, err
 }
 
-func (c *Catalog) follow(ctx context.Context, prefix string, large bool, relay Relay) (*Follower, error) {
+// newFollower takes the first reading.
+func (c *Catalog) newFollower(ctx context.Context, prefix string, large bool, relay Relay) (*Follower, error) {
 	f := &Follower{catalog: c, prefix: prefix, large: large, changed: make(chan struct{})}
 	if relay == nil || f.pull(ctx, relay) != nil {
 		if err := f.load(ctx); err != nil {
 			return nil, err
 		}
 	}
-	go func() {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(c.life, cancel)()
-		if relay == nil {
-			f.watch(ctx)
-			f.follow(ctx)
-		}
-		for ctx.Err() == nil {
-			if f.pull(ctx, relay) != nil {
-				meanwhile, cancel := context.WithTimeout(ctx, c.Timeouts().Call)
-				f.follow(meanwhile)
-				cancel()
-			}
-		}
-	}()
 	return f, nil
+}
+
+// keepUp applies changes until ctx ends or the Catalog is closed.
+func (f *Follower) keepUp(ctx context.Context, relay Relay) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(f.catalog.life, cancel)()
+	if relay == nil {
+		f.watch(ctx)
+		f.follow(ctx)
+	}
+	for ctx.Err() == nil {
+		if f.pull(ctx, relay) != nil {
+			meanwhile, cancel := context.WithTimeout(ctx, f.catalog.Timeouts().Call)
+			f.follow(meanwhile)
+			cancel()
+		}
+	}
 }
 
 // follow takes changes from the catalog until ctx ends. Each watch begins from a new reading. To resume

@@ -71,3 +71,19 @@ func TestAFollowerByRelayEndsUpAsTheCatalogIs(t *testing.T) {
 		t.Errorf("only %d lots of changes came by the relay", relayed.Load())
 	}
 }
+
+func TestASharedFollowerOutlivesItsFirstCaller(t *testing.T) {
+	t.Parallel()
+	c := catalogtest.Client(t, 0, catalogtest.Start(t))
+	first, leave := context.WithCancel(t.Context())
+	f := must(c.FollowShared(first, "p/"))
+	leave()
+	if must(c.FollowShared(t.Context(), "p/")) != f {
+		t.Fatal("the node follows one prefix twice")
+	}
+	before := f.Rev()
+	rev := must(c.Commit(t.Context(), nil, catalog.Put("p/key", nil)))
+	if relayed := must(c.Since(t.Context(), "p/", before)); relayed.Rev != rev || f.Get("p/key").Rev != rev {
+		t.Errorf("after revision %d, it has %+v and relays %+v", rev, f.Entries(), relayed)
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -27,20 +26,18 @@ const ownersAtOnce = 1000
 // Package version states the invariants by which that races with nothing.
 type collector struct {
 	*Keeper
-	notices *catalog.Follower
-	seen    int64 // the last notice's revision
-	ticks   int
-	failed  map[uint64]bool // owners whose pages could not be read, and which wait for a later tick
+	seen   int64 // the last notice's revision
+	ticks  int
+	failed map[uint64]bool // owners whose pages could not be read, and which wait for a later tick
 }
 
-func (c *collector) step(ctx context.Context) (err error) {
-	if c.notices == nil {
-		if c.notices, err = c.versions.Catalog.FollowShared(ctx, version.SweepPrefix); err != nil {
-			return err
-		}
+func (c *collector) step(ctx context.Context) error {
+	notices, err := c.versions.Catalog.FollowShared(ctx, version.SweepPrefix)
+	if err != nil {
+		return err
 	}
 	seen := c.seen
-	for _, e := range c.notices.Entries() {
+	for _, e := range notices.Entries() {
 		var owners []uint64
 		if e.Rev > seen && e.Decode(&owners) == nil {
 			c.seen = max(c.seen, e.Rev)

@@ -32,7 +32,6 @@ const (
 // and starts whatever is due. What it remembers only saves work: a node that starts afresh comes to the same end.
 type repairer struct {
 	*Keeper
-	epochs   *catalog.Follower
 	troubles string // the unfit nodes and segments at the last tick
 	// late holds the nodes that started while some files here could not be labelled. Those files have yet to be compared.
 	late  map[int]bool
@@ -61,19 +60,18 @@ type shareState struct {
 
 func (r *repairer) step(ctx context.Context) (err error) {
 	s := r.versions
-	if r.epochs == nil {
-		if r.epochs, err = s.Catalog.FollowShared(ctx, version.EpochKey); err != nil {
-			return err
-		}
+	epochs, err := s.Catalog.FollowShared(ctx, version.EpochKey)
+	if err != nil {
+		return err
 	}
 	started, seen := map[int]bool{}, r.seen
-	for _, e := range r.epochs.Entries() {
+	for _, e := range epochs.Entries() {
 		if e.Rev > r.seen && strings.HasPrefix(e.Key, version.StartPrefix) {
 			started[version.NumberIn(e.Key)], seen = true, max(seen, e.Rev)
 		}
 	}
 	// Every start begins an epoch, but moves no group, so it need not send every node to the catalog.
-	groups, err := s.GroupsSince(ctx, r.epochs.Get(version.PlacesKey).Rev)
+	groups, err := s.GroupsSince(ctx, epochs.Get(version.PlacesKey).Rev)
 	if err != nil {
 		return err
 	}

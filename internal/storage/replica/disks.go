@@ -145,13 +145,11 @@ func (s *Store) WatchDisks(ctx context.Context, probed func(returned bool) error
 }
 
 func (s *Store) reportDisks(ctx context.Context) error {
-	if s.notices.Load() == nil {
-		following, err := s.catalog.FollowShared(ctx, noticePrefix)
-		if err != nil {
-			return err
-		}
-		s.notices.Store(following)
+	following, err := s.catalog.FollowShared(ctx, noticePrefix)
+	if err != nil {
+		return err
 	}
+	s.notices.Store(following)
 	roster := s.Roster()
 	var ops []catalog.Op
 	for id, seg := range s.segments {
@@ -179,6 +177,6 @@ func (s *Store) reportDisks(ctx context.Context) error {
 	if len(ops) == 0 {
 		return nil
 	}
-	_, err := s.catalog.Commit(ctx, nil, ops...)
+	_, err = s.catalog.Commit(ctx, nil, ops...)
 	return err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -246,4 +247,15 @@ func TestNoNodeIsGivenUpWhileAVersionIsUnconverted(t *testing.T) {
 	if drained, err := s.Drained(c.ctx, 1); drained || err != nil {
 		t.Errorf("with a copy of its rows on node 1, drained is %v, %v", drained, err)
 	}
+}
+
+func TestNodesHearOfFullDisksAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c, _ := newPlanted(t)
+	c.stop(0)
+	c.start(0)
+	behindGate, openGate := context.WithCancel(c.ctx)
+	c.must(c.stores[0].Files.WatchDisks(behindGate, nil))
+	openGate()
+	c.setRoom(map[int]int64{4: 40 << 20})
 }
