@@ -202,3 +202,41 @@ One more model that had written none of them checked these, most by breaking the
 | `TestASecondRestoreLosesNeitherHistory` | Slightly narrower, and rightly: it allows further copies of the same files. Only read and run. |
 | `make test` | It runs a package for every eight cores, not for each. No test's limits, seed or workload changed, but **less contention shows fewer races**. CI's stated budget is 30 minutes, not 15. |
 | The rest | As strict or stricter. |
+
+An independent model also checked that `make race` gives each process 16 tests, though that entry had said that none did. It found it **narrower**: races between tests of different batches go unseen.
+
+## Changes since 0.3.0
+
+A model that had written none of them read every change to a test, checker or harness that c9599387 had, as far as b96b5091. It did not read the new test files, but for Python's of private arrays.
+The verdicts come from reading, unless a run is named. No seed was changed. All that is **put back** was run, and passes unless it is said to fail.
+
+| Tests | Verdict |
+|---|---|
+| `TestANodeIsReplacedBetweenARestoreAndTheStart` | **Weaker**, and an expected failure went though its bug stands. Nodes that are started by hand refuse the replacement, even if the restore was shown the directory, which 0.3.0 allowed. **Put back** as `…AndAStartByHand`, which fails both ways, and checks the remedy. |
+| `TestAFileThatLostAndFoundSharesWithAVersionCountsOnce`, deleted | **Weaker**. **Put back**, and fails: after a restore that loses a small append, 18.9 MB count as 35.7. |
+| `TestANodeIsNotRemovedWithASoundThirdCopyOfAFileInLostAndFound` | **Weaker**: its rot had moved to before the restore. **Put back** as two. It passes once the holding has given up the files. `…JustAfterRotIsFound` fails, since until then the node may be removed. The checker first took that window for a lasting fault. |
+| Results that the upgrade can't trace, and loaded results of older copies | **Another promise.** They are private, where the tests had asked that they follow their sources. Once its owner publishes one, a `set` on the source misses it. That is **put back** as an expected failure, with two cases. |
+| `TestPgxRefusesAWithdrawnNode`, `TestAsyncpgKeepsItsPasswordFromAWithdrawnNode` | **Weaker**: neither tried a string with a password. Both are **put back**. |
+| `TestARebalanceCopiesNoMoreForAFailureBetweenTheVersionsOfARecording` | **Weaker**: its successor had no fault, half the nodes, and no check for files left over. **Put back** as `…AFailureHalfWay`, with the old sizes and limits. |
+| `TestAGroupIsSplitThatOutgrowsItsHome` | **Weaker**: the test itself began the move. The unaided case is **put back**. |
+| `TestARuinedFileIsMendedFromAnOldDisk` | **Weaker**: a read came before the check, and could have caused the mend. A clear status is required first. |
+| `TestAVersionDroppedSinceTheBackupDoesNotStopSorting` | **Weaker**: it purged the very version that might stop the sorting. **Put back**. |
+| `TestASecondRestoreLosesNeitherHistory` | **Weaker**: the second history's files could stay outside lost+found. **Put back**. It still waits for the first's, which came back at once in 0.3.0. |
+| `TestWeightsOfDedispersedVoltagesFollowTheDefinition` | **Weaker**: it no longer ran the default. That must give the same weights, but for partial ones that it clears. |
+| Two deleted tests, that a load publishes neither a copy nor its original | **Narrower**. Their refusals have gone, but not the promise. **Put back**. With a real cluster of 0.3.0, upgraded, such a load published nothing in three cases. |
+| `TestSavedProgressIsMendedThoughNoNodesStateChanges` | **Weaker**, and accepted. Its old form fails: a checkpoint's file that vanishes waits for a read or the scrubber, where the driver looked every 10 s. Its bug, rot that was found and not mended, is still covered. The risk is a job's time. |
+| Three former expected failures of groups that fit nowhere | Stricter in what they check. They wait a minute, as other tests do, and not 150 ticks. |
+| `TestARebalanceCopiesNoMoreForNodesThatAreSlow` | Stricter. Its faults moved to other calls, and a count showed that each of the five refusals is met in full. |
+| `TestCopiesThatShareARackWaitForRoomInAnother`, `TestNoSplitBeginsWhileOnlyOneNodeHasRoom` | Sound. Their old cases are kept, and must end in two copies. |
+| Two drains beside a full lost+found | Sound. The node must stay undrained, which is what the unclear status stood for. |
+| Python's tracking of private samples | Another promise, and a safer one: all 26 ways of copying, and files, give an array that only its owner can read. |
+| Tests of a driver's mending, an order's date, rounds of splits, exact names and `Target.Exact` | Rightly deleted with their code. |
+| The simulations of the cluster and of recovery | Stricter. |
+| The rest | As strict or stricter. |
+
+### Scripts' stand-ins
+
+| Bug | Verdict |
+|---|---|
+| [139](bugs/139-guessed-descriptions.md), the rounded header | Sound. With 0.3.0's `rate.go` the test fails for 68 headers, the script's among them. It takes any refusal, but another test requires real bands to be read. It leaves out what remains: `BW 271` for 270.996 MHz gives a rate 1.4e-5 out. That has an expected failure again. |
+| 149, asyncpg's password | Sound for the default string: it fails if that has the password. The script is right too, since a string made `--with-password` still gives it away. That has an expected failure again. |

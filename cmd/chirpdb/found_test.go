@@ -283,15 +283,21 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	if lost := s.files(true); !slices.Equal(lost, firstFiles) {
 		t.Fatalf("lost+found has %v, and not %v", lost, firstFiles)
 	}
+	earlier := s.files(false)
 	second := s.ingest("x", 2, client.IngestOptions{})
 	secondData := s.read("x")
 
 	s.loseEveryLog()
+	secondFiles := slices.DeleteFunc(s.files(false), func(name string) bool { return copiesAmong(earlier, name) > 0 })
 	s.acceptLoss("newer.gz")
 	found := s.found().Versions
 	s.eventually(func() error {
-		if kept := s.files(false); slices.ContainsFunc(firstFiles, func(name string) bool { return copiesAmong(kept, name) < 2 }) {
+		kept := s.files(false)
+		if slices.ContainsFunc(firstFiles, func(name string) bool { return copiesAmong(kept, name) < 2 }) {
 			return fmt.Errorf("the segments have %v, and not %v", kept, firstFiles)
+		}
+		if slices.ContainsFunc(secondFiles, func(name string) bool { return copiesAmong(kept, name) > 0 }) {
+			return fmt.Errorf("the segments have %v, though %v belong in lost+found", kept, secondFiles)
 		}
 		return nil
 	})

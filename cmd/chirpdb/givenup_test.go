@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
@@ -28,8 +29,8 @@ func TestGivingUpANodeAgainWithdrawsTheMachineThatReplacedIt(t *testing.T) {
 	s.run(true, "list", "--via", "3")
 }
 
-func TestANodeIsReplacedBetweenARestoreAndTheStart(t *testing.T) {
-	t.Parallel()
+// afterAnEarlyReplacement runs a test on stopped sites whose node 3 has been given up in a restore, and replaced. givenUp has its old settings.
+func afterAnEarlyReplacement(t *testing.T, test func(t *testing.T, s *site, givenUp string)) {
 	for name, showDirectory := range map[string]bool{"shown the directory": true, "not shown it": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -44,14 +45,38 @@ func TestANodeIsReplacedBetweenARestoreAndTheStart(t *testing.T) {
 				"--users", "*", "--accept-loss", "--without", "3")
 			s.reopen()
 			succeed(t, s.RemakeNode(t.Context(), 3, "")) // as `cluster replace` does while the catalog is down
-			s.run(true, "cluster", "start")
-			s.run(true, "list", "--via", "3")
-			s.Kill(3)
-			if log := refusedNode(t, givenUp); !strings.Contains(log, "has been replaced") {
-				t.Error(log)
-			}
+			test(t, s, givenUp)
 		})
 	}
+}
+
+func TestANodeIsReplacedBetweenARestoreAndTheStart(t *testing.T) {
+	t.Parallel()
+	afterAnEarlyReplacement(t, func(t *testing.T, s *site, givenUp string) {
+		s.run(true, "cluster", "start")
+		s.run(true, "list", "--via", "3")
+		s.Kill(3)
+		if log := refusedNode(t, givenUp); !strings.Contains(log, "has been replaced") {
+			t.Error(log)
+		}
+	})
+}
+
+// The nodes start one by one, as on separate machines.
+func TestANodeIsReplacedBetweenARestoreAndAStartByHand(t *testing.T) {
+	t.Parallel()
+	afterAnEarlyReplacement(t, func(t *testing.T, s *site, _ string) {
+		succeed(t, s.Start(t.Context(), clustertest.Binary(t), s.Nodes[:3]...))
+		refusal := s.Start(t.Context(), clustertest.Binary(t), s.Nodes[3])
+		if refusal != nil {
+			if !strings.Contains(refusal.Error(), "run `chirpdb cluster replace 3`") {
+				t.Errorf("the refusal does not name the remedy: %v", refusal)
+			}
+			s.run(true, "cluster", "replace", "3")
+		}
+		s.run(true, "list", "--via", "3")
+		knownbug.Expect(t, "A node that is replaced between `restore --without` and the start is refused", refusal)
+	})
 }
 
 func TestALocalNodeThatWasDeletedAndGivenUpStartsAgain(t *testing.T) {

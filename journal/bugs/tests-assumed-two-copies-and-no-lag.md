@@ -21,7 +21,7 @@ CI's output had no message for the first, so its cause there is inferred: this i
 **Wrong guesses.** For the first, that a rebase had leaked a link, or deleted a page under the test's read. For the second, that a restore took a starting node for a lost one.
 
 **Under the race detector** a later run failed `TestSetInTheTrashReachesWhatComesBack`, when a node heard nothing for 2 s. A meter in the stores' tests showed the whole process pausing every few seconds,
-for longer as it grew: 0.75 s at 6.5 GB, two minutes into seven. Fewer cores or fewer tests at once helped little. So `make race` gives each process 16 tests. No test changed, and no independent checker saw that.
+for longer as it grew: 0.75 s at 6.5 GB, two minutes into seven. Fewer cores or fewer tests at once helped little. So `make race` gives each process 16 tests. No test changed. An independent checker, a model, found it narrower: races between tests of different batches go unseen.
 
 **Left.** `TestALoadOutlivesANode` is right to fail if one of its ten small writes stalls, since the third copy is an open bug. `TestHalfCopiesOnTwoDisksHoldUpNoRebuild` once
 missed its 20 s, under the race detector and random stops at a load near 100. It then passed 170 runs with the same stops and less load.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // These tests are of headers that give one quantity twice.
@@ -123,6 +125,18 @@ func TestShortNumbersThatAreBothRoundedGiveNoWrongRate(t *testing.T) {
 		}
 	}
 	wantRefusal(t, save(t, dadaBytes(c.dadaKeys().with(keys{"BW": "0.427", "TSAMP": nil}), make([]byte, 16))), Overrides{}, "--sample-rate")
+}
+
+// The band is 270.996 MHz wide. One of exactly 271 MHz would give the same header.
+func TestABandwidthThatIsRoundedToAWholeNumberGivesNoWrongRate(t *testing.T) {
+	const channels, mhz = 185, 187.5 / 128
+	k := keys{"BW": fmt.Sprintf("%.4g", channels*mhz), "TSAMP": fmt.Sprintf("%.4g", 1/mhz)}
+	got, err := read(save(t, dadaBytes(randomCodes(1, 8, channels, 1, 2, 8).dadaKeys().with(k), make([]byte, 16*channels))), Overrides{}, 8)
+	var broken error
+	if want := mhz * 1e6; err == nil && math.Abs(got.Rate/want-1) > 1e-9 {
+		broken = fmt.Errorf("%v gave %v Hz; want %v", k, got.Rate, want)
+	}
+	knownbug.Expect(t, "A header whose rounded numbers look exact gives a wrong sample rate", broken)
 }
 
 func TestTheRatesOfRealBandsAreReadAsRecordersPrintThem(t *testing.T) {

@@ -184,7 +184,7 @@ func TestVoltagesPassOnTheirGaps(t *testing.T) {
 }
 
 // Dedispersed voltages have swept gaps, which may overlap their ends and their own gaps.
-// What is lost in two ways must count once. Definition 2 shows all of the ramps, however imbalanced.
+// What is lost in two ways must count once. Definition 2 shows all of the ramps, however imbalanced. The default may only clear some.
 func TestWeightsOfDedispersedVoltagesFollowTheDefinition(t *testing.T) {
 	const n, done, average, channels = 6000, 9, 25, 2
 	swept := []signal.Gap{{From: -700, To: 150}, {From: 2500, To: 2900}, {From: n - 100, To: n + 300}}
@@ -197,8 +197,14 @@ func TestWeightsOfDedispersedVoltagesFollowTheDefinition(t *testing.T) {
 	within := func(g signal.Gap, at float64) bool { return at >= float64(g.From) && at < float64(g.To) }
 	for _, edges := range []string{recipe.Trim, recipe.Pad, recipe.Wrap} {
 		for _, dm := range []float64{done, 0, 14} {
-			made := in.run(t, bySubbands, recipe.Args{DMs: []float64{dm}, Edges: edges, Output: signal.Filterbank, Channels: channels, Average: average, Definition: 2})
+			args := recipe.Args{DMs: []float64{dm}, Edges: edges, Output: signal.Filterbank, Channels: channels, Average: average}
+			_, byDefault := in.run(t, bySubbands, args).rows()
+			args.Definition = 2
+			made := in.run(t, bySubbands, args)
 			_, weights := made.rows()
+			if !slices.EqualFunc(byDefault, weights, func(got, ramp float32) bool { return got == ramp || got == 0 && ramp < 1 }) {
+				t.Errorf("%s at DM %g: the default's weights are %v, and definition 2's %v", edges, dm, byDefault, weights)
+			}
 			first, samples := made.Meta.Start.Sub(in.Meta.Start)*1e6, int(made.Meta.Samples)
 			for i, got := range weights {
 				const points = 2000

@@ -133,8 +133,13 @@ func (r replaced) askPassword() string {
 	return ""
 }
 
-func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
-	r := newReplaced(t, (*config.Credential).CertificateURL)
+// withPassword makes the string of `cluster url --with-password`.
+func withPassword(c *config.Credential, nodes ...config.Address) (string, error) {
+	return c.URL(nodes...), nil
+}
+
+// leakByAsyncpg requires that asyncpg refuses the machine with the new ca.pem. It returns an error if it gives its password with the old one.
+func (r replaced) leakByAsyncpg(t *testing.T) error {
 	try := func(url string) (outcome, password string) {
 		heard := make(chan string, 1)
 		go func() { heard <- r.askPassword() }()
@@ -144,8 +149,17 @@ func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
 		t.Fatalf("with the new ca.pem, asyncpg gives %s, and the password %q", outcome, password)
 	}
 	if _, password := try(r.before); password != "" {
-		t.Error("with the old ca.pem, asyncpg gave its password")
+		return errors.New("with the old ca.pem, asyncpg gave its password")
 	}
+	return nil
+}
+
+func TestAsyncpgKeepsItsPasswordFromAWithdrawnNode(t *testing.T) {
+	must(t, newReplaced(t, (*config.Credential).CertificateURL).leakByAsyncpg(t))
+}
+
+func TestAsyncpgKeepsAPasswordInItsStringFromAWithdrawnNode(t *testing.T) {
+	knownbug.Expect(t, "SQL clients with an old ca.pem believe a withdrawn node", newReplaced(t, withPassword).leakByAsyncpg(t))
 }
 
 // connectByJDBC returns a line for each URL, with the session's user or the cause of the failure.
@@ -230,7 +244,13 @@ func TestEveryDriverLogsInByCertificate(t *testing.T) {
 }
 
 func TestPgxRefusesAWithdrawnNode(t *testing.T) {
-	r, ctx := newReplaced(t, (*config.Credential).CertificateURL), t.Context()
+	t.Run("by certificate", func(t *testing.T) { newReplaced(t, (*config.Credential).CertificateURL).expectRefusalByPgx(t) })
+	// Channel binding is no help, since the machine still has what it checked passwords with.
+	t.Run("by password", func(t *testing.T) { newReplaced(t, withPassword).expectRefusalByPgx(t) })
+}
+
+func (r replaced) expectRefusalByPgx(t *testing.T) {
+	ctx := t.Context()
 	users, err := user.New(ctx, catalogtest.Client(t, 0, catalogtest.Start(t)), r.FirstUser)
 	must(t, err)
 	server := pgwire.New(pgwire.Config{Identity: r.Identity, Gate: context.Cause, Peers: rpctest.New(t, 1)[0].Peers, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(int64) {}})})

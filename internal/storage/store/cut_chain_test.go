@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upgrade"
@@ -184,4 +186,29 @@ func TestAResultOfAnEarlierReleaseDoesNotLeakAnObservationThatADeletedStepUsedAs
 	c.must(c.setProject(ann, "crab", "bob"))
 	c.expectReaders(eve, map[string]bool{"last": false})
 	c.expectReaders(ann, map[string]bool{"last": true})
+}
+
+func TestAResultThatCouldNotBeTracedFollowsItsSourceOnceItIsPublished(t *testing.T) {
+	t.Parallel()
+	expectFollows := func(c *cluster, result, source string) {
+		c.expectReaders(eve, map[string]bool{result: true})
+		c.must(c.setProject(ann, source, "bob"))
+		var broken error
+		if c.mayRead(1, eve, result) {
+			broken = errors.New("an outsider may read it")
+		}
+		knownbug.Expect(c.t, "A result that could not be traced does not follow its source", broken)
+	}
+	t.Run("of a deleted step's response", func(t *testing.T) {
+		c := withCutChain(t) // in which middle may have been first, filtered by crab
+		c.release("last")
+		expectFollows(c, "last", "crab")
+	})
+	t.Run("of an older copy, from a dump", func(t *testing.T) {
+		c := withCopy(t, "ann").asEarlierRelease("")
+		c.loadOlderDump(func() {})
+		c.must(errors.Join(c.setProject(bob, "raw", api.NoProject), c.setProject(ann, "copy", api.NoProject)))
+		c.liftDumped("loaded")
+		expectFollows(c, "loaded", "copy")
+	})
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
@@ -66,12 +68,7 @@ func TestLostAndFoundCountsAsStoredUntilItIsDeleted(t *testing.T) {
 	}
 	awaitStored := func(least, most int64) {
 		c.eventually(func() error {
-			var total int64
-			for _, s := range c.stores {
-				stored, _ := api.NodeStatus{Segments: s.Files.Segments()}.Space()
-				total += stored
-			}
-			if total < least || total > most {
+			if total := c.storedInAll(); total < least || total > most {
 				return fmt.Errorf("%d bytes count as stored, not %d to %d", total, least, most)
 			}
 			return nil
@@ -82,6 +79,31 @@ func TestLostAndFoundCountsAsStoredUntilItIsDeleted(t *testing.T) {
 	awaitStored(samples, 4*samples) // small files are much parity
 	c.deleteLost()
 	awaitStored(0, 0)
+}
+
+func TestAFileThatLostAndFoundSharesWithAVersionCountsOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	src := c.ingestSmall("x", 8, api.Distribution{})
+	backup := c.backup()
+	c.appendTo("x", src, 1)
+	c.chores()
+	before := c.storedInAll()
+	c.acceptLoss(backup)
+	c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes()) })
+	var broken error
+	if after := c.storedInAll(); after > before*3/2 {
+		broken = fmt.Errorf("%d bytes counted as stored before the restore, and %d after it", before, after)
+	}
+	knownbug.Expect(t, "Status counts twice the rows that lost+found shares with a version", broken)
+}
+
+func (c *cluster) storedInAll() (total int64) {
+	for _, s := range c.stores {
+		stored, _ := api.NodeStatus{Segments: s.Files.Segments()}.Space()
+		total += stored
+	}
+	return total
 }
 
 func TestANodeIsNotRemovedWithTheOnlySoundCopyOfAFileInLostAndFound(t *testing.T) {
@@ -197,25 +219,75 @@ func TestAFileThatIsBeyondMendingHoldsUpNoRemovalOfAnotherNode(t *testing.T) {
 	}
 }
 
+// thirdHolder is the node on which withThirdCopy leaves that copy.
+const thirdHolder = 2
+
+// withThirdCopy has x, which is small(1) and is not in the backup. Its first piece has a third copy, on a node that is stopped.
+func withThirdCopy(t *testing.T) (c *cluster, backup []catalog.Entry, p replica.Piece) {
+	c = newCluster(t, 5)
+	backup = c.backup()
+	c.paired("x", small(1))
+	p = c.pieces("x")[0]
+	var sound bytes.Buffer
+	first := p.Copies[0]
+	c.must(c.stores[first.Node].Files.Local()[first.Segment].Reread(c.ctx, segment.Job, first.File, p.Size, &sound))
+	c.must(c.stores[0].Files.Overwrite(c.ctx, replica.Copy{Site: replica.Site{Segment: thirdHolder * perNode, Node: thirdHolder}, File: first.File}, sound.Bytes()))
+	c.stop(thirdHolder)
+	return c, backup, p
+}
+
 func TestANodeIsNotRemovedWithASoundThirdCopyOfAnUnknownFile(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 5)
-	backup := c.backup()
-	c.paired("x", small(1))
-	p := c.pieces("x")[0]
-	var sound bytes.Buffer
-	first, third := p.Copies[0], 2
-	c.must(c.stores[first.Node].Files.Local()[first.Segment].Reread(c.ctx, segment.Job, first.File, p.Size, &sound))
-	c.must(c.stores[0].Files.Overwrite(c.ctx, replica.Copy{Site: replica.Site{Segment: third * perNode, Node: third}, File: first.File}, sound.Bytes()))
-	c.stop(third)
+	c, backup, p := withThirdCopy(t)
 	c.rot(p.Copies[0], 0)
 	c.rot(p.Copies[1], 0)
-	c.run(c.restoreWithLoss(backup)...).drain(third)
-	c.awaitLost(third)
-	c.staysUndrained(third)
-	c.start(third)
-	c.run(third).drainAndRemove(third)
+	c.run(c.restoreWithLoss(backup)...).expectRescueByThirdCopy()
+}
+
+func (c *cluster) expectRescueByThirdCopy() {
+	c.drain(thirdHolder)
+	c.awaitLost(thirdHolder)
+	c.staysUndrained(thirdHolder)
+	c.start(thirdHolder)
+	c.run(thirdHolder).drainAndRemove(thirdHolder)
 	c.comesBack("x", small(1))
+}
+
+// The holders have found the rot, but no background work has run since.
+func TestANodeIsNotRemovedWithASoundThirdCopyJustAfterRotIsFound(t *testing.T) {
+	t.Parallel()
+	c, backup, p := withThirdCopy(t)
+	c.run(c.restoreWithLoss(backup)...).drain(thirdHolder)
+	drained := func() bool {
+		drained, err := c.stores[0].Drained(c.ctx, thirdHolder)
+		return drained && err == nil
+	}
+	c.eventually(func() error { return errors.Join(c.healthy(), errIf(!drained())) })
+	for node := range c.stores {
+		c.halt(node)
+	}
+	for _, file := range c.inLost(p.Copies...) {
+		c.rot(file, 0)
+		c.refused(errs.Corrupt, c.stores[file.Node].Files.Local()[file.Segment].Scrub(c.ctx, file.File, p.Size))
+	}
+	var broken error
+	if drained() {
+		broken = errors.New("the node may be removed")
+	}
+	knownbug.Expect(t, "A stopped node can be removed just after a file in lost+found has rotted in both copies", broken)
+}
+
+func TestANodeIsNotRemovedWithASoundThirdCopyOfAFileInLostAndFound(t *testing.T) {
+	t.Parallel()
+	c, backup, p := withThirdCopy(t)
+	c.run(c.restoreWithLoss(backup)...).awaitLost(thirdHolder)
+	c.eventually(c.healthy)
+	c.rotLost(p.Copies...)
+	for _, file := range p.Copies { // until their holding has given them up
+		seg := c.stores[file.Node].Files.Local()[file.Segment]
+		c.eventually(func() error { return errIf(!seg.IsRotten(file.File.As(segment.Unclaimed))) })
+	}
+	c.expectRescueByThirdCopy()
 }
 
 //proves:collect-dissolved
@@ -233,7 +305,8 @@ func TestARuinedFileIsMendedFromAnOldDisk(t *testing.T) {
 		c.halt(there.Node)
 		c.disks[there.Segment] = disk.(*segmenttest.Disk)
 		c.boot(there.Node)
-		c.run(there.Node).comesBack("x", small(1))
+		c.run(there.Node).eventually(c.healthy) // before any user reads it
+		c.comesBack("x", small(1))
 		c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes()) })
 		for _, disk := range c.disks {
 			c.eventually(func() error { // the note goes just after the file

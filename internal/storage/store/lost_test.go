@@ -448,13 +448,12 @@ func TestAVersionDroppedSinceTheBackupDoesNotStopSorting(t *testing.T) {
 	c.purge("gone")
 	c.chores()
 	c.acceptLoss(backup)
-	c.purge("gone")
-	c.deleteLost()
+	_, before := c.splitByLost()
 	c.must(c.reads("kept", src))
 	c.purge("kept")
 	c.eventually(c.emptied)
-	if files := c.deleteLost(); files > 0 {
-		t.Errorf("%d files of a dropped version went to lost+found", files)
+	if _, after := c.splitByLost(); len(after) > len(before) {
+		t.Errorf("%d files of a dropped version went to lost+found", len(after)-len(before))
 	}
 }
 

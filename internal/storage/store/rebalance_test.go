@@ -302,6 +302,39 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 	}
 }
 
+func TestARebalanceOfARecordingCopiesNoMoreForAFailureHalfWay(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 8, 10)
+	src := c.appendTo("x", c.ingestSmall("x", 64, api.Distribution{}), 2)
+	c.eventually(func() error { c.chores(); return c.settled() })
+	grow()
+	var created atomic.Int64
+	c.open = func(id int) segment.Disk { return counting{c.disks[id], &created} }
+	c.useLeaf(0)
+	_, old := c.stored()
+	least := c.leastToMove(old)
+	var over atomic.Bool
+	for node := range c.routes {
+		var calls atomic.Int64
+		c.refuse(node, offerPath, func() bool {
+			if created.Load() < least/2 {
+				return false
+			}
+			if calls.Add(1) > 24 {
+				over.Store(true)
+			}
+			return !over.Load()
+		})
+	}
+	if state := c.run().rebalance(); float64(max(state.MovedBytes, created.Load())) > 1.2*float64(least) || state.Spread > 0.1 {
+		t.Errorf("%d bytes would do, and it has written %d and ended at %+v", least, created.Load(), state)
+	}
+	c.must(c.reads("x", src))
+	if c.eventually(c.settled); !over.Load() {
+		t.Error("it did not meet the failure")
+	}
+}
+
 func TestARebalanceSplitsGroupsAndRewritesNoVersion(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 5)

@@ -10,6 +10,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
+func TestLoadingASignalDoesNotPublishACopyThatWasAlwaysPrivate(t *testing.T) {
+	t.Parallel()
+	c := withCopy(t, "ann")
+	load := c.archive("raw")
+	c.useName("raw", 5)
+	c.must(load(ann))
+	c.expectReaders(eve, map[string]bool{"raw": false, "copy": false})
+}
+
 func TestLoadingASignalDoesNotUndoASetOnItsCopy(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()
@@ -43,6 +52,7 @@ func TestAnOlderCopyThatLeftNoTraceRejoinsItsOriginal(t *testing.T) {
 	t.Parallel()
 	c, load := withUntracedCopy(t)
 	c.must(load(ann))
+	c.expectReaders(eve, map[string]bool{"raw": false, "of-raw": false, "copy": false})
 	c.must(c.setProject(ann, "raw", "eve"))
 	c.expectReaders(eve, map[string]bool{"raw": true, "copy": true})
 	c.must(c.setProject(ann, "raw", "ann"))

@@ -547,9 +547,8 @@ func TestAnEmptiedGroupHoldsUpNoSplit(t *testing.T) {
 	c.must(c.reads("x", c.src))
 }
 
-// What the small home has would fit on each of the others.
-func TestAGroupIsSplitThatOutgrowsItsHome(t *testing.T) {
-	t.Parallel()
+// newOutgrown has x on a full home with half of it. What that has would fit on each of the others.
+func newOutgrown(t *testing.T) tooLarge {
 	c := newTooLarge(t, 0.7, ingestX)
 	for _, p := range c.pieces("x")[8:] {
 		c.remove(p.Copies[1])
@@ -560,6 +559,19 @@ func TestAGroupIsSplitThatOutgrowsItsHome(t *testing.T) {
 		c.watchDisks()
 		return errIf(!c.stores[0].Files.Roster().Full[perNode] || c.status(perNode).Indexing)
 	})
+	return c
+}
+
+func TestAGroupLeavesAHomeThatItHasOutgrown(t *testing.T) {
+	t.Parallel()
+	c := newOutgrown(t)
+	c.run().eventually(func() error { return errors.Join(second(c.safe()), c.healthy()) })
+	c.must(c.reads("x", c.src))
+}
+
+func TestAGroupIsSplitThatOutgrowsItsHome(t *testing.T) {
+	t.Parallel()
+	c := newOutgrown(t)
 	g := placement.FirstGroup(c.pieces("x")[0])
 	c.sendGroup(g, 0, 4)
 	c.repairAt(1)
