@@ -207,7 +207,7 @@ An independent model also checked that `make race` gives each process 16 tests, 
 
 ## Changes since 0.3.0
 
-A model that had written none of them read every change to a test, checker or harness that c9599387 had, as far as b96b5091. It did not read the new test files, but for Python's of private arrays.
+A model that had written none of them read every change to a test, checker or harness that c9599387 had, as far as de4f56ff. It did not read the new test files, but for Python's of private arrays.
 The verdicts come from reading, unless a run is named. No seed was changed. All that is **put back** was run, and passes unless it is said to fail.
 
 | Tests | Verdict |
@@ -231,6 +231,7 @@ The verdicts come from reading, unless a run is named. No seed was changed. All 
 | Two drains beside a full lost+found | Sound. The node must stay undrained, which is what the unclear status stood for. |
 | Python's tracking of private samples | Another promise, and a safer one: all 26 ways of copying, and files, give an array that only its owner can read. |
 | Tests of a driver's mending, an order's date, rounds of splits, exact names and `Target.Exact` | Rightly deleted with their code. |
+| `TestPastFailures`, whose `maintain-in-rebuild` strikes at another step | Sound. Without its fix it failed 2 runs of 10, for the bug's reason, and 0.3.0's case 4 of 10. `TestTheAuditOfANodeThatIsCutOffWaitsForIt` failed all 10. |
 | The simulations of the cluster and of recovery | Stricter. |
 | The rest | As strict or stricter. |
 
