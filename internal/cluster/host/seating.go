@@ -47,11 +47,14 @@ func candidates(r recovery.Roster, nodes []standing) []member.Node {
 // chooseSeats returns those of the candidates that should have seats. It takes the most with which the catalog can
 // recover without any one rack; failing that, the most with which it can go on running; and failing that, all it can.
 //
-// Invariant: the seats are spread as evenly as their number allows. With three racks or more, none has over two, and the others have a majority.
+// Invariant: the seats are spread as evenly as their number allows. With three racks or more, and three nodes outside
+// the largest, none has over two, and the others have a majority.
 func chooseSeats(candidates []member.Node) []member.Node {
+	// Fewer seats can't recover without one node, which is lost far more often than a rack.
+	const fewest = api.MinNodes + 1
 	best := member.AcrossRacks(candidates)[:min(len(candidates), recovery.MaxSeats)]
 	for _, needed := range []func(seats int) int{recovery.NeededToRecover, recovery.Majority} {
-		for size := len(best); size >= api.MinNodes; size-- {
+		for size := len(best); size >= fewest; size-- {
 			if size-mostInOneRack(best[:size]) >= needed(size) {
 				return best[:size]
 			}

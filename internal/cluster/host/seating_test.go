@@ -82,7 +82,8 @@ func TestSeatsInRacksOfKnownSizes(t *testing.T) {
 		{[]int{9, 1}, []int{5, 1}},
 		{[]int{6, 6, 6}, []int{2, 2, 2}},
 		{[]int{6, 6, 1}, []int{2, 2, 1}},
-		{[]int{6, 1, 1}, []int{1, 1, 1}},
+		{[]int{6, 1, 1}, []int{4, 1, 1}},
+		{[]int{2, 1, 1}, []int{2, 1, 1}},
 		{[]int{6, 1, 1, 1}, []int{1, 1, 1, 1}},
 		{[]int{15, 15, 15, 15, 15}, []int{2, 1, 1, 1, 1}},
 	} {
@@ -103,17 +104,23 @@ func TestSeatsEndUpSpreadSoThatAnyRackMayBeLost(t *testing.T) {
 			leaving.live = leaving.State != member.Removed
 		}
 		r = settle(t, r, nodes)
-		seats, racks := seatsByRack(r, nodes), map[string]bool{}
+		seats, racks := seatsByRack(r, nodes), map[string]int{}
+		staying := 0
 		most := slices.Max(slices.Collect(maps.Values(seats)))
 		for _, n := range nodes {
 			if n.stays() {
-				racks[rackOf(n)] = true
+				racks[rackOf(n)]++
+				staying++
 			}
 			if r.Holds(n.ID) && !n.stays() || n.stays() && !r.Holds(n.ID) && seats[rackOf(n)] < most-1 {
 				t.Fatalf("seed %d: the seats are %v, by rack %v, with node %+v", seed, r.Nodes(), seats, n)
 			}
 		}
-		if len(racks) >= 3 && (most > 2 || len(r.Seats)-most < recovery.Majority(len(r.Seats))) {
+		if staying > api.MinNodes && len(r.Seats)-1 < recovery.NeededToRecover(len(r.Seats)) {
+			t.Fatalf("seed %d: the seats %v of %d nodes can't recover without one", seed, seats, staying)
+		}
+		outsideLargest := staying - slices.Max(slices.Collect(maps.Values(racks)))
+		if len(racks) >= 3 && (outsideLargest >= 3 || staying == api.MinNodes) && (most > 2 || len(r.Seats)-most < recovery.Majority(len(r.Seats))) {
 			t.Fatalf("seed %d: %d racks have seats %v", seed, len(racks), seats)
 		}
 	}
