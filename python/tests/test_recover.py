@@ -157,6 +157,7 @@ def test_a_part_of_a_profile_that_was_appended_in_mid_turn_heals(db, cluster, na
 
     assert db.ingest(name, whole[19:], append=True).ref == joined.ref
     assert_array_equal(joined, whole)
+    assert_array_equal(joined.weights[...], whole.weights[...])
     with pytest.raises(chirpdb.Invalid, match="begins at bin 3 of 8"):
         db.ingest(name, whole[19:], append=True)
 

@@ -226,10 +226,7 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
     if begun["closed"]:
         restored = any(stretch.get("resend") for stretch in begun.get("stored", ()))
         if request["append"] and not _has_start(request["meta"]) and not restored:
-            raise errors.Exists(
-                f"{name} already ends with these very samples, so nothing is added: "
-                f"if they are new ones and no repeat, give start={begun['end']!r}"
-            )
+            raise _repeated(request, begun["end"])
         return _restore_any(cluster, request, source, begun)
     version = {"name": name, "version": begun["version"]}
     _send_lost(cluster, source, version, begun)
@@ -240,6 +237,17 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
         raise
     info: dict[str, Any] = cluster.call("POST", "/v1/ingest/close", version | {"samples": source.samples}, LASTING)
     return info
+
+
+def _repeated(request: dict[str, Any], end: str) -> errors.Error:
+    """Return the refusal of an append with no start, whose samples are those of the last one."""
+    meta, said = request["meta"], f"{request['name']} already ends with these very samples, so nothing is added"
+    if meta["kind"] == "profile" and meta["samples"] % meta["bins"]:  # its end would be refused as their start
+        return errors.Invalid(
+            f"{said}: this part begins at bin {request['first_bin']} of {meta['bins']}, "
+            "so it can't follow itself, or its bins would get the wrong phases"
+        )
+    return errors.Exists(f"{said}: if they are new ones and no repeat, give start={end!r}")
 
 
 def _restore_any(cluster: Cluster, request: dict[str, Any], source: Source, begun: dict[str, Any]) -> dict[str, Any]:
