@@ -51,6 +51,7 @@ becomes private. This catches the ordinary profile of a deleted recording too, w
 
 Our first try put that embargo in the result's own record. The stored cluster of 0.2.0 showed four of its five such results readable by no user at all: each had others among its candidate sources,
 and so took on their owners' embargoes. The embargo now has its own ID, which only that result lists, in the result's family so that `set NAME` lifts it.
+A gift takes it along, or the receiver could neither read the result nor lift it. A date alone is not passed on from a public signal to its family, since that published the result.
 
 ## Python
 

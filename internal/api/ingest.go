@@ -40,9 +40,9 @@ type IngestRequest struct {
 	// Inherited says that Project is that of the signal which the samples came from. It may have been removed, and need not exist.
 	Inherited bool `json:"inherited,omitempty"`
 	// UnknownOrigin says that the samples may come from anything that the caller can read. Without a Project they
-	// are then OwnerOnly, if the caller has ever been able to read private samples, or if the version Like is private.
-	UnknownOrigin bool   `json:"unknown_origin,omitempty"`
-	Like          string `json:"like,omitempty"`
+	// are then OwnerOnly, if the caller has ever been able to read private samples, or if one of the versions in Like is private.
+	UnknownOrigin bool     `json:"unknown_origin,omitempty"`
+	Like          []string `json:"like,omitempty"`
 }
 
 // Access returns that of a new signal.

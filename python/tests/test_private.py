@@ -117,6 +117,16 @@ def test_an_array_that_is_like_a_private_signal_is_private(db, user, name, noise
         assert imitator.ingest(f"{like.name}.like", noise(64), like=like.name).project == expected
 
 
+@pytest.mark.parametrize("count", [64, 8])
+def test_samples_of_a_signal_that_has_since_become_private_are_private(db, user, name, noise, project, count):
+    early = user(f"early{count}")
+    public = db.ingest(f"{name}.public", noise(count))
+    fetched = early[db.ingest(name, noise(64)).name][:count]
+    db.set(name, project=project)
+    for i, like in enumerate([None, public]):
+        assert early.ingest(f"{name}.{i}", fetched, like=like).project == OWNER_ONLY
+
+
 @pytest.mark.parametrize("day", [None, "never", "2020-01-01", "2999-01-01"])
 def test_an_append_that_others_could_read_must_name_the_terms(db, name, noise, project, day):
     db.add_project(other := f"other_{day}", ["admin"])

@@ -52,10 +52,21 @@ func (e *Edit) fetch(ctx context.Context, ids []string) error {
 	return nil
 }
 
+// present returns a record with the terms that it will have after the commit. Transaction numbers a family's change after any signal's.
+func (e *Edit) present(id string) Record {
+	switch r := e.records[id]; {
+	case e.changed[r.Family]:
+		return r.withTermsOf(e.records[r.Family])
+	case e.changed[id]:
+		return r
+	}
+	return e.records.present(id)
+}
+
 // Get returns a record with its present terms, or one that is not Known. The transaction fails if it changes first.
 func (e *Edit) Get(ctx context.Context, id string) (Record, error) {
 	err := e.fetch(ctx, []string{id})
-	r := e.records.present(id)
+	r := e.present(id)
 	e.depended[id], e.depended[r.Family] = true, true
 	return r, err
 }
@@ -66,7 +77,7 @@ func (e *Edit) Embargoes(ctx context.Context, ids []string) (embargoes []api.Emb
 		return nil, err
 	}
 	for _, id := range ids {
-		if r := e.records.present(id); !r.Known() {
+		if r := e.present(id); !r.Known() {
 			embargoes = append(embargoes, api.Embargo{Signal: id, Access: api.Access{Project: api.OwnerOnly}})
 		} else if r.Project != "" {
 			embargoes = append(embargoes, r.Embargo)

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // A family is an original and its copies from the trash or lost+found. Each has its own ID, so that its results stay with it
@@ -16,12 +17,34 @@ func FamilyOf(founder, owner string) string { return "~" + founder + " of " + ow
 // foundProject keeps private what is found after a restore, if it was written public. It need not exist.
 const foundProject = "lost+found"
 
-// Set gives a signal new terms. Its family gets them too, unless they give it away.
-func (e *Edit) Set(was Record, terms api.Embargo) {
-	if was.Family != "" && terms.Owner == was.Owner {
+// Set gives a signal new terms. If share is set, its family gets them too, unless they give it away.
+func (e *Edit) Set(ctx context.Context, was Record, terms api.Embargo, share bool) error {
+	switch {
+	case terms.Owner != was.Owner:
+		return e.give(ctx, was, terms, share)
+	case was.Family != "" && share:
 		terms.Signal = was.Family
+		e.Put(Record{Embargo: terms})
+	case terms.Access != was.Access:
+		e.Put(Record{Embargo: terms})
 	}
-	e.Put(Record{Embargo: terms})
+	return nil
+}
+
+// give takes a signal out of its family. If it is withheld, it founds a new one with the record that withholds it.
+func (e *Edit) give(ctx context.Context, was Record, terms api.Embargo, share bool) error {
+	given := Record{Embargo: terms}
+	held, err := e.Get(ctx, was.Withheld)
+	if held.Known() && held.Family == was.Family {
+		given.Family, given.Withheld = FamilyOf(NewID(signal.Ref{Name: NameOf(was.Signal)}), terms.Owner), held.Signal
+		held.Owner, held.Family, held.Changed = terms.Owner, given.Family, terms.Changed
+		if share {
+			held.Access = terms.Access
+		}
+		e.Put(held)
+	}
+	e.Put(given)
+	return err
 }
 
 // join saves a record, in the family of another if the two have one owner.

@@ -22,6 +22,8 @@ type Record struct {
 	api.Embargo
 	// Family is the ID of the record that it shares with its copies and its original, if it has any.
 	Family string `json:"family,omitempty"`
+	// Withheld is the ID of a record by which an upgrade keeps the signal private. It is in the signal's family, and goes with it in a gift.
+	Withheld string `json:"withheld,omitempty"`
 	// Change is the number of its entry in the log, or 0 if it has none.
 	Change int64 `json:"change,omitempty"`
 }
@@ -65,7 +67,12 @@ type records map[string]Record
 func (all records) present(id string) Record {
 	r := all[id]
 	if shared := all[r.Family]; shared.Change > r.Change {
-		r.Access, r.Changed = shared.Access, shared.Changed
+		return r.withTermsOf(shared)
 	}
+	return r
+}
+
+func (r Record) withTermsOf(family Record) Record {
+	r.Access, r.Changed = family.Access, family.Changed
 	return r
 }

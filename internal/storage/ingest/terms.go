@@ -17,19 +17,21 @@ func (in *Ingester) mayComeFrom(ctx context.Context, caller api.Caller, r api.In
 		return nil, nil
 	}
 	projects, err := user.EntrustedWith(ctx, in.versions.Catalog, caller)
-	if err != nil || len(projects) > 0 || r.Like == "" {
+	if err != nil || len(projects) > 0 {
 		return projects, err
 	}
-	like, err := in.reader.Peek(ctx, r.Like)
-	if err == nil {
-		err = in.versions.MayRead(ctx, caller, like.Signal)
+	for _, ref := range r.Like {
+		like, err := in.reader.Peek(ctx, ref)
+		if err == nil {
+			err = in.versions.MayRead(ctx, caller, like.Signal)
+		}
+		if errors.Is(err, errs.Denied) {
+			return []string{api.OwnerOnly}, nil
+		} else if err != nil && !errors.Is(err, errs.NotFound) {
+			return nil, err
+		}
 	}
-	if errors.Is(err, errs.Denied) {
-		return []string{api.OwnerOnly}, nil
-	} else if errors.Is(err, errs.NotFound) {
-		return nil, nil
-	}
-	return nil, err
+	return nil, nil
 }
 
 // checkAppend refuses to add samples that may come from some projects to a signal that anyone outside those could ever read.

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upgrade"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -211,4 +215,58 @@ func TestAResultThatCouldNotBeTracedFollowsItsSourceOnceItIsPublished(t *testing
 		c.liftDumped("loaded")
 		expectFollows(c, "loaded", "copy")
 	})
+}
+
+func TestTakingAwayADatePublishesNoWithheldResult(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	c.must(c.set(ann, api.SetRequest{Signal: "last", PublicFrom: &api.Date{}}))
+	if c.mayRead(1, eve, "last") {
+		t.Error("it is public")
+	}
+}
+
+func TestASetOnAFamilyAnswersWithTheNewTerms(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	for _, project := range []string{"", "bob", ""} {
+		terms, err := c.stores[0].Set(c.ctx, ann, api.SetRequest{Signal: "last", Project: new(cmp.Or(project, api.NoProject))})
+		if c.must(err); terms.Project != project {
+			t.Errorf("the project is now %q, but the answer is %+v", project, terms)
+		}
+	}
+}
+
+func TestAWithheldResultIsGivenAwayWithItsEmbargo(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	for _, gift := range [][2]api.Caller{{ann, bob}, {bob, ann}, {ann, bob}} {
+		from, to := gift[0], gift[1]
+		c.must(c.set(from, api.SetRequest{Signal: "last", Owner: to.Name}))
+		if !c.mayRead(1, to, "last") || c.mayRead(1, from, "last") || c.mayRead(1, eve, "last") {
+			t.Fatalf("it is not private to %s", to.Name)
+		}
+	}
+	c.must(c.setProject(bob, "last", api.NoProject))
+	c.must(c.set(ann, api.SetRequest{Signal: "sibling", Owner: bob.Name, Project: new(api.NoProject)}))
+	if !c.mayRead(1, eve, "last") || !c.mayRead(1, eve, "sibling") {
+		t.Error("an embargo is not lifted")
+	}
+}
+
+func TestAnUpgradeRemembersWhoCouldOnceReadPrivateSamples(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingest("x", small(1), api.Distribution{})
+	private := api.Access{Project: "p", PublicFrom: api.Date{Time: time.Now()}}
+	c.commit(event.Of(c.ctx, "add", event.Project, "p", "members leaver,other"))
+	c.commit(event.Of(c.ctx, "set", event.Project, "p", "members none"))
+	c.commit(event.Of(c.ctx, "set", event.Signal, "x", fmt.Sprintf("owner stranger, public; was owner giver, %s", private)))
+	c.upgrade()
+	for name, want := range map[string][]string{"leaver": {"p"}, "giver": {"p"}, "stranger": nil, "none": nil} {
+		got, err := user.EntrustedWith(c.ctx, c.stores[0].Catalog, api.Caller{Name: name})
+		if c.must(err); !slices.Equal(got, want) {
+			t.Errorf("%s could read %v, want %v", name, got, want)
+		}
+	}
 }

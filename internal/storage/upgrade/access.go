@@ -73,13 +73,9 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 		}
 	}
 	var last int64
-	entrusted := map[[2]string]bool{} // by user and project
-	end, err := u.versions.Catalog.Get(ctx, access.LastChangeKey)
-	err = cmp.Or(err, end.Decode(&last), decodeEach(ctx, u, oldProjectPrefix, func(_ string, p *api.Project) {
-		for _, member := range p.Members {
-			entrusted[[2]string{member, p.Name}] = true
-		}
-	}))
+	end, unread := u.versions.Catalog.Get(ctx, access.LastChangeKey)
+	entrusted, err := u.readEntrusted(ctx)
+	err = cmp.Or(err, unread, end.Decode(&last))
 	if err != nil {
 		return errors.Join(err, out.wait())
 	}

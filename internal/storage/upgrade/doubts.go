@@ -22,6 +22,7 @@ func (in *inference) withhold(v *oldVersion) (lineage string) {
 	own.Family, own.Change = cmp.Or(own.Family, access.FamilyOf(own.Signal, own.Owner)), 1
 	held, lineage := own, v.lineage+", withheld"
 	held.Signal, held.Project = IDOf(lineage), cmp.Or(access.Longest(in.mended.embargoes(v)).Project, api.OwnerOnly)
+	own.Withheld, held.Withheld = held.Signal, ""
 	in.records[v.lineage], in.records[lineage] = own, held
 	return lineage
 }

@@ -198,7 +198,7 @@ func (t *setting) idOfDeleted(ctx context.Context) (string, error) {
 func (t *setting) commit(ctx context.Context) (terms api.Terms, _ error) {
 	before := t.signals[t.subject.ID]
 	owner := cmp.Or(t.request.Owner, before.Owner)
-	after, err := t.changeTerms(owner)
+	after, err := t.changeTerms(ctx, owner)
 	if err != nil {
 		return terms, err
 	}
@@ -223,7 +223,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, _ error) {
 }
 
 // changeTerms edits the record of each signal, and returns the subject's new access.
-func (t *setting) changeTerms(owner string) (after api.Access, _ error) {
+func (t *setting) changeTerms(ctx context.Context, owner string) (after api.Access, _ error) {
 	asked := t.request
 	for id, was := range t.signals {
 		terms := api.Embargo{Signal: id, Owner: owner, Access: was.Access, Changed: t.Clock.Now().Round(0)}
@@ -235,9 +235,10 @@ func (t *setting) changeTerms(owner string) (after api.Access, _ error) {
 		if terms.PublicFrom = *cmp.Or(asked.PublicFrom, &terms.PublicFrom); terms.Check() != nil {
 			return after, errs.Invalid.Errorf("%s has no project of its own for a date to apply to: give one too, or change the signal that it was made from", t.ref)
 		}
-		kinMayDiffer := was.Family != "" && (asked.Project != nil || asked.PublicFrom != nil)
-		if terms.Access != was.Access || owner != was.Owner || kinMayDiffer {
-			t.edit.Set(was, terms)
+		// A public signal's family may be private, and a request for a date alone must not publish that.
+		share := asked.Project != nil || asked.PublicFrom != nil && terms.Project != ""
+		if err := t.edit.Set(ctx, was, terms, share); err != nil {
+			return after, err
 		}
 		if id == t.subject.ID {
 			after = terms.Access

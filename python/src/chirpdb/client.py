@@ -334,7 +334,8 @@ class Client:
         if append and options.get("header") is not None and "OS_FACTOR" in described.get("header", ()):
             options["header"] = {"OS_FACTOR": described["header"]["OS_FACTOR"], **options["header"]}
         source = Source(data)
-        privacy = {"unknown_origin": True, "like": None if given_like is None else given_like.ref}
+        made_from = [signal.ref for signal in (given_like, fetched_from) if signal is not None]
+        privacy = {"unknown_origin": True, "like": made_from}
         if model is None and whole:
             model = fetched_from
         if (
