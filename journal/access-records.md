@@ -59,7 +59,9 @@ The client kept a note of every private signal that a program had read, and stil
 miss one who has just left a project with the samples in memory. So a key is written, once and for good, when a user joins a project or comes to own one of its signals.
 
 An append is refused if the samples could reach anyone outside their project. At first that meant every append but to an owner's own signal, which broke the plainest program:
-a member of one project who ingests to it and then appends. So the key names the project, and that case is let through if the signal has no date.
+a member of one project who ingests to it and then appends. So the key names the project, and that case is let through.
+That still refused any signal with a date, which is the manual's own example. So each date that a project's signals have had also gets a lasting key. An append is now compared with
+the latest in each of the user's projects, and a project whose embargoes have all ended counts for nothing. A member of two projects with running embargoes must still name one.
 
 ## What it costs
 

@@ -8,7 +8,7 @@
 So founders and restores still take the lowest numbers, and the steward moves towards `chooseSeats` by its usual changes of one node. The rules of recovery and their model are unchanged. They use numbers only to order turns and break ties.
 
 **Fewer seats can be safer.** "At most two a rack" does not by itself leave a quorum: racks with 2, 1 and 1 seats stop without the first. So the number of seats is chosen too: the most that can recover without any rack, or else the most that can run without it.
-The price is paid where racks have a single node. Racks of many, 1 and 1 nodes get three seats, and a recovery then needs all three.
+At first racks of many, 1 and 1 nodes got three seats. A recovery then needs all three, so a model tester stopped eight nodes by losing one and restarting another. There are now never fewer than four, and such a cluster depends on its large rack.
 
 **What else assumed that seats stay on the first nodes.**
 

@@ -120,8 +120,8 @@ def test_an_array_that_is_like_a_private_signal_is_private(db, user, name, noise
 @pytest.mark.parametrize("count", [64, 8])
 def test_samples_of_a_signal_that_has_since_become_private_are_private(db, user, name, noise, project, count):
     early = user(f"early{count}")
-    public = db.ingest(f"{name}.public", noise(count))
-    fetched = early[db.ingest(name, noise(64)).name][:count]
+    public = db.ingest(f"{name}.public", noise(count), project="none")
+    fetched = early[db.ingest(name, noise(64), project="none").name][:count]
     db.set(name, project=project)
     for i, like in enumerate([None, public]):
         assert early.ingest(f"{name}.{i}", fetched, like=like).project == OWNER_ONLY
@@ -148,6 +148,36 @@ def test_a_member_of_one_project_appends_to_what_stays_in_it(db, user, name, noi
     loyal.set(name, public_from="2999-01-01")
     with pytest.raises(chirpdb.Exists, match="until 2999"):
         loyal.ingest(name, noise(9), append=True)
+
+
+def test_an_append_needs_no_project_unless_its_user_could_read_more_private_samples(db, user, name, noise):
+    observer = user("observer")
+    for each in "present", "unused", "past":
+        db.add_project(each, ["observer"])
+    db.ingest(f"{name}.past", noise(8), project="past", public_from="2020-01-01")
+    observer.ingest(f"{name}.public", noise(8), project="none")
+    assert len(observer.ingest(f"{name}.public", noise(4), append=True)) == 12
+    fetched = observer[db.ingest(f"{name}.withdrawn", noise(6), project="none").name][...]
+    db.set(f"{name}.withdrawn", project=OWNER_ONLY)
+    with pytest.raises(chirpdb.Exists, match='give the project "none"'):
+        observer.ingest(f"{name}.public", fetched, append=True)
+
+    db.ingest(f"{name}.earlier", noise(8), project="present", public_from="2998-01-01")
+    observer.ingest(name, noise(64), project="present", public_from="2999-01-01")
+    assert len(observer.ingest(name, noise(8), append=True)) == 72
+    with pytest.raises(chirpdb.Exists, match='give the project "none"'):
+        observer.ingest(f"{name}.public", noise(5), append=True)
+
+    for source, day in ("past", "2998-01-01"), ("earlier", "2999-01-02"):
+        member = user(f"also_{source}")
+        for each in {"present", db[f"{name}.{source}"].project}:
+            db.set_project(each, add=[f"also_{source}"])
+        theirs = member.ingest(f"{name}.{source}.own", noise(8), project="present", public_from="2999-01-01").name
+        member.ingest(theirs, noise(4), append=True)
+        db.set(f"{name}.{source}", public_from=day)
+        with pytest.raises(chirpdb.Exists, match=f'until {day}.*give the project "present"'):
+            member.ingest(theirs, noise(5), append=True)
+        assert len(member.ingest(theirs, noise(5), append=True, project="present")) == 17
 
 
 def test_an_exported_file_stays_private_to_a_project_that_does_not_exist(cluster, db, name, noise, tmp_path):

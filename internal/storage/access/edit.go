@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
 // Edit reads records, and gathers one transaction's changes to them. Its reads see those changes.
@@ -127,12 +126,10 @@ func (e *Edit) Transaction(ctx context.Context) (conds []catalog.Cond, ops []cat
 		//guard:set-log end.Same()
 		conds, ops = append(conds, end.Same()), append(ops, catalog.PutJSON(LastChangeKey, last))
 	}
-	entrusted := map[[2]string]bool{}
+	history := History{}
 	for _, r := range saved {
-		pair := [2]string{r.Owner, r.Project}
-		if ops = append(ops, r.Put()...); r.Project != "" && !entrusted[pair] {
-			ops, entrusted[pair] = append(ops, user.Entrust(r.Owner, r.Project)), true
-		}
+		ops = append(ops, r.Put()...)
+		history.Add(r.Embargo)
 	}
-	return conds, ops, nil
+	return conds, append(ops, history.Put()...), nil
 }

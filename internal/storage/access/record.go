@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
 // The catalog's keys.
@@ -15,6 +14,7 @@ const (
 	recordPrefix  = "table/access/"        // ID: a Record, kept for ever
 	changePrefix  = "table/access-change/" // NUMBER: a copy of the Record whose last change had that number
 	LastChangeKey = "table/access-last"    // the highest such number
+	endPrefix     = "table/access-end/"    // PROJECT/DATE: an api.Access that some signal has had, kept for ever
 )
 
 // Record is the owner, project and date of the signal whose ID is Signal. With no owner, only administrators may change it.
@@ -44,11 +44,9 @@ func (r Record) Put() []catalog.Op {
 
 // Create returns the changes that give a new ID its record.
 func Create(terms api.Embargo) []catalog.Op {
-	ops := Record{Embargo: terms}.Put()
-	if terms.Project != "" {
-		ops = append(ops, user.Entrust(terms.Owner, terms.Project))
-	}
-	return ops
+	history := History{}
+	history.Add(terms)
+	return append(Record{Embargo: terms}.Put(), history.Put()...)
 }
 
 // IDsWith returns the first few IDs that have a prefix.

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // mayComeFrom returns the projects from whose private samples a request's may have been made. It returns none if the request names a project.
@@ -17,8 +18,8 @@ func (in *Ingester) mayComeFrom(ctx context.Context, caller api.Caller, r api.In
 		return nil, nil
 	}
 	projects, err := user.EntrustedWith(ctx, in.versions.Catalog, caller)
-	if err != nil || len(projects) > 0 {
-		return projects, err
+	if err != nil {
+		return nil, err
 	}
 	for _, ref := range r.Like {
 		like, err := in.reader.Peek(ctx, ref)
@@ -26,23 +27,48 @@ func (in *Ingester) mayComeFrom(ctx context.Context, caller api.Caller, r api.In
 			err = in.versions.MayRead(ctx, caller, like.Signal)
 		}
 		if errors.Is(err, errs.Denied) {
-			return []string{api.OwnerOnly}, nil
+			return append(projects, api.OwnerOnly), nil
 		} else if err != nil && !errors.Is(err, errs.NotFound) {
 			return nil, err
 		}
 	}
-	return nil, nil
+	return projects, nil
 }
 
-// checkAppend refuses to add samples that may come from some projects to a signal that anyone outside those could ever read.
-func checkAppend(to api.Signal, projects []string) error {
-	isOther := func(project string) bool { return project != to.Project && project != api.OwnerOnly }
-	staysInProject := slices.Contains(projects, to.Project) && to.PublicFrom.IsZero() && !slices.ContainsFunc(projects, isOther)
-	if len(projects) == 0 || staysInProject || to.Access == (api.Access{Project: api.OwnerOnly}) {
-		return nil
+// checkAppend refuses to add samples that may come from some projects to a signal, if anyone could then read them before their own embargo ends.
+func (in *Ingester) checkAppend(ctx context.Context, to api.Signal, projects []string) error {
+	for _, project := range projects {
+		source, err := access.LongestEver(ctx, in.versions.Catalog, project)
+		if err != nil {
+			return err
+		}
+		if project == api.OwnerOnly { // which also stands for a signal that the caller can't read
+			source = api.Access{Project: project}
+		}
+		if keepsPrivate(to.Access, source, projects) {
+			continue
+		}
+		ended := false
+		if !source.PublicFrom.IsZero() {
+			ended, err = in.versions.Clock.Reached(ctx, source.PublicFrom.Time)
+		}
+		if !ended {
+			return cmp.Or(err, errs.Exists.Errorf("%s is %s, and these samples may have been made from a signal that is %s: give the project %q to append them all the same",
+				to.Name, to.Access, source, cmp.Or(to.Project, api.NoProject)))
+		}
 	}
-	return errs.Exists.Errorf("%s is %s, and these samples may have been made from more private ones: give the project %q to append them all the same",
-		to.Name, to.Access, cmp.Or(to.Project, api.NoProject))
+	return nil
+}
+
+// keepsPrivate reports whether a signal's access suits samples that had another. A user's own may go to any of their projects, if they stay there.
+func keepsPrivate(to, source api.Access, projects []string) bool {
+	switch {
+	case source.Project == "" || to == api.Access{Project: api.OwnerOnly}:
+		return true
+	case source.Outlasts(to):
+		return false
+	}
+	return source.Project == to.Project || source.Project == api.OwnerOnly && slices.Contains(projects, to.Project)
 }
 
 // takeAccess keeps the embargo that an exported file's header names, unless two nodes' clocks have passed its date.

@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -74,7 +73,7 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 	}
 	var last int64
 	end, unread := u.versions.Catalog.Get(ctx, access.LastChangeKey)
-	entrusted, err := u.readEntrusted(ctx)
+	history, err := u.readEntrusted(ctx)
 	err = cmp.Or(err, unread, end.Decode(&last))
 	if err != nil {
 		return errors.Join(err, out.wait())
@@ -85,13 +84,12 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 			last++
 			r.Change = last
 		}
-		if out.add(nil, r.Put()...); r.Project != "" {
-			entrusted[[2]string{r.Owner, r.Project}] = true
-		}
+		out.add(nil, r.Put()...)
+		history.Add(r.Embargo)
 		u.advance(ctx)
 	}
-	for pair := range entrusted {
-		out.add(nil, user.Entrust(pair[0], pair[1]))
+	for _, op := range history.Put() {
+		out.add(nil, op)
 	}
 	if err := out.wait(); err != nil || len(in.records) == 0 {
 		return err

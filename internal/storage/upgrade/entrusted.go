@@ -7,17 +7,18 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // formerTerms matches the detail of a set on a private signal.
 var formerTerms = regexp.MustCompile(`; was owner ([^,]+), private to project (\S+)`)
 
-// readEntrusted returns each pair of a user and a project that they are in, or that the events show them to have been in, or to have owned a signal of.
-func (u *Upgrader) readEntrusted(ctx context.Context) (map[[2]string]bool, error) {
-	entrusted := map[[2]string]bool{}
+// readEntrusted notes the members of each project, and those whom the events show to have been members, or to have owned one of its signals.
+func (u *Upgrader) readEntrusted(ctx context.Context) (access.History, error) {
+	entrusted := access.History{}
 	add := func(project string, users ...string) {
 		for _, name := range users {
-			entrusted[[2]string{name, project}] = true
+			entrusted.Entrust(name, project)
 		}
 	}
 	err := decodeEach(ctx, u, oldProjectPrefix, func(_ string, p *api.Project) { add(p.Name, p.Members...) })
