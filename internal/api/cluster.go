@@ -60,6 +60,8 @@ type NodeList struct {
 type NodeStatus struct {
 	// Serving is false until the node has caught up with the catalog.
 	Serving bool `json:"serving"`
+	// LoadingCatalog says that its member is reading the catalog's files, or being sent them.
+	LoadingCatalog bool `json:"loading_catalog,omitempty"`
 	// Upgrading says that it serves only administration so far.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// Sees is how many nodes it takes to be up, itself included.

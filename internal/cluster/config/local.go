@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -26,7 +27,7 @@ const (
 	// which could otherwise take a port while its node restarts.
 	firstFreePort, lastFreePort = 2048, 16383
 
-	startLimit = 3 * time.Minute
+	startLimit = 3 * time.Minute  // besides the time that the catalog takes to load
 	stopLimit  = 15 * time.Second // before a node is killed
 	pollPeriod = 25 * time.Millisecond
 )
@@ -130,8 +131,6 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 		return err
 	}
 	defer probe.Close()
-	ctx, cancel := context.WithTimeout(ctx, startLimit)
-	defer cancel()
 
 	if len(waiting) == 0 {
 		waiting = c.Members()
@@ -139,7 +138,7 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 	total := len(waiting)
 	started := map[int]bool{}
 	exits := make(chan error, total)
-	for {
+	for wait := (startWait{polled: monotonic.Now()}); ; {
 		// This is asked each time round, since a process that was just killed
 		// holds its directory for a moment longer.
 		for _, n := range waiting {
@@ -153,7 +152,10 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 			}
 		}
 		var still []Node
-		for i, s := range c.ask(ctx, probe, waiting) {
+		asking, cancel := context.WithTimeout(ctx, startLimit)
+		statuses := c.ask(asking, probe, waiting)
+		cancel()
+		for i, s := range statuses {
 			if !s.Up || s.Sees < total {
 				still = append(still, waiting[i])
 			}
@@ -165,11 +167,28 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 		case err := <-exits:
 			return err
 		case <-ctx.Done():
-			return errs.Unavailable.Errorf("gave up waiting for %d of %d nodes to serve: see `chirpdb cluster status`, and %s",
-				len(waiting), total, c.LogFile(waiting[0].ID))
 		case <-time.After(pollPeriod + time.Duration(total)*time.Millisecond):
 		}
+		if ctx.Err() != nil || wait.isOver(monotonic.Now(), statuses) {
+			return errs.Unavailable.Errorf("gave up waiting for %d of %d nodes to serve: see `chirpdb cluster status`, and %s",
+				len(waiting), total, c.LogFile(waiting[0].ID))
+		}
 	}
+}
+
+// startWait counts the time in which no node was loading the catalog, since a large one may take any time.
+type startWait struct {
+	polled time.Time
+	idle   time.Duration
+}
+
+// isOver takes in a poll, and reports whether the limit has passed.
+func (w *startWait) isOver(now time.Time, statuses []Status) bool {
+	if !slices.ContainsFunc(statuses, func(s Status) bool { return s.LoadingCatalog }) {
+		w.idle += now.Sub(w.polled)
+	}
+	w.polled = now
+	return w.idle > startLimit
 }
 
 // RemakeIfDeleted writes the settings and credential of a local cluster's node again, if they have gone.

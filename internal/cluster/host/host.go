@@ -175,6 +175,9 @@ func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }
 // Trouble returns what this node knows that the catalog is waiting for, or nil.
 func (h *Host) Trouble() error { return h.node.Trouble() }
 
+// Loading reports whether this node's member is reading the catalog's files, or being sent them.
+func (h *Host) Loading() bool { return h.node.Loading() }
+
 // Home returns the directory in which this node's member keeps its files, or "" if the node has no seat.
 func (h *Host) Home() string {
 	if !slices.Contains(h.Roster().Nodes(), h.cfg.Node) {

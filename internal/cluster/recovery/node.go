@@ -75,6 +75,8 @@ type Node struct {
 		found        Roster
 		foundAt      time.Time
 		coordinating bool
+		// founding counts the calls of Found that wait for their member.
+		founding int
 		// failedAt is when the node last failed to found an incarnation.
 		failedAt time.Time
 		trouble  error
@@ -242,6 +244,13 @@ func (n *Node) Settled() bool {
 func (n *Node) Trouble() (err error) {
 	n.locked(func() { err = n.mu.trouble })
 	return err
+}
+
+// Loading reports whether the node is founding an incarnation, or its member is being sent a copy of the catalog.
+func (n *Node) Loading() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.mu.founding > 0 || n.mu.member != nil && time.Since(n.mu.member.State().Copied) < n.cfg.Timing().call()
 }
 
 func (n *Node) member() (m *running) {

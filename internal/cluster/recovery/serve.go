@@ -155,7 +155,9 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 		return Roster{}, err
 	}
 	// This takes long, so it is outside the turn: a higher promise may end it.
+	n.locked(func() { n.mu.founding++ })
 	result, err := m.Applied(ctx)
+	n.locked(func() { n.mu.founding-- })
 	if err == nil && result.sameQuorums(f.Roster) {
 		err = n.inTurn(ctx, func() error {
 			if n.mu.member != m {

@@ -284,5 +284,7 @@ func (n *node) serveStatus(context.Context, struct{}) (api.NodeStatus, error) {
 	if s := n.joined.Load(); s != nil {
 		return s.status(), nil
 	}
-	return n.status(), nil
+	status := n.status()
+	status.LoadingCatalog = n.host.Loading()
+	return status, nil
 }
