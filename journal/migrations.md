@@ -72,3 +72,13 @@ Completing 0.2.0's results took 14.0 s, though its commits were batched, because
 
 Users wait for the whole upgrade, and nothing is repaired meanwhile. Pages are still written a version at a time, with two commits each, since each needs its own owner and
 synced files. At 400 a second, a million versions of 0.2.0 would take 40 minutes.
+
+The inference of access records holds a summary of every version, since a result may name any other. A bound would need an index on disk, for code that runs once, so it is a known issue.
+The catalog's quota can't stop a migration, since it refuses only commits that begin new work. Rewritten records count twice until their old revisions are compacted.
+
+## Found afterwards
+
+- **Nodes no longer heard of full disks.** The first call of `WatchDisks` started the follower of the disks' notices with its own context, and during an upgrade that ends as the gate opens.
+  The collector and the repairer started theirs in the same way. A shared follower now lasts as long as the catalog's client.
+- **`cluster start` gave up on a large catalog.** A founder gets 60 s, and each next one twice as long. On five busy cores a million versions needed 81 s, so the start took 150.
+  The time in which a member loads the catalog no longer counts towards the three minutes. The first try is still wasted.
