@@ -24,7 +24,7 @@ func weightedValue(stream int, sample int64) float32 { return float32(2 + int64(
 // eachWeighted runs a test for a batch that is one piece, and for one that is several.
 func eachWeighted(t *testing.T, test func(weighted)) {
 	for _, d := range []api.Distribution{{Key: api.ByBlock}, {Key: api.ByStream}} {
-		t.Run(string(d.Key), func(t *testing.T) {
+		t.Run(d.Key, func(t *testing.T) {
 			t.Parallel()
 			meta := signal.Meta{Kind: signal.Filterbank, Coding: signal.Coding{Bits: 32}, Samples: weightedBatches*weightedBatch - weightedBatch/2, NChan: 2, NPol: 2, Rate: 1e3}
 			test(weighted{newCluster(t, 3), api.IngestRequest{Name: "x", Meta: meta, Source: "first", Weights: true, MostBatchSamples: weightedBatch, Distribution: d}})
