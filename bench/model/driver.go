@@ -18,9 +18,6 @@ const (
 	reportEvery = 0.4    // to the admitter
 )
 
-// drivenByACore is about how many nodes' orders fill a core.
-const drivenByACore = 45
-
 // driver stands for a run in package service, and makes all of the simulation's calls to the scheduler.
 // Its loop takes in the events that are waiting, asks for tasks, spends the time that this took, and sends their orders.
 type driver struct {
@@ -31,6 +28,7 @@ type driver struct {
 	copies   copies
 	timeline []client.Span
 	finished map[flow.Task]bool
+	wants    map[int]*want // by node
 
 	events                   []func()
 	asleep                   *activity // nil while the loop is busy
@@ -40,38 +38,32 @@ type driver struct {
 func newDriver(j *job) *driver {
 	d := &driver{
 		job: j, node: j.choice.Nodes[j.random.IntN(len(j.choice.Nodes))], began: j.now, reported: j.now,
-		runs: map[*schedule.Attempt]*run{}, finished: map[flow.Task]bool{},
+		runs: map[*schedule.Attempt]*run{}, finished: map[flow.Task]bool{}, wants: map[int]*want{},
 	}
 	d.copies = copies{driver: d, nodes: map[flow.Task][]int{}}
 	holders := map[int]bool{}
 	for _, pair := range j.sources {
 		holders[pair[0]], holders[pair[1]] = true, true
 	}
+	var expected []schedule.Worker
+	for node := range holders {
+		expected = append(expected, j.choice.Worker(node, cores, false))
+	}
 	counted := &j.result.Counted
 	d.schedule = schedule.New(schedule.Graph{
-		Stages: j.stages, Sources: len(holders), Advice: j.choice.Advice,
+		Stages: j.stages, Holders: expected, Advice: j.choice.Advice, Rows: j.rows, Crowding: j.choice.Crowding,
 		Needs: func(t flow.Task) []flow.Need { counted.Lookups++; return j.program.Needs(t) },
 		Near:  func(t flow.Task) []int { counted.Lookups++; return j.near(t) },
 	})
 	atData := slices.ContainsFunc(j.stages, func(st flow.Stage) bool { return st.AtData })
 	for node := range j.Nodes {
-		if chosen := slices.Contains(j.choice.Nodes, node); chosen || atData && holders[node] {
-			d.join(node, chosen)
+		if w := j.choice.Worker(node, cores, node == d.node); w.Chosen || atData && holders[node] {
+			w.Memory = memoryBudget / 4
+			d.schedule.Join(w, nil)
 		}
 	}
 	d.asleep = d.after(0, d.turn)
 	return d
-}
-
-func (d *driver) join(node int, chosen bool) {
-	var driving float64
-	if node == d.node {
-		driving = float64(len(d.choice.Nodes)) / (drivenByACore * cores)
-	}
-	d.schedule.Join(schedule.Worker{
-		Node: node, Cores: cores, Slots: schedule.Slots(cores), Speed: d.choice.Speed(node) / (1 + driving),
-		Memory: memoryBudget / 4, Chosen: chosen, Burdened: driving > 0.5,
-	}, nil)
 }
 
 func (d *driver) time() time.Duration { return duration(d.now - d.submitted) }
@@ -108,8 +100,11 @@ func (d *driver) turn() {
 		d.startJobs()
 	}
 	stop := stopwatch(&d.result.Real.Loop)
+	snapshot := d.schedule.Snapshot(d.time())
 	started := d.schedule.Offer(d.time())
-	stop()
+	if stop(); snapshot != nil {
+		d.solve(snapshot)
+	}
 	d.result.Counted.Looks += len(d.choice.Nodes)
 	owed := d.result.Counted.loopSeconds() - d.result.Thinking
 	d.result.Thinking += owed
@@ -119,6 +114,19 @@ func (d *driver) turn() {
 			d.runs[a].order()
 		}
 		d.sleep()
+	})
+}
+
+// solve balances a snapshot beside the loop.
+func (d *driver) solve(snapshot *schedule.Snapshot) {
+	stop := stopwatch(&d.result.Real.Solving)
+	snapshot.Solve()
+	stop()
+	d.think(stepSeconds*float64(snapshot.Steps())/usual.Compute, func() {
+		d.post(func() {
+			defer stopwatch(&d.result.Real.Loop)()
+			d.schedule.Apply(snapshot, d.time())
+		})
 	})
 }
 
@@ -167,7 +175,7 @@ func (d *driver) retire(a *schedule.Attempt, counts bool) {
 	d.runs[a].stop()
 	delete(d.runs, a)
 	d.timeline = append(d.timeline, client.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: d.time().Seconds(), Wasted: !counts})
-	if counts && d.finished[a.Task] {
+	if counts && d.finished[a.Task] && !a.Remake {
 		d.result.Redone += d.share(a.Stage)
 	}
 	d.finished[a.Task] = d.finished[a.Task] || counts

@@ -45,3 +45,21 @@ func (g *gate) fits(r *run) bool {
 	}
 	return ahead < g.room && len(g.inside) < 2*g.room
 }
+
+// want stands for a worker's demand: how long one job's runs have wanted a node's cores, shared equally among them.
+type want struct{ runs, share, at float64 }
+
+// wantCore notes that a run begins or ceases to want a core.
+func (r *run) wantCore(wanting bool) {
+	if r.wants[r.Node] == nil {
+		r.wants[r.Node] = new(want)
+	}
+	w := r.wants[r.Node]
+	w.share, w.at = w.share+(r.now-w.at)*cores/max(cores, w.runs), r.now
+	if wanting {
+		w.runs, r.since = w.runs+1, w.share
+	} else if r.wanting {
+		w.runs, r.OnCore = w.runs-1, r.OnCore+duration(w.share-r.since)
+	}
+	r.wanting = wanting
+}

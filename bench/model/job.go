@@ -11,7 +11,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/ledger"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
 // overhead is the seconds in which a job is planned and committed.
@@ -57,6 +59,13 @@ func (j *job) price() (err error) {
 			}
 			return p.Stages(), nil
 		},
+		Graph: func(name string, shape flow.Shape) (schedule.Graph, error) {
+			trial := &job{world: j.world, input: in, recipe: j.recipe, choice: plan.Choice{Method: name, Shape: shape}}
+			if err := trial.build(); err != nil {
+				return schedule.Graph{}, err
+			}
+			return schedule.Graph{Stages: trial.stages, Needs: trial.program.Needs, Near: trial.near, Rows: trial.rows}, nil
+		},
 	}
 	if !j.Caches {
 		request.LeastHomes = j.Nodes + 1
@@ -93,6 +102,17 @@ func (j *job) start() (err error) {
 	}
 	stop()
 	j.choice.Crowding = grant.Crowding
+	if err := j.build(); err != nil {
+		return err
+	}
+	j.startHogs(j.choice.Seconds / 3)
+	j.result.describe(j)
+	j.driver = newDriver(j)
+	return nil
+}
+
+// build makes the program of the job's choice, and finds where it reads.
+func (j *job) build() (err error) {
 	if j.program, err = j.cut(j.choice.Method, j.choice.Shape); err != nil {
 		return err
 	}
@@ -106,9 +126,6 @@ func (j *job) start() (err error) {
 	if len(j.choice.Homes) > 0 {
 		j.sources = j.input.homes(j.choice.Homes)
 	}
-	j.startHogs(j.choice.Seconds / 3)
-	j.result.describe(j)
-	j.driver = newDriver(j)
 	return nil
 }
 
@@ -168,4 +185,11 @@ func (j *job) near(t flow.Task) (nodes []int) {
 	}
 	slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
 	return slices.DeleteFunc(nodes, func(node int) bool { return 3*held[node] < sampleBytes*float64(largest.Box.Len()) })
+}
+
+func (j *job) rows(t flow.Task) (rows []ledger.Rows) {
+	for _, read := range piecesOf(j.program.Reads(t)...) {
+		rows = ledger.AddRows(rows, j.sources[read.piece], read.bytes)
+	}
+	return rows
 }

@@ -27,6 +27,9 @@ type run struct {
 	admitted func() // what to do once it is through a gate
 	storedOn []int
 	stopped  bool
+	// wanting says that it has a core or waits for one, and since is its want's share when that began.
+	wanting bool
+	since   float64
 }
 
 // holding is the bytes of tiles that a run fetches from one node.
@@ -45,7 +48,11 @@ func (r *run) order() {
 		if slots := &r.machine().slots; r.Spare && slots.busy() {
 			r.answer(r, false)
 		} else {
-			slots.enter(r, func() { r.fillCaches(piecesOf(r.program.Reads(r.Task)...), r.takeIn) })
+			r.wantCore(true)
+			slots.enter(r, func() {
+				r.wantCore(false)
+				r.fillCaches(piecesOf(r.program.Reads(r.Task)...), r.takeIn)
+			})
 		}
 	})
 }
@@ -76,7 +83,9 @@ func (r *run) takeIn(reads []pieceRead) {
 			if !cached {
 				from = r.holder(read.piece, r.Node, r.Avoid)
 			}
-			r.read(c, from, r.Node, read.bytes)
+			if r.read(c, from, r.Node, read.bytes); from == r.Node {
+				r.OnDisk += duration(read.bytes / usual.Read / r.machine().disk.speed)
+			}
 		}
 		for _, tiles := range r.tiles {
 			r.send(c, tiles.node, r.Node, tiles.bytes)
@@ -91,9 +100,11 @@ func taskSeconds(st *flow.Stage) float64 {
 
 func (r *run) compute() {
 	m := r.machine()
+	r.wantCore(true)
 	m.cores.enter(r, func() {
 		r.ask(&r.activity, &m.cpu, taskSeconds(&r.stages[r.Stage])*math.Exp(jitter*r.random.NormFloat64()-jitter*jitter/2))
 		r.await(func() {
+			r.wantCore(false)
 			m.cores.leave(r)
 			r.store()
 		})
@@ -108,6 +119,7 @@ func (r *run) store() {
 			return
 		}
 		c(&r.machine().disk, bytes/usual.Write)
+		r.OnDisk += duration(bytes / usual.Write / r.machine().disk.speed)
 		if r.storedOn = []int{r.Node}; !st.Twins {
 			r.storedOn = append(r.storedOn, r.sendCopy(c, r.Node, bytes))
 		}
@@ -122,6 +134,7 @@ func (r *run) reply() {
 // stop ends the run at whichever step it is.
 func (r *run) stop() {
 	r.stopped = true
+	r.wantCore(false)
 	r.cancel(&r.activity)
 	r.machine().cores.leave(r)
 	r.machine().slots.leave(r)

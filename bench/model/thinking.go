@@ -2,6 +2,9 @@ package main
 
 import "time"
 
+// stepSeconds is a step of the ledger's solver, on the core that Counted's rates were fitted on.
+const stepSeconds = 12e-9
+
 // Counted is the scheduler's work for a job. The driver is charged by it, and not by the true clock, so that runs repeat exactly.
 type Counted struct {
 	Looks   int // turns of the loop, times the job's nodes
@@ -14,7 +17,7 @@ func (c Counted) loopSeconds() float64 {
 }
 
 // Real is the seconds that the planner and scheduler took on this machine. Nothing simulated depends on it.
-type Real struct{ Planning, Loop float64 }
+type Real struct{ Planning, Loop, Solving float64 }
 
 // stopwatch adds the time until stop is called to a total.
 func stopwatch(total *float64) (stop func()) {

@@ -71,13 +71,11 @@ func TestALoneJobAfterAnotherFillsNoMoreCaches(t *testing.T) {
 func TestOtherUsersMakeTheftsDearer(t *testing.T) {
 	w := newWorld(t, 32)
 	c, alternatives := ClusterOf(w.reports), w.alternatives(28)
-	move := func(others []*Job) time.Duration {
+	crowding := func(others []*Job) float64 {
 		grant, _ := Place(&Job{Length: alternatives.Length(), Alternatives: alternatives}, others, c)
-		choice := plan.Choice{Stages: make([]plan.Stage, 1), Crowding: grant.Crowding}
-		choice.Stages[0].Advice.Move = time.Second
-		return choice.Advice(0).Move
+		return grant.Crowding
 	}
-	if idle, busy := move(nil), move([]*Job{{User: "a"}, {User: "b"}}); idle != time.Second || busy < 2*time.Second {
-		t.Errorf("a second's move is priced at %v when idle, and %v beside two users", idle, busy)
+	if idle, busy := crowding(nil), crowding([]*Job{{User: "a"}, {User: "b"}}); idle != 0 || busy < 1 {
+		t.Errorf("a second's move costs others %v s when idle, and %v beside two users", idle, busy)
 	}
 }

@@ -36,6 +36,9 @@ type Alternative struct {
 	// AllToAll says that it gets on only as fast as the busiest of them.
 	AllToAll bool `json:"all_to_all,omitempty"`
 
+	// Uneven says that the ledger could not share it out as evenly as the closed forms suppose.
+	Uneven bool `json:"uneven,omitempty"`
+
 	// Seconds is its time on nodes that are together as quick as Speed usual ones.
 	Seconds float64 `json:"seconds"`
 	Speed   float64 `json:"speed"`
@@ -77,7 +80,7 @@ func (s *Planner) summarize(t *Alternatives, c *candidate) Alternative {
 	}
 	b := Alternative{
 		Method: c.method.Name, Placement: c.placement, Twice: c.shape.Twice, Relay: c.shape.Relay, Tasks: c.shape.Tasks,
-		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll,
+		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll, Uneven: c.uneven,
 		Seconds: jobSeconds + c.Seconds + move.Seconds/jobs, Work: c.work + move.work/jobs, Serving: c.serving, Fill: fill,
 		Memory: s.memory(c), Disk: s.disk(c),
 	}

@@ -137,6 +137,11 @@ func (l *layout) holding(nodes []int) (holders int) {
 	return holders
 }
 
+// evenOn reports whether some nodes are the holders, and none must read much more than its share.
+func (l *layout) evenOn(nodes []int) bool {
+	return len(nodes) == len(l.holders) && l.holding(nodes) == len(nodes) && slices.Max(l.local)*float64(len(nodes)) < 1.3
+}
+
 // evenLayout is the input after a rebalance: in runs of at least two pieces, on as many nodes as that allows.
 func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
 	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}

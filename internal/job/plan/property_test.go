@@ -61,8 +61,8 @@ func TestIdleLinksAreNotTakenForSlowOnes(t *testing.T) {
 func TestASlowLinkIsBelieved(t *testing.T) {
 	nodes := rentedMachines(15)
 	nodes[3].Rates.Wire /= 10
-	if c := choose(t, voltages(30, 45, even).on(t, nodes)); c.Speed(3) > 0.5 {
-		t.Errorf("its node is given %.2f of a usual share", c.Speed(3))
+	if c := choose(t, voltages(30, 45, even).on(t, nodes)); c.Worker(3, 2, false).Speed > 0.5 {
+		t.Errorf("its node is given %.2f of a usual share", c.Worker(3, 2, false).Speed)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestAStretchIsSplitAndJoinedByOneNode(t *testing.T) {
 	r := voltages(30, 45, func(k, _ int, _ *rand.Rand) [2]int { return paired(k/32, 0, nil) }).on(t, nodes)
 	r.SecondCopy, r.Width = Computed, 12
 	c := choose(t, r)
-	if holder, other := c.Speed(0), c.Speed(11); holder < 2*other {
+	if holder, other := c.Worker(0, 2, false).Speed, c.Worker(11, 2, false).Speed; holder < 2*other {
 		t.Errorf("a holder gets %.2f of a usual share, and another %.2f", holder, other)
 	}
 	split, join := c.Stages[2].Predicted, c.Stages[3].Predicted

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/ledger"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
@@ -55,18 +56,20 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report) float64 {
 	for k := range stages {
 		stages[k] = c.Stages[k].Stage
 	}
-	graph := schedule.Graph{Stages: stages, Needs: s.needs, Near: s.near, Deal: c.Placement == Naive}
+	graph := schedule.Graph{Stages: stages, Needs: s.needs, Near: s.near, Rows: s.rows, Deal: c.Placement == Naive}
 	holders := map[int]bool{}
 	for _, piece := range pieces {
 		holders[piece.Nodes[0]], holders[piece.Nodes[1]] = true, true
 	}
-	graph.Sources = len(holders)
+	for node := range holders {
+		graph.Holders = append(graph.Holders, schedule.Worker{Node: node})
+	}
 	if !*greedy {
 		graph.Advice = func(k int) schedule.Advice { return s.choice.Stages[k].Advice }
 	}
 	s.schedule = schedule.New(graph)
 	for _, n := range nodes {
-		s.schedule.Join(schedule.Worker{Node: n.Node, Cores: n.Cores, Slots: schedule.Slots(n.Cores), Speed: 1}, nil)
+		s.schedule.Join(schedule.Worker{Node: n.Node, Cores: n.Cores, Slots: schedule.Slots(n.Cores), Speed: 1, Slow: c.Slowness[n.Node]}, nil)
 	}
 	s.schedule.Choose(c.Nodes)
 	for k := range c.Stages {
@@ -108,6 +111,15 @@ func (s *sim) near(t flow.Task) []int {
 	return nil
 }
 
+func (s *sim) rows(t flow.Task) (rows []ledger.Rows) {
+	st := s.choice.Stages[t.Stage]
+	first, end := s.reads(t)
+	for _, p := range s.pieces[first:end] {
+		rows = append(rows, ledger.Rows{Nodes: p.Nodes, Bytes: float64(st.ReadBytes) / float64(st.Tasks*(end-first))})
+	}
+	return rows
+}
+
 // reads returns the range of pieces that a task reads.
 func (s *sim) reads(t flow.Task) (first, end int) {
 	index, tasks := t.Index, s.choice.Stages[t.Stage].Tasks
@@ -136,7 +148,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 			from, bytes := p.Nodes[(first+k)/3%2], part(st.ReadBytes)/float64(len(pieces))
 			if slices.Contains(p.Nodes[:], node) {
 				from = node
-			} else if i := slices.IndexFunc(p.Nodes[:], func(n int) bool { return slices.Contains(s.schedule.Slow(), n) }); i >= 0 {
+			} else if i := slices.IndexFunc(p.Nodes[:], func(n int) bool { return slices.Contains(s.schedule.Slow(), n) || slices.Contains(a.Avoid, n) }); i >= 0 {
 				from = p.Nodes[1-i]
 			} else if a, b := s.backlog(p.Nodes[0]), s.backlog(p.Nodes[1]); a > 2*b {
 				from = p.Nodes[1]
@@ -199,6 +211,10 @@ func (s *sim) stage(k int) {
 	}
 	clock := func() time.Duration { return time.Duration(s.now * 1e9) }
 	for began := s.now; s.schedule.Stage() == k; {
+		if snapshot := s.schedule.Snapshot(clock()); snapshot != nil {
+			snapshot.Solve()
+			s.schedule.Apply(snapshot, clock())
+		}
 		for _, a := range s.schedule.Offer(clock()) {
 			s.advance(s.task(a))
 		}
@@ -214,6 +230,9 @@ func (s *sim) stage(k int) {
 		for r, queue := range s.queues {
 			done, left := step*speed(r), queue[:0]
 			for _, d := range queue {
+				if len(d.task.steps) == 1 { // only storing is left after this
+					d.task.attempt.OnCore += time.Duration(done * 1e9)
+				}
 				if d.seconds -= done; d.seconds > 1e-12 {
 					left = append(left, d)
 				} else if d.task.waiting--; d.task.waiting == 0 {

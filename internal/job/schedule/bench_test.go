@@ -28,13 +28,14 @@ func BenchmarkJob(b *testing.B) {
 
 // drive runs a job whose tasks take 0.1 to 0.3 s, and counts them.
 func drive(graph Graph, nodes int) (tasks int) {
-	s, random := New(graph), rand.New(rand.NewPCG(1, 1))
+	s, random := New(rowsAtNear(graph, 1)), rand.New(rand.NewPCG(1, 1))
 	for node := range nodes {
 		s.Join(Worker{Node: node, Cores: 2, Slots: Slots(2), Speed: 1, Memory: 256, Chosen: true}, nil)
 	}
 	ending := map[int][]*Attempt{} // by millisecond
 	for ms := 0; !s.Done(); ms++ {
 		offer := func() {
+			s.balance(time.Duration(ms) * time.Millisecond)
 			for _, a := range s.Offer(time.Duration(ms) * time.Millisecond) {
 				end := ms + 100 + random.IntN(200)
 				ending[end] = append(ending[end], a)

@@ -48,12 +48,9 @@ func (s *Schedule) deal(l *lane) {
 		}
 	}
 	if len(along) > 0 && len(takers) > 0 {
-		slices.SortFunc(along, func(a, b placed) int { return cmp.Or(cmp.Compare(a.at, b.at), a.Stage-b.Stage) })
+		slices.SortFunc(along, byPosition)
 		shares := s.shares(along, takers)
 		if rest := s.keepAtRows(l, along, shares); len(rest) > 0 {
-			for _, t := range rest {
-				s.task(t.Task).away = 2*len(rest) < s.wantedIn(l)
-			}
 			s.cut(rest, s.arrange(rest, takers), shares)
 		}
 	}

@@ -34,8 +34,12 @@ func (s *Schedule) Drop(node int) (stopped []*Attempt) {
 	}
 	for i := range s.stages {
 		for index := range s.stages[i].tasks {
-			if t := &s.stages[i].tasks[index]; int(t.holder) == node {
-				t.holder = Nobody
+			t := &s.stages[i].tasks[index]
+			if int(t.former) == node {
+				t.former = Nobody
+			}
+			if int(t.holder) == node {
+				t.holder, t.former = t.former, Nobody
 			}
 		}
 	}
@@ -47,7 +51,7 @@ func (s *Schedule) needsTilesOf(t flow.Task, node int, known map[flow.Need]bool)
 	return slices.ContainsFunc(s.graph.Needs(t), func(need flow.Need) bool {
 		need.Tile = 0
 		if _, seen := known[need]; !seen {
-			known[need] = slices.ContainsFunc(s.stages[need.Stage].tasks[need.From:need.To], func(t task) bool { return int(t.holder) == node })
+			known[need] = slices.ContainsFunc(s.stages[need.Stage].tasks[need.From:need.To], func(t task) bool { return int(t.holder) == node || int(t.former) == node })
 		}
 		return known[need]
 	})

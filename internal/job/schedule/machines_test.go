@@ -16,6 +16,7 @@ import (
 
 const (
 	machineCores = 2
+	usualDisk    = 2e9
 	coreSeconds  = 2.5e-9 // for each byte sent
 )
 
@@ -57,7 +58,7 @@ type cluster struct {
 }
 
 func newCluster(nodes int, link float64) *cluster {
-	return &cluster{machines: slices.Repeat([]machine{{1, link, 2e9}}, nodes)}
+	return &cluster{machines: slices.Repeat([]machine{{1, link, usualDisk}}, nodes)}
 }
 
 // blocks sets a job of 2^30 samples whose task i is stored on homes(i).
@@ -77,7 +78,9 @@ func (c *cluster) blocks(tasks int, homes func(i int) []int) *cluster {
 // stretches is the same job with its last stage in stretches, in tasks of 2^20 samples.
 func (c *cluster) stretches(homes func(i int) []int) *cluster {
 	c.blocks(1<<10, homes).graph.Stages[2].Along = true
-	c.graph.Sources = len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(homes(0), homes(1), homes(2))))))
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(homes(0), homes(1), homes(2))))) {
+		c.graph.Holders = append(c.graph.Holders, Worker{Node: node})
+	}
 	return c
 }
 
@@ -98,7 +101,11 @@ func (c *cluster) transposes(perNode int) *cluster {
 func (c *cluster) advise(link float64) *cluster {
 	c.graph.Advice = func(stage int) Advice {
 		w := c.work[stage]
-		return Advice{Move: duration(w.read / link), Work: duration(max(w.compute/machineCores, w.fetch/link))}
+		advice := advise(duration(w.compute), 0)
+		advice.Work = duration(max(w.compute/machineCores, w.fetch/link))
+		p := &advice.Prices
+		p.Own.Disk, p.Send.CPU, p.Send.Out, p.Receive.In = w.write/usualDisk, coreSeconds, 1/link, 1/link
+		return advice
 	}
 	return c
 }
@@ -106,7 +113,7 @@ func (c *cluster) advise(link float64) *cluster {
 func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
 
 func (c *cluster) run(seed uint64) *cluster {
-	random, s := rand.New(rand.NewPCG(seed, 1)), New(c.graph)
+	random, s := rand.New(rand.NewPCG(seed, 1)), New(rowsAtNear(c.graph, c.work[0].read))
 	for node := range c.machines {
 		s.Join(Worker{Node: node, Cores: machineCores, Slots: Slots(machineCores), Speed: 1, Memory: 1 << 30, Chosen: true}, nil)
 	}
@@ -116,11 +123,12 @@ func (c *cluster) run(seed uint64) *cluster {
 			c.change(c.machines)
 			c.change = nil
 		}
+		s.balance(duration(c.seconds))
 		for _, a := range s.Offer(duration(c.seconds)) {
 			j := &job{Attempt: a, from: Nobody, left: c.work[a.Stage].fetch, weight: math.Exp(0.5 * random.NormFloat64())}
 			if near := c.graph.Near(a.Task); len(near) > 0 && !slices.Contains(near, a.Node) {
 				k := random.IntN(2)
-				if slices.Contains(s.Slow(), near[k]) {
+				if slices.Contains(s.Slow(), near[k]) || slices.Contains(a.Avoid, near[k]) {
 					k = 1 - k
 				}
 				j.from, j.left = near[k], c.work[a.Stage].read
@@ -197,6 +205,12 @@ func (c *cluster) advance(jobs []*job) {
 	for i, j := range jobs {
 		if j.phase == receiving && j.from != Nobody {
 			c.moved += min(j.left, step*rates[i])
+		}
+		switch j.phase {
+		case computing:
+			j.OnCore += duration(step)
+		case writing:
+			j.OnDisk += duration(step / uses[j.Node].phases[writing])
 		}
 		j.left -= step * rates[i]
 	}

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 )
 
@@ -12,8 +11,6 @@ const (
 	scatter = 1.5
 	// misjudged times the planner's word is as much as a usual node may take.
 	misjudged = 8
-	// believed is the part of a node's backlog that what was expected of it counts for, in a forecast.
-	believed = 0.25
 	// leastUsual keeps a task's expected seconds above zero.
 	leastUsual = 1e-6
 )
@@ -22,11 +19,10 @@ const (
 type pace struct {
 	// clock counts the seconds that the node has given each running attempt, as if they
 	// shared it equally. On it, an attempt's cost does not depend on the queue's length.
-	clock float64
-	at    time.Duration // when the clock was set
-	// recent covers its last few tasks, and long about as much work as it has left.
-	recent, long record
-	unit         float64 // the usual seconds of its last finished task
+	clock  float64
+	at     time.Duration // when the clock was set
+	recent record        // of its last few tasks
+	unit   float64       // the usual seconds of its last finished task
 	// expected is its slowness beside the other nodes, by its own word.
 	expected float64
 }
@@ -46,7 +42,7 @@ func (r *record) earn(usual, latest float64) {
 func (w *worker) advance(now time.Duration) float64 {
 	share := (now - w.at).Seconds() / w.sharers()
 	spent := share * float64(len(w.running))
-	w.clock, w.at, w.recent.spent, w.long.spent = w.clock+share, now, w.recent.spent+spent, w.long.spent+spent
+	w.clock, w.at, w.recent.spent = w.clock+share, now, w.recent.spent+spent
 	return w.clock
 }
 
@@ -84,26 +80,12 @@ func (s *Schedule) time(a *Attempt) {
 	st.results++
 	st.usual += (max(s.cost(a), leastUsual) - st.usual) / float64(min(st.results, 2*w.Slots*len(s.order)))
 	w.unit = st.usual
-	latest, left := float64(w.Slots)*st.usual, 0.0
-	for _, l := range s.lanes {
-		left += s.backlog(w, l)
-	}
-	w.recent.earn(st.usual, latest)
-	w.long.earn(st.usual, max(latest, left))
+	w.recent.earn(st.usual, float64(w.Slots)*st.usual)
 }
 
 // slowness returns a node's recent time for a task over the usual one. It grows while results are overdue.
-func (s *Schedule) slowness(w *worker) float64 { return s.slownessBy(w, &w.recent, 0) }
-
-// forecast returns the same for the rest of its stretch. A node that stalls or spurts for a
-// moment seems very slow or quick by its last tasks, and a theft cannot cheaply be undone.
-func (s *Schedule) forecast(w *worker, l *lane) float64 {
-	return s.slownessBy(w, &w.long, believed*s.backlog(w, l))
-}
-
-// slownessBy reads one of a node's records. What was expected counts as prior seconds of
-// work, or one task for each core if that is more, and the running tasks as half done.
-func (s *Schedule) slownessBy(w *worker, r *record, prior float64) float64 {
+// What was expected counts as one task for each core, and the running tasks as half done.
+func (s *Schedule) slowness(w *worker) float64 {
 	w.advance(s.now)
 	expected, unit := w.expected*s.median, w.unit
 	if len(w.running) > 0 {
@@ -118,7 +100,7 @@ func (s *Schedule) slownessBy(w *worker, r *record, prior float64) float64 {
 	if unit == 0 {
 		return expected
 	}
-	prior = max(prior, float64(w.Cores)*unit)
+	r, prior := &w.recent, float64(w.Cores)*unit
 	return (r.spent + expected*prior) / (r.earned + prior + float64(min(len(w.running), w.Cores))*unit/2)
 }
 
@@ -169,9 +151,6 @@ type survey struct {
 
 func (s *Schedule) takeSurvey() {
 	s.survey = survey{surveys: s.surveys + 1, median: s.median}
-	for _, l := range s.lanes {
-		l.listed = false
-	}
 	timed := make([]float64, 0, len(s.order))
 	for _, w := range s.order {
 		if w.rank = s.slowness(w); w.takesTasks() {
@@ -181,24 +160,19 @@ func (s *Schedule) takeSurvey() {
 			timed = append(timed, w.rank)
 		}
 	}
-	if slices.Sort(timed); len(timed) > 0 {
-		s.median = timed[(len(timed)-1)/2]
-	}
-	if s.graph.Deal {
+	if s.median = lowerMedian(timed, s.median); s.graph.Deal {
 		return
 	}
 	// The few holders of a packed signal are all slowed by sending, so they are set against each other.
 	usual := s.median
-	if s.packed() {
+	if holders := len(s.graph.Holders); holders > 0 && 2*holders < len(s.order) {
 		timed = timed[:0]
 		for _, w := range s.order {
 			if w.holds {
 				timed = append(timed, w.rank)
 			}
 		}
-		if slices.Sort(timed); len(timed) > 0 {
-			usual = max(usual, timed[(len(timed)-1)/2])
-		}
+		usual = max(usual, lowerMedian(timed, 0))
 	}
 	for _, w := range s.order {
 		if w.rank > slowFactor*usual && 5*len(s.slow) < len(s.order) {

@@ -52,7 +52,10 @@ func TestANodeThatIsKnownToBeSlowKeepsOnlyTheMiddleOfItsRun(t *testing.T) {
 	s.review()
 	var own []int
 	for i, task := range s.stages[splitStage].tasks {
-		if task.owner == slow && !task.away {
+		if task.owner == slow && len(own) > 0 && own[len(own)-1] != i-1 && len(own) < each/4 {
+			own = nil // a part of what its neighbours had no room for
+		}
+		if task.owner == slow {
 			own = append(own, i)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/ledger"
 )
 
 // transposes is a gather and three stages, each needing all of the one before.
@@ -31,28 +32,60 @@ func transposes(nodes, perNode int) Graph {
 	}
 }
 
+// rowsAtNear has each task read so many bytes from the nodes that are Near it.
+func rowsAtNear(graph Graph, bytes float64) Graph {
+	graph.Rows = func(t flow.Task) []ledger.Rows {
+		if near := graph.Near(t); len(near) > 0 {
+			return []ledger.Rows{{Nodes: [2]int{near[0], near[len(near)-1]}, Bytes: bytes}}
+		}
+		return nil
+	}
+	return graph
+}
+
+// advise prices a task at some work of a core, and each of its bytes at some time of a link.
+func advise(work, byteTime time.Duration) Advice {
+	return Advice{Work: work, Prices: ledger.Prices{
+		Own: ledger.Usage{CPU: work.Seconds()}, Core: work.Seconds(),
+		Send: ledger.Usage{CPU: 0.6 * byteTime.Seconds(), Out: byteTime.Seconds()}, Receive: ledger.Usage{CPU: 0.6 * byteTime.Seconds(), In: byteTime.Seconds()},
+	}}
+}
+
+// balance solves whatever is due, in no time.
+func (s *Schedule) balance(now time.Duration) {
+	if b := s.Snapshot(now); b != nil {
+		b.Solve()
+		s.Apply(b, now)
+	}
+}
+
 // simulation runs a schedule in steps of 10 ms. A node shares its speed among
 // its attempts, and a task is 100 ms of work unless its stage says.
 type simulation struct {
 	*Schedule
-	t     *testing.T
-	speed []float64
-	left  map[*Attempt]float64
-	live  []*Attempt
-	now   time.Duration
-	runs  int // attempts that counted
+	t             *testing.T
+	speed         []float64
+	left          map[*Attempt]float64
+	live          []*Attempt
+	now           time.Duration
+	runs, remakes int                            // attempts that counted
+	told          map[*Attempt]map[flow.Task]int // the holders of streamed tiles, as each was ordered
 	// tiles has the tasks whose tiles each node really holds, and ran the node of each task.
 	tiles     []map[flow.Task]bool
 	ran       map[flow.Task]int
 	mostTiles int
 	// fetched counts the needed tasks of Along stages, and far those on other nodes.
 	fetched, far float64
+	// A solve takes solveTime. The one under way ends at solvedAt.
+	solveTime, solvedAt time.Duration
+	solving             *Snapshot
 }
 
 const step = 10 * time.Millisecond
 
 func simulate(t *testing.T, graph Graph, nodes int) *simulation {
-	s := &simulation{Schedule: New(graph), t: t, speed: slices.Repeat([]float64{1}, nodes), left: map[*Attempt]float64{}, ran: map[flow.Task]int{}}
+	s := &simulation{Schedule: New(rowsAtNear(graph, 1)), t: t, speed: slices.Repeat([]float64{1}, nodes), left: map[*Attempt]float64{}, ran: map[flow.Task]int{}}
+	s.told = map[*Attempt]map[flow.Task]int{}
 	for node := range nodes {
 		s.tiles = append(s.tiles, nil)
 		s.join(node, 3)
@@ -65,12 +98,18 @@ func (s *simulation) join(node, slots int) {
 	s.Join(Worker{Node: node, Cores: 1, Slots: slots, Speed: 1, Memory: 8, Chosen: true}, nil)
 }
 
-// checkNeeds sees that an attempt's tiles are where the schedule says.
+// checkNeeds sees that an attempt's tiles are where the schedule says, or said when it began.
 func (s *simulation) checkNeeds(a *Attempt) {
 	for _, need := range s.graph.Needs(a.Task) {
 		for i := need.From; i < need.To; i += 1 + (need.To-need.From)/64 {
 			t := flow.Task{Stage: need.Stage, Index: i}
-			if holder := s.Holder(t); !s.Has(holder) || !s.tiles[holder][t] {
+			holder, known := s.told[a][t]
+			if !known {
+				if holder = s.Holder(t); s.stages[t.Stage].streamed {
+					s.told[a][t] = holder
+				}
+			}
+			if !s.Has(holder) || !s.tiles[holder][t] {
 				s.t.Fatalf("%+v needs %+v, which is not on node %d", a.Task, t, holder)
 			} else if s.stages[need.Stage].Along {
 				if s.fetched++; holder != a.Node {
@@ -93,6 +132,18 @@ func (s *simulation) streamedOn(node int) (tiles int) {
 func (s *simulation) stop(attempts []*Attempt) {
 	for _, a := range attempts {
 		delete(s.left, a)
+		delete(s.told, a)
+	}
+}
+
+func (s *simulation) solve() {
+	if s.solving == nil {
+		s.solving, s.solvedAt = s.Snapshot(s.now), s.now+s.solveTime
+	}
+	if s.solving != nil && s.now >= s.solvedAt {
+		s.solving.Solve()
+		s.Apply(s.solving, s.now)
+		s.solving = nil
 	}
 }
 
@@ -102,8 +153,10 @@ func (s *simulation) run(each func()) time.Duration {
 			s.t.Fatal("the job never ends")
 		}
 		each()
+		s.solve()
 		for _, a := range s.Offer(s.now) {
 			s.left[a], s.live = cmp.Or(100*s.stages[a.Stage].Seconds/float64(s.stages[a.Stage].Tasks), 10), append(s.live, a)
+			s.told[a] = map[flow.Task]int{}
 			for _, t := range a.Free {
 				delete(s.tiles[a.Node], t)
 			}
@@ -118,11 +171,15 @@ func (s *simulation) run(each func()) time.Duration {
 			if _, ok := s.left[a]; !ok {
 				continue
 			}
+			a.OnCore += step / time.Duration(sharing[a.Node])
 			if s.left[a] -= s.speed[a.Node] / sharing[a.Node]; s.left[a] <= 1e-9 {
 				s.checkNeeds(a)
 				_, beaten := s.Finish(a, s.now+step)
 				s.stop(append(beaten, a))
 				s.runs, s.ran[a.Task], s.tiles[a.Node][a.Task] = s.runs+1, a.Node, true
+				if a.Remake {
+					s.remakes++
+				}
 				s.mostTiles = max(s.mostTiles, s.streamedOn(a.Node))
 			}
 		}
@@ -171,7 +228,7 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 		nodes := 2 + r.IntN(8)
 		graph := transposes(nodes, 1+r.IntN(4))
 		if seed%2 == 1 { // the first stage may be stolen, from two nodes, under any advice
-			advice := Advice{Move: time.Duration(r.IntN(300)) * time.Millisecond}
+			advice := advise(0, time.Duration(r.IntN(300))*time.Millisecond)
 			graph.Stages[0].AtData, graph.Advice = false, func(int) Advice { return advice }
 			graph.Near = func(t flow.Task) []int { return []int{t.Index % 2, 1 - t.Index%2}[:max(0, 2-t.Stage)] }
 		}

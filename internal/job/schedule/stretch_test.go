@@ -18,7 +18,7 @@ func subbands(nodes, tasks, sweep int, twice bool) Graph {
 		{Tasks: (tasks + 3) / 4, AtData: true, ReadBytes: 1, Seconds: 0.005 * n},
 		{Tasks: 1, Seconds: 0.05},
 		{Tasks: tasks, Along: true, ReadBytes: int64(tasks+3) / 4, KeepBytes: int64(tasks), Seconds: 0.06 * n},
-		{Tasks: tasks, Along: true, Reach: float64(sweep) / n, StoreBytes: 1, Seconds: 0.1 * n},
+		{Tasks: tasks, Along: true, Reach: float64(sweep) / n, FetchBytes: int64(tasks), StoreBytes: 1, Seconds: 0.1 * n},
 	}
 	if twice {
 		stages = flow.TwiceStages(stages)
@@ -43,7 +43,7 @@ func subbands(nodes, tasks, sweep int, twice bool) Graph {
 			return []int{run * 7 % nodes, (run*7 + nodes/2) % nodes}
 		},
 		Advice: func(stage int) Advice {
-			return Advice{Work: duration(stages[stage].Seconds / float64(stages[stage].Tasks)), Move: 20 * time.Millisecond}
+			return advise(duration(stages[stage].Seconds/float64(stages[stage].Tasks)), 20*time.Millisecond)
 		},
 	}
 }
@@ -100,25 +100,6 @@ func TestSlowNodesLoseTheFarEndsOfTheirStretches(t *testing.T) {
 		t.Logf("%d nodes: %.3f times ideal, %.3f of the series moved", nodes, over, s.far/s.fetched)
 		if over > 1.15 || s.far/s.fetched > 0.15 {
 			t.Error("that is too much")
-		}
-	}
-}
-
-// A slow node has the shortest stretch, so it is the first to be idle while all wait for the edge.
-func TestASlowNodeStealsOnlyFromOneThatHasLongBeenSlower(t *testing.T) {
-	const nodes, each, slow, stalled = 20, 24, 7, 3
-	for long, want := range map[record]bool{{spent: 3, earned: 2}: false, {spent: 60, earned: 2}: true} {
-		s := New(chained(subbands(nodes, nodes*each, 4, true), nodes, 1))
-		for node := range nodes {
-			s.Join(Worker{Node: node, Cores: 1, Slots: 3, Speed: 1, Chosen: true}, nil)
-		}
-		thief, victim := s.workers[slow], s.workers[stalled]
-		thief.Speed = 0.25
-		s.review()
-		thief.unit, thief.recent, thief.long = 0.06, record{0.2, 0.2}, record{3, 1}
-		victim.unit, victim.recent, victim.long = 0.06, record{2, 0.2}, long
-		if got := s.takeFarEnd(thief, victim, s.stages[splitStage].lane); got != want {
-			t.Errorf("with a record of %+v, a theft was %t", long, got)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -29,6 +30,16 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 				return nil, err
 			}
 			return program.Stages(), nil
+		},
+		Graph: func(method string, shape flow.Shape) (schedule.Graph, error) {
+			program, err := problem.Program(method, shape)
+			if err != nil {
+				return schedule.Graph{}, err
+			}
+			if shape.Twice {
+				program = flow.Twice(program)
+			}
+			return graphOf(problem, program), nil
 		},
 	}
 	ask.Checkpoints = r.Request.Checkpoint > 0

@@ -85,7 +85,7 @@ func (p *tracker) update(change func(*api.Job)) {
 func (p *tracker) heldUp(err error) { p.update(func(job *api.Job) { job.Error = errs.From(err) }) }
 
 // attempt enters an attempt that has ended. Only one that counted has a report.
-func (p *tracker) attempt(span api.Span, report *worker.Report) {
+func (p *tracker) attempt(span api.Span, report *worker.Report, remake bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	task, counts := p.named(flow.Task{Stage: span.Stage, Index: span.Task})
@@ -99,7 +99,9 @@ func (p *tracker) attempt(span api.Span, report *worker.Report) {
 	}
 	p.job.Error = nil
 	if counts && p.finished[span.Stage][span.Task] {
-		p.job.TasksRedone++
+		if !remake { // which, like a spare attempt, replaces nothing that was lost
+			p.job.TasksRedone++
+		}
 	} else if counts {
 		// A stage's seconds may go on from a checkpoint's.
 		if math.IsInf(p.began[span.Stage], 1) {

@@ -27,7 +27,7 @@ func TestATaskKeepsItsCoreOnlyThroughQuickReads(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w, due := &Worker{Config: Config{Monitor: monitor}}, time.Now().Add(time.Minute)
 				w.cores.slots = 1
-				reader := &task{worker: w, order: Order{Due: due}}
+				reader := &task{run: new(run), worker: w, order: Order{Due: due}}
 				read := func(d time.Duration) {
 					if err := reader.readLocally(t.Context(), bytes, func() error { time.Sleep(d); return nil }); err != nil || reader.offCore == nil {
 						t.Fatalf("the task has no core after its read: %v", err)

@@ -81,6 +81,9 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 	input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
 	bytes := input.Coding.BoxBytes(r.Box)
 	read := func() error {
+		if local {
+			defer t.run.disks.begin(&t.onDisk)()
+		}
 		if !local {
 			end, before := t.worker.Monitor.Begin(load.Fetch), t.wire.Load()
 			defer func() { end(min(bytes, t.wire.Load()-before)) }() // some of the rows may be here

@@ -38,6 +38,9 @@ type task struct {
 	// tookCore is when it last got a core, by the wall and by its thread's clock.
 	tookCore   time.Time
 	tookCoreAt time.Duration
+	// onCore and onDisk are its shares of the run's demands, and endTurn ends that for the core it has.
+	onCore, onDisk atomic.Int64
+	endTurn        func()
 }
 
 // execute runs the task. A panic in a program fails one job, not the node.
@@ -149,7 +152,13 @@ func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byt
 func (t *task) hints() replica.Hints {
 	return replica.Hints{
 		Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins,
-		Local: func() func(int64) { return t.worker.Monitor.Begin(load.Write) },
+		Local: func() func(int64) {
+			endWrite, endDemand := t.worker.Monitor.Begin(load.Write), t.run.disks.begin(&t.onDisk)
+			return func(bytes int64) {
+				endWrite(bytes)
+				endDemand()
+			}
+		},
 	}
 }
 

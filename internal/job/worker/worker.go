@@ -63,16 +63,17 @@ type Worker struct {
 
 type run struct {
 	Run
-	writer    string       // see Join
-	whole     flow.Program // of all the job's sections
-	problem   *Problem
-	program   flow.Program
-	stages    []flow.Stage
-	frugal    bool // its tasks have no room to read ahead
-	opened    time.Time
-	fetcher   *tile.Fetcher
-	directory directory
-	saved     *savedFiles // nil unless it is a section
+	writer       string       // see Join
+	whole        flow.Program // of all the job's sections
+	problem      *Problem
+	program      flow.Program
+	stages       []flow.Stage
+	frugal       bool // its tasks have no room to read ahead
+	opened       time.Time
+	fetcher      *tile.Fetcher
+	directory    directory
+	cores, disks demand
+	saved        *savedFiles // nil unless it is a section
 
 	// Guarded by the worker's lock.
 	epoch, driver int
@@ -181,6 +182,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		work.Section.Read = saved.reader()
 	}
 	r := &run{Run: j.Run, writer: j.Writer, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}
+	r.cores.units, r.disks.units = w.cores.slots, 1
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -225,7 +227,7 @@ func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
 func (w *Worker) obey(ctx context.Context, r *run, order Order) (outcome Outcome) {
 	w.tiles.Free(r.String(), order.Free, order.Serial)
 	var err error
-	if outcome.Report, err = w.do(ctx, r, order); err != nil {
+	if outcome, err = w.do(ctx, r, order); err != nil {
 		outcome.Error = errs.From(err)
 		if blame, ok := errors.AsType[*tile.HolderError](err); ok {
 			outcome.Holder = &blame.Holder
@@ -234,22 +236,23 @@ func (w *Worker) obey(ctx context.Context, r *run, order Order) (outcome Outcome
 	return outcome
 }
 
-func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
+func (w *Worker) do(ctx context.Context, r *run, order Order) (Outcome, error) {
 	stage := r.stages[order.Task.Stage]
+	t := &task{worker: w, run: r, order: order, report: Report{Task: order.Task}}
+	endWait := r.cores.begin(&t.onCore)
 	leave, err := w.gate.enter(ctx, order.Due, stage.Memory, order.Spare)
+	endWait()
 	if err != nil {
-		return Report{}, err
+		return Outcome{}, err
 	}
 	defer leave()
 	// Room is made first, so that the budget holds while the task runs.
 	_, running := w.gate.usage()
-	spilled, err := w.tiles.Shrink(w.Memory - running)
-	if err != nil {
-		return Report{}, err
+	if t.report.Spilled, err = w.tiles.Shrink(w.Memory - running); err != nil {
+		return Outcome{}, err
 	}
-	t := &task{worker: w, run: r, order: order, report: Report{Task: order.Task, Spilled: spilled}}
 	if err := t.execute(priority.WithDue(ctx, order.Due)); err != nil {
-		return Report{}, err
+		return Outcome{}, err
 	}
 	w.Monitor.Observe(stage.Name, stage.Seconds/float64(stage.Tasks), t.computed)
 	if t.kept == nil {
@@ -259,5 +262,5 @@ func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	r.done[order.Task] = t.report
-	return t.report, nil
+	return Outcome{Report: t.report, OnCore: time.Duration(t.onCore.Load()), OnDisk: time.Duration(t.onDisk.Load())}, nil
 }

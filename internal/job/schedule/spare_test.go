@@ -14,8 +14,8 @@ func TestAdviceDecidesWhatLeavesAHolder(t *testing.T) {
 		least, most int // of 40 tasks, done by the one holder among four nodes
 	}{
 		"free to move":            {Advice{}, 1, 8, 12},
-		"said to be dearer":       {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 1, 28, 40},
-		"but the holder is stuck": {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 0.001, 0, 0},
+		"said to be dearer":       {advise(100*time.Millisecond, 5*time.Second), 1, 28, 40},
+		"but the holder is stuck": {advise(100*time.Millisecond, 5*time.Second), 0.001, 0, 0},
 		"a quick holder":          {Advice{}, 10, 20, 40},
 	} {
 		s := simulate(t, Graph{
@@ -52,7 +52,7 @@ func TestAStuckNodesRunningTasksAreStolen(t *testing.T) {
 // Nodes that can't help are no reason for the holders to slacken.
 func TestAPackedSignalsHoldersKeepTheirSlotsFull(t *testing.T) {
 	s := simulate(t, Graph{
-		Stages: []flow.Stage{{Tasks: 60, AtData: true}}, Sources: 2,
+		Stages: []flow.Stage{{Tasks: 60, AtData: true}}, Holders: []Worker{{Node: 0}, {Node: 1}},
 		Needs: func(flow.Task) []flow.Need { return nil }, Near: func(flow.Task) []int { return []int{0, 1} },
 	}, 40)
 	for wave := range 8 {
