@@ -52,8 +52,8 @@ func TestMain(m *testing.M) {
 
 // cluster is some stores in one process, with real sockets and a real catalog.
 type cluster struct {
-	skew    map[int]time.Duration // of each node's clock
-	leaf    int                   // pieces in a leaf
+	skew    atomic.Pointer[map[int]time.Duration] // of each node's clock
+	leaf    int                                   // pieces in a leaf
 	t       testing.TB
 	ctx     context.Context
 	members *membertest.Cluster
@@ -74,6 +74,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 		leaf: 4, t: t, ctx: t.Context(), members: membertest.New(t, nodes, perNode), nets: rpctest.New(t, nodes),
 		stores: make([]*Store, nodes), routes: make([]atomic.Pointer[http.ServeMux], nodes), halts: make([]func(), nodes),
 	}
+	c.skewClocks(nil)
 	c.open = func(id int) segment.Disk { return c.disks[id] }
 	for node := range nodes {
 		for range perNode {
@@ -96,13 +97,16 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	return c
 }
 
+// skewClocks sets how far each node's clock is ahead. Nodes may be reading their clocks meanwhile.
+func (c *cluster) skewClocks(by map[int]time.Duration) { c.skew.Store(&by) }
+
 // boot gives a node a new Store, on whatever its disks now hold.
 func (c *cluster) boot(node int) {
 	dirs := map[int]string{}
 	for id := node * perNode; id < (node+1)*perNode; id++ {
 		dirs[id] = filepath.Join(c.root, strconv.Itoa(id))
 	}
-	wall := func() time.Time { return time.Now().Add(c.skew[node]) }
+	wall := func() time.Time { return time.Now().Add((*c.skew.Load())[node]) }
 	s := New(Config{Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]), Leaf: c.leaf, Config: replica.Config{
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
 		Pace: testPace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },

@@ -234,7 +234,7 @@ func TestOneWrongClockPublishesNothing(t *testing.T) {
 		r := src.request("raw", api.Distribution{})
 		r.Project, r.PublicFrom = "bob", new(inDays(30))
 		c.send(src, r)
-		c.skew = map[int]time.Duration{1: 40 * 24 * time.Hour}
+		c.skewClocks(map[int]time.Duration{1: 40 * 24 * time.Hour})
 		for node := range nodes {
 			if c.boot(node); c.mayRead(node, eve, "raw") || !c.mayRead(node, bob, "raw") {
 				t.Errorf("node %d of %d let one clock decide", node, nodes)
@@ -245,7 +245,7 @@ func TestOneWrongClockPublishesNothing(t *testing.T) {
 			c.refused(errs.Unavailable, second(c.stores[1].OpenFor(c.ctx, eve, "raw")))
 			continue
 		}
-		c.skew[2] = c.skew[1]
+		c.skewClocks(map[int]time.Duration{1: 40 * 24 * time.Hour, 2: 40 * 24 * time.Hour})
 		if c.boot(1); !c.mayRead(1, eve, "raw") {
 			t.Error("two clocks have passed the date, and it is still private")
 		}

@@ -109,7 +109,7 @@ func TestALoadThatIsNotWholeLeavesNothing(t *testing.T) {
 			c.refused(errs.NotFound, second(c.stores[2].FinishLoad(c.ctx, ann, id)))
 		}
 	}
-	c.skew = map[int]time.Duration{0: time.Hour, 1: time.Hour, 2: time.Hour, 3: time.Hour}
+	c.skewClocks(map[int]time.Duration{0: time.Hour, 1: time.Hour, 2: time.Hour, 3: time.Hour})
 	c.run().eventually(func() error {
 		if keys := c.loadKeys(); keys > 0 {
 			return fmt.Errorf("%d keys are left", keys)

@@ -210,7 +210,7 @@ func TestOneWrongClockDropsNothingEarly(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
 		c, src := newCluster(t, 3), tiny(1)
-		c.skew = map[int]time.Duration{0: skew}
+		c.skewClocks(map[int]time.Duration{0: skew})
 		for node, name := range []string{"by0", "by1"} {
 			c.commit(version.Register(name))
 			r := c.result(name, name, src, 0)

@@ -85,7 +85,7 @@ func TestWhatAnUndropDependsOn(t *testing.T) {
 
 func (c *cluster) pauseEmptyingTheTrash() *paused {
 	const overdue = 8 * 24 * time.Hour
-	c.withTrash().skew = map[int]time.Duration{0: overdue, 1: overdue, 2: overdue, 3: overdue}
+	c.withTrash().skewClocks(map[int]time.Duration{0: overdue, 1: overdue, 2: overdue, 3: overdue})
 	c.boot(0) // so that it forgets the time that was agreed
 	return c.pause(changing("table/trash/"), c.stores[0].Tidy)
 }
@@ -271,7 +271,7 @@ func TestWhatRenewingTheTrashDependsOn(t *testing.T) {
 func TestANodeThatStartsWithAWrongClockLeavesTheTrash(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3).withTrash()
-	c.skew = aWeek
+	c.skewClocks(aWeek)
 	c.boot(0)
 	c.must(c.stores[0].Tidy(c.ctx))
 	c.must(c.trashHolds("x"))
@@ -285,7 +285,7 @@ func TestANodeThatStartsWithAWrongClockExpiresNoResult(t *testing.T) {
 	r := c.result("job", "x", tiny(1), 0)
 	r.Keep = time.Hour
 	c.must(second(c.publish("job", r)))
-	c.skew = aWeek
+	c.skewClocks(aWeek)
 	c.boot(0)
 	c.must(c.stores[0].Tidy(c.ctx))
 	c.must(c.reads("x", tiny(1)))

@@ -266,7 +266,7 @@ func TestAWriterIsNotReleasedDuringItsTerm(t *testing.T) {
 func TestWhatTheReleaseOfAnIdleWriterDependsOn(t *testing.T) {
 	dependsOn(t, func(c *cluster) *paused {
 		c.leaveOpen(tiny(1), tiny(1).request("x", api.Distribution{}))
-		c.skew = aWeek
+		c.skewClocks(aWeek)
 		return c.pause(changing("table/live/"), c.stores[0].Tidy)
 	}, "table/live/")
 }

@@ -69,10 +69,10 @@ func TestTheTrashIsEmptiedAfterSevenDaysByMoreThanOneClock(t *testing.T) {
 	const day = 24 * time.Hour
 	c := newCluster(t, 3)
 	c.ingest("x", small(1), api.Distribution{})
-	c.skew = map[int]time.Duration{0: -30 * day}
+	c.skewClocks(map[int]time.Duration{0: -30 * day})
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
 	tidyAt := func(skew map[int]time.Duration) {
-		c.skew = skew
+		c.skewClocks(skew)
 		for _, s := range c.stores {
 			c.must(s.Tidy(c.ctx))
 		}

@@ -150,9 +150,9 @@ var aWeek = map[int]time.Duration{0: 8 * 24 * time.Hour}
 
 // aWeekLater does the chores as they would be then.
 func (c *cluster) aWeekLater() {
-	c.skew = aWeek
+	c.skewClocks(aWeek)
 	c.chores()
-	c.skew = nil
+	c.skewClocks(nil)
 }
 
 func TestPowerCutAtEveryStepOfAnUpgrade(t *testing.T) {

@@ -34,9 +34,9 @@ func TestAnOldVersionConvertsWithoutTwoLostNodesAndIsWholeWhenTheyReturn(t *test
 	snap := c.peek("x")
 	c.must(matches(c.ctx, snap, src, snap.Range(0, 1000)))
 
-	c.skew = aWeek
+	c.skewClocks(aWeek)
 	c.must(c.stores[0].Tidy(c.ctx))
-	c.skew = nil
+	c.skewClocks(nil)
 	for _, node := range []int{3, 4} {
 		c.start(node)
 		c.must(c.stores[node].Collect(c.ctx))
