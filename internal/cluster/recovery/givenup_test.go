@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,5 +34,26 @@ func TestARestoreWithdrawsEveryCertificateFromBeforeItRuns(t *testing.T) {
 				t.Errorf("with a clock that is out by %v, node 3 is good from generation %d, and not %d to %d", wrong, got, least, most)
 			}
 		})
+	}
+}
+
+// Each restore knows of node 3 only from records of any age, and one of its three clocks is wrong.
+func TestNoMachineOutlivesAHistoryOfRestores(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		now, issued := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC), []int{0}
+		oldRecord := func() int { return issued[random.IntN(len(issued))] }
+		for range 20 {
+			now = now.Add(time.Minute << random.IntN(16))
+			up := answers{0: {Clock: now}, 1: {Clock: now}, 2: {Clock: now}}
+			up[random.IntN(len(up))] = Status{Clock: now.Add(time.Duration(random.Int64N(int64(2*year))) - year)}
+			good := Restore{Without: map[int]int{3: oldRecord() + 1}}.withdrawals(trust.Withdrawn{3: oldRecord()}, up.now())[3]
+			if newest := issued[len(issued)-1]; newest >= good {
+				t.Fatalf("seed %d: generation %d outlives a restore that withdraws those before %d", seed, newest, good)
+			}
+			for replacement := range random.IntN(4) {
+				issued = append(issued, good+replacement+1)
+			}
+		}
 	}
 }
