@@ -146,11 +146,18 @@ func (a answers) suffice(r Roster) error {
 	return nil
 }
 
-// sufficeToConvert is stricter, because no smaller set of release 0.2.0's witnesses is sure to know of every commit.
+// sufficeToConvert is suffice for release 0.2.0, whose seats each witnessed the position of the last commit, and did not all keep a log.
+//
+// Invariant: a seat may be missing only if a read quorum remembers a commit, so that one knows of the last even if another has an old disk.
+// At most one may be missing, since two could be a majority of the members, and still be serving under that release.
 func (a answers) sufficeToConvert(r Roster) error {
 	problem := ""
 	best, ok := a.latest(r)
-	if _, missing := a.split(r.Seats, anyStatus); missing != nil {
+	remember, _ := a.split(r.Seats, func(s Status) bool {
+		converted := s.Log != nil && s.Log.Incarnation > r.Restored // by an attempt that was cut short
+		return !s.Outdated && (converted || s.Witnessed != Position{})
+	})
+	if _, missing := a.split(r.Seats, anyStatus); len(missing) > 1 || missing != nil && len(remember) < readQuorum(len(r.Seats)) {
 		problem = fmt.Sprintf("nodes %v do not answer: start them with this release", missing)
 	} else if ahead, _ := a.split(r.Seats, func(s Status) bool { return !ok || a[best].Log.Compare(s.Witnessed) < 0 }); ahead != nil {
 		problem = fmt.Sprintf("no log has all the commits that nodes %v witnessed: bring back the members' disks", ahead)

@@ -37,7 +37,7 @@ func TestAReadQuorumSharesTwoNodesWithEveryMajority(t *testing.T) {
 	}
 }
 
-func TestAConversionNeedsEveryWitnessAndALogThatReachesThem(t *testing.T) {
+func TestAConversionNeedsEnoughWitnessesAndALogThatReachesThem(t *testing.T) {
 	r := Roster{Format: WitnessFormat, Seats: seats(0, 1, 2, 3)}
 	at := func(index uint64) Position { return Position{Term: 1, Index: index} }
 	got := answers{0: {Stored: Stored{Log: new(at(7))}}, 1: {}, 2: {Stored: Stored{Witnessed: at(8)}}}
