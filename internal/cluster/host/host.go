@@ -142,8 +142,8 @@ func Open(cfg Config) (*Host, error) {
 		return nil, errors.Join(err, h.disks.lock.Close())
 	}
 	h.node = recovery.New(recovery.Config{
-		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Restore: restore, Backup: backup, Timing: h.timing,
-		Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
+		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Outsiders: outsiders(cfg.Nodes), Restore: restore, Backup: backup,
+		Timing: h.timing, Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
 	})
 	h.rosterChanged(r, h.node.Seats())
 	h.peers = rpc.NewPeers(cfg.Node, id, h.addr)
@@ -151,7 +151,6 @@ func Open(cfg Config) (*Host, error) {
 	h.life, h.stop = context.WithCancel(context.Background())
 	h.tasks.Go(func() {
 		if h.disks.awaitLock(h.life) {
-			h.askBeforeFounding(h.life)
 			h.node.Run(h.life)
 		}
 	})

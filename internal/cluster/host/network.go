@@ -104,16 +104,6 @@ func (h *Host) askAround(ctx context.Context) {
 	}
 }
 
-// askBeforeFounding has a node that takes itself for a founder ask some others for a roster. The seats may have left
-// the founders' rack, and its machines, if set up afresh, would otherwise agree among themselves that the cluster is new.
-func (h *Host) askBeforeFounding(ctx context.Context) {
-	if r := h.Roster(); r.Version == 0 && r.Holds(h.cfg.Node) {
-		ctx, cancel := context.WithTimeout(ctx, h.catalog.Timeouts().Check)
-		defer cancel()
-		h.greetAll(ctx, h.unseated(2*recovery.MaxSeats))
-	}
-}
-
 // unseated draws at most so many of the nodes that have no seat, as far as this one knows.
 func (h *Host) unseated(most int) (nodes []int) {
 	r := h.Roster()

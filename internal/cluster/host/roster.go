@@ -41,6 +41,17 @@ func founders(nodes []member.Node) recovery.Roster {
 	return r
 }
 
+// outsiders returns the last twelve nodes that are not founders. Whether nodes are numbered along the racks or across them, these reach other racks.
+func outsiders(nodes []member.Node) (seats []recovery.Seat) {
+	first := founders(nodes)
+	for _, n := range nodes {
+		if n.State != member.Removed && !first.Holds(n.ID) {
+			seats = append(seats, seatOf(n))
+		}
+	}
+	return seats[max(0, len(seats)-2*recovery.MaxSeats):]
+}
+
 // readRoster returns the newest copy that the node has, or a guess from its settings. A lost copy can be had again from others.
 func (c Config) readRoster() recovery.Roster {
 	newest := founders(c.Nodes)

@@ -36,6 +36,8 @@ type Config struct {
 	Moved map[int]Addrs
 	// Others lists some more nodes that a restore seats if they answer.
 	Others []int
+	// Outsiders lists some nodes that are not founders, which are asked before an empty catalog is founded.
+	Outsiders []Seat
 	// Restore is set if a restore has been asked for on this node.
 	Restore *Restore
 	// Backup is the revision of a backup that has been left on this node since the catalog last ran, or 0.
@@ -200,6 +202,9 @@ func (n *Node) Confirm(ctx context.Context) (Roster, error) {
 	if err != nil {
 		return r, err
 	}
+	if had.rejects(r) {
+		return r, twoCatalogs(had, r)
+	}
 	n.learn(n.cfg.Self, r, func(own, r Roster) bool {
 		if r.Before(own) && reflect.DeepEqual(own, had) {
 			n.mu.overruled = own
@@ -216,7 +221,7 @@ func (n *Node) learn(from Seat, r Roster, yields func(own, r Roster) bool) {
 	defer n.adopting.Unlock()
 	newer := false
 	n.locked(func() {
-		if newer = yields(n.mu.roster, r); newer {
+		if newer = !n.mu.roster.rejects(r) && yields(n.mu.roster, r); newer {
 			for _, s := range r.All() {
 				if !slices.Contains(n.mu.roster.All(), s) {
 					delete(n.mu.moved, s.Node)

@@ -18,11 +18,18 @@ import (
 // recoverIfDue is given a poll that found no leader for this node to follow.
 func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	r, t, self := l.guess(), l.cfg.Timing(), l.cfg.Self.Node
+	for _, s := range got {
+		if own := l.Roster(); own.rejects(s.Roster) { // after a recovery, clients would dial the members of both
+			return twoCatalogs(own, s.Roster)
+		}
+	}
 	var restore *Restore
 	err, stuck := l.suffice(got, r), got.stuck(r, got[self].Promise, t)
 	if err != nil && l.restore != nil {
 		restore, err = l.restore, got.sufficeToRestore(r, *l.restore)
 		stuck = !got.any(func(s Status) bool { return s.Votes && s.Leaderless < t.leaderless() })
+	} else if err == nil && !got.any(Status.hasEntries) {
+		err = l.confirmNew(ctx, got)
 	}
 	if err != nil || !stuck || got.any(func(s Status) bool { return s.Coordinating }) {
 		l.due = time.Time{}
@@ -111,14 +118,18 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	f := Founding{Cluster: Cluster{Incarnation: incarnation}, Roster: r, Reached: promises.reached()}
 	switch err := l.suffice(promises, r); {
 	case err == nil:
-		return l.found(ctx, f, promises.founder(r), promises)
+		founder := promises.founder(r)
+		if !promises[founder].hasEntries() {
+			f.Roster.Origin = promises[founder].ID
+		}
+		return l.found(ctx, f, founder, promises)
 	case restore == nil:
 		return err
 	}
 	if err := promises.sufficeToRestore(r, *restore); err != nil {
 		return err
 	}
-	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
+	f.Restore, f.Roster = restore, Roster{Format: Format, Origin: r.Origin, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}

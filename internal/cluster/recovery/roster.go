@@ -35,6 +35,8 @@ type Seat struct {
 // Roster names the nodes that run members. It is a record in the catalog, and every node keeps a copy by which to find it.
 type Roster struct {
 	Format int `json:"format"`
+	// Origin is a random number from the catalog's first founding, or 0 if an earlier release did that.
+	Origin uint64 `json:"origin,omitempty"`
 	// Restored is the incarnation that the last restore with loss founded, or 0.
 	Restored uint64 `json:"incarnation"`
 	// Version is 0 until a majority of the founders have the catalog.

@@ -20,6 +20,8 @@ type loop struct {
 	// older is the end of a log that proved to lack the revision olderThan, which a backup has.
 	older     Position
 	olderThan int64
+	// confirmedNew is set once confirmNew has succeeded.
+	confirmedNew bool
 	// due is since when every poll has called for a recovery.
 	due time.Time
 	// Nothing is started before resume. rest doubles with each failure.
@@ -107,8 +109,8 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 	if own.HasLeader && l.Settled() && r.Version == l.version && time.Since(l.checked) < l.cfg.Timing().memory() {
 		return false, nil
 	}
-	// A leader of an incarnation before this node's promise is of no use to it.
-	leads := func(s Status) bool { return s.HasLeader && s.Incarnation >= own.Promise }
+	// A leader of another catalog, or of an incarnation before this node's promise, is of no use to it.
+	leads := func(s Status) bool { return s.HasLeader && s.Incarnation >= own.Promise && !r.rejects(s.Roster) }
 	if !leads(own) {
 		if got := l.poll(ctx, leads); !got.any(leads) {
 			return true, l.recoverIfDue(ctx, got)

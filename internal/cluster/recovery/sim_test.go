@@ -27,6 +27,8 @@ type world struct {
 
 	mu       sync.Mutex
 	machines []*machine
+	// outsiders is the Config.Outsiders of the nodes that start.
+	outsiders []Seat
 	// clusters holds each incarnation's membership, and its committed log.
 	clusters map[uint64]*simCluster
 	used     map[uint64]bool
@@ -164,7 +166,7 @@ func (w *world) start(nodes ...int) {
 		ctx, end := context.WithCancel(context.Background())
 		p := &process{world: w, number: node, end: end, dials: m.roster.All()}
 		p.node = New(Config{
-			Self: seats(node)[0], Roster: m.roster, Restore: m.restore, Timing: func() Timing { return Timing(election) },
+			Self: seats(node)[0], Roster: m.roster, Outsiders: w.outsiders, Restore: m.restore, Timing: func() Timing { return Timing(election) },
 			Disk: simDisk{p}, Network: simNetwork{p}, Raft: simRaft{p}, Log: slog.New(slog.DiscardHandler),
 			Changed: func(r Roster, dials []Seat) {
 				w.do(func() {
