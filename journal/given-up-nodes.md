@@ -28,6 +28,22 @@ Its certificate is now withdrawn too. Nothing sound tells it from one that was m
   The mark can't keep a catalog from starting, since the restore does not wait for that node.
 - If the restore was not shown the directory, the two commands share no file and reach no node. The restore says when to replace, and a node that comes too early stops and names the remedy.
 
+## A second look at sparing one successor
+
+The aim was to allow 0.3.0's order of steps again, by a token that the order shares with the directory. None of these was built.
+
+No threshold can do it. Take two restores from the same old disks and directory, the second under a clock that is slow by the time between them. Both make their successors from the same inputs,
+so the second's generation is no likelier to be the higher. Yet it must stay good while the first's is withdrawn. So the successor needs an exception, or a new certificate after the start.
+
+| Option | Why not |
+|---|---|
+| The order reserves a generation, at random or by its date | That is a threshold. One that is too high also outlives the next restore. |
+| The certificate has the token, and the restore gives the token a generation | Sound, and one line in `Admit`. But the node has two identities for life. Generations travel in the catalog, backups, the directory, nodes' and users' settings and `ca.pem`, and any copy without the token shuts out a good node. A later restore from an older backup would do so, and so would 0.3.0's clients. Two replacements before the start need a further rule. |
+| The successor signs its own certificate, with the authority's key sealed by the token | The key would leave the directory. Copies of two nodes' disks would yield it. |
+| The order carries certificates for many later times, and the restore releases one | It takes one for each second, or the node must wait until its own is no longer ahead of the clocks. A withdrawn node would also need a way to fetch it. |
+
+So the rule stays. Starting the others first delays nothing, since the restore does not wait for that node.
+
 ## What it costs
 
 On separate machines, 0.3.0 allowed that replacement if the restore had `--cluster`. Two steps now change places.
@@ -35,5 +51,5 @@ If most of the restoring nodes' clocks are wrong, only the generations in the ba
 
 ## Tests
 
-`TestARestoreWithdrawsEveryCertificateFromBeforeItRuns`, `TestGivingUpANodeAgainWithdrawsTheMachineThatReplacedIt`, `TestANodeIsReplacedBetweenARestoreAndTheStart`,
+`TestARestoreWithdrawsEveryCertificateFromBeforeItRuns`, `TestNoMachineOutlivesAHistoryOfRestores`, `TestGivingUpANodeAgainWithdrawsTheMachineThatReplacedIt`, `TestANodeIsReplacedBetweenARestoreAndTheStart`,
 `TestNoCertificateIsMadeForAMachineThatARestoreWouldRefuse`.
