@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,9 +15,11 @@ import (
 
 // refuseOtherReleases gives a node of another release neither a session nor a commit, so that it never joins the cluster.
 // It would count as up, fail its share of every job, and take files that it does not understand for garbage.
+// One that was left running through an upgrade loses the session that it had.
 func refuseOtherReleases(ctx context.Context, call *tap.Info) (context.Context, error) {
 	protocol, _, _ := strings.Cut(strings.Join(call.Header.Get("user-agent"), ""), " ")
-	if protocol != catalog.Protocol && (call.FullMethodName == pb.KV_Txn_FullMethodName || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName) {
+	guarded := []string{pb.KV_Txn_FullMethodName, pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
+	if protocol != catalog.Protocol && slices.Contains(guarded, call.FullMethodName) {
 		return ctx, status.Error(codes.PermissionDenied, "the cluster runs another release of ChirpDB than this node: install the same one on both")
 	}
 	return ctx, nil

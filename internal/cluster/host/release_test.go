@@ -19,7 +19,10 @@ func TestANodeOfAnEarlierReleaseCanNeitherJoinNorCommit(t *testing.T) {
 	defer conn.Close()
 	_, joining := pb.NewLeaseClient(conn).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 5})
 	_, committing := pb.NewKVClient(conn).Txn(t.Context(), &pb.TxnRequest{})
-	for _, err := range []error{joining, committing} {
+	renewals := must(pb.NewLeaseClient(conn).LeaseKeepAlive(t.Context()))
+	_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv gives the cause of a failure
+	_, renewing := renewals.Recv()
+	for _, err := range []error{joining, committing, renewing} {
 		if err == nil || !strings.Contains(err.Error(), "another release") {
 			t.Errorf("got %v, want a refusal", err)
 		}
