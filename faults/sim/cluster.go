@@ -166,17 +166,29 @@ func (c *cluster) excuse(ops []history.Op) []history.Op {
 	})
 }
 
-// boot needs the lock.
-func (c *cluster) boot(n int) {
-	m := c.machines[n]
-	last, p := m.process, &process{cluster: c, node: n, sockets: &sockets{network: c.network, machine: n}, ended: make(chan struct{})}
+// boot starts some nodes at one instant. It needs the lock.
+// Each must wait for its last process, which holds locks on the node's real files, and may take a second to end.
+func (c *cluster) boot(nodes ...int) {
+	var last []*process
+	for _, n := range nodes {
+		if p := c.machines[n].process; p != nil {
+			last = append(last, p)
+		}
+	}
+	for _, n := range nodes {
+		c.bootAfter(n, last)
+	}
+}
+
+func (c *cluster) bootAfter(n int, last []*process) {
+	p := &process{cluster: c, node: n, sockets: &sockets{network: c.network, machine: n}, ended: make(chan struct{})}
 	p.life, p.kill = context.WithCancel(c.life)
 	p.asked, p.stop = context.WithCancel(p.life)
-	m.process = p
+	c.machines[n].process = p
 	c.tasks.Go(func() {
 		defer close(p.ended)
-		if last != nil {
-			<-last.ended // it holds locks on the node's real files
+		for _, old := range last {
+			<-old.ended
 		}
 		err := p.run()
 		c.mu.Lock() // down closes a process's sockets a moment before it kills it
@@ -285,11 +297,13 @@ func (c *cluster) down(power bool, nodes ...int) (up func()) {
 		for _, heal := range heals {
 			heal()
 		}
+		var ready []int
 		for _, n := range nodes {
 			if c.machines[n].downs--; c.machines[n].downs == 0 && c.life.Err() == nil {
-				c.boot(n)
+				ready = append(ready, n)
 			}
 		}
+		c.boot(ready...)
 	}
 }
 

@@ -63,15 +63,28 @@ func (n *network) cut(what cut) (heal func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cuts[what]++
+	n.noteCuts()
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.cuts[what]--
 		close(n.healed)
 		n.healed = make(chan struct{})
-		for c := range n.conns {
-			c.wake.Broadcast()
+		n.noteCuts()
+	}
+}
+
+// noteCuts needs the lock. It starts the keepalive's count on each connection that has just been cut, and stops it on those that are healed.
+func (n *network) noteCuts() {
+	for c := range n.conns {
+		switch blocked := n.blocks(c.route); {
+		case blocked && c.giveUp == nil && c.keepAlive > 0:
+			c.giveUp = time.AfterFunc(c.keepAlive, func() { c.Close() })
+		case !blocked && c.giveUp != nil:
+			c.giveUp.Stop()
+			c.giveUp = nil
 		}
+		c.wake.Broadcast()
 	}
 }
 
@@ -208,6 +221,9 @@ type conn struct {
 	deadline time.Time
 	timer    *time.Timer
 	closed   bool
+	// keepAlive is how long a cut may last before giveUp closes this end, or 0 for ever.
+	keepAlive time.Duration
+	giveUp    *time.Timer
 }
 
 // A packet with no data ends the stream.
@@ -288,6 +304,16 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 	}
 	if c.deadline = t; !t.IsZero() {
 		c.timer = time.AfterFunc(time.Until(t), c.rouse)
+	}
+	return nil
+}
+
+// SetKeepAliveConfig has the connection outlast a cut for the longest that a kernel would let it.
+func (c *conn) SetKeepAliveConfig(config net.KeepAliveConfig) error {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	if config.Enable {
+		c.keepAlive = config.Idle + time.Duration(config.Count)*config.Interval
 	}
 	return nil
 }

@@ -173,6 +173,7 @@ func TestPastFailures(t *testing.T) {
 		"second-thoughts,1,0,repeat,post:nodes,1",                                  // a late drain undid its cancellation
 		"maintain-in-rebuild,1,0,cut-caller,read:table.epoch+table.epoch-places,2", // an empty node's audit ended while it was cut off
 		"two-losses,65539,4",                                                       // the repairer held its lock while a slow disk was indexed
+		"remove-in-long-job,1,0,stall,disk:create,22",                              // only a keepalive ends a write whose sender has lost power
 	} {
 		c, err := ParseCase(text)
 		if err != nil {
@@ -200,6 +201,17 @@ func TestNodesThatStartTogetherRecoverWithoutASilentOne(t *testing.T) {
 	}
 	if clashes > 1 { // two may still begin within one call's time, by chance
 		t.Errorf("recoveries clashed in %d runs of 3", clashes)
+	}
+}
+
+// A node that came late would be a fault that no case has asked for, and that nothing counts.
+func TestMachinesThatComeUpTogetherStartTogether(t *testing.T) {
+	var log transcript
+	if _, wrong := try(t, Case{Scenario: "spill"}, &log); wrong != nil { // which begins with a restart of all
+		t.Error(wrong)
+	}
+	if starts := slices.Compact(regexp.MustCompile(`.* msg=starting`).FindAllString(log.text.String(), -1)); len(starts) != 2 {
+		t.Errorf("the starts were %q", starts)
 	}
 }
 

@@ -30,9 +30,14 @@ var batches = sync.Pool{New: func() any { return new([batchRoom]byte) }}
 const connectTimeout = 20 * time.Second
 
 // keepAlive finds connections whose other end has restarted or gone. Nothing else ends a reply that
-// a quick reboot cut short. It slows with the tick, since on a large cluster hundreds are idle.
+// a quick reboot cut short, or a request whose sender lost power. It slows with the tick, since on a large cluster hundreds are idle.
 func keepAlive(tick time.Duration) net.KeepAliveConfig {
 	return net.KeepAliveConfig{Enable: true, Idle: 20 * tick, Interval: 2 * time.Second, Count: 10}
+}
+
+// keptAlive is a TCP connection, real or simulated.
+type keptAlive interface {
+	SetKeepAliveConfig(config net.KeepAliveConfig) error
 }
 
 // socket is the layer under TLS.
@@ -52,11 +57,13 @@ type socket struct {
 }
 
 func newSocket(c net.Conn, tick time.Duration, heard *atomic.Bool) (*socket, error) {
+	if c, ok := c.(keptAlive); ok {
+		_ = c.SetKeepAliveConfig(keepAlive(tick)) // fails only if already closed, which the first read reports
+	}
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return &socket{Conn: c, heard: heard}, nil
 	}
-	_ = tcp.SetKeepAliveConfig(keepAlive(tick)) // fails only if already closed, which the first read reports
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		c.Close()
