@@ -291,3 +291,22 @@ func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost 
 	})
 	return lost && err == nil
 }
+
+// finishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as hurt until they have,
+// since nothing else shows that those files are still wanted.
+func (k *Keeper) finishDissolving(ctx context.Context, held *version.Holding) error {
+	_, silent := askAll[struct{}](ctx, k, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
+	if slices.ContainsFunc(silent, k.files.Roster().IsLive) {
+		return errs.Unavailable.Errorf("nodes %v have yet to set aside files that are to be adopted again", union(silent))
+	}
+	return nil
+}
+
+// isDissolving reports whether a holding still waits for that.
+func (k *Keeper) isDissolving(ctx context.Context, held *version.Holding) (bool, error) {
+	if held == nil || !held.Dissolved {
+		return false, nil
+	}
+	mark, err := k.versions.Catalog.Get(ctx, version.RefKey(version.HurtPrefix, held.Ref))
+	return mark.Rev != 0, err
+}

@@ -2,12 +2,14 @@ package maintain
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -15,11 +17,14 @@ import (
 )
 
 // MendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
+// A report is forgotten only once its file is mended or its versions are marked, since until then it is among the doubts.
 func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
+	reports := k.files.Damaged()
 	var fresh []segment.Name
-	for _, name := range k.files.TakeDamaged(ownersAtOnce) {
-		if at, ok := k.hopeless.Get(name); !ok || time.Since(at) > version.TermPaces*k.versions.Pace {
-			k.damaged.add(name)
+	for name, count := range reports {
+		if at, ok := k.hopeless.Get(name); ok && time.Since(at) <= version.TermPaces*k.versions.Pace {
+			k.files.ForgetDamage(name, count)
+		} else if len(fresh) < ownersAtOnce {
 			fresh = append(fresh, name)
 		}
 	}
@@ -27,7 +32,7 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 		seg.ScrubLinks(ctx, fresh)
 	}
 	byOwner := map[uint64]map[segment.Name]bool{}
-	for _, name := range k.damaged.take(ownersAtOnce) {
+	for _, name := range fresh {
 		if byOwner[name.Owner] == nil {
 			byOwner[name.Owner] = map[segment.Name]bool{}
 		}
@@ -36,9 +41,10 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 	for owner, names := range byOwner {
 		if err := k.mendFiles(ctx, owner, names); err != nil {
 			failure = err
-			for name := range names {
-				k.damaged.add(name)
-			}
+			continue
+		}
+		for name := range names {
+			k.files.ForgetDamage(name, reports[name])
 		}
 	}
 	return failure
@@ -56,6 +62,7 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 	}
 	o := owners[0]
 	var hurt []*version.Holding
+	var unmended []segment.Name
 	unread := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
 		for _, c := range groups.Locate(p).Copies {
 			if c.Node != k.versions.Node || !names[c.File] {
@@ -63,18 +70,56 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
 			if k.restore(ctx, c, p.Size, groups.Locate(p).Copies) != nil {
-				k.hopeless.Add(c.File, monotonic.Now())
+				unmended = append(unmended, c.File)
 				hurt = append(hurt, o.Holdings[id])
 			}
 		}
 	})
 	if unread != nil {
-		for name := range names {
-			k.hopeless.Add(name, monotonic.Now())
-		}
-		hurt = slices.Collect(maps.Values(o.Holdings))
+		unmended, hurt = slices.Collect(maps.Keys(names)), slices.Collect(maps.Values(o.Holdings))
 	}
-	return k.markHurt(ctx, hurt)
+	if err := k.markHurt(ctx, hurt); err != nil {
+		return err
+	}
+	for _, name := range unmended {
+		k.hopeless.Add(name, monotonic.Now())
+	}
+	return nil
+}
+
+// hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
+func (k *Keeper) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
+	return func(yield func(signal.Ref, error) bool) {
+		//guard:hurt-unmarked d.damaged => d.damaged[:0]
+		for ids := range slices.Chunk(d.damaged, ownersAtOnce) {
+			refs, err := k.usersOfOwners(ctx, ids)
+			if err != nil {
+				yield(signal.Ref{}, err)
+				return
+			}
+			for _, ref := range refs {
+				if !yield(ref, nil) {
+					return
+				}
+			}
+		}
+		k.versions.RefsUnder(ctx, version.HurtPrefix)(yield)
+	}
+}
+
+// usersOfOwners returns the versions that use any of some owners' holdings.
+func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
+	owners, err := k.versions.Owners(ctx, ids, false)
+	for _, o := range owners {
+		for _, h := range o.Holdings {
+			users, err := k.versions.Users(ctx, h, maxAssessed)
+			if err != nil {
+				return nil, err
+			}
+			refs = append(refs, users...)
+		}
+	}
+	return refs, err
 }
 
 // markHurt marks the versions that use some holdings, for Health to show and the janitor to mend.

@@ -15,7 +15,7 @@ const rollCallPath = "/node/maintain/roll-call"
 
 // doubts is everything that can't be vouched for. Health, Spare, Drained and the census all start from it.
 //
-// Invariant: a committed file is on both homes of its group, unless a home is listed here or its version is marked as hurt.
+// Invariant: a committed file is on both homes of its group, unless a home or its owner is listed here, or its version is marked as hurt.
 // A doubt ends only by evidence: the node answers, its groups are compared, or a census marks what is missing.
 // So the marks must be read after the doubts.
 type doubts struct {
@@ -36,14 +36,17 @@ type doubts struct {
 	maintained []int
 	// unclaimed says that some node has files that are in no holding yet, but are to be in lost+found.
 	unclaimed bool
+	// damaged is the owners of files that reads have found missing or rotten, and that have yet to be mended or marked.
+	damaged []uint64
 }
 
 // presence is a node's answer to a roll call. It is newer than anything that the catalog says of the node.
 type presence struct {
-	Boot      string `json:"boot"`
-	Failed    []int  `json:"failed,omitempty"`
-	Removed   []int  `json:"removed,omitempty"`
-	Unclaimed bool   `json:"unclaimed,omitempty"`
+	Boot      string   `json:"boot"`
+	Failed    []int    `json:"failed,omitempty"`
+	Removed   []int    `json:"removed,omitempty"`
+	Unclaimed bool     `json:"unclaimed,omitempty"`
+	Damaged   []uint64 `json:"damaged,omitempty"`
 }
 
 func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
@@ -55,6 +58,10 @@ func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
 			p.Unclaimed = true
 		}
 	}
+	for name := range k.files.Damaged() {
+		p.Damaged = append(p.Damaged, name.Owner)
+	}
+	p.Damaged = union(p.Damaged)
 	return p, nil
 }
 
@@ -82,6 +89,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 		}
 		d.failed, d.removed = slices.Concat(d.failed, n.Failed, present[node].Failed), append(d.removed, present[node].Removed...)
 		d.unclaimed = d.unclaimed || present[node].Unclaimed
+		d.damaged = append(d.damaged, present[node].Damaged...)
 		if !roster.IsLive(node) {
 			d.down = append(d.down, node)
 		}
@@ -99,7 +107,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 			d.auditing = append(d.auditing, node)
 		}
 	}
-	d.failed, d.removed, d.auditing = union(d.failed), union(d.removed), union(d.auditing)
+	d.failed, d.removed, d.auditing, d.damaged = union(d.failed), union(d.removed), union(d.auditing), union(d.damaged)
 	for _, e := range lists[4] {
 		d.census = censusIn(e)
 	}
@@ -160,7 +168,7 @@ func nodesIn(entries []catalog.Entry) (nodes []int) {
 }
 
 // union returns the numbers in some lists, in order and once each.
-func union(lists ...[]int) []int {
+func union[T int | uint64](lists ...[]T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 

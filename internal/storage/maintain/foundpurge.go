@@ -48,7 +48,7 @@ func (k *Keeper) PurgeFound(ctx context.Context) error {
 	return k.versions.FreeFound(ctx)
 }
 
-// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such is marked as hurt.
+// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such counts as hurt.
 func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
 	d, err := k.doubts(ctx)
 	if err != nil {
@@ -56,7 +56,7 @@ func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
 	} else if doubted := union(d.out(), d.unproven()); len(doubted) > 0 {
 		return errs.Conflict.Errorf("listed signals may still need files in lost+found, since nodes %v have yet to be audited: try again shortly", doubted)
 	}
-	for ref, err := range k.versions.RefsUnder(ctx, version.HurtPrefix) {
+	for ref, err := range k.hurt(ctx, d) {
 		var risk assessment
 		if purpose, _ := version.PurposeOf(ref); err == nil && purpose == "" {
 			risk, _, err = k.riskOf(ctx, ref, math.MaxInt)

@@ -138,6 +138,9 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	} else if err != nil {
 		return err
 	}
+	if v.Held != nil && v.Held.Dissolved {
+		return k.finishDissolving(ctx, v.Held)
+	}
 	_, notes, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
 	if err != nil {
 		return err
@@ -158,7 +161,7 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 		return page, err
 	}))
 	if purpose, _ := version.PurposeOf(ref); purpose == version.ForFound && cmp.Or(unread, err) != nil && k.isBeyondMending(ctx, v) {
-		return k.versions.Dissolve(ctx, v.Held)
+		return cmp.Or(k.versions.Dissolve(ctx, v.Held), version.ErrRaced)
 	}
 	return cmp.Or(unread, err, unnoted)
 }

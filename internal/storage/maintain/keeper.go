@@ -70,8 +70,7 @@ type Keeper struct {
 	peers     *rpc.Peers
 	decodeTop TopDecoder
 
-	doubted inbox[uint64]       // owners that may have files to delete here
-	damaged inbox[segment.Name] // files that have yet to be mended
+	doubted inbox[uint64] // owners that may have files to delete here
 	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
 	hopeless *lru.Cache[segment.Name, time.Time]
 	// copied has the names of the files that were lately restored here, by their first names.

@@ -47,7 +47,7 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 		return false, nil
 	}
 	// No node can report the files that it lacks, or has in no group. Those versions are marked as hurt, unless the loss is too recent for that.
-	refs, needs := k.versions.RefsUnder(ctx, version.HurtPrefix), k.holdsMissing
+	refs, needs := k.hurt(ctx, d), k.holdsMissing
 	if slices.Contains(d.out(), node) {
 		if needs = k.uses; d.blind() {
 			refs = k.versions.AllKept(ctx)
@@ -63,8 +63,9 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 		} else if err != nil {
 			return false, err
 		}
-		if needs(ctx, v, node) {
-			return false, nil
+		//guard:drain-dissolving v.Held => nil
+		if dissolving, err := k.isDissolving(ctx, v.Held); err != nil || dissolving || needs(ctx, v, node) {
+			return false, err
 		}
 	}
 	return true, nil
@@ -91,14 +92,16 @@ func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int)
 }
 
 // uses reports whether a version may need a copy on a node that can't say: as a home, or as an earlier one that has what the homes lack.
+// Nothing says where the files of lost+found were before their adoption, so any node may have the last copy of one.
 func (k *Keeper) uses(ctx context.Context, v *version.Version, node int) bool {
+	purpose, _ := version.PurposeOf(v.Ref())
 	roster := k.files.Roster()
 	err := k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.listed {
 			place, found := v.Groups.Find(p).Place, chunk.found[i]
 			home := place.Homes.HasNode(node) || place.Goal().HasNode(node)
 			spare := slices.Contains(found, replica.Gone) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
-			last := replica.ReadableCopies(found) == 0 && replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node)
+			last := replica.ReadableCopies(found) == 0 && (purpose == version.ForFound || replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node))
 			if home || spare || last {
 				return errEnough
 			}

@@ -45,7 +45,7 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 		if err := k.spareWhileDown(d, node); err != nil {
 			return err
 		}
-		return k.spareOfUngrouped(ctx, node, away)
+		return k.spareOfUngrouped(ctx, d, node, away)
 	}
 	err = refuse(exposure{Segments: d.failed, Beside: &node},
 		"have their other copy on segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", d.failed)
@@ -65,7 +65,7 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	if late := without(d.down, away...); len(late) > 0 { // no question has allowed for them
 		return errs.Conflict.Errorf("node %d may not be safe to stop: there was no answer from nodes %v, %w", node, late, ErrCatchingUp)
 	}
-	return k.spareOfUngrouped(ctx, node, away)
+	return k.spareOfUngrouped(ctx, d, node, away)
 }
 
 // spareWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
@@ -97,7 +97,7 @@ func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal
 }
 
 // spareOfUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
-func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) error {
+func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
 	onlyOnNode := func(p replica.Piece, found []replica.Condition) (only bool) {
 		for i, c := range p.Copies {
 			if found[i].Readable() && c.Node != node && !slices.Contains(away, c.Node) {
@@ -107,12 +107,12 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) err
 		}
 		return only
 	}
-	for e, err := range k.versions.Walk(ctx, version.HurtPrefix, maxAssessed, maxAssessed) {
+	for ref, err := range k.hurt(ctx, d) {
 		if err != nil {
 			return err
 		}
-		if err := k.spareOfHurt(ctx, version.RefIn(e.Key), onlyOnNode); errors.Is(err, errEnough) {
-			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(version.RefIn(e.Key)))
+		if err := k.spareOfHurt(ctx, ref, onlyOnNode); errors.Is(err, errEnough) {
+			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(ref))
 		} else if err != nil && !errors.Is(err, errs.NotFound) {
 			return err
 		}

@@ -180,9 +180,14 @@ type claim struct {
 	// Ruined has unclaimed files that no node has a sound copy of, and Delete those that are no longer needed.
 	Ruined []segment.Name `json:"ruined,omitempty"`
 	Delete []segment.Name `json:"delete,omitempty"`
+	// Dissolved has the owners of such holdings, whose files are to be set aside now.
+	Dissolved []uint64 `json:"dissolved,omitempty"`
 }
 
 func (k *Keeper) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
+	if _, err := k.settle(ctx, c.Dissolved, false); err != nil {
+		return none, err
+	}
 	if len(c.Delete) > 0 { // a label keeps the holding's links even if the catalog forgets it
 		if _, err := k.labelAll(ctx); err != nil {
 			return none, err

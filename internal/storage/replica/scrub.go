@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -56,19 +57,21 @@ func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed fun
 func (s *Store) noteDamage(name segment.Name) {
 	s.damaged.Lock()
 	defer s.damaged.Unlock()
-	s.damaged.names[name] = true
+	s.damaged.reports[name]++
 }
 
-// TakeDamaged returns and forgets up to n files that reads here found missing or rotten.
-func (s *Store) TakeDamaged(n int) (names []segment.Name) {
+// Damaged returns the files that reads here found missing or rotten, and how often.
+func (s *Store) Damaged() map[segment.Name]int {
 	s.damaged.Lock()
 	defer s.damaged.Unlock()
-	for name := range s.damaged.names {
-		if len(names) == n {
-			break
-		}
-		names = append(names, name)
-		delete(s.damaged.names, name)
+	return maps.Collect(maps.All(s.damaged.reports)) // a clone would have all the room that the map once needed
+}
+
+// ForgetDamage takes away some reports of a file, once they have been dealt with. Any later ones stay.
+func (s *Store) ForgetDamage(name segment.Name, reports int) {
+	s.damaged.Lock()
+	defer s.damaged.Unlock()
+	if s.damaged.reports[name] -= reports; s.damaged.reports[name] <= 0 {
+		delete(s.damaged.reports, name)
 	}
-	return names
 }

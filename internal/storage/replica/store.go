@@ -104,7 +104,7 @@ type Store struct {
 
 	damaged struct {
 		sync.Mutex
-		names map[segment.Name]bool
+		reports map[segment.Name]int
 	}
 }
 
@@ -123,7 +123,7 @@ func New(c Config) *Store {
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
 		s.turns.next[role] = rand.IntN(1 << 20)
 	}
-	s.damaged.names = map[segment.Name]bool{}
+	s.damaged.reports = map[segment.Name]int{}
 	if c.Disk == nil {
 		c.Disk = segment.Dir
 	}

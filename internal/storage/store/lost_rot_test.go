@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestRotInLostAndFoundIsMendedUnread(t *testing.T) {
@@ -253,7 +254,10 @@ func (c *cluster) expectRescueByThirdCopy() {
 	c.comesBack("x", small(1))
 }
 
-// The holders have found the rot, but no background work has run since.
+// The removal is tried after each step that follows the finding of the rot.
+//
+//proves:hurt-unmarked
+//proves:drain-dissolving
 func TestANodeIsNotRemovedWithASoundThirdCopyJustAfterRotIsFound(t *testing.T) {
 	t.Parallel()
 	c, backup, p := withThirdCopy(t)
@@ -270,11 +274,25 @@ func TestANodeIsNotRemovedWithASoundThirdCopyJustAfterRotIsFound(t *testing.T) {
 		c.rot(file, 0)
 		c.refused(errs.Corrupt, c.stores[file.Node].Files.Local()[file.Segment].Scrub(c.ctx, file.File, p.Size))
 	}
-	var broken error
-	if drained() {
-		broken = errors.New("the node may be removed")
+	c.staysUndrained(thirdHolder)
+	for _, file := range p.Copies {
+		c.must(c.stores[file.Node].MendDamage(c.ctx))
 	}
-	knownbug.Expect(t, "A stopped node can be removed just after a file in lost+found has rotted in both copies", broken)
+	c.staysUndrained(thirdHolder)
+	for node := range c.stores { // the janitor gives up the holding, while its holders collect nothing
+		if node != thirdHolder && !replica.OnNode(p.Copies, node) {
+			c.run(node)
+		}
+	}
+	c.eventually(func() error {
+		if drained() {
+			t.Fatal("the node may be removed while the holding is given up")
+		}
+		marks, _, err := c.stores[0].Catalog.List(c.ctx, version.HurtPrefix, catalog.ListOptions{})
+		return errors.Join(err, errIf(len(marks) > 0))
+	})
+	c.staysUndrained(thirdHolder)
+	c.run(p.Copies[0].Node, p.Copies[1].Node).expectRescueByThirdCopy()
 }
 
 func TestANodeIsNotRemovedWithASoundThirdCopyOfAFileInLostAndFound(t *testing.T) {

@@ -2,11 +2,13 @@ package store
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -29,6 +31,27 @@ func TestKnownRotOutlastsARestart(t *testing.T) {
 	}
 	c.run().eventually(c.healthy)
 	c.must(second(c.safe()))
+}
+
+func TestANodeIsNotSafeToStopJustAfterAnotherHasFoundDamage(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*cluster, replica.Copy){
+		"rotten":  func(c *cluster, file replica.Copy) { c.rot(file, 0) },
+		"missing": func(c *cluster, file replica.Copy) { c.remove(file) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			c.paired("x", small(1))
+			c.chores()
+			p := c.pieces("x")[0]
+			bad, sound := p.Copies[0], p.Copies[1]
+			c.must(c.stores[0].Spare(c.ctx, sound.Node, nil))
+			damage(c, bad)
+			c.must(errIf(c.stores[bad.Node].Files.Local()[bad.Segment].Reread(c.ctx, segment.Job, bad.File, p.Size, io.Discard) == nil))
+			c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, sound.Node, nil))
+		})
+	}
 }
 
 func TestRotIsMendedUnderEveryNameOfAFile(t *testing.T) {
