@@ -49,7 +49,7 @@ The cluster goes on with it if this command or any node stops. Run it again to w
 			default:
 				fmt.Fprintf(w, "moved %s; the nodes are within %.1f%% of each other\n", moved, 100*state.Spread)
 				if state.Spread > 0.04 {
-					fmt.Fprintln(w, "the rest can't be split further: single pieces, rows confined by --on-segments, signals with an open ingest or append, and versions with lost rows")
+					fmt.Fprintln(w, "the rest can't be split further: single pieces, and rows confined by --on-segments")
 				}
 			}
 		})

@@ -210,8 +210,16 @@ func TestMachinesThatComeUpTogetherStartTogether(t *testing.T) {
 	if _, wrong := try(t, Case{Scenario: "spill"}, &log); wrong != nil { // which begins with a restart of all
 		t.Error(wrong)
 	}
-	if starts := slices.Compact(regexp.MustCompile(`.* msg=starting`).FindAllString(log.text.String(), -1)); len(starts) != 2 {
-		t.Errorf("the starts were %q", starts)
+	var starts []time.Time
+	for _, match := range regexp.MustCompile(`time=(\S+) .* msg=starting`).FindAllStringSubmatch(log.text.String(), -1) {
+		at, err := time.Parse(time.RFC3339, match[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		starts = append(starts, at)
+	}
+	if len(starts) != 8 || starts[7].Sub(starts[4]) > time.Second/2 { // each makes a few calls first
+		t.Errorf("the starts were at %v", starts)
 	}
 }
 

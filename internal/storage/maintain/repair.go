@@ -42,7 +42,9 @@ type repairer struct {
 	seen    int64 // the revision up to which starts have been taken up
 	begun   bool  // it has been through the shares once
 	running int
-	states  map[share]*shareState
+	// restoredAt is the revision of the last restore with loss, or 0. It is read once, since no node runs through one.
+	restoredAt int64
+	states     map[share]*shareState
 }
 
 type shareState struct {
@@ -50,6 +52,7 @@ type shareState struct {
 	doubts, compared int
 	standing         // at the last tick
 	busy             bool
+	untraced         bool // it was here at the start, and may be where a forgotten move left it
 	failures         int
 	failure          error // of the last try
 	marked           bool  // the last try failed only for files that can't be read, whose versions are now marked as hurt
@@ -63,6 +66,13 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	epochs, err := s.Catalog.FollowShared(ctx, version.EpochKey)
 	if err != nil {
 		return err
+	}
+	if !r.begun {
+		restored, err := s.Catalog.Get(ctx, catalog.RestoredKey)
+		if err != nil {
+			return err
+		}
+		r.restoredAt = restored.Rev
 	}
 	started, seen := map[int]bool{}, r.seen
 	for _, e := range epochs.Entries() {
@@ -93,7 +103,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		place, state := now.place, r.states[sh]
 		if state == nil {
 			if state = (&shareState{}); !r.begun {
-				state.doubts++
+				state.doubts, state.untraced = 1, r.restoredAt != 0
 			}
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
@@ -206,13 +216,23 @@ func (r *repairer) work(ctx context.Context, sh share) {
 		return
 	}
 	doubts, digest := state.doubts, state.digest
+	untraced, patient := state.untraced, state.failures < retraceTries
 	state.busy = true
 	r.mu.Unlock()
 
-	err := version.UntilSettled(ctx, func() error { return r.repair(ctx, sh, digest) })
+	err := version.UntilSettled(ctx, func() error {
+		if untraced {
+			if err := r.retrace(ctx, sh, r.restoredAt, patient); err != nil {
+				return err
+			}
+			untraced = false
+		}
+		return r.repair(ctx, sh, digest)
+	})
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	state.untraced = untraced
 	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
 	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
 		state.waits++

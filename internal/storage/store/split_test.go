@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -228,4 +229,42 @@ func TestANodeThatWillNotEmptyItsCacheHoldsUpNoSplit(t *testing.T) {
 	c.wipe(1)
 	c.shrunk.Store(true) // so the group must first leave that home
 	c.soon(func() error { c.repairAt(0); return second(c.safe(1)) })
+}
+
+// indexed is a disk in memory whose labels outlast a restart, as a real one's do.
+type indexed struct {
+	segment.Disk
+	dir string
+}
+
+func (d indexed) Path(name string) string { return filepath.Join(d.dir, name) }
+
+func TestARestoreSendsGroupsToWhereTheirFilesAre(t *testing.T) {
+	t.Parallel()
+	var dirs [5 * perNode]string
+	for id := range dirs {
+		dirs[id] = t.TempDir()
+	}
+	c, src := newCluster(t, 5), small(1)
+	c.open = func(id int) segment.Disk { return indexed{c.disks[id], dirs[id]} }
+	c.useLeaf(0)
+	c.paired("x", src)
+	c.chores()
+	backup := c.backup()
+	before, from := c.splitAt("x", 2)
+	c.sendGroup(before, c.placeOf(before).Homes[0].Segment, 0)
+	c.sendGroup(from, c.placeOf(from).Homes[0].Segment, 8)
+	atRest := func() error { return errors.Join(c.healthy(), second(c.safe()), c.settled()) }
+	c.run().eventually(func() error {
+		return errors.Join(errIf(c.placeOf(before).Next != nil || c.placeOf(from).Next != nil), atRest())
+	})
+	files := c.onDisk()
+	c.acceptLoss(backup)
+	c.eventually(atRest)
+	now, owner := c.onDisk(), c.pieces("x")[0].Copies[0].File.Owner
+	maps.DeleteFunc(now, func(file replica.Copy, _ bool) bool { return file.File.Owner != owner }) // lost+found may have taken links
+	if !maps.Equal(now, files) {
+		t.Errorf("the files were %v, and have been copied to be %v", files, now)
+	}
+	c.must(c.reads("x", src))
 }
