@@ -279,7 +279,14 @@ func TestANodeIsNotRemovedWithASoundThirdCopyJustAfterRotIsFound(t *testing.T) {
 		c.must(c.stores[file.Node].MendDamage(c.ctx))
 	}
 	c.staysUndrained(thirdHolder)
-	for node := range c.stores { // the janitor gives up the holding, while its holders collect nothing
+	for ref, err := range c.stores[0].RefsUnder(c.ctx, version.HurtPrefix) { // as by a janitor that then dies
+		c.must(err)
+		v, err := c.stores[0].LoadKept(c.ctx, ref)
+		c.must(err)
+		c.must(c.stores[0].Dissolve(c.ctx, v.Held))
+	}
+	c.staysUndrained(thirdHolder)
+	for node := range c.stores { // the next janitor ends that, while the holders collect nothing
 		if node != thirdHolder && !replica.OnNode(p.Copies, node) {
 			c.run(node)
 		}
