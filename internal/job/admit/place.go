@@ -145,7 +145,7 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 	if speed == 0 {
 		return plan.Price{Total: unplaceable}
 	}
-	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first steal from the rest
+	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first take tasks from the rest
 		wait = longest
 	}
 	if wait = max(wait, room); b.Serving > 0 {

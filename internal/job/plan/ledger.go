@@ -15,6 +15,8 @@ const (
 	mostFinalists = 4
 	// mostSolved is the most tasks of such a plan. With more, they divide as finely as the closed forms suppose.
 	mostSolved = 1 << 15
+	// leastSolved is its least seconds. Solving shorter ones would take a busy cluster more time than it saves.
+	leastSolved = 1
 )
 
 // solveFinalists has the ledger price the quickest plan, and again for as long as that puts another ahead.
@@ -42,7 +44,7 @@ func (s *Planner) solve(c *candidate) {
 	for _, st := range c.stages {
 		tasks += st.Tasks
 	}
-	if s.request.Graph == nil || tasks > mostSolved || c.method.AllToAll || len(c.nodes) < 2 || c.placement != Stay && c.placement != Spread {
+	if s.request.Graph == nil || tasks > mostSolved || c.Seconds < leastSolved || c.method.AllToAll || len(c.nodes) < 2 || c.placement != Stay && c.placement != Spread {
 		return
 	}
 	s.price(c.layoutPlan)

@@ -122,8 +122,8 @@ func (t *traffic) peers(i int, share, farRead float64) float64 {
 	return peers
 }
 
-// stolen returns the bytes that would follow the tasks to a node that stole them all.
-func (t *traffic) stolen() float64 {
+// following returns the bytes that would follow the tasks if they all changed nodes.
+func (t *traffic) following() float64 {
 	if t.AtData {
 		return 0
 	}

@@ -77,8 +77,14 @@ func (s *Schedule) snapshot(l *lane) *Snapshot {
 		b.state.Prices = append(b.state.Prices, s.stages[i].prices())
 	}
 	s.judge(l)
+	last := &s.stages[l.stages[len(l.stages)-1]]
+	unsent := map[int]float64{} // by node: the bytes of finished tiles that later lanes will fetch
+	for i := 0; i < last.Tasks && last.KeepBytes > 0; i++ {
+		unsent[int(last.tasks[i].holder)] += float64(last.KeepBytes) / float64(last.Tasks)
+	}
 	for _, w := range s.order {
 		node := ledger.Node{ID: w.Node, Cores: w.Cores, Slow: w.believed, Stalled: w.stalled, Takes: w.takesTasks(), Mirrors: w.believed.Most() < slowFactor}
+		node.Before.Add(unsent[w.Node], &last.advice.Prices.Send)
 		for i := range l.stages[0] {
 			st, tasks := &s.stages[i], float64(w.queues[i].idle)
 			node.Before.Add(tasks, &b.state.Prices[i].Own)

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -66,6 +67,9 @@ func TestALossBesideASlowNodeCostsOnlyTheLostNodesTasks(t *testing.T) {
 				s.stop(s.Drop(lost))
 			}
 		})
+		if splits := s.stages[splitStage].Tasks; s.remakes > splits/len(s.speed)*2 {
+			t.Errorf("seed %d: %d splits of %d were remade, for one slow node of %d", seed, s.remakes, splits, len(s.speed))
+		}
 		if redone := s.runs - s.remakes - len(s.ran); redone > its {
 			t.Errorf("seed %d: %d tasks were redone, and the lost node held %d", seed, redone, its)
 		}
@@ -79,5 +83,36 @@ func TestAQuietJobRemakesNothing(t *testing.T) {
 	}
 	if s.run(func() {}); s.runs != len(s.ran) {
 		t.Errorf("%d tasks took %d runs", len(s.ran), s.runs)
+	}
+}
+
+// joinsMoved counts the joins that ran elsewhere than they were dealt.
+func joinsMoved(s *simulation, each func()) (moved int) {
+	s.review()
+	dealt := slices.Clone(s.stages[joinStage].tasks)
+	s.run(each)
+	for task, node := range s.ran {
+		if task.Stage == joinStage && int(dealt[task.Index].owner) != node {
+			moved++
+		}
+	}
+	return moved
+}
+
+func TestOnlyALongStallMovesAStretch(t *testing.T) {
+	const nodes, each, stalled = 8, 100, 3
+	moved := func(length time.Duration, crowding float64) int {
+		graph := subbands(nodes, nodes*each, 4, false)
+		graph.Crowding = crowding
+		s := simulate(t, graph, nodes)
+		return joinsMoved(s, func() {
+			if s.speed[stalled] = 1; s.now >= 4*time.Second && s.now < 4*time.Second+length {
+				s.speed[stalled] = 0.6
+			}
+		})
+	}
+	brief, long, crowded := moved(500*time.Millisecond, 0), moved(time.Minute, 0), moved(time.Minute, 30)
+	if quiet := moved(0, 0); quiet > 0 || brief > each/10 || long < each/4 || crowded >= long {
+		t.Errorf("%d joins moved with no stall, %d with a brief one, %d with a long one, and %d among other users", quiet, brief, long, crowded)
 	}
 }
