@@ -27,11 +27,19 @@ func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	}
 	_, silentFounders := founders.split(r.Seats, anyStatus)
 	_, silentOutsiders := outsiders.split(l.cfg.Outsiders, anyStatus)
-	if silent := slices.Concat(silentFounders, silentOutsiders); len(silent) > mostSilent {
+	if silent := l.restore.awaited(slices.Concat(silentFounders, silentOutsiders)); len(silent) > mostSilent {
 		return errs.Unavailable.Errorf("a new catalog is not begun while nodes %v do not answer, since they may have one: start at least %d of them", silent, len(silent)-mostSilent)
 	}
 	l.confirmedNew = true
 	return nil
+}
+
+// awaited returns those of some nodes that a restore, if there is one, does not give up.
+func (r *Restore) awaited(nodes []int) []int {
+	if r == nil {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), r.givesUp)
 }
 
 // isFounded reports whether a roster is a catalog's, and not a guess from a node's settings.

@@ -1,12 +1,15 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // withWipedFounders returns a stopped world whose catalog has moved to four later nodes and two founders. All six founders have been set up afresh.
@@ -72,6 +75,36 @@ func TestAFirstStartDoesWithoutTwoNodes(t *testing.T) {
 			t.Error("no catalog was founded with two nodes silent")
 		}
 	})
+}
+
+func TestAFirstStartDoesWithoutNodesThatARestoreGivesUp(t *testing.T) {
+	silent, restore := []int{6, 7, 8, 9}, &Restore{Without: map[int]int{7: 1, 8: 1, 9: 1}}
+	if got := restore.awaited(silent); !reflect.DeepEqual(got, []int{6}) {
+		t.Errorf("a restore without 7, 8 and 9 waits for %v", got)
+	}
+	if got := (*Restore)(nil).awaited(silent); !reflect.DeepEqual(got, []int{6, 7, 8, 9}) {
+		t.Errorf("with no restore, a start waits for %v", got)
+	}
+}
+
+// The founders' first settings list none of the nodes that were added later.
+func TestTheWipedFoundersOfAGrownClusterWaitForTheOtherNodes(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := withWipedFounders(t)
+		w.do(func() {
+			w.acknowledged = nil
+			clear(w.clusters)
+			w.start(upTo(MaxSeats)...)
+		})
+		time.Sleep(time.Minute)
+		w.do(func() {
+			if w.serving() != nil {
+				broken = errors.New("a second catalog serves")
+			}
+		})
+	})
+	knownbug.Expect(t, "Nodes that are copied afresh from the cluster's directory can found a second catalog", broken)
 }
 
 // The founders ask nobody, and so found a second catalog.
