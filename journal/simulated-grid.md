@@ -64,3 +64,15 @@ The median of 41 jobs took 4.2 times its prediction, 3.0 with the admitter's wai
 | No task | 0.18 |
 
 The admitter had expected 0.49 s of earlier work. It can't know of jobs that come later and are due sooner. Whether the later tasks delayed the job, or only filled its gaps, was not found.
+
+## A seed that nothing was tuned to
+
+`go run ./bench/model -seed 41417` has 360 jobs. These are the median, p95 and worst, all modelled.
+
+| | 0.3.0's scheduler | The ledger, at e216e4ba |
+|---|---|---|
+| Time over prediction | 1.26, 4.87, 20.9 | 1.00, 1.56, 2.53 |
+| Time over bound | 2.55, 12.4, 70.5 | 2.07, 4.20, 7.96 |
+| Share after the median node, quiet and even | 0.27, 0.63, 0.63 | 0.16, 0.42, 0.42 |
+
+Planning takes twice as long: a median of 21 ms against 10, measured on a busy machine.
