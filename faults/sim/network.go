@@ -263,6 +263,9 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	if len(p) > 0 {
 		c.send(bytes.Clone(p))
+		if c.giveUp != nil {
+			c.giveUp.Stop() // TCP sends no keepalives while data is unacknowledged
+		}
 	}
 	return len(p), nil
 }
