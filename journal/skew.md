@@ -87,7 +87,7 @@ Mean time over 0.3.0's, on the 276 cases of seed 1 with up to 150 nodes, in the 
 
 Remakes alone took 2^33 with unseen hogs from 6.1 to 5.7 s. The finalists leave the mean time as it is, and take the worst prediction from 3.4 to 2.7. In one case of 360 they choose a plan that takes twice as long.
 Sharing a transpose's exchanges by the ledger, and not from the pool, took forced transposes to 0.95 of their time, and their p95 over the bound from 6.5 to 4.4. Charging nodes for finished tiles that are yet to be sent made that 0.93 and 4.0.
-That is only on the branch `ledger-exchanges`. With it, a fault test once found that every task had begun before its fault could strike, and whether the change is to blame is not known.
+That is only in `not-taken/ledger-exchanges.diff`. With it, a fault test once found that every task had begun before its fault could strike, and whether the change is to blame is not known.
 
 The prototype had a mean of 0.775 here. Without its choice of the copy it lost 5.6% (3.0 times at worst), without second attempts 1.8%, without time on a core 1.6%, and without the first deal's limit 0.9%.
 Without the toll it sent 3% more bytes, and with a shorter window too a quiet job sent 2.6 bytes a sample against 1.1.

@@ -1,0 +1,8 @@
+# Code of paths not taken
+
+| Patch | Applies to | Is |
+|---|---|---|
+| `ledger-exchanges.diff` | 8462b7ed | transposes shared by the ledger ([skew](../skew.md)) |
+| `ledger-switches.diff` | ae96b7cf | a draft of the ledger, with switches for its parts |
+| `ledger-under-load.diff` | 00e85804 | a trial of the ledger at full load |
+| `prediction-with-wait.diff` | 8a8bfc88 | a job's prediction counts its wait for other jobs; never compiled |
