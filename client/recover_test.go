@@ -172,8 +172,20 @@ func aLateAppend(t *testing.T, c *client.Client) {
 	expect(t, second(c.Check(t.Context(), "feed")), nil)
 }
 
-// copiesOf returns the files that start with some bytes.
-func copiesOf(t *testing.T, cluster *clustertest.Cluster, start []byte) (paths []string) {
+// copiesOf returns the two files that start with some bytes. A batch that was written twice has more, until they are collected.
+func copiesOf(t *testing.T, cluster *clustertest.Cluster, start []byte) []string {
+	paths := filesStarting(t, cluster, start)
+	for deadline := time.Now().Add(time.Minute); len(paths) > 2 && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+		paths = filesStarting(t, cluster, start)
+	}
+	if len(paths) != 2 {
+		t.Fatalf("the copies are %v", paths)
+	}
+	return paths
+}
+
+func filesStarting(t *testing.T, cluster *clustertest.Cluster, start []byte) (paths []string) {
 	expect(t, filepath.WalkDir(cluster.Dir, func(path string, e fs.DirEntry, err error) error {
 		if err == nil && len(e.Name()) == len("0123456789abcdef-0123456789abcdef") {
 			if data, _ := os.ReadFile(path); bytes.HasPrefix(data, start) {
@@ -182,9 +194,6 @@ func copiesOf(t *testing.T, cluster *clustertest.Cluster, start []byte) (paths [
 		}
 		return nil
 	}), nil)
-	if len(paths) != 2 {
-		t.Fatalf("the copies are %v", paths)
-	}
 	return paths
 }
 
