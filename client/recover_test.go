@@ -215,7 +215,9 @@ func healing(t *testing.T, cluster *clustertest.Cluster) {
 	first.liesAt(t, c, latest.Signal, 0)
 	next.liesAt(t, c, latest.Signal, 200_000)
 	expect(t, errors.Join(second(c.Check(ctx, "scan@1")), second(c.Check(ctx, "scan@2"))), nil)
-	copiesOf(t, cluster, first.data[2<<16:][:64]) // the versions still share them
+	if paths := filesStarting(t, cluster, first.data[2<<16:][:64]); len(paths) != 2 {
+		t.Fatalf("the versions no longer share two copies: %v", paths)
+	}
 }
 
 func acceptingALoss(t *testing.T, cluster *clustertest.Cluster) {

@@ -10,5 +10,6 @@ That check takes every file for an acknowledged batch. Two others tell them apar
 | The client is paused for 4 s before it is killed, so that commits under way can end | 98% or more kept, in 5 of 5 |
 | Python records each acknowledgement, and each of those batches is read after the close | none of 197 missing or wrong, in 6 runs |
 
-So what is missing was written and never acknowledged. The likely cause is that a batch now takes one commit. The first of the two used to
-hold the writes back while the catalog's disk was slow. That cause was not isolated, and no independent check has seen this entry.
+No acknowledged batch was seen lost. The likely cause is that a batch now takes one commit. The first of the two used to
+hold the writes back while the catalog's disk was slow. That cause was not isolated. An independent, model-made check noted that the second trial
+used Python and not the command, and did not show that its runs had the shortfall.
