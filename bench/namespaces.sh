@@ -8,6 +8,7 @@
 # The command gets CHIRPDB_CLUSTER and an uncapped link. Node N's link is the device
 # nN of its namespace, and the node's process id is in $CHIRPDB_CLUSTER/N.pid.
 # With TRUNK, the second half of the nodes is in another room, behind one link of that many Mbit/s.
+# With PIN, node N runs only on the two cores from number PIN+2N.
 # UNDER (/dev/shm), MEMORY (512MiB) and CHIRPDB (bin/chirpdb) may be set.
 set -euo pipefail
 if [[ -z ${IN_HUB:-} ]]; then
@@ -54,7 +55,7 @@ done
 
 "$chirpdb" cluster init --hosts "$(IFS=, && echo "${hosts[*]}")" >/dev/null
 for ((n = 0; n < nodes; n++)); do
-	setsid ip netns exec n$n "$chirpdb" node --dir "$CHIRPDB_CLUSTER/nodes/$n" --cores 2 --memory "${MEMORY:-512MiB}" 2>"$CHIRPDB_CLUSTER/$n.log" &
+	setsid ${PIN:+taskset -c $((PIN + 2 * n))-$((PIN + 2 * n + 1))} ip netns exec n$n "$chirpdb" node --dir "$CHIRPDB_CLUSTER/nodes/$n" --cores 2 --memory "${MEMORY:-512MiB}" 2>"$CHIRPDB_CLUSTER/$n.log" &
 	echo $! >"$CHIRPDB_CLUSTER/$n.pid"
 done
 for _ in {1..60}; do

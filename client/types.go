@@ -48,6 +48,7 @@ type (
 	JobRequest  = api.JobRequest
 	Report      = reference.Report
 	Span        = api.Span
+	Spent       = api.Spent
 
 	Account       = api.Account
 	Health        = api.Health

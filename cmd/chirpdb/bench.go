@@ -203,5 +203,8 @@ func logJob(job client.Job, samples, worst float64) {
 	for _, stage := range job.Stages {
 		fmt.Fprintf(os.Stderr, " %s %.2f", stage.Name, stage.Seconds)
 	}
+	if job.CoreSeconds.Total() > 0 {
+		fmt.Fprint(os.Stderr, "; ", job.CoreSeconds)
+	}
 	fmt.Fprintln(os.Stderr)
 }

@@ -85,6 +85,9 @@ func listStages(w io.Writer, j client.Job) {
 	if j.Holdup != nil {
 		fmt.Fprintln(w, "held up by", j.Holdup)
 	}
+	if j.CoreSeconds.Total() > 0 {
+		fmt.Fprintln(w, "cores:", j.CoreSeconds)
+	}
 	if len(j.Stages) > 0 {
 		fmt.Fprintln(w, "\nSTAGE\tTASKS\tNODES\tSECONDS\tPREDICTED\tWIRE")
 	}

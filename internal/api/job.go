@@ -82,6 +82,8 @@ type Job struct {
 
 	// Holdup is set if something is seen to slow the job.
 	Holdup *Holdup `json:"held_up_by,omitempty"`
+	// CoreSeconds says what the cores of its nodes did for it, or waited for.
+	CoreSeconds Spent `json:"core_seconds,omitzero"`
 
 	Stages []JobStage `json:"stages,omitempty"`
 }
@@ -127,6 +129,8 @@ type Span struct {
 	End   float64 `json:"end"`
 	// Wasted marks an attempt that failed, or that another attempt beat.
 	Wasted bool `json:"wasted,omitempty"`
+	// Spent is its time on its node. The rest went in its call.
+	Spent Spent `json:"spent,omitzero"`
 }
 
 // JobFilter narrows a list of jobs.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -60,6 +61,9 @@ func TestAJobLargerThanMemorySpills(t *testing.T) {
 	c.must(err)
 	if job.SpilledBytes == 0 || job.WireBytes == 0 || job.TasksDone != job.Tasks || len(spans) < job.Tasks {
 		t.Errorf("%d spans for %+v", len(spans), job)
+	}
+	if spent := job.CoreSeconds; spent.Computing == 0 || !slices.ContainsFunc(spans, func(s api.Span) bool { return s.Spent.Total() > 0 }) {
+		t.Errorf("the job's record does not say how its time was spent: %#v", spent)
 	}
 }
 

@@ -65,7 +65,7 @@ func (p *tracker) status() api.Job {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	job := p.job
-	job.Stages = slices.Clone(job.Stages)
+	job.Stages, job.CoreSeconds = slices.Clone(job.Stages), job.CoreSeconds.Rounded()
 	return job
 }
 
@@ -84,17 +84,21 @@ func (p *tracker) update(change func(*api.Job)) {
 // heldUp shows why a running job is waiting, until a task next finishes.
 func (p *tracker) heldUp(err error) { p.update(func(job *api.Job) { job.Error = errs.From(err) }) }
 
-// attempt enters an attempt that has ended. Only one that counted has a report.
-func (p *tracker) attempt(span api.Span, report *worker.Report, remake bool) {
+// attempt enters an attempt that has ended. Only one that counted has an outcome.
+func (p *tracker) attempt(span api.Span, outcome *worker.Outcome, remake bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	task, counts := p.named(flow.Task{Stage: span.Stage, Index: span.Task})
 	span.Stage, span.Task = task.Stage, task.Index
-	span.Start, span.End, span.Wasted = math.Round(span.Start*1e4)/1e4, math.Round(span.End*1e4)/1e4, report == nil
+	span.Start, span.End, span.Wasted = math.Round(span.Start*1e4)/1e4, math.Round(span.End*1e4)/1e4, outcome == nil
+	if outcome != nil {
+		span.Spent = outcome.Spent.Rounded()
+		p.job.CoreSeconds.Add(outcome.CoresSpent, 1)
+	}
 	if len(p.spans) < maxSpans {
 		p.spans = append(p.spans, span)
 	}
-	if report == nil {
+	if outcome == nil {
 		return
 	}
 	p.job.Error = nil
@@ -110,7 +114,7 @@ func (p *tracker) attempt(span api.Span, report *worker.Report, remake bool) {
 		p.began[span.Stage] = min(p.began[span.Stage], span.Start)
 		p.job.Stages[span.Stage].Seconds = span.End - p.began[span.Stage]
 	}
-	p.enter(span.Node, report)
+	p.enter(span.Node, &outcome.Report)
 }
 
 // adopt enters what the workers were found to hold. Tasks missing from before

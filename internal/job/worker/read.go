@@ -95,5 +95,5 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 	if local {
 		return t.readLocally(ctx, len(dst), read)
 	}
-	return t.transfer(ctx, read)
+	return t.transfer(ctx, reading, read)
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -41,6 +42,10 @@ type task struct {
 	// onCore and onDisk are its shares of the run's demands, and endTurn ends that for the core it has.
 	onCore, onDisk atomic.Int64
 	endTurn        func()
+
+	doing      activity
+	doingSince time.Time
+	spent      api.Spent // before then
 }
 
 // execute runs the task. A panic in a program fails one job, not the node.
@@ -109,7 +114,7 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ e
 		return err
 	}
 	if slices.ContainsFunc(holders, func(holder int) bool { return holder != self }) {
-		err = t.transfer(ctx, fetch)
+		err = t.transfer(ctx, fetching, fetch)
 	} else {
 		err = fetch()
 	}
@@ -164,7 +169,7 @@ func (t *task) hints() replica.Hints {
 
 // store waits for write to make a piece durable, and reports it.
 func (t *task) store(ctx context.Context, result int, box signal.Box, size int64, write func() (replica.Piece, error)) error {
-	return t.transfer(ctx, func() error {
+	return t.transfer(ctx, storing, func() error {
 		gaps, err := t.run.problem.gapsOf(ctx, result, box)
 		if err != nil {
 			return err

@@ -73,6 +73,7 @@ type run struct {
 	fetcher      *tile.Fetcher
 	directory    directory
 	cores, disks demand
+	timesheet    timesheet
 	saved        *savedFiles // nil unless it is a section
 
 	// Guarded by the worker's lock.
@@ -183,6 +184,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	}
 	r := &run{Run: j.Run, writer: j.Writer, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}
 	r.cores.units, r.disks.units = w.cores.slots, 1
+	r.timesheet.cores, r.timesheet.at = w.cores.slots, r.heard
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -236,9 +238,11 @@ func (w *Worker) obey(ctx context.Context, r *run, order Order) (outcome Outcome
 	return outcome
 }
 
-func (w *Worker) do(ctx context.Context, r *run, order Order) (Outcome, error) {
+func (w *Worker) do(ctx context.Context, r *run, order Order) (outcome Outcome, _ error) {
 	stage := r.stages[order.Task.Stage]
 	t := &task{worker: w, run: r, order: order, report: Report{Task: order.Task}}
+	t.turnTo(queued)
+	defer func() { outcome.Spent, outcome.CoresSpent = t.clockOut() }()
 	endWait := r.cores.begin(&t.onCore)
 	leave, err := w.gate.enter(ctx, order.Due, stage.Memory, order.Spare)
 	endWait()
