@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 )
 
 // retryAfter is the pause after a call to the catalog has failed.
@@ -40,6 +41,8 @@ type state struct {
 	boots     []string // "" for a node that is down
 	downSince []time.Time
 	hosts     map[int]int // by segment
+	standings []health.Standing
+	health    *health.Picture
 	changed   chan struct{}
 }
 
@@ -150,8 +153,8 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 func (v *View) refresh() {
 	old := v.state.Load()
 	s := &state{rev: v.follower.Rev(), hosts: make(map[int]int, len(old.hosts)), changed: make(chan struct{})}
-	live := map[string]string{}
-	for _, e := range v.follower.Entries() {
+	live, entries := map[string]string{}, v.follower.Entries()
+	for _, e := range entries {
 		if id, ok := strings.CutPrefix(e.Key, livePrefix); ok {
 			live[id] = strings.Trim(string(e.Value), `"`)
 		}
@@ -181,6 +184,7 @@ func (v *View) refresh() {
 			s.hosts[segment] = id
 		}
 	}
+	s.readHealth(entries)
 	v.catalog.Resize(Size(s.nodes))
 	v.state.Store(s)
 	close(old.changed)

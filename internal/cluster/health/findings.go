@@ -1,0 +1,197 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A part is slow if it takes slowFactor times as long as is typical of its peers, and long enough to matter.
+// It is sound again only once it is within half of that limit.
+const (
+	slowFactor = 10
+	// leastPing is more than a scheduler's queue adds beside processor hogs.
+	leastPing = 75 * time.Millisecond
+	// leastProbe is ProbeBytes at 130 Mbit/s.
+	leastProbe = 4 * time.Millisecond
+	// leastDiskOp is more than a sound hard disk takes to seek, and to move a mebibyte.
+	leastDiskOp = 25 * time.Millisecond
+	// busyRoundTrips is how many of a busy node's round trips a probe may spend in queues.
+	busyRoundTrips = 10
+)
+
+// finding is what one round's reports say of a part. If it is neither slow nor quick, they leave that open.
+type finding struct {
+	slow, quick bool
+	factor      float64
+	evidence    string
+}
+
+// compare weighs the time that a part takes over something against the times of its peers.
+func compare(what string, took time.Duration, peers []time.Duration, least time.Duration) finding {
+	if len(peers) < 2 {
+		return finding{quick: took <= least/2}
+	}
+	typical := max(median(peers), time.Microsecond)
+	limit := max(least, slowFactor*typical)
+	return finding{
+		slow: took > limit, quick: took <= limit/2, factor: slowFactor * float64(took) / float64(limit),
+		evidence: fmt.Sprintf("%s takes %.1f ms, against %.1f ms for its peers", what, 1000*took.Seconds(), 1000*typical.Seconds()),
+	}
+}
+
+// median returns the upper one, so that a cluster of which half is slow marks nobody.
+func median(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2]
+}
+
+// Neighbourhood is the latest reports of a few nodes that are near each other in the ring of witnesses.
+type Neighbourhood map[int]Report
+
+func (h Neighbourhood) sightings(node int) (all []Sighting) {
+	for _, r := range h {
+		if s, ok := r.Seen[node]; ok {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// others returns what measure gives for each node but one, where it gives anything.
+func (h Neighbourhood) others(node int, measure func(node int) (time.Duration, bool)) (times []time.Duration) {
+	counted := map[int]bool{node: true}
+	for _, r := range h {
+		for other := range r.Seen {
+			if counted[other] {
+				continue
+			}
+			counted[other] = true
+			if took, ok := measure(other); ok {
+				times = append(times, took)
+			}
+		}
+	}
+	return times
+}
+
+// silent reports whether a node has several witnesses, and none can call it.
+func (h Neighbourhood) silent(node int) bool {
+	seen := h.sightings(node)
+	return len(seen) >= 2 && !slices.ContainsFunc(seen, func(s Sighting) bool { return !s.Silent })
+}
+
+// ping returns the median of all the recent pings of a node.
+func (h Neighbourhood) ping(node int) (_ time.Duration, ok bool) {
+	var all []time.Duration
+	for _, s := range h.sightings(node) {
+		all = append(all, s.Pings...)
+	}
+	if len(all) == 0 {
+		return 0, false
+	}
+	return median(all), true
+}
+
+// bestPing returns the median at the witness that finds a node quickest, since another may be late itself.
+func (h Neighbourhood) bestPing(node int) (best time.Duration, ok bool) {
+	for _, s := range h.sightings(node) {
+		if len(s.Pings) > 0 && (!ok || median(s.Pings) < best) {
+			best, ok = median(s.Pings), true
+		}
+	}
+	return best, ok
+}
+
+// process finds a node that answers late, as one that is swapping does. Every witness must have met that more than once.
+func (h Neighbourhood) process(node int) finding {
+	took, ok := h.ping(node)
+	if !ok {
+		return finding{}
+	}
+	f, agreeing := compare("a small call", took, h.others(node, h.bestPing), leastPing), 0
+	for _, s := range h.sightings(node) {
+		if s.Silent {
+			continue
+		}
+		if len(s.Pings) < KeptPings || slices.Sorted(slices.Values(s.Pings))[len(s.Pings)-2] <= leastPing {
+			f.slow = false
+		}
+		agreeing++
+	}
+	f.slow = f.slow && agreeing >= 2 && !h.busy(node)
+	return f
+}
+
+// probes returns the times of the recent probes that crossed a node's link in one direction, whichever end made them.
+func (h Neighbourhood) probes(node, direction int) (times []time.Duration) {
+	for _, s := range h.sightings(node) {
+		times = append(times, s.Probe[direction])
+	}
+	for _, s := range h[node].Seen {
+		times = append(times, s.Probe[In+Out-direction])
+	}
+	return slices.DeleteFunc(times, func(took time.Duration) bool { return took == 0 })
+}
+
+// peersProbes returns the best probe of each other node. A probe crosses two links, so a quick one clears both.
+func (h Neighbourhood) peersProbes(node, direction int) []time.Duration {
+	return h.others(node, func(other int) (time.Duration, bool) {
+		if times := h.probes(other, direction); len(times) > 0 {
+			return slices.Min(times), true
+		}
+		return 0, false
+	})
+}
+
+// carriesMuch reports whether a link has lately carried more, in one direction, than a slow one could.
+func (h Neighbourhood) carriesMuch(node, direction int) bool {
+	took := time.Duration(ProbeBytes / max(1, h[node].Carried[direction]) * float64(time.Second))
+	return !compare("", took, h.peersProbes(node, direction), leastProbe).slow
+}
+
+func (h Neighbourhood) busy(node int) bool {
+	return h[node].Computing || h.carriesMuch(node, In) || h.carriesMuch(node, Out)
+}
+
+// link finds a node none of whose probes is quick, in some direction.
+func (h Neighbourhood) link(node int) finding {
+	queued, _ := h.ping(node)
+	if h.busy(node) {
+		queued *= busyRoundTrips
+	}
+	quick := true
+	for direction, verb := range [...]string{In: "receiving", Out: "sending"} {
+		times, peers := h.probes(node, direction), h.peersProbes(node, direction)
+		if len(times) == 0 {
+			return finding{}
+		}
+		best := slices.Min(times)
+		f := compare(fmt.Sprint(verb, " ", ProbeBytes>>10, " KiB"), best, peers, leastProbe)
+		if len(times) >= Witnesses && compare("", best-queued, peers, leastProbe).slow && !h.carriesMuch(node, direction) {
+			return f
+		}
+		quick = quick && f.quick
+	}
+	return finding{quick: quick}
+}
+
+// disk finds a disk that was slow in each of its last rounds, beside the disks of the other nodes.
+func (h Neighbourhood) disk(node, segment int) finding {
+	rounds := h[node].Disks[segment]
+	if len(rounds) < KeptDiskRounds {
+		return finding{}
+	}
+	var peers []time.Duration
+	for other, r := range h {
+		for _, rounds := range r.Disks {
+			if other != node && len(rounds) > 0 {
+				peers = append(peers, slices.Min(rounds))
+			}
+		}
+	}
+	f := compare("each read, write or sync", slices.Min(rounds), peers, leastDiskOp)
+	// A node times its own disks, so whatever delays its answers is in those times too.
+	queued, _ := h.ping(node)
+	f.slow = compare("", slices.Min(rounds)-queued, peers, leastDiskOp).slow
+	return f
+}

@@ -1,0 +1,48 @@
+package health
+
+import "time"
+
+const (
+	// Witnesses is how many nodes watch each node. Each pings it in every round, and they take turns to probe its link.
+	Witnesses = 3
+	// ProbeBytes is the size of a probe of a link, each way.
+	ProbeBytes = 64 << 10
+	// KeptPings is how many pings a Sighting has.
+	KeptPings = 6
+	// KeptDiskRounds is how many times a Report has for each disk.
+	KeptDiskRounds = 3
+)
+
+// The directions of a node's link.
+const (
+	In = iota
+	Out
+)
+
+// Report is what a node tells its neighbours in each round.
+type Report struct {
+	Node int `json:"node"`
+	Load
+	// Disks has, by segment, the time for each operation in its last rounds. See checkup.Disk.
+	Disks map[int][]time.Duration `json:"disks,omitempty"`
+	// Seen has what it has seen of the nodes that it watches.
+	Seen map[int]Sighting `json:"seen,omitempty"`
+}
+
+// Load is how hard a node is working. It tells a busy part from a slow one.
+type Load struct {
+	// Carried is the most bytes that its link has lately carried in a second, In and Out.
+	Carried [2]float64 `json:"carried"`
+	// Computing says that its process has lately used at least half of its cores.
+	Computing bool `json:"computing,omitempty"`
+}
+
+// Sighting is what a witness has lately seen of a node.
+type Sighting struct {
+	// Silent says that the last ping found the node out of reach. Nothing else is then known.
+	Silent bool `json:"silent,omitempty"`
+	// Pings are the round trips of the last small calls.
+	Pings []time.Duration `json:"pings,omitempty"`
+	// Probe is how long ProbeBytes took to go In to the node, and Out of it. It is zero if there is no recent one.
+	Probe [2]time.Duration `json:"probe,omitzero"`
+}
