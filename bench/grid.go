@@ -269,6 +269,14 @@ func (g *Grid) compete(ctx context.Context, requests []client.JobRequest, sample
 
 func planName(job client.Job) string { return fmt.Sprint(job.Placement, job.Nodes) }
 
+// stageTimes prints each stage's seconds, its prediction and its nodes.
+func stageTimes(job client.Job) (text string) {
+	for _, stage := range job.Stages {
+		text += fmt.Sprintf(" %s %.3f (%.3f) on %d", stage.Name, stage.Seconds, stage.PredictedSeconds, stage.Nodes)
+	}
+	return text
+}
+
 // try runs, checks and logs one job, and returns its Tail too.
 func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample) (job client.Job, tail float64, err error) {
 	if job, err = g.Hogs.run(ctx, g.Client, r); err != nil {
@@ -279,12 +287,8 @@ func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample) (jo
 		return job, 0, err
 	}
 	tail = Tail(job, timeline)
-	fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone, %.0f MB moved: %.3f s (predicted %.3f), tail %.0f%%;", cmp.Or(r.Placement, plan.Auto),
-		planName(job), job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, float64(job.WireBytes)/1e6, job.Seconds, job.PredictedSeconds, 100*tail)
-	for _, stage := range job.Stages {
-		fmt.Fprintf(g.Log, " %s %.3f (%.3f) on %d", stage.Name, stage.Seconds, stage.PredictedSeconds, stage.Nodes)
-	}
-	fmt.Fprintln(g.Log)
+	fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone, %.0f MB moved: %.3f s (predicted %.3f), tail %.0f%%;%s\n", cmp.Or(r.Placement, plan.Auto),
+		planName(job), job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, float64(job.WireBytes)/1e6, job.Seconds, job.PredictedSeconds, 100*tail, stageTimes(job))
 	return job, tail, sample.checkAll(ctx, g.Client, job)
 }
 

@@ -233,7 +233,7 @@ func (m *Mixed) offer(ctx context.Context, userNumber int, c *chain, t *tally, e
 	user := m.Users[userNumber]
 	atOnce := func(ctx context.Context, r client.JobRequest) (client.Job, error) { return user.Run(ctx, r, nil) }
 	return t.unlessWrong(m.run(ctx, user, c, atOnce, func(s *step, job client.Job) error {
-		if t.addJob(c.signal.log2, s.alone, job); s == c.steps[len(c.steps)-1] {
+		if t.addJob(c.signal, s.alone, job); s == c.steps[len(c.steps)-1] {
 			ended()
 		}
 		return s.sample.matches(ctx, user, job)
@@ -320,7 +320,7 @@ func (m *Mixed) flood(ctx context.Context, until time.Time, t *tally) error {
 	case errors.Is(err, errs.Cancelled):
 		return nil
 	case err == nil:
-		t.addJob(c.signal.log2, c.steps[0].alone, job)
+		t.addJob(c.signal, c.steps[0].alone, job)
 		err = c.steps[0].sample.Check(ctx, user, job)
 	}
 	return t.unlessWrong(err)

@@ -124,8 +124,8 @@ func (s *Sample) compare(ctx context.Context, c *client.Client, result client.Si
 			difference := float64(got[i] - want)
 			wrong, norm = wrong+difference*difference, norm+float64(want)*float64(want)
 		}
-		// A window in a padded end holds little, but has the rounding of the rest.
-		off := math.Sqrt(wrong / max(norm, s.power*float64(len(got))))
+		// A window in a padded end holds little, but has the rounding of the rest. Under a long sweep all of a result may be zero.
+		off := math.Sqrt(wrong / max(norm, s.power*float64(len(got)), math.SmallestNonzeroFloat64))
 		if !(off <= tolerance) {
 			return 0, errs.Corrupt.Errorf("%s differs by %.1e from another result of the same request, in %+v", result.Ref(), off, w.box)
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,9 @@ type Phase struct {
 	// Jobs is from submit to commit.
 	Jobs  Latency `json:"jobs"`
 	Sizes []Size  `json:"sizes"`
-	// These are parts of that.
+	// Each has every job, the slowest first.
+	Each []TimedJob `json:"each"`
+	// These are parts of a job's time.
 	Queued   Latency `json:"queued"`
 	Planning Latency `json:"planning"`
 	Commit   Latency `json:"commit"`
@@ -47,6 +50,22 @@ type Phase struct {
 	// ClientBusy is the share of the client's processors that it used. Near 1, the waits are the client's own.
 	ClientBusy float64 `json:"client_busy"`
 }
+
+// TimedJob is a job under load, with its signal and its seconds on an idle cluster.
+type TimedJob struct {
+	client.Job
+	On    string  `json:"on"`
+	Alone float64 `json:"alone"`
+}
+
+func (j TimedJob) String() string {
+	line := fmt.Sprintf("%.2f s (alone %.2f, queued %.2f, planning %.2f, commit %.2f) %s %s %s on %s: %s by %s, copy %s, %.0f MB moved;", j.Seconds, j.Alone,
+		j.QueuedSeconds, j.PlanSeconds, j.CommitSeconds, j.ID, j.Request.Op, j.Request.Output, j.On, planName(j.Job), j.Method, j.SecondCopy, float64(j.WireBytes)/1e6)
+	return line + stageTimes(j.Job)
+}
+
+// slowestPrinted is how many jobs of a phase get a line each.
+const slowestPrinted = 5
 
 // Size is how the jobs on signals of one size did.
 type Size struct {
@@ -82,6 +101,9 @@ func (p Phase) Print(to io.Writer) {
 	row("lists", p.Lists)
 	row("acknowledgements", p.Acks)
 	row("  of bursts", p.BurstAcks)
+	for _, job := range p.Each[:min(slowestPrinted, len(p.Each))] {
+		fmt.Fprintln(w, job)
+	}
 }
 
 // tally collects a phase's figures from many goroutines.
@@ -105,9 +127,11 @@ func newTally(until time.Time, log io.Writer) *tally {
 	return &tally{until: until, log: log, sizes: map[int]*sizeWaits{}, down: map[int]bool{}}
 }
 
-func (t *tally) addJob(log2 int, alone float64, job client.Job) {
+func (t *tally) addJob(on *scriptSignal, alone float64, job client.Job) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.counts.Each = append(t.counts.Each, TimedJob{job, on.String(), alone})
+	log2 := on.log2
 	if t.sizes[log2] == nil {
 		t.sizes[log2] = &sizeWaits{}
 	}
@@ -154,6 +178,7 @@ func (t *tally) unlessWrong(err error) error {
 // phase sums up, once all calls have ended.
 func (t *tally) phase(name string, span time.Duration) Phase {
 	p := t.counts
+	slices.SortFunc(p.Each, func(a, b TimedJob) int { return cmp.Compare(b.Seconds, a.Seconds) })
 	p.Name, p.JobsAnHour, p.Down = name, t.inTime/span.Hours(), slices.Sorted(maps.Keys(t.down))
 	p.Jobs, p.Reads, p.Lists, p.Acks = t.jobs.summary(), t.reads.summary(), t.lists.summary(), t.acks.summary()
 	p.Queued, p.Planning, p.Commit, p.Nodes = t.queued.summary(), t.planning.summary(), t.commit.summary(), t.nodes.summary()
