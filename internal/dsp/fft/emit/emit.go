@@ -6,7 +6,7 @@
 // (plain Go). It also writes, for each kernel, a function of that name which calls the
 // copy that fft.Width chooses.
 //
-// In emitted text, Vf, Vu, Vi, Vd and Vq stand for the vectors of float32, uint32, int32,
+// In emitted text, Vf, Vu, Vi, Vs, Vd and Vq stand for the vectors of float32, uint32, int32, int16,
 // float64 and uint64, and BroadcastVf and its like for their constructors. With one lane,
 // they are the types of package onelane.
 //

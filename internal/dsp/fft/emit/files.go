@@ -97,8 +97,8 @@ func entries(widths ...*Emitter) string {
 }
 
 var (
-	placeholders = regexp.MustCompile(`\b(Broadcast)?V[fuidq]\b`)
-	elements     = map[byte]string{'f': "Float32", 'u': "Uint32", 'i': "Int32", 'd': "Float64", 'q': "Uint64"}
+	placeholders = regexp.MustCompile(`\b(Broadcast)?V[fuidqs]\b`)
+	elements     = map[byte]string{'f': "Float32", 'u': "Uint32", 'i': "Int32", 'd': "Float64", 'q': "Uint64", 's': "Int16"}
 )
 
 // source returns the kernels and their constants, with real names for the vector types.
@@ -108,6 +108,8 @@ func (e *Emitter) source() string {
 		element, lanes := elements[name[len(name)-1]], e.Lanes
 		if strings.HasSuffix(element, "64") {
 			lanes /= 2
+		} else if strings.HasSuffix(element, "16") {
+			lanes *= 2
 		}
 		qualified := fmt.Sprintf("archsimd.%s%sx%d", name[:len(name)-2], element, lanes)
 		if e.Lanes == 1 {

@@ -13,6 +13,7 @@ type (
 	Uint32s  uint32
 	Uint64s  uint64
 	Int32s   int32
+	Int16s   int16
 )
 
 func (x Float32s) Len() int                      { return 1 }
