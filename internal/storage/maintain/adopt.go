@@ -74,8 +74,8 @@ func (a *adopter) step(ctx context.Context) error {
 func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error) {
 	// One node may miss a call, since another has each of its files, and adoption makes a second copy from the first.
 	enough := func(silent []int) error {
-		//guard:linked-enough len(missed) >= replica.Copies
-		if missed := union(silent, out); len(missed) >= replica.Copies {
+		//guard:linked-enough len(missed) > replica.LeastMargin
+		if missed := union(silent, out); len(missed) > replica.LeastMargin {
 			return errs.Unavailable.Errorf("nodes %v may have files that lost+found needs: start or remove them", missed)
 		}
 		return nil
@@ -218,13 +218,13 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 				listed = append(listed, p)
 			}
 		}
-		_, found, err := k.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
+		located, found, err := k.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
 		if err != nil {
 			return nil, err
 		}
 		for i, p := range listed {
-			//guard:adopted-twice replica.ReadableCopies(found[i]) == replica.Copies => len(found[i]) > 0
-			if replica.ReadableCopies(found[i]) == replica.Copies {
+			//guard:adopted-twice located[i].Margin(found[i]) >= replica.LeastMargin => len(found[i]) > 0
+			if located[i].Margin(found[i]) >= replica.LeastMargin {
 				kept[p.Copies[0].File.First()] = true
 			}
 		}

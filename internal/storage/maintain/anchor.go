@@ -45,7 +45,7 @@ func (k *Keeper) anchor(ctx context.Context, ref signal.Ref, anchored anchors) e
 			return k.racedOr(ctx, v, err)
 		}
 		h := v.Groups.Find(p)
-		firsts[h.Group] = h.Place.Homes[0]
+		firsts[h.Group] = h.Place.Homes.At(0)
 	}
 	for _, first := range firsts {
 		beside[first]++

@@ -70,9 +70,9 @@ func (k *Keeper) askRoom(ctx context.Context, site replica.Site, r roomRequest) 
 	return reply, err
 }
 
-// book has the site in one role of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it, or else errNoRoom.
-func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role int) error {
-	site := place.Next[role]
+// book has the site in one slot of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it, or else errNoRoom.
+func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot int) error {
+	site := place.Next.At(slot)
 	if place.Homes.Has(site) {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role
 		return err
 	}
 	request.Book = false
-	sites, rooms, err := k.redirect(ctx, request, place, role, short)
+	sites, rooms, err := k.redirect(ctx, request, place, slot, short)
 	if err != nil {
 		return err
 	}
@@ -98,34 +98,35 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, role
 	if to == nil {
 		return errNoRoom
 	}
-	goals := slices.Repeat([]placement.Pair{*place.Next}, len(to))
+	goals := slices.Repeat([]placement.Slots{*place.Next}, len(to))
 	for i, disk := range to {
-		if goals[i][role] = (replica.Site{Segment: placement.Nowhere}); disk != placement.Nowhere {
-			goals[i][role] = sites[disk]
+		if goals[i] = goals[i].With(slot, replica.Site{Segment: placement.Nowhere}); disk != placement.Nowhere {
+			goals[i] = goals[i].With(slot, sites[disk])
 		}
 	}
-	return cmp.Or(k.split(ctx, place, role, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
+	return cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
-// redirect gives one role of a group's goal to a site that has room, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
-func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, role int, short bool) (sites []replica.Site, rooms []int64, _ error) {
+// redirect gives one slot of a group's goal to a site that has room, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
+func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool) (sites []replica.Site, rooms []int64, _ error) {
 	within, err := k.listOf(ctx, r.Group)
 	if err != nil {
 		return nil, nil, err
 	}
 	s, roster, goal := k.versions, k.files.Roster(), *place.Next
-	// Only need puts both copies in one rack, since they would be parted again.
-	needed := short || s.Unfit(roster, place.Homes[0]) || s.Unfit(roster, place.Homes[1])
+	// Only need puts two homes in one rack, since they would be parted again.
+	needed := short || place.Homes.Any(s.View(roster).Unfit)
 	to, disks := replica.Target{Within: within}, map[int][]string{}
-	to.Kept[1-role] = &replica.Copy{Site: goal[1-role]}
+	others := goal.Without(slot)
 	for range mostAsked {
-		site, ok := k.files.Choose(to, role)
-		if !ok || !k.files.Reachable(roster, site.Node) || !needed && !roster.Apart(site.Node, goal[1-role].Node) {
+		site, ok := k.files.ChooseBeside(to, slot, others.Sites())
+		near := func(other replica.Site) bool { return !roster.Apart(site.Node, other.Node) }
+		if !ok || !k.files.Reachable(roster, site.Node) || !needed && others.Any(near) {
 			break
 		}
 		reply, _ := k.askRoom(ctx, site, r) // one that does not answer has no room
 		if reply.Granted {
-			goal[role], place.Next = site, &goal
+			place.Next = new(goal.With(slot, site))
 			return nil, nil, cmp.Or(s.SetPlace(ctx, r.Group, place), version.ErrRaced)
 		}
 		if reply.Free > 0 && !slices.Contains(disks[site.Node], reply.Disk) {
@@ -136,10 +137,10 @@ func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Pl
 	return sites, rooms, nil
 }
 
-// split commits the parts of a group, each with its own site in one role of its goal. One that has Nowhere keeps the group's.
-func (k *Keeper) split(ctx context.Context, place placement.Place, role int, parts []placement.Part) error {
+// split commits the parts of a group, each with its own site in one slot of its goal. One that has Nowhere keeps the group's.
+func (k *Keeper) split(ctx context.Context, place placement.Place, slot int, parts []placement.Part) error {
 	places := place.Split(parts)
-	parts = slices.DeleteFunc(parts, func(p placement.Part) bool { return p.To[role].Segment == placement.Nowhere })
+	parts = slices.DeleteFunc(parts, func(p placement.Part) bool { return p.To.At(slot).Segment == placement.Nowhere })
 	for _, part := range parts {
 		own := places[part.Group]
 		own.Next = &part.To
@@ -150,7 +151,7 @@ func (k *Keeper) split(ctx context.Context, place placement.Place, role int, par
 	}
 	slog.Info("a group that fits on no disk has been split", "group", parts[0].Group.Whole().String(), "parts", len(places))
 	for _, part := range parts { // at once, or other groups would be split to fit the same room
-		_, _ = k.askRoom(ctx, part.To[role], roomRequest{Group: part.Group, Room: part.Room, Book: true}) // its move books again
+		_, _ = k.askRoom(ctx, part.To.At(slot), roomRequest{Group: part.Group, Room: part.Room, Book: true}) // its move books again
 	}
 	return nil
 }

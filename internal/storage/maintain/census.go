@@ -88,7 +88,7 @@ func (j *janitor) census(ctx context.Context) error {
 		}
 	}
 	troubles, began := fmt.Sprint(bereft), s.Clock.Now()
-	if !due && (len(bereft) < replica.Copies || troubles == j.counted) {
+	if !due && (len(bereft) <= replica.LeastMargin || troubles == j.counted) {
 		return nil
 	}
 	restored, err := s.Catalog.Get(ctx, catalog.RestoredKey)

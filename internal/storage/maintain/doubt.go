@@ -15,7 +15,7 @@ const rollCallPath = "/node/maintain/roll-call"
 
 // doubts is everything that can't be vouched for. Health, Spare, Drained and the census all start from it.
 //
-// Invariant: a committed file is on both homes of its group, unless a home or its owner is listed here, or its version is marked as hurt.
+// Invariant: a committed file is on every home of its group, unless a home or its owner is listed here, or its version is marked as hurt.
 // A doubt ends only by evidence: the node answers, its groups are compared, or a census marks what is missing.
 // So the marks must be read after the doubts.
 type doubts struct {
@@ -143,7 +143,7 @@ func (d *doubts) blind() bool {
 	if apart < len(doubted) {
 		apart++
 	}
-	return len(out) > 0 && apart >= replica.Copies
+	return len(out) > 0 && apart > replica.LeastMargin
 }
 
 // isRebuilt reports whether the last census found that nothing depends on whatever of a node is out, and that has been out ever since.

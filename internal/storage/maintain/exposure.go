@@ -19,7 +19,7 @@ type exposure struct {
 	Segments []int `json:"segments,omitempty"`
 	// Coming also counts the files that are on their way there.
 	Coming bool `json:"coming,omitempty"`
-	// Beside narrows it to the files whose other copy is on this node, now or once their move has ended.
+	// Beside narrows it to the files that would have no margin without this node too, now or once their move has ended.
 	Beside *int `json:"beside,omitempty"`
 }
 
@@ -29,20 +29,22 @@ type exposed struct {
 }
 
 // covers reports whether the question is about a group's files on a site.
-func (q exposure) covers(place placement.Place, here replica.Site) bool {
+func (q exposure) covers(g placement.Group, place placement.Place, here replica.Site) bool {
 	asked := func(site replica.Site) bool {
 		return slices.Contains(q.Nodes, site.Node) || slices.Contains(q.Segments, site.Segment)
 	}
 	homes, goal := place.Homes, place.Goal()
 	if q.Beside == nil {
-		return asked(here) || slices.ContainsFunc(homes[:], asked) || q.Coming && slices.ContainsFunc(goal[:], asked)
+		return asked(here) || homes.Any(asked) || q.Coming && goal.Any(asked)
 	}
-	pairs := []placement.Pair{homes, goal}
-	if !homes.Has(here) && !goal.Has(here) {
-		pairs = append(pairs, placement.Pair{here, homes[0]}, placement.Pair{here, homes[1]})
+	layouts := []placement.Slots{homes, goal}
+	if isStray(place, here) { // it may have what any one home lacks
+		for slot := range homes.Len() {
+			layouts = append(layouts, homes.With(slot, here))
+		}
 	}
-	return slices.ContainsFunc(pairs, func(p placement.Pair) bool {
-		return p[0].Node == *q.Beside && asked(p[1]) || p[1].Node == *q.Beside && asked(p[0])
+	return slices.ContainsFunc(layouts, func(sites placement.Slots) bool {
+		return sites.HasNode(*q.Beside) && sites.Any(asked) && g.Margin(sites, func(site replica.Site) bool { return site.Node == *q.Beside || asked(site) }) < 0
 	})
 }
 
@@ -63,7 +65,7 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 		}
 	}
 	for sh, now := range k.shares(groups) {
-		if !q.covers(now.place, k.site(sh.segment)) {
+		if !q.covers(sh.group, now.place, k.site(sh.segment)) {
 			continue
 		}
 		if len(ids) > maxAssessed || looked >= maxFiles {

@@ -165,8 +165,8 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk as
 		some := replica.Assess(ref, pieces, found)
 		risk.Nodes = slices.Compact(slices.Sorted(slices.Values(append(risk.Nodes, some.Nodes...))))
 		for i, p := range pieces {
-			if role := slices.Index(found[i], replica.Gone); role >= 0 && !slices.Contains(risk.lacking, p.Copies[role].Node) {
-				risk.lacking = append(risk.lacking, p.Copies[role].Node)
+			if slot := slices.Index(found[i], replica.Gone); slot >= 0 && !slices.Contains(risk.lacking, p.Copies[slot].Node) {
+				risk.lacking = append(risk.lacking, p.Copies[slot].Node)
 			}
 		}
 		return some

@@ -183,8 +183,8 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
 				return err
 			}
-			for role, c := range p.Copies {
-				if found := chunk.found[i][role]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], role, links[i])) {
+			for slot, c := range p.Copies {
+				if found := chunk.found[i][slot]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, links[i])) {
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
 				}
 			}
@@ -197,8 +197,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 // rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk, or a link in lost+found, can still be read. It then returns ErrRaced.
 func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition, links []replica.Copy) error {
 	roster, groups, group := k.files.Roster(), v.Groups, v.Groups.Find(p)
-	homes := group.Place.Homes
-	if !replica.AllGone(found) || !k.versions.Unfit(roster, homes[0]) || !k.versions.Unfit(roster, homes[1]) {
+	if !replica.AllGone(found) || group.Group.Margin(group.Place.Homes, k.versions.View(roster).Unfit) >= 0 {
 		return nil
 	}
 	p = groups.Locate(p)
@@ -212,12 +211,12 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 	return k.versions.Resettle(ctx, group, v.OnSegments)
 }
 
-func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int, links []replica.Copy) bool {
-	home := groups.Locate(p).Copies[role].Site
+func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, links []replica.Copy) bool {
+	home := groups.Locate(p).Copies[slot].Site
 	if k.versions.Unfit(k.files.Roster(), home) {
 		return false
 	}
 	file := offered{labelOf(p, version.HoldingID{}), append(groups.Anywhere(p).Copies, links...), true}
-	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Role: role, Files: []offered{file}})
+	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

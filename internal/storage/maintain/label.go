@@ -39,6 +39,9 @@ func parseLabel(stored segment.Label) (l label, ok bool) {
 	return l, err == nil
 }
 
+// nameIn returns the file's name in a slot of its group.
+func (l label) nameIn(slot int) segment.Name { return l.Names[slot] }
+
 func (l label) holding() version.HoldingID {
 	return version.HoldingID{Owner: l.Names[0].Owner, Index: int(l.Index)}
 }

@@ -115,12 +115,12 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 			return w, errs.Unavailable.Errorf("a group is being split")
 		}
 		m := placement.Move{Group: g, Bytes: bytes, From: place.Homes, To: place.Goal()}
-		for role, site := range m.To {
-			if s.Unfit(roster, m.From[role]) {
-				return w, errs.Unavailable.Errorf("the copies on segment %d of node %d are being rebuilt", m.From[role].Segment, m.From[role].Node)
+		for slot, site := range m.To.All() {
+			if s.Unfit(roster, m.From.At(slot)) {
+				return w, errs.Unavailable.Errorf("the copies on segment %d of node %d are being rebuilt", m.From.At(slot).Segment, m.From.At(slot).Node)
 			}
 			w.Add(site, float64(bytes))
-			w.held.Add(m.From[role], float64(replies[m.From[role].Node].Groups[name]))
+			w.held.Add(m.From.At(slot), float64(replies[m.From.At(slot).Node].Groups[name]))
 		}
 		if place.Next == nil {
 			w.staying = append(w.staying, m)

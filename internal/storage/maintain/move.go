@@ -70,12 +70,12 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 		}
 		place := layout(placement.New(k.files.Roster(), next, old.Root.Pieces).Place)
 		if placement.Anywhere(old.Distribution) && placement.Anywhere(next.Distribution) {
-			pairs, err := k.pairsOf(ctx, class, old)
+			homes, err := k.homesOf(ctx, class, old)
 			if err != nil {
 				return err
 			}
-			placement.Spread(k.files.Roster(), pairs)
-			place = toPairs(pairs, nil)
+			placement.Spread(k.files.Roster(), homes)
+			place = toHomes(homes, nil)
 		}
 		return (&rowMover{Keeper: k, class: class, place: place, moved: &moved}).rewrite(ctx, old, next.Distribution)
 	})
@@ -85,11 +85,11 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 // layout says where the parts of a version's ordinal-th piece are to go.
 type layout func(p replica.Piece, ordinal int) []placement.Placed
 
-// toPairs sends each piece whole to a pair of its own.
-func toPairs(pairs []placement.Pair, within []int) layout {
+// toHomes sends each piece whole to homes of its own.
+func toHomes(homes []placement.Slots, within []int) layout {
 	return func(p replica.Piece, ordinal int) []placement.Placed {
 		p.Gen = placement.FirstGen(within)
-		to := replica.Target{Want: [replica.Copies]*replica.Site{&pairs[ordinal][0], &pairs[ordinal][1]}, Within: within}
+		to := replica.Target{Want: [replica.Copies]*replica.Site{new(homes[ordinal].At(0)), new(homes[ordinal].At(1))}, Within: within}
 		return []placement.Placed{{Piece: p.Part(p.Box.Stream, p.Box.Stream+p.Box.Streams), Target: to}}
 	}
 }
@@ -97,19 +97,19 @@ func toPairs(pairs []placement.Pair, within []int) layout {
 // inPlace leaves each sound copy where it is.
 func inPlace(within []int) layout {
 	return func(p replica.Piece, _ int) []placement.Placed {
-		return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, within)(p, 0)
+		return toHomes([]placement.Slots{placement.SitesOf(p.Copies)}, within)(p, 0)
 	}
 }
 
-// pairsOf returns where each of a version's pieces is.
-func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, _ error) {
+// homesOf returns where each of a version's pieces is.
+func (k *Keeper) homesOf(ctx context.Context, class segment.Class, v *version.Version) (homes []placement.Slots, _ error) {
 	for p, err := range v.All().All(k.opener(ctx, class, v.Groups)) {
 		if err != nil {
 			return nil, k.racedOr(ctx, v, err)
 		}
-		pairs = append(pairs, v.Groups.Find(p).Place.Homes)
+		homes = append(homes, v.Groups.Find(p).Place.Homes)
 	}
-	return pairs, nil
+	return homes, nil
 }
 
 // chainOf returns the versions that move with one, the oldest first, and then that one.

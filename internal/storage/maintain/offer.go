@@ -25,7 +25,7 @@ const (
 type offer struct {
 	Group placement.Group `json:"group"`
 	To    replica.Site    `json:"to"`
-	Role  int             `json:"role"` // of To
+	Slot  int             `json:"slot"` // of To
 	// Digest, if it matches the segment's own, makes the files needless.
 	Digest *segment.Digest `json:"digest,omitempty"`
 	Files  []offered       `json:"files,omitempty"`
@@ -64,19 +64,19 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	if err != nil {
 		return reply, err
 	}
-	if o.Role < 0 || o.Role >= replica.Copies {
-		return reply, errs.Invalid.Errorf("a group has no role %d", o.Role)
+	if o.Slot < 0 || o.Slot >= o.Group.First.Len() {
+		return reply, errs.Invalid.Errorf("a group has no slot %d", o.Slot)
 	}
 	if o.Digest != nil {
 		sh := share{o.To.Segment, o.Group}
-		return taken{Same: k.digestOf(sh) == *o.Digest && k.allServe(sh, o.Role)}, nil
+		return taken{Same: k.digestOf(sh) == *o.Digest && k.allServe(sh, o.Slot)}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
 	copying.SetLimit(takeWidth)
 	for i, f := range o.Files {
 		copying.Go(func() error {
-			to := replica.Copy{Site: o.To, File: f.Names[o.Role]}
+			to := replica.Copy{Site: o.To, File: f.nameIn(o.Slot)}
 			if failures[i] = k.restore(ctx, to, f.Size, f.Sources); failures[i] == nil && !f.Bare {
 				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.in(o.Group)})
 			}
@@ -94,12 +94,12 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
-// allServe reports whether a share's files can be read as the copies of one role, which their digest does not show.
-// Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other role's names.
-func (k *Keeper) allServe(sh share, role int) bool {
+// allServe reports whether a share's files can be read as the copies of one slot, which their digest does not show.
+// Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other slot's names.
+func (k *Keeper) allServe(sh share, slot int) bool {
 	for entries := range k.batchesOf(sh) {
 		for _, e := range entries {
-			if l, _ := parseLabel(e.Label); e.Name != l.Names[role] || k.files.Local()[sh.segment].IsRotten(e.Name) {
+			if l, _ := parseLabel(e.Label); e.Name != l.nameIn(slot) || k.files.Local()[sh.segment].IsRotten(e.Name) {
 				return false
 			}
 		}
@@ -166,26 +166,29 @@ type outcome struct {
 	unreached  int // those of them of which a copy may yet be read
 }
 
-// spread offers a share's files to some roles of a pair, and calls done with the files that all of those now have.
-func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair, roles []int, done func([]held) error) (result outcome, _ error) {
+// spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
+func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Slots, slots []int, done func([]held) error) (result outcome, _ error) {
 	seg := k.files.Local()[sh.segment]
 	for entries := range k.batchesOf(sh) {
 		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, homes)
 		if err != nil {
 			return result, err
 		}
-		var replies [replica.Copies]taken
+		replies := make([]taken, to.Len())
 		var sending errgroup.Group
-		for _, role := range roles {
+		for _, slot := range slots {
 			sending.Go(func() (err error) {
-				replies[role], err = k.send(ctx, offer{Group: sh.group, To: to[role], Role: role, Files: offers})
+				replies[slot], err = k.send(ctx, offer{Group: sh.group, To: to.At(slot), Slot: slot, Files: offers})
 				return err
 			})
 		}
 		if err := sending.Wait(); err != nil {
 			return result, err
 		}
-		unreadable := slices.Concat(replies[0].Unreadable, replies[1].Unreadable)
+		var unreadable []int
+		for _, reply := range replies {
+			unreadable = append(unreadable, reply.Unreadable...)
+		}
 		var safe []held
 		var hurt []*version.Holding
 		var missed []replica.Piece
@@ -210,7 +213,7 @@ func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair,
 }
 
 // stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
-func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, homes placement.Pair) (files []held, offers []offered, holdings []*version.Holding, _ error) {
+func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, homes placement.Slots) (files []held, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
 	for i, e := range entries {
 		l, _ := parseLabel(e.Label)
@@ -223,7 +226,10 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 			continue
 		}
 		l, _ := parseLabel(e.Label)
-		sources := []replica.Copy{{Site: k.site(seg.ID), File: e.Name}, {Site: homes[0], File: l.Names[0]}, {Site: homes[1], File: l.Names[1]}}
+		sources := []replica.Copy{{Site: k.site(seg.ID), File: e.Name}}
+		for slot, home := range homes.All() {
+			sources = append(sources, replica.Copy{Site: home, File: l.nameIn(slot)})
+		}
 		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources}), append(holdings, found[ids[i]])
 	}
 	return files, offers, holdings, err

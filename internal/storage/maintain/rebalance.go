@@ -209,7 +209,7 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 			moving = r.callOffStuck(ctx, groups, moving, places)
 		}
 		load := func(m placement.Move) {
-			for _, site := range slices.Concat(m.From[:], m.To[:]) {
+			for _, site := range slices.Concat(m.From.Sites(), m.To.Sites()) {
 				queued[site] += m.Bytes
 			}
 		}
@@ -222,7 +222,7 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 				return true // a repair has moved or split it
 			}
 			busy := func(site replica.Site) bool { return queued[site] >= segmentBacklog }
-			if len(places) >= movesTogether || slices.ContainsFunc(m.From[:], busy) || slices.ContainsFunc(m.To[:], busy) {
+			if len(places) >= movesTogether || m.From.Any(busy) || m.To.Any(busy) {
 				return false
 			}
 			load(m)
@@ -254,7 +254,7 @@ func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups,
 	heldUp := ""
 	for i, m := range moving {
 		hasFiles, givenUp := false, false
-		for _, home := range m.From {
+		for _, home := range m.From.All() {
 			p := prospect{HasFiles: true}
 			if reply := replies[home.Node]; len(reply) == len(asked) {
 				p = reply[i]
@@ -356,7 +356,7 @@ func (r *rebalancer) slice(ctx context.Context, w measurement, anchored anchors)
 	for i, g := range sliced {
 		if g.Bytes >= 2*grain {
 			asking.Go(func() error {
-				size, err := r.askSize(ctx, g.From[0], g.Group, grain)
+				size, err := r.askSize(ctx, g.From.At(0), g.Group, grain)
 				if len(size.Slices) > 0 {
 					sliced[i].Slices = size.Slices
 				}

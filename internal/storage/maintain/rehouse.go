@@ -19,17 +19,17 @@ import (
 // This file ends the move of a group.
 //
 // Invariant: a segment becomes a home only once it has every file that the old homes can give. Each old home offers its
-// share to both new ones, remembers that it has, and asks the other old home. The last to finish commits.
+// share to all the new ones, remembers that it has, and asks the other old homes. The last to finish commits.
 
 const givenPath = "/node/maintain/given"
 
 // errWaiting says that a share's move can go no further until another node has done its part.
-var errWaiting = errors.New("the group's other home has yet to give its files")
+var errWaiting = errors.New("another of the group's homes has yet to give its files")
 
 // attempt is one try at a move. If the place changes, or a new home starts again and so may have lost what it was given, another begins.
 type attempt struct {
-	Place  int64                 `json:"place"`  // the revision of the group's place
-	Starts [replica.Copies]int64 `json:"starts"` // the revisions of the last starts of the new homes' nodes
+	Place int64 `json:"place"` // the revision of the group's place
+	Start int64 `json:"start"` // that of the latest start of any new home's node
 }
 
 // gift is a share that its group's new homes have been given in full, or else have no room for.
@@ -54,19 +54,24 @@ type givenAnswer struct {
 	NoRoom bool `json:"no_room,omitempty"`
 }
 
-// attemptAt returns the present try at a move, and the keys of its new homes' starts.
-func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (attempt, []catalog.Entry, error) {
-	starts, err := k.versions.Catalog.GetMany(ctx, version.StartKey(place.Next[0].Node), version.StartKey(place.Next[1].Node))
-	if err != nil {
-		return attempt{}, nil, err
+// attemptAt returns the present try at a move, and the conditions that none of its new homes has started again.
+func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (try attempt, unstarted []catalog.Cond, _ error) {
+	var keys []string
+	for _, node := range place.Next.Nodes() {
+		keys = append(keys, version.StartKey(node))
 	}
-	return attempt{place.Rev, [replica.Copies]int64{starts[0].Rev, starts[1].Rev}}, starts, nil
+	starts, err := k.versions.Catalog.GetMany(ctx, keys...)
+	try = attempt{Place: place.Rev}
+	for _, e := range starts {
+		try.Start, unstarted = max(try.Start, e.Rev), append(unstarted, e.Same())
+	}
+	return try, unstarted, err
 }
 
 // finishMove does a share's part in filling its group's new homes, and commits the move if nobody else's part is left.
 func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) error {
 	s, next := k.versions, *place.Next
-	try, starts, err := k.attemptAt(ctx, place)
+	try, unstarted, err := k.attemptAt(ctx, place)
 	if err != nil {
 		return err
 	}
@@ -85,18 +90,19 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 			return err
 		}
 	}
-	//guard:rehouse-maintained k.files.BothMaintained(k.files.Roster(), next[0].Node, next[1].Node)
-	if k.files.BothMaintained(k.files.Roster(), next[0].Node, next[1].Node) {
-		return errs.Unavailable.Errorf("nodes %d and %d, which are to have the group, are both under maintenance", next[0].Node, next[1].Node)
+	//guard:rehouse-maintained sh.group.Margin(next, s.View(k.files.Roster()).Maintained) < 0
+	if sh.group.Margin(next, s.View(k.files.Roster()).Maintained) < 0 {
+		return errs.Unavailable.Errorf("too many of nodes %v, which are to have the group, are under maintenance", next.Nodes())
 	}
-	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.group: {Homes: next, Former: &place.Homes, Rev: place.Rev}})
+	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.group: place.MovedTo(next)})
 	//guard:rehouse-stamp files == 0
 	if files == 0 { // so nothing shows that the new homes have them all
-		ops = append(ops, k.stamp(emptyPrefix, next[0].Node), k.stamp(emptyPrefix, next[1].Node))
+		for _, node := range next.Nodes() {
+			ops = append(ops, k.stamp(emptyPrefix, node))
+		}
 	}
-	//guard:rehouse-first-start starts[0].Same()
-	//guard:rehouse-second-start starts[1].Same()
-	return s.Commit(ctx, append(conds, starts[0].Same(), starts[1].Same()), ops...)
+	//guard:rehouse-starts unstarted
+	return s.Commit(ctx, slices.Concat(conds, unstarted), ops...)
 }
 
 // give offers a share to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as hurt.
@@ -107,32 +113,32 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	if _, err := k.labelOrMark(ctx); err != nil {
 		return err
 	}
-	// One new home can be filled while the other is away.
+	// One new home can be filled while another is away.
 	digest, roster := k.digestOf(sh), k.files.Roster()
-	roles := slices.DeleteFunc([]int{0, 1}, func(role int) bool { return !k.files.Reachable(roster, place.Next[role].Node) })
+	slots := place.Next.Where(func(site replica.Site) bool { return k.files.Reachable(roster, site.Node) })
 	var booked []int
-	for _, role := range roles {
-		if err := k.book(ctx, sh, place, role); err == nil {
-			booked = append(booked, role)
+	for _, slot := range slots {
+		if err := k.book(ctx, sh, place, slot); err == nil {
+			booked = append(booked, slot)
 		} else if !errors.Is(err, errNoRoom) {
 			return err
 		}
 	}
-	if len(booked) < len(roles) { // and one can while the other lacks room
+	if len(booked) < len(slots) { // and one can while another lacks room
 		k.gifts.Store(sh, gift{try, digest, true})
-		if len(booked) == 0 || place.Homes.Has(place.Next[booked[0]]) {
+		if !slices.ContainsFunc(booked, func(slot int) bool { return !place.Homes.Has(place.Next.At(slot)) }) {
 			return errNoRoom
 		}
 		_, err := k.spread(ctx, sh, place.Homes, *place.Next, booked, ignore)
 		return cmp.Or(err, errNoRoom)
 	}
 	k.gifts.Delete(sh)
-	result, err := k.spread(ctx, sh, place.Homes, *place.Next, roles, ignore)
+	result, err := k.spread(ctx, sh, place.Homes, *place.Next, slots, ignore)
 	switch {
 	case err != nil:
 		return err
-	//guard:rehouse-both-reached len(roles) < replica.Copies
-	case len(roles) < replica.Copies:
+	//guard:rehouse-both-reached len(slots) < place.Next.Len()
+	case len(slots) < place.Next.Len():
 		return errWaiting
 	//guard:rehouse-all-copied result.unreached > 0
 	case result.unreached > 0:
@@ -150,7 +156,7 @@ func (k *Keeper) hasGiven(sh share, try attempt) bool {
 // givenByHomes returns how many files a group's old homes have given, or errWaiting if one may have more, or errNoRoom if it found none for them.
 func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, _ error) {
 	roster, stopped := k.files.Roster(), false
-	for _, home := range place.Homes {
+	for _, home := range place.Homes.All() {
 		var answer givenAnswer
 		switch {
 		case roster.Failed[home.Segment] || k.files.Lost(roster, home.Node):

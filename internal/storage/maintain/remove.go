@@ -77,7 +77,7 @@ func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int)
 	return k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
 		var missing []replica.Piece
 		for i, p := range chunk.listed {
-			if replica.ReadableCopies(chunk.found[i]) < replica.Copies {
+			if chunk.pieces[i].Margin(chunk.found[i]) < replica.LeastMargin {
 				p = v.Groups.Everywhere(roster, p)
 				p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
 				missing = append(missing, p)
@@ -101,7 +101,7 @@ func (k *Keeper) uses(ctx context.Context, v *version.Version, node int) bool {
 			place, found := v.Groups.Find(p).Place, chunk.found[i]
 			home := place.Homes.HasNode(node) || place.Goal().HasNode(node)
 			spare := slices.Contains(found, replica.Gone) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
-			last := replica.ReadableCopies(found) == 0 && (purpose == version.ForFound || replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node))
+			last := chunk.pieces[i].Margin(found) < 0 && (purpose == version.ForFound || replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node))
 			if home || spare || last {
 				return errEnough
 			}

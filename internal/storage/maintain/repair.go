@@ -42,6 +42,7 @@ type repairer struct {
 	seen    int64 // the revision up to which starts have been taken up
 	begun   bool  // it has been through the shares once
 	running int
+	queue   []share // those that were due at the last tick and have yet to be taken up, the least margin first
 	// restoredAt is the revision of the last restore with loss, or 0. It is read once, since no node runs through one.
 	restoredAt int64
 	states     map[share]*shareState
@@ -107,7 +108,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 			}
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
-		missed := place.Rev != 0 || late[place.Homes[0].Node] || late[place.Homes[1].Node]
+		missed := place.Rev != 0 || place.Homes.Any(func(home replica.Site) bool { return late[home.Node] })
 		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest
 		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
@@ -141,8 +142,7 @@ func (r *repairer) stuck(sh share) bool {
 
 // nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
 func (k *Keeper) nodesOf(place placement.Place) []int {
-	goal := place.Goal()
-	return []int{k.versions.Node, place.Homes[0].Node, place.Homes[1].Node, goal[0].Node, goal[1].Node}
+	return slices.Concat([]int{k.versions.Node}, place.Homes.Nodes(), place.Goal().Nodes())
 }
 
 // removedHomes returns the removed nodes that a share here had as a home at the last tick.
@@ -151,7 +151,7 @@ func (r *repairer) removedHomes() (nodes []int) {
 	defer r.mu.Unlock()
 	roster := r.files.Roster()
 	for _, state := range r.states {
-		for _, home := range state.place.Homes {
+		for _, home := range state.place.Homes.All() {
 			if roster.Is(home.Node, member.Removed) && !slices.Contains(nodes, home.Node) {
 				nodes = append(nodes, home.Node)
 			}
@@ -173,39 +173,38 @@ func (k *Keeper) troubled() (nodes []int) {
 
 // startDue starts workers for the shares that need one. r.mu must be held.
 func (r *repairer) startDue(ctx context.Context) {
-	roster := r.files.Roster()
-	var due []share
+	view, margins := r.versions.View(r.files.Roster()), map[share]int{}
 	for sh, state := range r.states {
-		if !state.busy && monotonic.Now().After(state.due) && r.needsWork(roster, sh, state) {
-			due = append(due, sh)
+		if !state.busy && monotonic.Now().After(state.due) && r.needsWork(view, sh, state) {
+			margins[sh] = sh.group.Margin(state.place.Homes, view.Out)
 		}
 	}
-	queue := make(chan share, len(due))
-	for _, sh := range due {
-		queue <- sh
-	}
-	close(queue)
-	for n := len(due); n > 0 && r.running < repairWidth; n-- {
+	r.queue = slices.SortedFunc(maps.Keys(margins), func(a, b share) int { return margins[a] - margins[b] })
+	for n := len(r.queue); n > 0 && r.running < repairWidth; n-- {
 		r.running++
 		r.tasks.Go(func() {
-			for sh := range queue {
+			for sh, ok := r.nextDue(); ok; sh, ok = r.nextDue() {
 				r.work(ctx, sh)
 			}
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.running--
 		})
 	}
 }
 
-func (r *repairer) needsWork(roster *replica.Roster, sh share, state *shareState) bool {
-	place := state.place
-	unfit := func(site replica.Site) bool { return r.versions.Unfit(roster, site) }
-	if place.Next != nil || slices.ContainsFunc(place.Homes[:], unfit) {
-		return true
+// nextDue takes the first share from the queue. If there is none, the worker that asked must end.
+func (r *repairer) nextDue() (sh share, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.queue) == 0 {
+		r.running--
+		return sh, false
 	}
-	reachable := r.files.Reachable(roster, place.Homes[0].Node) && r.files.Reachable(roster, place.Homes[1].Node)
-	return reachable && !roster.Failed[sh.segment] && (state.compared != state.doubts || !place.Homes.Has(r.site(sh.segment)))
+	sh, r.queue = r.queue[0], r.queue[1:]
+	return sh, true
+}
+
+func (r *repairer) needsWork(view placement.View, sh share, state *shareState) bool {
+	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, state.compared == state.doubts)
+	return step != placement.Rest && step != placement.Wait
 }
 
 func (r *repairer) work(ctx context.Context, sh share) {
@@ -263,21 +262,32 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	if err != nil {
 		return err
 	}
-	goal, ok := s.Rehouse(place.Homes, place.Goal(), within)
-	switch {
-	case !ok:
-		k.freeRoom(ctx)
-		return k.stay(ctx, sh, place, digest, errNoNode)
-	case goal != place.Goal():
+	moveTo := func(goal placement.Slots) error {
 		place.Next = &goal
 		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
-	case place.Next != nil:
+	}
+	h, view := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster())
+	step := h.Next(k.site(sh.segment), view, false)
+	switch step {
+	case placement.Rest, placement.Wait:
+		return errWaiting
+	case placement.Rehouse:
+		if goal, ok := s.ReplaceSites(place.Goal(), h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
+			return moveTo(goal)
+		}
+		k.freeRoom(ctx)
+		return k.stay(ctx, sh, place, digest, errNoNode)
+	case placement.Give:
 		if err = k.finishMove(ctx, sh, place); errors.Is(err, errNoRoom) {
 			return k.stay(ctx, sh, place, digest, err)
 		}
 		return cmp.Or(err, version.ErrRaced)
-	case place.Homes.Has(k.site(sh.segment)):
-		return k.compare(ctx, sh, place.Homes, digest)
+	case placement.Compare, placement.HandOver:
+		if goal, ok := s.PartRacks(place.Homes, within); ok {
+			return moveTo(goal)
+		} else if step == placement.Compare {
+			return k.compare(ctx, sh, place.Homes, digest)
+		}
 	}
 	if err = k.handOver(ctx, sh); errors.Is(err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
 		return cmp.Or(k.dropSurplus(ctx, sh), err)
@@ -299,10 +309,7 @@ func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, dige
 			return fmt.Errorf("%w, and %w", stuck, err)
 		}
 	}
-	out := func(site replica.Site) bool {
-		return roster.Failed[site.Segment] || !k.files.Reachable(roster, site.Node)
-	}
-	if slices.ContainsFunc(homes[:], out) {
+	if homes.Any(k.versions.View(roster).Out) {
 		return errs.Unavailable.Errorf("%w", stuck)
 	}
 	if err := k.compare(ctx, sh, homes, digest); err != nil {
@@ -332,32 +339,41 @@ func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 	return nil, err
 }
 
+func anySite(replica.Site) bool { return true }
+
 func ignore([]held) error { return nil }
 
 // compare gives a group's homes whatever they lack of a share's files.
-func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
-	role := slices.Index(homes[:], k.site(sh.segment))
-	if role < 0 {
-		result, err := k.spread(ctx, sh, homes, homes, []int{0, 1}, ignore)
-		return cmp.Or(err, result.err())
+func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Slots, digest segment.Digest) error {
+	here := k.site(sh.segment)
+	var differing []int
+	for slot, home := range homes.All() {
+		reply := taken{Same: home == here}
+		if !reply.Same && homes.Has(here) {
+			var err error
+			if reply, err = k.send(ctx, offer{Group: sh.group, To: home, Slot: slot, Digest: &digest}); err != nil {
+				return err
+			}
+		}
+		if !reply.Same {
+			differing = append(differing, slot)
+		}
 	}
-	other := 1 - role
-	reply, err := k.send(ctx, offer{Group: sh.group, To: homes[other], Role: other, Digest: &digest})
-	if err != nil || reply.Same {
-		return err
+	if len(differing) == 0 {
+		return nil
 	}
-	result, err := k.spread(ctx, sh, homes, homes, []int{other}, ignore)
+	result, err := k.spread(ctx, sh, homes, homes, differing, ignore)
 	return cmp.Or(err, result.err())
 }
 
-// handOver deletes a share that is on neither of its group's homes, file by file as both say that they have them.
+// handOver deletes a share that is on none of its group's homes, file by file as all say that they have them.
 func (k *Keeper) handOver(ctx context.Context, sh share) error {
 	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
 		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
 			return version.ErrRaced
 		}
-		result, err := k.spread(ctx, sh, place.Homes, place.Homes, []int{0, 1}, discard)
+		result, err := k.spread(ctx, sh, place.Homes, place.Homes, place.Homes.Where(anySite), discard)
 		return cmp.Or(err, result.err())
 	})
 }
@@ -435,13 +451,13 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
 	for sh, state := range r.states {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
-		live := roster.IsLive(state.place.Homes[0].Node) && roster.IsLive(state.place.Homes[1].Node) && !roster.Failed[sh.segment]
+		live := !state.place.Homes.Any(func(home replica.Site) bool { return !roster.IsLive(home.Node) }) && !roster.Failed[sh.segment]
 		shown := state.failures >= 3 && state.marked || (state.failures >= 3 || state.waiting) && !live
 		if state.compared == state.doubts {
 			continue
 		}
 		for _, node := range r.nodesOf(state.place) {
-			if !shown && (live || r.needsWork(roster, sh, state)) {
+			if !shown && (live || r.needsWork(r.versions.View(roster), sh, state)) {
 				nodes[node] = true
 			} else if !live {
 				deferred[node] = true

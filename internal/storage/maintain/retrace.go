@@ -50,7 +50,7 @@ func (k *Keeper) retrace(ctx context.Context, sh share, restoredAt int64, patien
 }
 
 // filesBySite lists a group's files on its homes, and on the other sites that could be.
-func (k *Keeper) filesBySite(ctx context.Context, g placement.Group, homes placement.Pair, patient bool) (map[replica.Site][]placement.Slice, error) {
+func (k *Keeper) filesBySite(ctx context.Context, g placement.Group, homes placement.Slots, patient bool) (map[replica.Site][]placement.Slice, error) {
 	roster, held := k.files.Roster(), map[replica.Site][]placement.Slice{}
 	holders, silent := askAll[[]int](ctx, k, holdersPath, g)
 	if patient && slices.ContainsFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }) {

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -55,19 +56,19 @@ func (k *Keeper) slicesOf(sh share, grain int64) []placement.Slice {
 
 // sizeOfGroup returns the largest of a share and those on its group's homes. A home may have only some
 // of the files, which would fit where all do not. short says that one lacks some, or can't say.
-func (k *Keeper) sizeOfGroup(ctx context.Context, sh share, homes placement.Pair, grain int64) (largest shareSize, short bool) {
+func (k *Keeper) sizeOfGroup(ctx context.Context, sh share, homes placement.Slots, grain int64) (largest shareSize, short bool) {
 	own, roster := k.sizeOf(sh, grain), k.files.Roster()
-	var sizes [replica.Copies]shareSize
+	sizes := make([]shareSize, homes.Len())
 	largest = own
-	for role, home := range homes {
+	for slot, home := range homes.All() {
 		if home == k.site(sh.segment) {
-			sizes[role] = own
+			sizes[slot] = own
 		} else if !roster.Failed[home.Segment] && roster.IsLive(home.Node) && k.files.Reachable(roster, home.Node) {
-			sizes[role], _ = k.askSize(ctx, home, sh.group, grain) // one that does not answer counts as empty
+			sizes[slot], _ = k.askSize(ctx, home, sh.group, grain) // one that does not answer counts as empty
 		}
-		if sizes[role].Bytes > largest.Bytes {
-			largest = sizes[role]
+		if sizes[slot].Bytes > largest.Bytes {
+			largest = sizes[slot]
 		}
 	}
-	return largest, min(sizes[0].Bytes, sizes[1].Bytes) < largest.Bytes
+	return largest, slices.ContainsFunc(sizes, func(size shareSize) bool { return size.Bytes < largest.Bytes })
 }

@@ -98,14 +98,15 @@ func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal
 
 // spareOfUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
 func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
-	onlyOnNode := func(p replica.Piece, found []replica.Condition) (only bool) {
+	onlyOnNode := func(p replica.Piece, found []replica.Condition) (mayHave bool) {
+		left := slices.Clone(found)
 		for i, c := range p.Copies {
-			if found[i].Readable() && c.Node != node && !slices.Contains(away, c.Node) {
-				return false
+			if c.Node == node || slices.Contains(away, c.Node) {
+				left[i] = replica.Away
 			}
-			only = only || found[i] != replica.Gone && c.Node == node
+			mayHave = mayHave || found[i] != replica.Gone && c.Node == node
 		}
-		return only
+		return mayHave && p.Margin(left) < 0
 	}
 	for ref, err := range k.hurt(ctx, d) {
 		if err != nil {

@@ -71,15 +71,15 @@ func (k *Keeper) witnessesOf(ctx context.Context, sh share, place placement.Plac
 }
 
 // surplus returns those of some files for which a home and a witness on another node vouch. One that does not answer vouches for none.
-func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement.Pair, witnesses []replica.Site, files []held, reread bool) (spare []held) {
+func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []held, reread bool) (spare []held) {
 	nodes := make([][]int, len(files)) // that have vouched
 	for _, site := range witnesses {
 		request := vouchRequest{Segment: site.Segment, Group: g, Reread: reread}
 		var at []int
 		for i, f := range files {
 			//guard:surplus-home homes.Has(site) => true
-			//guard:surplus-other-node nodes[i][0] != site.Node => true
-			if len(nodes[i]) == 0 && homes.Has(site) || len(nodes[i]) == 1 && nodes[i][0] != site.Node {
+			//guard:surplus-other-node !slices.Contains(nodes[i], site.Node) => true
+			if len(nodes[i]) == 0 && homes.Has(site) || 0 < len(nodes[i]) && len(nodes[i]) < homes.Len() && !slices.Contains(nodes[i], site.Node) {
 				l, _ := parseLabel(f.Label)
 				request.Files, at = append(request.Files, l), append(at, i)
 			}
@@ -95,8 +95,8 @@ func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement
 		}
 	}
 	for i, f := range files {
-		//guard:surplus-two len(nodes[i]) == replica.Copies => len(nodes[i]) > 0
-		if len(nodes[i]) == replica.Copies {
+		//guard:surplus-two len(nodes[i]) == homes.Len() => len(nodes[i]) > 0
+		if len(nodes[i]) == homes.Len() {
 			spare = append(spare, f)
 		}
 	}

@@ -171,7 +171,7 @@ func (k *Keeper) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s searc
 }
 
 // seesAll reports whether a copy of every unknown file has been seen. Two nodes that are out may have both, and nothing else tells of it.
-func (s search) seesAll() bool { return !s.Busy && len(s.out) < replica.Copies }
+func (s search) seesAll() bool { return !s.Busy && len(s.out) <= replica.LeastMargin }
 
 // claim tells a node what becomes of some files, under whichever of their names it has.
 type claim struct {
@@ -220,7 +220,7 @@ func (k *Keeper) unclaimedOn(ctx context.Context, node int) (bool, error) {
 	}
 	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
 	unsearched := (state.pending() || !s.settled()) && slices.Contains(s.out, node)
-	if unsearched && len(s.out) >= replica.Copies {
+	if unsearched && len(s.out) > replica.LeastMargin {
 		return true, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
 			"If one will never return, or had been removed and a restore listed it again, give it up with `chirpdb cluster remove N --accept-loss`", s.out)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -76,8 +77,8 @@ func (c *codec) page(p *Page) {
 
 func (c *codec) summary(s *Summary) {
 	for i := range list(c, &s.Shares, 7) {
-		share, first := &s.Shares[i], &s.Shares[i].Group.First
-		integers(c, &first[0].Segment, &first[0].Node, &first[1].Segment, &first[1].Node)
+		share := &s.Shares[i]
+		c.slots(&share.Group.First, replica.Copies)
 		integers(c, &share.Group.Gen)
 		integers(c, &share.Rows, &share.Bytes)
 	}
@@ -87,6 +88,17 @@ func (c *codec) summary(s *Summary) {
 		s.Overcounts = s.GapSamples > 0
 	} else if s.GapSamples > 0 {
 		c.flags(&s.Overcounts)
+	}
+}
+
+// slots codes so many sites.
+func (c *codec) slots(s *placement.Slots, n int) {
+	sites := append(s.Sites(), make([]replica.Site, n-s.Len())...)
+	for i := range sites {
+		integers(c, &sites[i].Segment, &sites[i].Node)
+	}
+	if c.reading {
+		*s = placement.SlotsOf(sites...)
 	}
 }
 

@@ -31,40 +31,40 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 	slices.SortFunc(groups, func(a, b Sliced) int {
 		return cmp.Or(a.From.compare(b.From), a.Slices[0].From.Compare(b.Slices[0].From))
 	})
-	goals := make([][]Pair, len(groups))
+	goals := make([][]Slots, len(groups))
 	for i, g := range groups {
-		goals[i] = slices.Repeat([]Pair{g.From}, len(g.Slices))
+		goals[i] = slices.Repeat([]Slots{g.From}, len(g.Slices))
 	}
 	// gather returns the goals and sizes of the slices of some groups, and those groups' indexes.
-	gather := func(want func(confined bool, a Anchor) bool) (pairs []Pair, sizes []int64, at []int) {
+	gather := func(want func(confined bool, a Anchor) bool) (homes []Slots, sizes []int64, at []int) {
 		for i, g := range groups {
 			if want(!g.Group.ConfinedTo(nil), anchors[g.Group]) {
-				pairs, at = append(pairs, goals[i]...), append(at, i)
+				homes, at = append(homes, goals[i]...), append(at, i)
 				for _, slice := range g.Slices {
 					sizes = append(sizes, slice.Bytes)
 				}
 			}
 		}
-		return pairs, sizes, at
+		return homes, sizes, at
 	}
-	move := func(want func(confined bool, a Anchor) bool, shed func([]Pair, []int64)) {
-		if pairs, sizes, at := gather(want); len(pairs) > 0 && !s.Even() {
-			shed(pairs, sizes)
+	move := func(want func(confined bool, a Anchor) bool, shed func([]Slots, []int64)) {
+		if homes, sizes, at := gather(want); len(homes) > 0 && !s.Even() {
+			shed(homes, sizes)
 			for _, i := range at {
-				pairs = pairs[copy(goals[i], pairs):]
+				homes = homes[copy(goals[i], homes):]
 			}
 		}
 	}
 	pass := func(aim Aim, lastResort bool) {
 		firstStays := func(confined bool, a Anchor) bool { return confined || a.Together && !lastResort }
 		move(func(confined bool, a Anchor) bool { return !a.Paired && !firstStays(confined, a) },
-			func(pairs []Pair, sizes []int64) { s.Shed(r, pairs, sizes, aim, 0, 1) })
+			func(homes []Slots, sizes []int64) { s.Shed(r, homes, sizes, aim, 0) })
 		move(func(confined bool, a Anchor) bool { return !a.Paired && firstStays(confined, a) },
-			func(pairs []Pair, sizes []int64) { s.Shed(r, pairs, sizes, aim, 1) })
+			func(homes []Slots, sizes []int64) { s.Shed(r, homes, sizes, aim, 1) })
 		if aim == EvenDisks { // two copies move for each that has to, so other groups go first
 			fixed, _, _ := gather(func(confined bool, a Anchor) bool { return a.Paired && !confined && firstStays(confined, a) })
 			move(func(confined bool, a Anchor) bool { return a.Paired && !firstStays(confined, a) },
-				func(pairs []Pair, sizes []int64) { s.ShedPaired(r, pairs, sizes, fixed...) })
+				func(homes []Slots, sizes []int64) { s.ShedPaired(r, homes, sizes, fixed...) })
 		}
 	}
 	pass(NoOvershoot, false)
@@ -82,16 +82,11 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 }
 
 // bunch has neighbouring slices of about one size trade goals, so that equal goals are together and make one part.
-func bunch(all []Slice, goals []Pair) {
+func bunch(all []Slice, goals []Slots) {
 	for from, to := 0, 0; from < len(all); from = to {
 		for to < len(all) && sizeClass(all[to].Bytes) == sizeClass(all[from].Bytes) {
 			to++
 		}
-		slices.SortFunc(goals[from:to], Pair.compare)
+		slices.SortFunc(goals[from:to], Slots.compare)
 	}
-}
-
-// compare keeps together the pairs of two nodes, over which a recording's run is dealt.
-func (p Pair) compare(q Pair) int {
-	return cmp.Or(p[0].Node-q[0].Node, p[1].Node-q[1].Node, p[0].Segment-q[0].Segment, p[1].Segment-q[1].Segment)
 }

@@ -26,7 +26,7 @@ func rosterOf(nodes, racks int) *replica.Roster {
 }
 
 // recording returns the pairs that an ingest would choose.
-func recording(r *replica.Roster, name string, pieces int) (pairs []Pair) {
+func recording(r *replica.Roster, name string, pieces int) (pairs []Slots) {
 	_, want := placerOf(r, name, pieces)
 	for i := range pieces {
 		w := want(i)
@@ -35,12 +35,12 @@ func recording(r *replica.Roster, name string, pieces int) (pairs []Pair) {
 				w[1] = &site
 			}
 		}
-		pairs = append(pairs, Pair{*w[0], *w[1]})
+		pairs = append(pairs, SlotsOf(*w[0], *w[1]))
 	}
 	return pairs
 }
 
-func changed(before, after []Pair) (copies int) {
+func changed(before, after []Slots) (copies int) {
 	for i := range before {
 		copies += int(Move{Bytes: 1, From: before[i], To: after[i]}.Copied())
 	}
@@ -76,7 +76,7 @@ func TestSpreadKeepsCopiesApartAndEvensTheFirst(t *testing.T) {
 		Spread(r, pairs)
 		held := make([]int, len(r.Nodes))
 		for _, pair := range pairs {
-			if held[pair[0].Node]++; !r.Apart(pair[0].Node, pair[1].Node) {
+			if held[pair.At(0).Node]++; !r.Apart(pair.At(0).Node, pair.At(1).Node) {
 				t.Fatalf("a piece is on %v", pair)
 			}
 		}
@@ -101,12 +101,12 @@ func regrouped(r *replica.Roster, first, racks, recordings int, capacity func(re
 	for _, site := range r.Sites {
 		disks = append(disks, Disk{Site: site, Capacity: capacity(site)})
 	}
-	s, sizes := NewUsage(disks), map[Pair]int64{}
+	s, sizes := NewUsage(disks), map[Slots]int64{}
 	for i := range recordings {
 		for _, pair := range recording(rosterOf(first, racks), fmt.Sprint(i), 2*first+i*37%(30*first)) {
 			sizes[pair]++
-			s.Add(pair[0], 1)
-			s.Add(pair[1], 1)
+			s.Add(pair.At(0), 1)
+			s.Add(pair.At(1), 1)
 		}
 	}
 	var groups []Move
@@ -131,7 +131,7 @@ func TestWholeGroupsEvenOutALargeClusterByCapacity(t *testing.T) {
 		})
 		var moved int64
 		for _, m := range moves {
-			if moved += m.Copied(); !r.Apart(m.To[0].Node, m.To[1].Node) {
+			if moved += m.Copied(); !r.Apart(m.To.At(0).Node, m.To.At(1).Node) {
 				t.Fatalf("%+v: a group goes to %v", c, m.To)
 			}
 		}

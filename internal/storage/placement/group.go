@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -14,14 +15,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// Pair is the sites of a piece's copies, the primary first.
-type Pair [replica.Copies]replica.Site
-
-// Group names the pieces that were first written to one pair, or once it has split, a range of them.
+// Group names the pieces that were first written to the same sites, or once it has split, a range of them.
 // They have one place, so a repair moves them all by changing one record, and no manifest changes.
 type Group struct {
-	First Pair
-	// Gen counts the earlier groups of that pair, from a FirstGen. A group takes no new pieces once it has begun to move.
+	First Slots
+	// K is how many of its slots a read needs, or 0 if each has a whole copy.
+	K int `json:",omitzero"`
+	// Gen counts the earlier groups of those sites, from a FirstGen. A group takes no new pieces once it has begun to move.
 	Gen uint32
 	// Range has the first names of the pieces' first copies. Manifests and labels know only whole groups.
 	Range segment.Range `json:",omitzero"`
@@ -45,20 +45,27 @@ func (g Group) ConfinedTo(within []int) bool { return g.Gen-g.Gen%gensPerList ==
 
 // FirstGroup returns the whole group that a manifest's piece was written to.
 func FirstGroup(p replica.Piece) Group {
-	return Group{First: Pair{p.Copies[0].Site, p.Copies[1].Site}, Gen: p.Gen}
+	return Group{First: SitesOf(p.Copies), Gen: p.Gen}
 }
 
 // Whole returns the group as it was before any split.
-func (g Group) Whole() Group { return Group{First: g.First, Gen: g.Gen} }
+func (g Group) Whole() Group {
+	g.Range = segment.Range{}
+	return g
+}
+
+// Needs returns how many of the group's homes a read needs.
+func (g Group) Needs() int { return max(1, g.K) }
 
 // Overlaps reports whether a piece could be in both groups, as when one has split from the other.
 func (g Group) Overlaps(o Group) bool { return g.Whole() == o.Whole() && g.Range.Overlaps(o.Range) }
 
-const groupFormat = "%d.%d-%d.%d-%d"
-
-// String begins with the first site and a hyphen, and ends with the bounds of any range.
+// String gives SITES-GEN, then any K after a colon, and then the bounds of any range.
 func (g Group) String() string {
-	text := fmt.Sprintf(groupFormat, g.First[0].Node, g.First[0].Segment, g.First[1].Node, g.First[1].Segment, g.Gen)
+	text := fmt.Sprintf("%s-%d", g.First, g.Gen)
+	if g.K != 0 {
+		text += ":" + strconv.Itoa(g.K)
+	}
 	if g.Range != (segment.Range{}) {
 		text += "/" + g.Range.From.String()
 	}
@@ -71,7 +78,14 @@ func (g Group) String() string {
 // ParseGroup reverses String.
 func ParseGroup(text string) (g Group, err error) {
 	fields, bounds := strings.SplitN(text, "/", 3), []*segment.Name{&g.Range.From, &g.Range.To}
-	_, err = fmt.Sscanf(fields[0], groupFormat, &g.First[0].Node, &g.First[0].Segment, &g.First[1].Node, &g.First[1].Segment, &g.Gen)
+	name, k, coded := strings.Cut(fields[0], ":")
+	end := max(0, strings.LastIndexByte(name, '-'))
+	if g.First, err = parseSlots(name[:end]); err == nil {
+		_, err = fmt.Sscanf(name[end:], "-%d", &g.Gen)
+	}
+	if coded && err == nil {
+		g.K, err = strconv.Atoi(k)
+	}
 	for i, bound := range fields[1:] {
 		err = cmp.Or(err, bounds[i].UnmarshalText([]byte(bound)))
 	}
@@ -80,23 +94,23 @@ func ParseGroup(text string) (g Group, err error) {
 
 // Place is where a group is. The catalog has one only for a group that has begun to move, or has split.
 type Place struct {
-	Homes Pair `json:"homes"`
+	Homes Slots `json:"homes"`
 	// Next is where the group is being copied to.
-	Next *Pair `json:"next,omitempty"`
+	Next *Slots `json:"next,omitempty"`
 	// Former is where it was before Homes.
-	Former *Pair `json:"former,omitempty"`
+	Former *Slots `json:"former,omitempty"`
 	// Rev is the revision of the record, or 0 if there is none.
 	Rev int64 `json:"-"`
 }
 
 // Goal returns where the group will be once any move has ended.
-func (p Place) Goal() Pair { return *cmp.Or(p.Next, &p.Homes) }
+func (p Place) Goal() Slots { return *cmp.Or(p.Next, &p.Homes) }
 
-// Has reports whether a site is one of the pair.
-func (p Pair) Has(site replica.Site) bool { return slices.Contains(p[:], site) }
-
-// HasNode reports whether either site is on a node.
-func (p Pair) HasNode(node int) bool { return p[0].Node == node || p[1].Node == node }
+// MovedTo returns the place once a move to some homes has ended.
+func (p Place) MovedTo(homes Slots) Place {
+	p.Homes, p.Next, p.Former = homes, nil, new(p.Homes)
+	return p
+}
 
 // Groups is the places of all groups at one moment. It must not be changed.
 type Groups struct {
@@ -122,14 +136,14 @@ func (gs *Groups) With(records []Housed) *Groups {
 	read := map[replica.Site]map[Group][]Housed{}
 	for _, r := range records {
 		whole := r.Group.Whole()
-		if read[whole.First[0]] == nil {
-			read[whole.First[0]] = map[Group][]Housed{}
+		if read[whole.First.At(0)] == nil {
+			read[whole.First.At(0)] = map[Group][]Housed{}
 		}
-		parts := read[whole.First[0]][whole]
+		parts := read[whole.First.At(0)][whole]
 		if len(parts) > 0 {
 			parts[len(parts)-1].Group.Range.To = r.Group.Range.From
 		}
-		read[whole.First[0]][whole] = append(parts, r)
+		read[whole.First.At(0)][whole] = append(parts, r)
 	}
 	next := Groups{gs.Epoch, gs.Rev, map[replica.Site]map[Group][]Housed{}}
 	maps.Copy(next.moved, gs.moved)
@@ -141,11 +155,11 @@ func (gs *Groups) With(records []Housed) *Groups {
 func (gs *Groups) AnyMoved() bool { return len(gs.moved) > 0 }
 
 // Moved reports whether a whole group has a record, and so takes no new pieces.
-func (gs *Groups) Moved(whole Group) bool { return gs.moved[whole.First[0]][whole] != nil }
+func (gs *Groups) Moved(whole Group) bool { return gs.moved[whole.First.At(0)][whole] != nil }
 
 // Parts returns the groups that a whole one has split into, or else that one.
 func (gs *Groups) Parts(whole Group) []Housed {
-	if parts := gs.moved[whole.First[0]][whole]; parts != nil {
+	if parts := gs.moved[whole.First.At(0)][whole]; parts != nil {
 		return parts
 	}
 	return []Housed{{whole, Place{Homes: whole.First}}}
@@ -175,7 +189,7 @@ func (gs *Groups) Of(g Group) (Place, bool) {
 	return Place{}, false
 }
 
-// Enter puts pieces whose copies have just been made in the open group of their pair and list.
+// Enter puts pieces whose copies have just been made in the open group of their sites and list.
 func (gs *Groups) Enter(pieces []replica.Piece) {
 	for i := range pieces {
 		p := &pieces[i]
@@ -206,8 +220,8 @@ func (gs *Groups) LocateAll(pieces []replica.Piece) []replica.Piece {
 func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
 	place := gs.Find(p).Place
 	all := place.Homes.copies(p)
-	for _, pair := range []*Pair{place.Next, place.Former, new(FirstGroup(p).First)} {
-		for _, c := range cmp.Or(pair, &place.Homes).copies(p) {
+	for _, slots := range []*Slots{place.Next, place.Former, new(FirstGroup(p).First)} {
+		for _, c := range cmp.Or(slots, &place.Homes).copies(p) {
 			if !slices.Contains(all, c) {
 				all = append(all, c)
 			}
@@ -218,7 +232,7 @@ func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
 }
 
 // Everywhere is Anywhere for a search that must miss nothing. A disk from before a link was made has the file under its
-// first name. And a place keeps only one earlier pair, so a group that has moved may have left files on any segment.
+// first name. And a place keeps only the last homes, so a group that has moved may have left files on any segment.
 func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
 	all := gs.Anywhere(p)
 	known := all.Copies
@@ -226,7 +240,7 @@ func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
 		for node, n := range r.Nodes {
 			for _, segment := range n.Segments {
 				site := replica.Site{Segment: segment, Node: node}
-				for _, c := range slices.Compact(Pair{site, site}.copies(p)) {
+				for _, c := range slices.Compact(SlotsOf(slices.Repeat([]replica.Site{site}, len(p.Copies))...).copies(p)) {
 					if !slices.Contains(known, c) {
 						all.Copies = append(all.Copies, c)
 					}
@@ -240,9 +254,4 @@ func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
 		}
 	}
 	return all
-}
-
-// copies returns a piece's files on the pair. A copy keeps its name wherever it goes.
-func (p Pair) copies(piece replica.Piece) []replica.Copy {
-	return []replica.Copy{{Site: p[0], File: piece.Copies[0].File}, {Site: p[1], File: piece.Copies[1].File}}
 }

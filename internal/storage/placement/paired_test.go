@@ -14,7 +14,7 @@ func TestShedPairedEvensTheNodesAndGivesEachSegmentOneMirror(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := rosterOf(rapid.IntRange(4, 12).Draw(t, "nodes"), rapid.SampledFrom([]int{0, 3}).Draw(t, "racks"))
 		pieces := rapid.IntRange(1, 600).Draw(t, "pieces")
-		pairs, sizes := slices.Repeat([]Pair{{r.Sites[0], r.Sites[1]}}, pieces), slices.Repeat([]int64{1}, pieces)
+		pairs, sizes := slices.Repeat([]Slots{SlotsOf(r.Sites[:2]...)}, pieces), slices.Repeat([]int64{1}, pieces)
 		if old := rapid.IntRange(2, len(r.Nodes)).Draw(t, "old nodes"); old > 2 { // spread by block before the cluster grew
 			small := rosterOf(old, 0)
 			small.Nodes = r.Nodes[:old]
@@ -24,7 +24,7 @@ func TestShedPairedEvensTheNodesAndGivesEachSegmentOneMirror(t *testing.T) {
 			placer := New(small, api.Signal{Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Paired}}, int64(pieces))
 			for i := range pairs {
 				want := placer.Place(replica.Blob(1), i)[0].Want
-				pairs[i] = Pair{*want[0], *want[1]}
+				pairs[i] = SlotsOf(*want[0], *want[1])
 			}
 		}
 		var disks []Disk
@@ -40,12 +40,12 @@ func TestShedPairedEvensTheNodesAndGivesEachSegmentOneMirror(t *testing.T) {
 		}
 		held, mirrors := make([]int, len(r.Nodes)), map[replica.Site]replica.Site{}
 		for _, p := range pairs {
-			if mirror, ok := mirrors[p[0]]; ok && mirror != p[1] || !r.Apart(p[0].Node, p[1].Node) {
+			if mirror, ok := mirrors[p.At(0)]; ok && mirror != p.At(1) || !r.Apart(p.At(0).Node, p.At(1).Node) {
 				t.Fatalf("a piece is on %v, and another has the mirror %v", p, mirror)
 			}
-			mirrors[p[0]] = p[1]
-			held[p[0].Node]++
-			held[p[1].Node]++
+			mirrors[p.At(0)] = p.At(1)
+			held[p.At(0).Node]++
+			held[p.At(1).Node]++
 		}
 		if mean := 2 * pieces / len(held); slices.Max(held)-slices.Min(held) > max(2, mean/25) {
 			t.Fatalf("the nodes hold %v", held)

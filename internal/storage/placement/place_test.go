@@ -64,10 +64,10 @@ func TestShortSignalsLieOnNeighboursAndShareAllTheNodes(t *testing.T) {
 	roster, held := evenRoster(nodes), make([]int, nodes)
 	for name := range signals {
 		_, want := placerOf(roster, strconv.Itoa(name), pieces)
-		on, pairs := map[int]bool{}, make([]Pair, pieces)
+		on, pairs := map[int]bool{}, make([]Slots, pieces)
 		for i := range pairs {
-			pairs[i] = Pair{*want(i)[0], *want(i)[1]}
-			on[pairs[i][0].Node], on[pairs[i][1].Node] = true, true
+			pairs[i] = SlotsOf(*want(i)[0], *want(i)[1])
+			on[pairs[i].At(0).Node], on[pairs[i].At(1).Node] = true, true
 		}
 		ends := 0
 		for node := range on {

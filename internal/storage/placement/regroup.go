@@ -4,22 +4,23 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// Move is a group, with its size, that is to go from one pair to another.
+// Move is a group, with its size, that is to go from some homes to others.
 type Move struct {
 	Group    Group
 	Bytes    int64
-	From, To Pair
+	From, To Slots
 }
 
 // Copied returns the bytes that the move writes.
 func (m Move) Copied() (bytes int64) {
-	for _, site := range m.To {
+	for _, site := range m.To.All() {
 		if !m.From.Has(site) {
 			bytes += m.Bytes
 		}
@@ -31,8 +32,8 @@ func (m Move) Copied() (bytes int64) {
 type Anchor struct {
 	// Together says that it has first copies of a scan or a stream, and Paired that it has pieces with paired mirrors.
 	Together, Paired bool
-	// Stay is set for each role that can't move without that of another group.
-	Stay [replica.Copies]bool
+	// Stay is set for the primary, and for the other slots, if they can't move without those of another group.
+	Stay [2]bool
 }
 
 // Regroup brings the disks nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
@@ -44,9 +45,10 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 		Move
 		bundle uint64
 	}
-	all := make([]candidate, len(groups))
+	all, widest := make([]candidate, len(groups)), 0
 	for i, g := range groups {
-		all[i] = candidate{g, xxh3.HashString(fmt.Sprint(g.From[0].Node, g.From[1].Node))}
+		all[i] = candidate{g, xxh3.HashString(strings.Trim(fmt.Sprint(g.From.Nodes()), "[]"))}
+		widest = max(widest, g.From.Len())
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		if order := cmp.Or(cmp.Compare(a.bundle, b.bundle), cmp.Compare(b.Bytes, a.Bytes)); order != 0 {
@@ -55,16 +57,16 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 		return cmp.Compare(a.Group.String(), b.Group.String())
 	})
 	level, apart := s.level(), apartIn(r)
-	for pass := range uint64(replica.Copies) {
+	for pass := range uint64(widest) {
 		var last *nodeUsage
 		for i := range all {
 			g := &all[i]
 			if i > 0 && g.bundle != all[i-1].bundle {
 				last = nil
 			}
-			role, size := (g.bundle+pass)%replica.Copies, float64(g.Bytes)
-			from, node := s.disks[g.To[role]], s.byID[g.To[role].Node]
-			if from == nil || from.fill(-size) < level || anchors[g.Group].Stay[role] || role == 0 && !g.Group.ConfinedTo(nil) {
+			slot, size := int((g.bundle+pass)%uint64(g.To.Len())), float64(g.Bytes)
+			from, node := s.disks[g.To.At(slot)], s.byID[g.To.At(slot).Node]
+			if from == nil || from.fill(-size) < level || anchors[g.Group].Stay[min(slot, 1)] || slot == 0 && !g.Group.ConfinedTo(nil) {
 				continue
 			}
 			fits := func(p *nodeUsage) bool {
@@ -72,7 +74,7 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 					return false
 				}
 				to := emptiest(p.disks, size)
-				return to.fill(size) <= level && r.TakesWrites(to.Site) && apart(to.Node, g.To[1-role].Node)
+				return to.fill(size) <= level && r.TakesWrites(to.Site) && g.To.admits(slot, to.Node, apart)
 			}
 			if last == nil || !fits(last) {
 				roomy := slices.DeleteFunc(slices.Clone(s.nodes), func(p *nodeUsage) bool { return !fits(p) })
@@ -81,9 +83,9 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 				}
 				last = emptiest(roomy, 0)
 			}
-			s.Add(g.To[role], -size)
-			g.To[role] = emptiest(last.disks, size).Site
-			s.Add(g.To[role], size)
+			s.Add(g.To.At(slot), -size)
+			g.To = g.To.With(slot, emptiest(last.disks, size).Site)
+			s.Add(g.To.At(slot), size)
 		}
 	}
 	var moves []Move

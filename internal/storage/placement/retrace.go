@@ -12,8 +12,8 @@ import (
 // Retrace cuts a group into parts whose goals are the sites that already have their files. held has a slice for each file on each site.
 // within lists the segments that the primary must stay on, if any.
 //
-// Invariant: each goal is on two nodes, and if nothing confines it has as many copies of each of its files as any pair does. A file that is on both homes stays there.
-func Retrace(g Group, homes Pair, within []int, held map[replica.Site][]Slice) []Part {
+// Invariant: each goal is on distinct nodes, and if nothing confines it has as many copies of each of its files as any other does. A file that is on both homes stays there.
+func Retrace(g Group, homes Slots, within []int, held map[replica.Site][]Slice) []Part {
 	holders := map[segment.Name][]replica.Site{}
 	for _, site := range slices.SortedFunc(maps.Keys(held), func(a, b replica.Site) int { return cmp.Compare(a.Segment, b.Segment) }) {
 		for _, file := range held[site] {
@@ -21,21 +21,22 @@ func Retrace(g Group, homes Pair, within []int, held map[replica.Site][]Slice) [
 		}
 	}
 	var files []Slice
-	var goals []Pair
+	var goals []Slots
 	for _, name := range slices.SortedFunc(maps.Keys(holders), segment.Name.Compare) {
-		files, goals = append(files, Slice{From: name}), append(goals, pairAmong(holders[name], homes, within))
+		files, goals = append(files, Slice{From: name}), append(goals, homesAmong(holders[name], homes, within))
 	}
 	return Cut(g, homes, files, goals)
 }
 
-// pairAmong returns homes, with each that is not among a file's holders replaced by one that is, if the pair is then still on two nodes.
-func pairAmong(holders []replica.Site, homes Pair, within []int) Pair {
-	for _, role := range []int{0, 1, 0} { // replacing the second may free a node for the first
+// homesAmong returns homes, with each that is not among a file's holders replaced by one that is, if they are then still on distinct nodes.
+func homesAmong(holders []replica.Site, homes Slots, within []int) Slots {
+	for turn := range 2*homes.Len() - 1 { // replacing a later one may free a node for an earlier
+		slot := turn % homes.Len()
 		i := slices.IndexFunc(holders, func(site replica.Site) bool {
-			return site.Node != homes[1-role].Node && (role != 0 || within == nil || slices.Contains(within, site.Segment))
+			return !homes.Without(slot).HasNode(site.Node) && (slot != 0 || within == nil || slices.Contains(within, site.Segment))
 		})
-		if i >= 0 && !slices.Contains(holders, homes[role]) {
-			homes[role] = holders[i]
+		if i >= 0 && !slices.Contains(holders, homes.At(slot)) {
+			homes = homes.With(slot, holders[i])
 		}
 	}
 	return homes

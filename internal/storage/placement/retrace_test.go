@@ -13,7 +13,7 @@ import (
 func TestRetracingNeedsTheFewestCopies(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		site := func(id int) replica.Site { return replica.Site{Segment: id, Node: id / 2} }
-		homes, held := Pair{site(0), site(2)}, map[replica.Site][]Slice{}
+		homes, held := SlotsOf(site(0), site(2)), map[replica.Site][]Slice{}
 		files := rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, 7), 1, 4), 1, 20).Draw(t, "the segments of each file")
 		name := func(i int) segment.Name { return segment.Name{Owner: 1, Serial: uint64(i)} }
 		for i, ids := range files {
@@ -31,7 +31,7 @@ func TestRetracingNeedsTheFewestCopies(t *testing.T) {
 				}
 			}
 			atHome := slices.Contains(ids, 0) && slices.Contains(ids, 2)
-			if to[0].Node == to[1].Node || len(used) != min(len(nodes), replica.Copies) || atHome && to != homes {
+			if to.At(0).Node == to.At(1).Node || len(used) != min(len(nodes), replica.Copies) || atHome && to != homes {
 				t.Fatalf("a file on segments %v is sent to %v", ids, to)
 			}
 		}

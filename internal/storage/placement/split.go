@@ -88,7 +88,7 @@ func Fit(all []Slice, rooms []int64, partly bool) []int {
 	return append(to, slices.Repeat([]int{Nowhere}, len(all)-len(to))...)
 }
 
-// Part is a range of a group that is to go to one pair.
+// Part is a range of a group that is to go to the same homes.
 type Part struct {
 	Move
 	Room int64
@@ -97,7 +97,7 @@ type Part struct {
 // Cut splits a group on some homes wherever two neighbouring slices have different goals.
 //
 // Invariant: each name in the group's range is in exactly one part's, even if no slice had it.
-func Cut(g Group, homes Pair, all []Slice, goals []Pair) (parts []Part) {
+func Cut(g Group, homes Slots, all []Slice, goals []Slots) (parts []Part) {
 	for i, s := range all {
 		if i == 0 || goals[i] != goals[i-1] {
 			if i > 0 {

@@ -99,18 +99,18 @@ func TestFitUsesFewDisksAndLeavesThemRoom(t *testing.T) {
 func TestEveryPieceIsInOnePartAfterAnySplits(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sites := rosterOf(2, 0).Sites
-		whole := Group{First: Pair{sites[0], sites[1]}, Gen: 3}
+		whole := Group{First: SlotsOf(sites[0], sites[1]), Gen: 3}
 		piece := func(name segment.Name) replica.Piece {
 			return replica.Piece{Gen: whole.Gen, Copies: []replica.Copy{{Site: sites[0], File: name}, {Site: sites[1], File: segment.Name{Owner: 9}}}}
 		}
 		all, groups := Gather(files.Draw(t, "files"), 1), &Groups{}
-		records, homes := map[segment.Name]Place{}, map[segment.Name]Pair{}
+		records, homes := map[segment.Name]Place{}, map[segment.Name]Slots{}
 		for range rapid.IntRange(1, 5).Draw(t, "splits") {
 			old := groups.Find(piece(rapid.SampledFrom(all).Draw(t, "piece").From))
 			own := slices.DeleteFunc(slices.Clone(all), func(s Slice) bool { return !old.Group.Range.Has(s.From) })
-			goals := make([]Pair, len(own))
+			goals := make([]Slots, len(own))
 			for i, s := range own {
-				goals[i] = Pair{sites[0], rapid.SampledFrom(sites[1:4]).Draw(t, "goal")}
+				goals[i] = SlotsOf(sites[0], rapid.SampledFrom(sites[1:4]).Draw(t, "goal"))
 				homes[s.From] = goals[i]
 			}
 			parts := Cut(old.Group, old.Place.Homes, own, goals)
@@ -119,7 +119,7 @@ func TestEveryPieceIsInOnePartAfterAnySplits(t *testing.T) {
 			}
 			var read []Housed
 			for from, place := range records {
-				read = append(read, Housed{Group{whole.First, whole.Gen, segment.Range{From: from}}, place})
+				read = append(read, Housed{Group{First: whole.First, Gen: whole.Gen, Range: segment.Range{From: from}}, place})
 			}
 			earlier := groups
 			groups = groups.With(read)
@@ -150,12 +150,12 @@ func TestEveryPieceIsInOnePartAfterAnySplits(t *testing.T) {
 }
 
 // carved puts pieces of one size on some pairs of a roster's disks, and plans to even those out.
-func carved(r *replica.Roster, pairs []Pair, gen uint32, anchor func(Pair) Anchor) (s *Usage, parts []Part, least float64) {
+func carved(r *replica.Roster, pairs []Slots, gen uint32, anchor func(Slots) Anchor) (s *Usage, parts []Part, least float64) {
 	var disks []Disk
 	for _, site := range r.Sites {
 		disks = append(disks, Disk{Site: site, Capacity: 1e12})
 	}
-	s, held := NewUsage(disks), map[Pair][]Slice{}
+	s, held := NewUsage(disks), map[Slots][]Slice{}
 	for i, pair := range pairs {
 		held[pair] = append(held[pair], Slice{From: segment.Name{Owner: 1, Serial: uint64(i)}, Bytes: pieceBytes})
 		s.addPair(pair, pieceBytes)
@@ -186,10 +186,10 @@ func TestCarveEvensTheNodesAndMovesLittleMoreThanTheLeast(t *testing.T) {
 		old := rapid.IntRange(3, 8).Draw(t, "old nodes")
 		r := rosterOf(old+rapid.IntRange(1, 3).Draw(t, "new nodes"), 0)
 		pairs := recording(rosterOf(old, 0), "x", rapid.IntRange(2000, 20000).Draw(t, "pieces"))
-		s, parts, least := carved(r, pairs, 0, func(Pair) Anchor { return Anchor{} })
+		s, parts, least := carved(r, pairs, 0, func(Slots) Anchor { return Anchor{} })
 		var moved int64
 		for _, part := range parts {
-			if moved += part.Copied(); !r.Apart(part.To[0].Node, part.To[1].Node) {
+			if moved += part.Copied(); !r.Apart(part.To.At(0).Node, part.To.At(1).Node) {
 				t.Fatalf("a part goes to %v", part.To)
 			}
 		}
@@ -203,26 +203,26 @@ func TestCarveKeepsToEachDistribution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := rosterOf(rapid.IntRange(4, 9).Draw(t, "nodes"), rapid.SampledFrom([]int{0, 3}).Draw(t, "racks"))
 		gen := rapid.SampledFrom([]uint32{0, FirstGen([]int{0})}).Draw(t, "generation")
-		var pairs []Pair
-		anchors := map[Pair]Anchor{}
+		var pairs []Slots
+		anchors := map[Slots]Anchor{}
 		for node := range 3 {
-			pair := Pair{r.Sites[node], r.Sites[(node+1)%3]}
+			pair := SlotsOf(r.Sites[node], r.Sites[(node+1)%3])
 			anchors[pair] = Anchor{Together: rapid.Bool().Draw(t, "together"), Paired: rapid.Bool().Draw(t, "paired")}
-			pairs = append(pairs, slices.Repeat([]Pair{pair}, rapid.IntRange(1, 300).Draw(t, fmt.Sprint("pieces", node)))...)
+			pairs = append(pairs, slices.Repeat([]Slots{pair}, rapid.IntRange(1, 300).Draw(t, fmt.Sprint("pieces", node)))...)
 		}
-		_, parts, _ := carved(r, pairs, gen, func(p Pair) Anchor { return anchors[p] })
+		_, parts, _ := carved(r, pairs, gen, func(p Slots) Anchor { return anchors[p] })
 		mirrors, bytes := map[replica.Site]replica.Site{}, int64(0)
 		for _, part := range parts {
-			if bytes += part.Bytes; gen != 0 && part.To[0] != part.From[0] || !r.Apart(part.To[0].Node, part.To[1].Node) {
+			if bytes += part.Bytes; gen != 0 && part.To.At(0) != part.From.At(0) || !r.Apart(part.To.At(0).Node, part.To.At(1).Node) {
 				t.Fatalf("a part goes from %v to %v", part.From, part.To)
 			}
 			if !anchors[part.From].Paired {
 				continue
 			}
-			if mirror, ok := mirrors[part.To[0]]; ok && mirror != part.To[1] {
-				t.Fatalf("%v has the mirrors %v and %v", part.To[0], mirror, part.To[1])
+			if mirror, ok := mirrors[part.To.At(0)]; ok && mirror != part.To.At(1) {
+				t.Fatalf("%v has the mirrors %v and %v", part.To.At(0), mirror, part.To.At(1))
 			}
-			mirrors[part.To[0]] = part.To[1]
+			mirrors[part.To.At(0)] = part.To.At(1)
 		}
 		if bytes != int64(len(pairs))*pieceBytes {
 			t.Fatalf("the parts have %d bytes", bytes)

@@ -56,7 +56,8 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	held := [replica.Copies]map[int]api.SegmentRows{{}, {}}
 	for _, share := range sum.Shares {
 		place, _ := tally.Groups.Of(share.Group) // it has counted by these groups
-		for role, site := range place.Homes {
+		for slot, site := range place.Homes.All() {
+			role := min(slot, 1)
 			h := held[role][site.Segment]
 			held[role][site.Segment] = api.SegmentRows{Segment: site.Segment, Node: site.Node, Rows: h.Rows + share.Rows, Bytes: h.Bytes + share.Bytes}
 		}

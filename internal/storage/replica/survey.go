@@ -202,10 +202,10 @@ func conditionAfter(seg *segment.Segment, err error) Condition {
 func Assess(ref signal.Ref, pieces []Piece, found [][]Condition) api.AtRisk {
 	risk := api.AtRisk{Ref: ref}
 	for i, p := range pieces {
-		switch ReadableCopies(found[i]) {
-		case 0:
+		switch margin := p.Margin(found[i]); {
+		case margin < 0:
 			risk.UnavailableRows += int64(p.Box.Streams)
-		case 1:
+		case margin == 0:
 			risk.SingleRows += int64(p.Box.Streams)
 		}
 		for j, c := range p.Copies {

@@ -167,13 +167,13 @@ func TestARepairDoesNotWaitForAGoalThatIsStoppedForMaintenance(t *testing.T) {
 	c, src := newCluster(t, 5), small(1)
 	c.paired("x", src)
 	p := c.pieces("x")[0]
-	homes := placement.Pair{p.Copies[0].Site, p.Copies[1].Site}
-	goal := placement.Pair{{Segment: 8, Node: 4}, homes[1]}
+	homes := placement.SlotsOf(p.Copies[0].Site, p.Copies[1].Site)
+	goal := homes.With(0, replica.Site{Segment: 8, Node: 4})
 	c.must(c.stores[0].SetPlace(c.ctx, placement.FirstGroup(p), placement.Place{Homes: homes, Next: &goal}))
 	c.maintain(4, time.Hour)
 	c.stop(4)
-	c.stop(homes[0].Node)
-	c.run(0, 2, 3).soon(func() error { return second(c.safe(4, homes[0].Node)) })
+	c.stop(homes.At(0).Node)
+	c.run(0, 2, 3).soon(func() error { return second(c.safe(4, homes.At(0).Node)) })
 }
 
 func TestAnAuditLastsUntilItsGroupsHaveBeenCompared(t *testing.T) {

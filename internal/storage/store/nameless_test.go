@@ -209,7 +209,7 @@ func (c *cluster) moveEveryEmptyGroup() {
 	beside := func(site replica.Site) replica.Site { return replica.Site{Segment: site.Segment ^ 1, Node: site.Node} }
 	for _, a := range sites {
 		for _, b := range sites {
-			places[placement.Group{First: placement.Pair{a, b}}] = placement.Place{Homes: placement.Pair{beside(a), beside(b)}}
+			places[placement.Group{First: placement.SlotsOf(a, b)}] = placement.Place{Homes: placement.SlotsOf(beside(a), beside(b))}
 		}
 	}
 	c.must(c.stores[0].SetPlaces(c.ctx, places))

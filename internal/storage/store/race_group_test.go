@@ -40,7 +40,7 @@ func TestAPlaceIsNotSetFromAStaleOne(t *testing.T) {
 	c.stillOn(0, 4)
 }
 
-//proves:rehouse-first-start rehouse-second-start
+//proves:rehouse-starts
 func TestAMoveDoesNotEndIfANewHomeStartsAgainEmpty(t *testing.T) {
 	t.Parallel()
 	for _, node := range []int{0, 2} {

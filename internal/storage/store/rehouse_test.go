@@ -18,8 +18,8 @@ import (
 // These tests are of the moves of groups. Each has a signal x from paired, on segments 2 and 6.
 
 // pairOf returns the sites of two segments.
-func pairOf(first, second int) placement.Pair {
-	return placement.Pair{{Segment: first, Node: first / perNode}, {Segment: second, Node: second / perNode}}
+func pairOf(first, second int) placement.Slots {
+	return placement.SlotsOf(replica.Site{Segment: first, Node: first / perNode}, replica.Site{Segment: second, Node: second / perNode})
 }
 
 // place returns x's group, and where it is.

@@ -104,9 +104,9 @@ func (c *lockstep) send(name string, id int) {
 	g := placement.FirstGroup(c.pieces(name)[0])
 	place := c.placeOf(g)
 	goal := place.Homes
-	for role, site := range goal {
+	for role, site := range goal.All() {
 		if site.Node == 3 {
-			goal[role] = replica.Site{Segment: id, Node: id / perNode}
+			goal = goal.With(role, replica.Site{Segment: id, Node: id / perNode})
 		}
 	}
 	place.Next = &goal
@@ -432,7 +432,7 @@ func (c planted) replan(change func(*placement.Place)) {
 func (c planted) send(id int) {
 	c.replan(func(place *placement.Place) {
 		goal := place.Homes
-		goal[min(id/perNode, 1)] = replica.Site{Segment: id, Node: id / perNode}
+		goal = goal.With(min(id/perNode, 1), replica.Site{Segment: id, Node: id / perNode})
 		place.Next = &goal
 	})
 }
@@ -696,7 +696,7 @@ func TestCopiesThatShareARackWaitForRoomInAnother(t *testing.T) {
 		_ = c.stores[0].Repair(c.ctx) // the move can't end
 	}
 	c.noRowsAreCopied()
-	other := map[bool]int64{true: 6, false: 4}[c.placeOf(placement.FirstGroup(c.pieces("x")[0])).Goal()[1].Segment == 4]
+	other := map[bool]int64{true: 6, false: 4}[c.placeOf(placement.FirstGroup(c.pieces("x")[0])).Goal().At(1).Segment == 4]
 	c.roomy.Store(other)
 	c.soon(func() error {
 		for _, s := range c.stores {

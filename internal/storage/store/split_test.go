@@ -41,7 +41,7 @@ func (c *cluster) splitAt(ref string, ordinal int) (before, from placement.Group
 		listed = append(listed, p)
 	}
 	h := v.Groups.Find(listed[ordinal])
-	parts := placement.Cut(h.Group, h.Place.Homes, []placement.Slice{{}, {From: listed[ordinal].Copies[0].File.First()}}, []placement.Pair{{}, h.Place.Homes})
+	parts := placement.Cut(h.Group, h.Place.Homes, []placement.Slice{{}, {From: listed[ordinal].Copies[0].File.First()}}, []placement.Slots{{}, h.Place.Homes})
 	c.must(c.stores[0].SetPlaces(c.ctx, h.Place.Split(parts)))
 	return parts[0].Group, parts[1].Group
 }
@@ -252,8 +252,8 @@ func TestARestoreSendsGroupsToWhereTheirFilesAre(t *testing.T) {
 	c.chores()
 	backup := c.backup()
 	before, from := c.splitAt("x", 2)
-	c.sendGroup(before, c.placeOf(before).Homes[0].Segment, 0)
-	c.sendGroup(from, c.placeOf(from).Homes[0].Segment, 8)
+	c.sendGroup(before, c.placeOf(before).Homes.At(0).Segment, 0)
+	c.sendGroup(from, c.placeOf(from).Homes.At(0).Segment, 8)
 	atRest := func() error { return errors.Join(c.healthy(), second(c.safe()), c.settled()) }
 	c.run().eventually(func() error {
 		return errors.Join(errIf(c.placeOf(before).Next != nil || c.placeOf(from).Next != nil), atRest())

@@ -32,7 +32,7 @@ func TestFilesThatCannotBeHandedOverAreNotWaitedFor(t *testing.T) {
 		for _, seg := range c.stores[0].Files.Local() {
 			for name := range seg.Groups() {
 				g, _ := placement.ParseGroup(name)
-				if place, _ := groups.Of(g); place.Next != nil || place.Homes[0].Node == 0 || place.Homes[1].Node == 0 {
+				if place, _ := groups.Of(g); place.Next != nil || place.Homes.At(0).Node == 0 || place.Homes.At(1).Node == 0 {
 					return fmt.Errorf("group %s is at %+v", g, place)
 				}
 				left++

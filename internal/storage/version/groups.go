@@ -152,60 +152,69 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 	return r.Failed[site.Segment] || r.Is(site.Node, member.Draining) || s.Files.Lost(r, site.Node)
 }
 
-// Rehouse returns goal with another site in place of each that is unfit, or that is not yet among a group's homes and
-// can't be filled: it is full, stopped for maintenance, or under maintenance as the other is. The first stays within a list if it can.
-// ok is false if there are too few nodes for that. Homes that are otherwise fit, but share a rack, are parted if they can be.
-func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.Pair, ok bool) {
+// View returns what this node knows of each site.
+func (s *Store) View(r *replica.Roster) placement.View {
+	return func(site replica.Site) placement.Fitness {
+		maintained := s.Files.Maintained(r, site.Node)
+		return placement.Fitness{
+			Unfit: s.Unfit(r, site), Failed: r.Failed[site.Segment], Away: !s.Files.Reachable(r, site.Node), Full: r.Full[site.Segment],
+			Maintained: maintained, Stopped: maintained && !r.IsLive(site.Node),
+		}
+	}
+}
+
+// PartRacks returns a group's homes with one moved out of another's rack, if any is in one and can be.
+func (s *Store) PartRacks(homes placement.Slots, within []int) (_ placement.Slots, ok bool) {
 	r := s.Files.Roster()
-	stopping := s.Files.BothMaintained(r, goal[0].Node, goal[1].Node)
-	goal, ok = s.replaceSites(r, goal, replica.Target{Within: within}, func(site replica.Site) bool {
-		stopped := !r.IsLive(site.Node) && s.Files.Maintained(r, site.Node)
-		return !homes.Has(site) && (r.Full[site.Segment] || stopped || stopping)
-	})
-	if ok && goal == homes && !r.Apart(homes[0].Node, homes[1].Node) {
-		parted, found := s.replaceSites(r, homes, replica.Target{Within: within}, func(site replica.Site) bool { return site == homes[1] })
-		if found && r.Apart(parted[0].Node, parted[1].Node) && !s.Files.Maintained(r, parted[1].Node) {
+	crowds := func(goal placement.Slots, slot int) bool {
+		return goal.Without(slot).Any(func(other replica.Site) bool { return !r.Apart(other.Node, goal.At(slot).Node) })
+	}
+	for slot := homes.Len() - 1; slot > 0; slot-- {
+		if !crowds(homes, slot) {
+			continue
+		}
+		if parted, ok := s.ReplaceSites(homes, []int{slot}, replica.Target{Within: within}); ok && !crowds(parted, slot) && !s.Files.Maintained(r, parted.At(slot).Node) {
 			return parted, true
 		}
 	}
-	return goal, ok
+	return homes, false
 }
 
-// replaceSites returns goal with another site, chosen by a target, in place of each that is unfit or unwanted.
-func (s *Store) replaceSites(r *replica.Roster, goal placement.Pair, to replica.Target, unwanted func(replica.Site) bool) (_ placement.Pair, ok bool) {
-	ok = true
-	for role, site := range goal {
-		if !s.Unfit(r, site) && !unwanted(site) {
-			to.Kept[role] = &replica.Copy{Site: site}
+// ReplaceSites returns goal with other sites, chosen by a target, in some slots. ok is false if there are too few nodes for that.
+func (s *Store) ReplaceSites(goal placement.Slots, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
+	var kept []replica.Site
+	for slot, site := range goal.All() {
+		if !slices.Contains(slots, slot) {
+			kept = append(kept, site)
 		}
 	}
-	for role := range goal {
-		if to.Kept[role] != nil {
-			continue
+	for _, slot := range slots {
+		site, found := s.Files.ChooseBeside(to, slot, kept)
+		if !found || !s.Files.Reachable(s.Files.Roster(), site.Node) {
+			return goal, false
 		}
-		site, found := s.Files.Choose(to, role)
-		if !found || !s.Files.Reachable(r, site.Node) {
-			ok = false
-			continue
-		}
-		goal[role], to.Kept[role] = site, &replica.Copy{Site: site}
+		goal, kept = goal.With(slot, site), append(kept, site)
 	}
-	return goal, ok
+	return goal, true
 }
 
 // Resettle replaces a group's homes that are unfit or down at once, with nothing copied, for a caller that has the files from elsewhere.
 // The new homes are audited, since they lack the group's other files. It returns nil if they are fit, and ErrRaced once the place has changed.
 func (s *Store) Resettle(ctx context.Context, h placement.Housed, within []int) error {
 	r, g, place := s.Files.Roster(), h.Group, h.Place
-	homes, ok := s.replaceSites(r, place.Homes, replica.Target{Within: within}, func(site replica.Site) bool { return !r.IsLive(site.Node) })
+	gone := place.Homes.Where(func(site replica.Site) bool { return s.Unfit(r, site) || !r.IsLive(site.Node) })
+	homes, ok := s.ReplaceSites(place.Homes, gone, replica.Target{Within: within})
 	if !ok {
 		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
 	}
 	if homes == place.Homes {
 		return nil
 	}
-	conds, ops := PlaceChanges(map[placement.Group]placement.Place{g: {Homes: homes, Former: &place.Homes, Rev: place.Rev}})
-	return cmp.Or(s.Commit(ctx, conds, slices.Concat(ops, Audit(homes[0].Node), Audit(homes[1].Node))...), ErrRaced)
+	conds, ops := PlaceChanges(map[placement.Group]placement.Place{g: place.MovedTo(homes)})
+	for _, node := range homes.Nodes() {
+		ops = append(ops, Audit(node)...)
+	}
+	return cmp.Or(s.Commit(ctx, conds, ops...), ErrRaced)
 }
 
 // LeaveFull begins to move a group off a site that has refused it for lack of room, if another segment has some. It then returns ErrRaced.
@@ -215,7 +224,9 @@ func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.S
 	if err != nil || !place.Goal().Has(full) {
 		return err
 	}
-	goal, ok := s.replaceSites(s.Files.Roster(), place.Goal(), replica.Target{Within: within, Not: []replica.Site{full}}, func(site replica.Site) bool { return site == full })
+	r := s.Files.Roster()
+	leaving := place.Goal().Where(func(site replica.Site) bool { return site == full || s.Unfit(r, site) })
+	goal, ok := s.ReplaceSites(place.Goal(), leaving, replica.Target{Within: within, Not: []replica.Site{full}})
 	if !ok || goal == place.Goal() {
 		return nil
 	}

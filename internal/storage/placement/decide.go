@@ -1,0 +1,85 @@
+package placement
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// This file has the two decisions about a group: how safe it is, and what is to be done next. Both hold for any
+// k+m homes of which k suffice. Two copies are 1+1.
+
+// Margin returns how many more nodes a group on some homes may lose, whichever they are: those that have a home which
+// is not in doubt, less the k that a read needs. Below zero, its pieces may be out of reach.
+//
+// Invariant: every home that is not in doubt has its file of every committed piece.
+func (g Group) Margin(homes Slots, inDoubt func(replica.Site) bool) int {
+	return replica.Margin(g.Needs(), homes.Sites(), func(slot int) bool { return !inDoubt(homes.At(slot)) })
+}
+
+// Fitness is what a node knows of a site. The zero value is one in good order.
+type Fitness struct {
+	// Unfit says that it should hold nothing: its disk has Failed, or its node is lost or is being drained.
+	Unfit, Failed bool
+	// Away says that a call to its node is unlikely to be answered.
+	Away bool
+	Full bool
+	// Maintained says that its node may be stopped at any moment, and Stopped that it has been.
+	Maintained, Stopped bool
+}
+
+// Out reports whether the site's files can't be read now.
+func (f Fitness) Out() bool { return f.Failed || f.Away }
+
+// View gives the fitness of any site.
+type View func(replica.Site) Fitness
+
+// Out reports whether a site's files can't be read now.
+func (v View) Out(site replica.Site) bool { return v(site).Out() }
+
+// Unfit reports whether a site should hold nothing.
+func (v View) Unfit(site replica.Site) bool { return v(site).Unfit }
+
+// Maintained reports whether a site's node may be stopped at any moment.
+func (v View) Maintained(site replica.Site) bool { return v(site).Maintained }
+
+// Unwanted returns the slots of a group's goal that need another site. Each is unfit, or is not yet a home and can't
+// become one: it is full, or stopped, or too much of the goal is under maintenance.
+func (h Housed) Unwanted(view View) []int {
+	goal := h.Place.Goal()
+	return goal.Where(func(site replica.Site) bool {
+		f := view(site)
+		return f.Unfit || !h.Place.Homes.Has(site) && (f.Full || f.Stopped || f.Maintained && h.Group.Margin(goal, view.Maintained) < 0)
+	})
+}
+
+// Step is what a segment is to do with its files of a group.
+type Step int
+
+// The steps.
+const (
+	Rest     Step = iota
+	Wait          // for a home that is away, or for its own disk
+	Rehouse       // choose other sites for the Unwanted slots
+	Give          // offer its files to the group's next homes, and end the move if it is the last to
+	Compare       // offer the other homes what they lack
+	HandOver      // delete each file that all the homes have
+)
+
+// Next returns the step for a site that has files of a group. compared says that nothing has put the homes in doubt since it last offered them those.
+//
+// Invariant: nothing is handed over by a home, during a move, or while any home is unfit or away. No move is
+// carried on to a site that is unwanted. A site rests only as a home of a group that is where it should be.
+func (h Housed) Next(here replica.Site, view View, compared bool) Step {
+	switch homes := h.Place.Homes; {
+	case len(h.Unwanted(view)) > 0:
+		return Rehouse
+	case h.Place.Next != nil:
+		return Give
+	case homes.Any(view.Out) || view(here).Failed:
+		return Wait
+	case !homes.Has(here):
+		return HandOver
+	case !compared:
+		return Compare
+	}
+	return Rest
+}

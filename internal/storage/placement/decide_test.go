@@ -1,0 +1,129 @@
+package placement
+
+import (
+	"encoding/json"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+const drawnNodes = 9
+
+var anySite = rapid.Map(rapid.IntRange(0, 2*drawnNodes-1), func(id int) replica.Site { return replica.Site{Segment: id, Node: id / 2} })
+
+func drawSlots(t *rapid.T, n int) Slots {
+	return SlotsOf(rapid.SliceOfNDistinct(anySite, n, n, func(s replica.Site) int { return s.Node }).Draw(t, "sites")...)
+}
+
+// drawHoused returns a group of copies or of stripes, which may have moved and may be moving.
+func drawHoused(t *rapid.T) Housed {
+	g := Group{K: rapid.SampledFrom([]int{0, 0, 2, 4}).Draw(t, "k"), Gen: rapid.Uint32().Draw(t, "generation")}
+	g.First = drawSlots(t, g.Needs()+rapid.IntRange(1, 3).Draw(t, "m"))
+	h := Housed{g, Place{Homes: drawSlots(t, g.First.Len())}}
+	if rapid.Bool().Draw(t, "moving") {
+		h.Place.Next = new(drawSlots(t, g.First.Len()))
+	}
+	return h
+}
+
+func drawView(t *rapid.T) View {
+	troubles := []Fitness{{Away: true}, {Away: true, Unfit: true}, {Unfit: true}, {Unfit: true, Failed: true}, {Full: true}, {Maintained: true}, {Maintained: true, Stopped: true, Away: true}}
+	all := rapid.MapOf(anySite, rapid.SampledFrom(troubles)).Draw(t, "troubles")
+	return func(site replica.Site) Fitness { return all[site] }
+}
+
+func TestTheMarginIsOneLessThanTheFewestLossesThatLeaveTooFewHomes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g, view := drawHoused(t).Group, drawView(t)
+		homes := SlotsOf(rapid.SliceOfN(anySite, 1, 12).Draw(t, "homes")...) // which may share nodes
+		fewest := drawnNodes
+		for lost := range uint(1 << drawnNodes) {
+			var left uint
+			for _, site := range homes.All() {
+				if !view.Out(site) {
+					left |= 1 << site.Node &^ lost
+				}
+			}
+			if bits.OnesCount(left) < g.Needs() {
+				fewest = min(fewest, bits.OnesCount(lost))
+			}
+		}
+		if got := g.Margin(homes, view.Out); max(got, -1) != fewest-1 {
+			t.Fatalf("the margin is %d, and %d losses are too many", got, fewest)
+		}
+	})
+}
+
+func TestEveryStepKeepsItsInvariant(t *testing.T) {
+	seen := map[Step]bool{}
+	rapid.Check(t, func(t *rapid.T) {
+		h, view, compared := drawHoused(t), drawView(t), rapid.Bool().Draw(t, "compared")
+		homes, goal := h.Place.Homes, h.Place.Goal()
+		settled := h.Place.Next == nil && !homes.Any(view.Unfit)
+		unfillable := func(site replica.Site) bool { return !homes.Has(site) && (view(site).Full || view(site).Stopped) }
+		for _, here := range append(homes.Sites(), anySite.Draw(t, "here")) {
+			whole := settled && hasFullMargin(h, view) && !view(here).Failed
+			step := h.Next(here, view, compared)
+			if seen[step] = true; !map[Step]bool{
+				Rest:     whole && homes.Has(here) && compared,
+				Compare:  whole && homes.Has(here) && !compared,
+				HandOver: whole && !homes.Has(here),
+				Wait:     settled && !whole,
+				Give:     h.Place.Next != nil && !goal.Any(view.Unfit) && !goal.Any(unfillable),
+				Rehouse:  !settled,
+			}[step] {
+				t.Fatalf("%v is to take step %d", here, step)
+			}
+		}
+	})
+	if len(seen) != int(HandOver)+1 {
+		t.Errorf("only steps %v were drawn", seen)
+	}
+}
+
+func hasFullMargin(h Housed, view View) bool {
+	return h.Group.Margin(h.Place.Homes, view.Out) == h.Place.Homes.Len()-h.Group.Needs()
+}
+
+func TestTheStepsBringAnyGroupToFitHomes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, view, here := drawHoused(t), drawView(t), anySite.Draw(t, "here")
+		if h.Next(here, view, true) == Rehouse {
+			goal := h.Place.Goal()
+			for _, slot := range h.Unwanted(view) {
+				if site := goal.At(slot); h.Place.Homes.Has(site) && !view.Unfit(site) {
+					t.Fatalf("the fit home %v is to be replaced", site)
+				}
+				goal = goal.With(slot, replica.Site{Segment: 100 + slot, Node: 100 + slot})
+			}
+			h.Place.Next = &goal
+		}
+		if h.Next(here, view, true) == Give {
+			h.Place = h.Place.MovedTo(*h.Place.Next)
+		}
+		if h.Place.Next != nil || h.Place.Homes.Any(view.Unfit) || slices.Contains([]Step{Rehouse, Give}, h.Next(here, view, true)) {
+			t.Fatalf("after one move the group is at %+v", h.Place)
+		}
+	})
+}
+
+func TestGroupsAndPlacesAreReadAsTheyWereWritten(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := drawHoused(t)
+		g, err := ParseGroup(h.Group.String())
+		text, _ := json.Marshal(h)
+		var read Housed
+		if err != nil || g != h.Group || json.Unmarshal(text, &read) != nil || read.Group != g || read.Place.Homes != h.Place.Homes || read.Place.Goal() != h.Place.Goal() {
+			t.Fatalf("%s was read as %v and %v: %v", text, g, read, err)
+		}
+	})
+	pair := SlotsOf(replica.Site{Segment: 7, Node: 3}, replica.Site{Segment: 0, Node: 12})
+	text, _ := json.Marshal(Place{Homes: pair})
+	if got := (Group{First: pair, Gen: 5}).String() + string(text); got != `3.7-12.0-5{"homes":[{"segment":7,"node":3},{"segment":0,"node":12}]}` {
+		t.Errorf("a pair is stored as %s", got)
+	}
+}

@@ -1,0 +1,177 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Slots is the site of each of a group's files of a piece, the primary first.
+// Unlike a slice it is immutable, and can be compared with == and be a map's key.
+type Slots struct{ packed string }
+
+// siteBytes is the size of a site in Slots: its segment and its node, in 32 bits each.
+const siteBytes = 8
+
+// SlotsOf returns the slots with some sites.
+func SlotsOf(sites ...replica.Site) Slots {
+	packed := make([]byte, 0, 4*siteBytes)
+	for _, site := range sites {
+		packed = binary.LittleEndian.AppendUint32(packed, uint32(site.Segment))
+		packed = binary.LittleEndian.AppendUint32(packed, uint32(site.Node))
+	}
+	return Slots{string(packed)}
+}
+
+// SitesOf returns the slots that have some copies.
+func SitesOf(copies []replica.Copy) Slots {
+	sites := make([]replica.Site, 0, 4)
+	for _, c := range copies {
+		sites = append(sites, c.Site)
+	}
+	return SlotsOf(sites...)
+}
+
+// Len counts the slots.
+func (s Slots) Len() int { return len(s.packed) / siteBytes }
+
+// At returns the site in a slot.
+func (s Slots) At(slot int) replica.Site {
+	word := binary.LittleEndian.Uint64([]byte(s.packed[slot*siteBytes:][:siteBytes]))
+	return replica.Site{Segment: int(int32(word)), Node: int(int32(word >> 32))}
+}
+
+// All yields each slot and its site.
+func (s Slots) All() iter.Seq2[int, replica.Site] {
+	return func(yield func(int, replica.Site) bool) {
+		for slot := range s.Len() {
+			if !yield(slot, s.At(slot)) {
+				return
+			}
+		}
+	}
+}
+
+// Sites returns the sites in a new slice.
+func (s Slots) Sites() []replica.Site {
+	sites := make([]replica.Site, s.Len())
+	for slot := range sites {
+		sites[slot] = s.At(slot)
+	}
+	return sites
+}
+
+// Nodes returns the node of each site.
+func (s Slots) Nodes() []int {
+	nodes := make([]int, s.Len())
+	for slot := range nodes {
+		nodes[slot] = s.At(slot).Node
+	}
+	return nodes
+}
+
+// With returns the slots with another site in one.
+func (s Slots) With(slot int, site replica.Site) Slots {
+	return Slots{s.packed[:slot*siteBytes] + SlotsOf(site).packed + s.packed[(slot+1)*siteBytes:]}
+}
+
+// Without returns all the slots but one.
+func (s Slots) Without(slot int) Slots {
+	return Slots{s.packed[:slot*siteBytes] + s.packed[(slot+1)*siteBytes:]}
+}
+
+// Where returns the slots whose sites pass a test.
+func (s Slots) Where(test func(replica.Site) bool) (slots []int) {
+	for slot, site := range s.All() {
+		if test(site) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// Any reports whether some site passes a test.
+func (s Slots) Any(test func(replica.Site) bool) bool {
+	for _, site := range s.All() {
+		if test(site) {
+			return true
+		}
+	}
+	return false
+}
+
+// Has reports whether a site is in some slot.
+func (s Slots) Has(site replica.Site) bool {
+	return s.Any(func(other replica.Site) bool { return other == site })
+}
+
+// HasNode reports whether some site is on a node.
+func (s Slots) HasNode(node int) bool {
+	return s.Any(func(site replica.Site) bool { return site.Node == node })
+}
+
+// admits reports whether a node would be apart from all the others, if it took one slot.
+func (s Slots) admits(slot, node int, apart func(a, b int) bool) bool {
+	for other, site := range s.All() {
+		if other != slot && !apart(node, site.Node) {
+			return false
+		}
+	}
+	return true
+}
+
+// compare keeps together the slots on the same nodes, over which a recording's run is dealt.
+func (s Slots) compare(o Slots) int {
+	bySegment := func(a, b replica.Site) int { return a.Segment - b.Segment }
+	return cmp.Or(slices.Compare(s.Nodes(), o.Nodes()), slices.CompareFunc(s.Sites(), o.Sites(), bySegment))
+}
+
+// copies returns a piece's files in the slots. A copy keeps its name wherever it goes.
+func (s Slots) copies(piece replica.Piece) []replica.Copy {
+	copies := make([]replica.Copy, s.Len())
+	for slot, site := range s.All() {
+		copies[slot] = replica.Copy{Site: site, File: piece.Copies[slot].File}
+	}
+	return copies
+}
+
+const siteFormat = "%d.%d"
+
+// String gives each site as NODE.SEGMENT, with hyphens between.
+func (s Slots) String() string {
+	texts := make([]string, s.Len())
+	for slot, site := range s.All() {
+		texts[slot] = fmt.Sprintf(siteFormat, site.Node, site.Segment)
+	}
+	return strings.Join(texts, "-")
+}
+
+// parseSlots reverses String.
+func parseSlots(text string) (Slots, error) {
+	var sites []replica.Site
+	for field := range strings.SplitSeq(text, "-") {
+		var site replica.Site
+		if _, err := fmt.Sscanf(field, siteFormat, &site.Node, &site.Segment); err != nil {
+			return Slots{}, err
+		}
+		sites = append(sites, site)
+	}
+	return SlotsOf(sites...), nil
+}
+
+// MarshalJSON gives a list of sites.
+func (s Slots) MarshalJSON() ([]byte, error) { return json.Marshal(s.Sites()) }
+
+// UnmarshalJSON reverses MarshalJSON.
+func (s *Slots) UnmarshalJSON(data []byte) error {
+	var sites []replica.Site
+	err := json.Unmarshal(data, &sites)
+	*s = SlotsOf(sites...)
+	return err
+}
