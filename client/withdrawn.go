@@ -74,7 +74,11 @@ func (p *vettedPeers) Do(ctx context.Context, node int, method, path string, bod
 			}
 		}
 	}
-	return p.Peers.Do(ctx, node, method, path, body...)
+	reply, err := p.Peers.Do(ctx, node, method, path, body...)
+	if err == nil {
+		p.credential.NoteOrigin(reply.Header)
+	}
+	return reply, err
 }
 
 // learn asks one node and some others. It fails only if none of them can be reached.

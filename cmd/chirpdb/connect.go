@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -111,7 +112,7 @@ func exclusively(ctx context.Context, dir *config.Cluster, c *client.Client, cha
 	if err != nil {
 		return err
 	}
-	err = dir.NoteCertificates(ctx, nodes)
+	err = errors.Join(dir.NoteFounded(), dir.NoteCertificates(ctx, nodes))
 	if err == nil && (dir.Adopt(nodes) || dir.UsersAreBehind()) {
 		err = dir.Save()
 	}

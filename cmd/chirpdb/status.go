@@ -89,6 +89,7 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 		s.Problem = err.Error()
 		return s, nil
 	}
+	_ = dir.NoteFounded() // the directory may be read-only
 	if dir.Adopt(health.Nodes) {
 		if statuses, err = dir.Status(ctx); err != nil {
 			return s, err

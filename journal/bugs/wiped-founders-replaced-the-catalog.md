@@ -18,6 +18,6 @@ It also starts no recovery while one of its seats answers for the other catalog,
 **Cost.** A first start of seven nodes or more waits for nodes that 0.3.0 did without.
 
 **Not covered.** A second catalog is still founded if all but two of the nodes asked were set up afresh, as when four of six are. The administrator must then remove it.
-A node that kept running behind a partition meanwhile is not checked again, and its client could reach a member of the second. The spin model has no second founding.
+A node that kept running behind a partition meanwhile is not checked again, and its client could reach a member of the second. [A later entry](paused-nodes-joined-a-second-catalog.md) deals with both. The spin model has no second founding.
 
 **Tests.** `TestWipedFoundersWaitForTheOtherNodes`, `TestAFirstStartDoesWithoutTwoNodes`, `TestNoLogYieldsToAnotherFounding`.

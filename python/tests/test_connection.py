@@ -49,6 +49,17 @@ def test_a_withdrawn_certificate_is_refused(cluster, tmp_path):
             nodes.send(nodes._addresses[1], "GET", "/v1/signals")
 
 
+def test_a_user_is_answered_only_by_the_catalog_that_it_first_knew(cluster, tmp_path):
+    copy = shutil.copytree(cluster.directory / "users/admin", tmp_path / "a", ignore=shutil.ignore_patterns("origin-*"))
+    with chirpdb.connect(copy) as db:
+        db.list()
+    (kept,) = copy.glob("origin-*")
+    founding, restored = kept.read_text().split("-")
+    kept.write_text(f"{int(founding) ^ 1}-{restored}")
+    with chirpdb.connect(copy) as db, pytest.raises(chirpdb.Unavailable, match="another catalog"):
+        db._cluster.send(db._cluster._addresses[0], "GET", "/v1/signals")
+
+
 def test_an_older_directory_learns_of_withdrawals_from_the_cluster(cluster, tmp_path, monkeypatch):
     copy = shutil.copytree(cluster.directory / "users" / "admin", tmp_path / "admin")
     stale = json.loads((copy / "client.json").read_text())["nodes"][1]

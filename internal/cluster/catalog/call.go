@@ -125,7 +125,7 @@ func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	}
 	t := c.Timeouts()
 	return grpc.NewClient("passthrough:///"+addr,
-		grpc.WithTransportCredentials(creds),
+		grpc.WithTransportCredentials(creds), grpc.WithPerRPCCredentials(originStamp(c.cfg.Origin)),
 		grpc.WithAuthority(c.authority(addr)), grpc.WithUserAgent(Protocol),
 		grpc.WithNoProxy(), grpc.WithContextDialer(c.cfg.Dial),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Entry is a key and its value.
@@ -63,6 +64,8 @@ type Config struct {
 	Relay Relay
 	// TLS is nil only in tests.
 	TLS *tls.Config
+	// Origin, unless it is nil, returns the catalog that the node belongs to, once it knows one. Members of any other refuse its calls.
+	Origin func() (trust.Origin, bool)
 	// Dial connects to a member. Nil means TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }

@@ -65,6 +65,7 @@ func OpenCredential(dir string) (*Credential, error) {
 		return nil, err
 	}
 	c.Identity.Withdraw(c.Withdrawn)
+	c.recallOrigin()
 	return c, nil
 }
 

@@ -22,7 +22,7 @@ const (
 	nodeFile     = "node.json"
 	nodeCertFile = "node.pem"
 	nodeKeyFile  = "node.key"
-	// freshFile is there from Init until the node first runs. Without it, a node
+	// freshFile is there from Init until the node first runs, or NoteFounded. Without it, a node
 	// with no data knows that it has lost some, and never founds a catalog.
 	freshFile = "fresh"
 )
@@ -135,7 +135,7 @@ func (d *NodeDir) IfFresh(found func() error) error {
 	if err := found(); err != nil {
 		return err
 	}
-	if err := os.Remove(path); err != nil {
+	if err := os.RemoveAll(path); err != nil {
 		return err
 	}
 	return disk.SyncDir(d.Dir)

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // processName is the argv[0] with which any binary that holds this package becomes a member.
@@ -66,6 +67,7 @@ type child struct {
 	opened chan struct{}
 	// hasLog is set once its files have been verified, and count.
 	hasLog  atomic.Bool
+	origin  atomic.Pointer[trust.Origin] // set just before hasLog
 	guard   *guard
 	copying transfers
 	// These are set once the member has its port.
@@ -105,7 +107,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		return exitInnocent, err
 	}
 	if c.Founder {
-		if err := c.prove(); err != nil {
+		if err := c.prove(server); err != nil {
 			return exitInnocent, err
 		}
 	}
@@ -116,7 +118,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
 	go func() {
-		failed <- Clients(server, quota, append(c.guard.screen(), grpc.InTapHandle(refuseOtherReleases))...).Serve(callers.on(clients))
+		failed <- Clients(server, quota, append(c.guard.screen(), grpc.InTapHandle(c.admit))...).Serve(callers.on(clients))
 	}()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
 	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
@@ -129,7 +131,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		others := newComparer(c.guard, c.conns)
 		if !c.Founder {
 			others.awaitAgreement()
-			if err := c.prove(); err != nil {
+			if err := c.prove(server); err != nil {
 				failed <- err
 			}
 		}

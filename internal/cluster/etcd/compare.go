@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
@@ -29,18 +31,18 @@ func newComparer(g *guard, conns *connTable) *comparer {
 	return &comparer{g, &http.Client{Transport: calls, Timeout: g.server.Cfg.ElectionTimeout()}}
 }
 
-// ServeHTTP gives the tally of a revision.
+// ServeHTTP gives the tally of a revision, unless the caller means another member that has had this address.
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	rev, _ := strconv.ParseInt(r.FormValue("rev"), 10, 64) // there is no tally of revision 0
-	if t, ok := g.tallyAt(rev); ok && r.FormValue("incarnation") == g.server.Cluster().ID().String() {
+	if t, ok := g.tallyAt(rev); ok && r.FormValue("member") == g.server.MemberID().String() {
 		_ = json.NewEncoder(w).Encode(t) // it fails only if the caller has gone
 	} else {
 		http.NotFound(w, r)
 	}
 }
 
-func (c *comparer) ask(url string, rev int64) (t tally, ok bool) {
-	resp, err := c.client.Get(fmt.Sprintf("%s%s?incarnation=%s&rev=%d", url, tallyPath, c.server.Cluster().ID(), rev)) //nolint:noctx // the client has a timeout
+func (c *comparer) ask(m *membership.Member, rev int64) (t tally, ok bool) {
+	resp, err := c.client.Get(fmt.Sprintf("%s%s?member=%s&rev=%d", m.PeerURLs[0], tallyPath, m.ID, rev)) //nolint:noctx // the client has a timeout
 	if err != nil {
 		return t, false
 	}
@@ -60,7 +62,7 @@ func (c *comparer) compare(own tally) (same, other int) {
 		}
 		if voters++; m.ID != c.server.MemberID() {
 			asking.Go(func() {
-				if t, ok := c.ask(m.PeerURLs[0], own.Rev); ok {
+				if t, ok := c.ask(m, own.Rev); ok {
 					mu.Lock()
 					defer mu.Unlock()
 					votes[t]++

@@ -62,9 +62,14 @@ func (c *child) found() (*etcdserver.EtcdServer, error) {
 	return s, nil
 }
 
-// prove makes the member's files count.
-func (c *child) prove() error {
-	err := errors.Join(os.RemoveAll(filepath.Join(c.Dir, unprovenFile)), disk.SyncDir(c.Dir))
+// prove makes the member's files count, and lets it answer the nodes of its catalog.
+func (c *child) prove(s *etcdserver.EtcdServer) error {
+	roster, err := readRoster(s)
+	if err != nil {
+		return err
+	}
+	c.origin.Store(new(roster.Origin()))
+	err = errors.Join(os.RemoveAll(filepath.Join(c.Dir, unprovenFile)), disk.SyncDir(c.Dir))
 	c.hasLog.Store(err == nil)
 	return err
 }

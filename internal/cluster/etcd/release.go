@@ -11,7 +11,20 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
+
+// admit screens each call of a client. A member learns its origin from its own copy of the catalog, and until then can vouch for none.
+func (c *child) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	switch caller, own := strings.Join(call.Header.Get(trust.OriginHeader), ""), c.origin.Load(); {
+	case caller == "":
+	case own == nil:
+		return ctx, status.Error(codes.FailedPrecondition, "it is still copying the catalog")
+	case own.Admit(caller) != nil:
+		return ctx, status.Error(codes.PermissionDenied, "it belongs to another catalog, founded separately")
+	}
+	return refuseOtherReleases(ctx, call)
+}
 
 // refuseOtherReleases gives a node of another release neither a session nor a commit, so that it never joins the cluster.
 // It would count as up, fail its share of every job, and take files that it does not understand for garbage.

@@ -87,7 +87,7 @@ func foundAlone(dir, source string) *etcdserver.EtcdServer {
 	c := &child{Spec: alone(dir, source)}
 	c.conns = newConnTable(must(c.Identity()), c.Timeouts.Dial)
 	s := must(c.apply(must(c.copyLog(dir))))
-	check(c.prove())
+	check(c.prove(s))
 	return s
 }
 

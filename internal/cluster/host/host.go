@@ -136,7 +136,7 @@ func Open(cfg Config) (*Host, error) {
 		}
 	}
 	h.catalog, err = catalog.New(catalog.Config{
-		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), Relay: h.relay(), TLS: id.Client(trust.AnyNode), Dial: cfg.Dial,
+		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), Relay: h.relay(), TLS: id.Client(trust.AnyNode), Origin: id.Origin, Dial: cfg.Dial,
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.disks.lock.Close())

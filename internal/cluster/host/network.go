@@ -30,12 +30,13 @@ var (
 
 // Routes adds the calls between hosts. They must be served before Join, which may depend on them.
 func (h *Host) Routes(mux *http.ServeMux) {
-	mux.Handle(greetPath, rpc.JSON(h.node.Greet))
-	mux.Handle(promisePath, rpc.JSON(h.node.Promise))
-	mux.Handle(relayPath, rpc.JSON(h.serveRelay))
-	mux.Handle(turnPath, rpc.JSON(h.serveTurn))
-	mux.Handle(foundPath, rpc.JSON(h.node.Found))
-	mux.Handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
+	mux.Handle(greetPath, rpc.JSON(h.node.Greet)) // by this a node learns of a second catalog
+	handle := func(path string, handler http.Handler) { mux.Handle(path, rpc.SameOrigin(h.cfg.Identity, handler)) }
+	handle(promisePath, rpc.JSON(h.node.Promise))
+	handle(relayPath, rpc.JSON(h.serveRelay))
+	handle(turnPath, rpc.JSON(h.serveTurn))
+	handle(foundPath, rpc.JSON(h.node.Found))
+	handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
 		return struct{}{}, h.node.Start(ctx, c)
 	}))
 }

@@ -85,6 +85,9 @@ func (h *Host) RanThroughRestore(ctx context.Context) bool {
 
 // rosterChanged passes on a newer roster, or newer addresses.
 func (h *Host) rosterChanged(r recovery.Roster, seats []recovery.Seat) {
+	if r.IsFounded() {
+		h.cfg.Identity.SetOrigin(r.Origin())
+	}
 	if err := h.catalog.SetMembers(membersOf(seats)); err != nil {
 		slog.Error("using the catalog's roster", "error", err)
 	}

@@ -202,9 +202,6 @@ func (n *Node) Confirm(ctx context.Context) (Roster, error) {
 	if err != nil {
 		return r, err
 	}
-	if had.rejects(r) {
-		return r, twoCatalogs(had, r)
-	}
 	n.learn(n.cfg.Self, r, func(own, r Roster) bool {
 		if r.Before(own) && reflect.DeepEqual(own, had) {
 			n.mu.overruled = own
@@ -212,6 +209,9 @@ func (n *Node) Confirm(ctx context.Context) (Roster, error) {
 		}
 		return own.Before(r)
 	})
+	if own := n.Roster(); own.rejects(r) { // it may have known no catalog as the read began
+		return r, twoCatalogs(own, r)
+	}
 	return r, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Seats move, so the founders may come to hold none of the logs that count. If they are then set up afresh, they take the
@@ -20,9 +21,9 @@ func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
 	defer cancel()
-	outsiders := gather(nodesOf(l.cfg.Outsiders), func(s Status) bool { return s.Roster.isFounded() }, func(node int) (Status, error) { return l.Call(ctx, node) })
+	outsiders := gather(nodesOf(l.cfg.Outsiders), func(s Status) bool { return s.Roster.IsFounded() }, func(node int) (Status, error) { return l.Call(ctx, node) })
 	r := l.Roster()
-	if r.isFounded() {
+	if r.IsFounded() {
 		return errs.Unavailable.Errorf("the cluster is not new: its catalog is on nodes %v", r.Nodes())
 	}
 	_, silentFounders := founders.split(r.Seats, anyStatus)
@@ -42,17 +43,20 @@ func (r *Restore) awaited(nodes []int) []int {
 	return slices.DeleteFunc(slices.Clone(nodes), r.givesUp)
 }
 
-// isFounded reports whether a roster is a catalog's, and not a guess from a node's settings.
-func (r Roster) isFounded() bool { return r.Version > 0 || r.Restored > 0 || r.Origin != 0 }
+// IsFounded reports whether a roster is a catalog's, and not a guess from a node's settings.
+func (r Roster) IsFounded() bool { return r.Version > 0 || r.Restored > 0 || r.Founding != 0 }
 
-// rejects reports whether another roster is of a catalog that was founded separately.
-//
-// Invariant: a node leaves the catalog that it knows only for a later restore, which an administrator has ordered.
+// Origin says which catalog a roster is of, if it IsFounded.
+func (r Roster) Origin() trust.Origin {
+	return trust.Origin{Founding: r.Founding, Restored: r.Restored}
+}
+
+// rejects reports whether another roster is of a catalog that was founded separately, and has not been restored since.
 func (r Roster) rejects(o Roster) bool {
-	return r.isFounded() && o.isFounded() && r.Origin != o.Origin && o.Restored <= r.Restored
+	return r.IsFounded() && o.IsFounded() && !o.Origin().Serves(r.Origin())
 }
 
 func twoCatalogs(own, other Roster) error {
-	return errs.Unavailable.Errorf("the cluster has two catalogs, this node's on nodes %v and another on nodes %v, since some nodes were set up afresh while the rest were down: "+
-		"dump any signals that you need from the newer one, stop all its nodes, delete their catalog directories, and start them again", own.Nodes(), other.Nodes())
+	return errs.Unavailable.Errorf("the cluster has two catalogs, this node's on nodes %v and another on nodes %v, since some nodes were set up afresh while the rest were out of reach: "+
+		`see "Two catalogs" in docs/catalog.md`, own.Nodes(), other.Nodes())
 }

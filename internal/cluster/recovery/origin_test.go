@@ -1,15 +1,12 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // withWipedFounders returns a stopped world whose catalog has moved to four later nodes and two founders. All six founders have been set up afresh.
@@ -85,26 +82,6 @@ func TestAFirstStartDoesWithoutNodesThatARestoreGivesUp(t *testing.T) {
 	if got := (*Restore)(nil).awaited(silent); !reflect.DeepEqual(got, []int{6, 7, 8, 9}) {
 		t.Errorf("with no restore, a start waits for %v", got)
 	}
-}
-
-// The founders' first settings list none of the nodes that were added later.
-func TestTheWipedFoundersOfAGrownClusterWaitForTheOtherNodes(t *testing.T) {
-	var broken error
-	synctest.Test(t, func(t *testing.T) {
-		w, _ := withWipedFounders(t)
-		w.do(func() {
-			w.acknowledged = nil
-			clear(w.clusters)
-			w.start(upTo(MaxSeats)...)
-		})
-		time.Sleep(time.Minute)
-		w.do(func() {
-			if w.serving() != nil {
-				broken = errors.New("a second catalog serves")
-			}
-		})
-	})
-	knownbug.Expect(t, "Nodes that are copied afresh from the cluster's directory can found a second catalog", broken)
 }
 
 // The founders ask nobody, and so found a second catalog.

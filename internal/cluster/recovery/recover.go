@@ -19,7 +19,7 @@ import (
 func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	r, t, self := l.guess(), l.cfg.Timing(), l.cfg.Self.Node
 	for _, s := range got {
-		if own := l.Roster(); own.rejects(s.Roster) { // after a recovery, clients would dial the members of both
+		if own := l.Roster(); own.rejects(s.Roster) { // an administrator must choose between them
 			return twoCatalogs(own, s.Roster)
 		}
 	}
@@ -120,7 +120,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	case err == nil:
 		founder := promises.founder(r)
 		if !promises[founder].hasEntries() {
-			f.Roster.Origin = promises[founder].ID
+			f.Roster.Founding = promises[founder].ID
 		}
 		return l.found(ctx, f, founder, promises)
 	case restore == nil:
@@ -129,7 +129,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	if err := promises.sufficeToRestore(r, *restore); err != nil {
 		return err
 	}
-	f.Restore, f.Roster = restore, Roster{Format: Format, Origin: r.Origin, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
+	f.Restore, f.Roster = restore, Roster{Format: Format, Founding: r.Founding, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}

@@ -35,8 +35,8 @@ type Seat struct {
 // Roster names the nodes that run members. It is a record in the catalog, and every node keeps a copy by which to find it.
 type Roster struct {
 	Format int `json:"format"`
-	// Origin is a random number from the catalog's first founding, or 0 if an earlier release did that.
-	Origin uint64 `json:"origin,omitempty"`
+	// Founding is a random number from the catalog's first founding, or 0 if an earlier release did that.
+	Founding uint64 `json:"origin,omitempty"`
 	// Restored is the incarnation that the last restore with loss founded, or 0.
 	Restored uint64 `json:"incarnation"`
 	// Version is 0 until a majority of the founders have the catalog.
@@ -66,7 +66,7 @@ func (r *Roster) UnmarshalJSON(text []byte) error {
 
 // Before reports whether r is older than o.
 func (r Roster) Before(o Roster) bool {
-	return cmp.Or(cmp.Compare(r.Restored, o.Restored), cmp.Compare(r.Version, o.Version)) < 0
+	return cmp.Or(cmp.Compare(r.Restored, o.Restored), cmp.Compare(r.Version, o.Version)) < 0 || !r.IsFounded() && o.IsFounded()
 }
 
 // All returns the seats of both sets.

@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // plainLine returns a line without TLS, and a server for it.
@@ -21,7 +23,7 @@ func plainLine(t *testing.T, handle http.HandlerFunc) (*line, *httptest.Server) 
 }
 
 func post(ctx context.Context, l *line, server *httptest.Server) error {
-	to := &peer{from: &Peers{addr: func(int) string { return server.Listener.Addr().String() }}}
+	to := &peer{from: &Peers{id: new(trust.Identity), addr: func(int) string { return server.Listener.Addr().String() }}}
 	response, err := to.send(ctx, l, "", http.MethodPost, "/", joined([]byte{0}))
 	if err != nil {
 		return err

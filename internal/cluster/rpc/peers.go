@@ -209,6 +209,7 @@ func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, pat
 	request.Header[callHeader] = []string{id}
 	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
 	stampDue(ctx, request.Header)
+	stampOrigin(to.from.id, request.Header)
 	return via.RoundTrip(request)
 }
 

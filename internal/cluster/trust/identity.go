@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // Identity is one party's own pair, and the authorities that it believes.
@@ -15,6 +16,7 @@ type Identity struct {
 	own     tls.Certificate
 	nodes   *x509.CertPool
 	callers *x509.CertPool
+	origin  atomic.Pointer[Origin]
 
 	mu struct {
 		sync.RWMutex

@@ -122,7 +122,7 @@ func Run(ctx context.Context, c Config) error {
 	clock.Routes(early, time.Now)
 	early.Handle("POST "+config.StatusPath, rpc.JSON(n.serveStatus))
 	early.Handle("POST "+processPath, rpc.JSON(serveProcess))
-	early.HandleFunc("/", n.serveJoined)
+	early.Handle("/", rpc.SameOrigin(c.Identity, http.HandlerFunc(n.serveJoined)))
 
 	// The port outlives the rest, since a recovery of the catalog may need this node until it has left.
 	open, closePort := context.WithCancel(context.WithoutCancel(ctx))

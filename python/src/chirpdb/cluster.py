@@ -57,7 +57,7 @@ class Cluster:
             self.user: str = settings["user"]
             listed: list[str] = settings["nodes"]
             self._withdrawals = Withdrawals(directory, settings)
-            self.connections = Connections(directory, self._withdrawals.known)
+            self.connections = Connections(directory, settings["cluster"], self._withdrawals.known)
         except (FileNotFoundError, NotADirectoryError) as cause:
             raise errors.NotFound(
                 f"{directory} holds no credentials: name a directory made by "

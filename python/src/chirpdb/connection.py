@@ -15,7 +15,7 @@ from pathlib import Path
 from threading import Semaphore
 from typing import Any, cast
 
-from . import errors
+from . import errors, founding
 
 # A node that has been silent this many seconds is asked, on another connection, whether it lives.
 QUIET = 2.0
@@ -132,7 +132,8 @@ class _Connection(http.client.HTTPConnection):
 class Connections:
     """One user's connections. It is safe to share between threads, and across a fork."""
 
-    def __init__(self, credentials: Path, withdrawn: Withdrawn) -> None:
+    def __init__(self, credentials: Path, cluster: str, withdrawn: Withdrawn) -> None:
+        self._founding = founding.Founding(credentials / f"origin-{cluster}")
         self._withdrawn = withdrawn
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -201,12 +202,14 @@ class Connections:
             connection.admit()
             stream = cast(_PatientSocket, connection.sock)
             stream.check = check
+            headers = {"Content-Length": str(sum(map(len, body))), founding.HEADER: self._founding.known}
             # A node that refuses a batch hangs up without reading it all, but has said why.
             with suppress(ConnectionError, ssl.SSLEOFError):
-                connection.request(method, path, body, {"Content-Length": str(sum(map(len, body)))})
+                connection.request(method, path, body, headers)
             with connection.getresponse() as reply:
                 failure = None if reply.status == http.client.OK else _failure(address, reply)
                 if failure is None:
+                    self._founding.note(reply.getheader(founding.HEADER, ""))
                     yield reply, stream
         except BaseException as cause:
             connection.close()

@@ -2,17 +2,16 @@
 
 import json
 import math
-import os
 import random
 import time
 from contextlib import suppress
 from pathlib import Path
 from queue import Empty, SimpleQueue
-from tempfile import NamedTemporaryFile
 from threading import Thread
 from typing import Any
 
 from .connection import Connections, Unreachable, Withdrawn
+from .keep import keep
 
 # What has been learnt is relied on for this many seconds.
 RELEARN_AFTER = 60.0
@@ -51,10 +50,7 @@ class Withdrawals:
             elif listed.get(LAST_RESTORE, 0) > self.known.get(LAST_RESTORE, 0):
                 self._undo_removals(listed)
             if self._add(listed) and agreed:
-                with suppress(OSError):  # the directory may be read-only
-                    with NamedTemporaryFile("w", dir=self._file.parent, delete=False) as file:
-                        json.dump(listed, file)
-                    os.replace(file.name, self._file)
+                keep(self._file, json.dumps(listed))
         self._learnt = time.monotonic()
 
     def _undo_removals(self, restored: Withdrawn) -> None:

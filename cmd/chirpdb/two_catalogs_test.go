@@ -1,0 +1,88 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+)
+
+// found starts a cluster of so many nodes. It keeps in "image" a copy of the directory from before they ran.
+func (o *observatory) found(nodes int) {
+	var hosts []string
+	for node := range nodes {
+		hosts = append(hosts, o.address(node))
+	}
+	o.run("chirpdb cluster init --dir D --hosts %s --segments-per-node 2; cp -r D image", strings.Join(hosts, ","))
+	for node := range nodes {
+		o.install(node)
+	}
+	for node := range nodes {
+		o.await("", "chirpdb list --via %d", node)
+	}
+}
+
+// setUpAfresh stops some nodes, empties their machines, and starts them from a cluster's directory.
+func (o *observatory) setUpAfresh(from string, nodes ...int) {
+	for _, node := range nodes {
+		o.stop(node)
+	}
+	for _, node := range nodes {
+		o.run("rm -r m%[1]d; mkdir -p m%[1]d/data0 m%[1]d/data1; cp -r %s/nodes/%[1]d m%[1]d/node", node, from)
+		o.start(node)
+	}
+}
+
+// pause stops a node's process, but not its member of the catalog.
+func (o *observatory) pause(node int) (resume func()) {
+	o.run("mkdir -p running/nodes; ln -s ../../m%[1]d/node running/nodes/%[1]d", node)
+	pid, err := (&config.Cluster{Dir: filepath.Join(o.home, "running")}).PID(node)
+	o.check(err)
+	process, err := os.FindProcess(pid)
+	o.check(err)
+	o.check(process.Signal(syscall.SIGSTOP))
+	return func() { o.check(process.Signal(syscall.SIGCONT)) }
+}
+
+// The first nodes' settings do not list the added one, so they can't ask it.
+func TestTheFirstNodesOfAGrownClusterFoundNoSecondCatalog(t *testing.T) {
+	t.Parallel()
+	o := newObservatory(t, 4)
+	o.found(3)
+	o.run("chirpdb cluster add --host %s", o.address(3))
+	o.setUpAfresh("D", 0, 1, 2)
+	o.await("are not new, but no log of the catalog has been found", "cat m0.log")
+}
+
+func TestNeitherAPausedNodeNorAUserTakesASecondCatalogForTheFirst(t *testing.T) {
+	t.Parallel()
+	o := newObservatory(t, 4)
+	o.found(4)
+	o.run("chirpdb project add first")
+	func() {
+		defer o.pause(3)()
+		o.setUpAfresh("image", 0, 1, 2)
+		o.await("", "chirpdb list --via 0 --cluster image")
+	}()
+	o.await("the cluster has two catalogs", "cat m3.log")
+	o.run("chirpdb project add second --cluster image --via 0")
+
+	// Each takes as long as a client goes on trying.
+	said := o.run("chirpdb project list --via 0 2>&1 & chirpdb project list --via 3 2>&1 & wait")
+	for _, refusal := range []string{"another catalog than the caller has known", "another catalog, founded separately"} {
+		if !strings.Contains(said, refusal) {
+			t.Errorf("no refusal with %q in:\n%s", refusal, said)
+		}
+	}
+
+	// The paused node has kept the last log of the first catalog.
+	o.stop(3)
+	o.run("rm image/nodes/*/fresh")
+	o.setUpAfresh("image", 0, 1, 2)
+	o.run("chirpdb catalog restore --dir m3/node --segment-dirs $HOME/m3/data0,$HOME/m3/data1 --users '*' --accept-loss")
+	o.start(3)
+	o.await("first", "chirpdb project list")
+}
