@@ -115,3 +115,5 @@ The worst cases are folds with two or three long tasks a node, all begun before 
 4. Do noisy machines set off needless moves and remakes in a quiet job? Compare its wire bytes with 1.0 a sample, and its tail with a third.
 5. Is 20 ms enough for a loan's order and answer, through a driver of 75 nodes?
 6. How many jobs an hour are done at full load?
+7. What do a job's cores wait for, where tunnels and real disks share them? What makes a node's first job slow?
+8. What is the p95 of sixty users' jobs, with hogs and a killed node, beside 0.3.0's? Is a hogged node counted as down?
