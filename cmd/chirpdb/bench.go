@@ -77,6 +77,7 @@ func newBenchCommand() *cobra.Command {
 	f.StringVar(&b.request.SecondCopy, "second-copy", "", "force the result's second copy to be sent or computed")
 	f.IntVar(&b.request.Width, "width", 0, "force the `nodes` of a spread")
 	f.StringVar((*string)(&b.request.Output), "output", "", "voltage, filterbank or profile")
+	f.IntVar(&b.request.Bits, "bits", 0, "24, 16 or 8 for each number of stored voltages")
 	f.IntVar(&b.request.Channels, "channels", 0, "channels of a detected output")
 	f.IntVar(&b.request.Average, "average", 0, "spectra in one filterbank sample")
 	f.IntVar(&b.request.Products, "products", 0, "1 for total power, or 4")

@@ -59,6 +59,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 	}
 	if s.Made != nil {
 		fmt.Fprintf(w, "made by\t%s\n", madeText(s.Made))
+		if s.Made.Tolerance != 0 {
+			fmt.Fprintf(w, "stored at\t%d bits a number, with a tolerance of %g\n", s.Form(), s.Made.Tolerance)
+		}
 		if s.Made.LeftOut != nil {
 			fmt.Fprintf(w, "left out\t%s\n", s.Made.LeftOut)
 		}

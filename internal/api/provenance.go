@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -32,6 +33,9 @@ type Provenance struct {
 	Release string `json:"release,omitempty"`
 	Method  string `json:"method,omitempty"` // the one that ran
 
+	// Tolerance is that of voltages stored at 16 or 8 bits. Other results have their definition's, and state none.
+	Tolerance float64 `json:"tolerance,omitempty"`
+
 	// LeftOut is nil unless the request asks to leave out interference.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 }
@@ -41,6 +45,22 @@ func (p *Provenance) Args() recipe.Args {
 	args := p.Request.Args
 	args.Definition = cmp.Or(args.Definition, recipe.FirstDefinition)
 	return args
+}
+
+// Form returns the form in which a version is stored, if it is of computed voltages.
+func (s *Signal) Form() packed.Form {
+	if s.Made == nil {
+		return packed.Default
+	}
+	return s.Made.Request.Form()
+}
+
+// StoredBytes returns about how many bytes hold a box of a version.
+func (s *Signal) StoredBytes(b signal.Box) int64 {
+	if s.Made == nil {
+		return s.Coding.BoxBytes(b)
+	}
+	return s.Form().StoredBytes(s.Meta, b)
 }
 
 // RecordingStart returns the start of the recording that a version is or was made from, if that was kept.

@@ -34,6 +34,17 @@ def test_transforms_match_numpy_in_float64(db, name, noise, length):
         db.drop(made)
 
 
+@pytest.mark.parametrize(("bits", "tolerance"), [(16, 8e-5), (8, 2e-2)])
+def test_narrow_voltages_keep_the_noise_beside_a_carrier_and_a_pulse(db, name, noise, bits, tolerance):
+    quiet = noise(100_000)
+    x = (quiet + 3000 * np.exp(0.7j * np.arange(len(quiet)))).astype("c8")
+    x[54_321] = 1e5
+    result = db.ifft(db.fft(db.ingest(name, x)).result, bits=bits).result
+    assert result.info["made_by"]["tolerance"] == tolerance
+    assert result.info["bytes"] < 1.1 * len(x) * bits / 4
+    assert np.linalg.norm(result[:, 0, 0] - x) < 0.15 * np.linalg.norm(quiet)
+
+
 def test_real_streams_are_transformed_along_time(db, name, noise):
     x = noise(3000, 3, 2).real
     assert error(db.fft(db.ingest(name, x)).result[...], np.fft.fft(x.astype("f8"), axis=0)) < TOLERANCE

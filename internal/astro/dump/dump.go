@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 const (
@@ -93,7 +92,7 @@ func (p Piece) Check(sig api.Signal) error {
 		b != (signal.Box{Stream: b.Stream, Streams: b.Streams, From: b.From, To: b.To}) && (!striped || sig.Made == nil) {
 		return Damaged("box %+v is not a part of its signal", b)
 	}
-	if p.Size < 1 || p.Size != sig.Coding.BoxBytes(b) && (sig.Coding.Bits != 32 || !sig.Coding.Complex || p.Size != packed.BoxBytes(b)) {
+	if p.Size < 1 || !sig.Form().Fits(sig.Coding, b, p.Size) {
 		return Damaged("%d bytes are not the rows of box %+v", p.Size, b)
 	}
 	if p.Size > MaxPiece {

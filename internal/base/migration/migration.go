@@ -24,6 +24,7 @@ var Known = []string{
 	Holdings,
 	"access-records",
 	"split-groups",
+	"narrow-voltages",
 	"pages",
 }
 

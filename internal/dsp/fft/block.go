@@ -41,6 +41,26 @@ func PackBlocks(blocks []BlockPair, stride int) { packBlocks(blocks, -stride) }
 // UnpackBlocks undoes PackBlocks.
 func UnpackBlocks(blocks []BlockPair, stride int) { unpackBlocks(blocks, -stride) }
 
+// PackNarrow is PackBlocks at 16 or 8 bits a number, for Vecs that lie end to end. For each block,
+// it returns the largest number, and the sum of the numbers' squares in units of its step.
+func PackNarrow(blocks []BlockPair, bits int) (peaks, energies [blockRun]float32) {
+	if bits == 8 {
+		packNarrow8(blocks, &peaks, &energies)
+	} else {
+		packNarrow16(blocks, &peaks, &energies)
+	}
+	return peaks, energies
+}
+
+// UnpackNarrow undoes PackNarrow.
+func UnpackNarrow(blocks []BlockPair, bits int) {
+	if bits == 8 {
+		unpackNarrow8(blocks)
+	} else {
+		unpackNarrow16(blocks)
+	}
+}
+
 func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
 	var run [blockRun]BlockPair
 	n, height, blocks := 0, len(order), len(panels)/(4*len(order))

@@ -328,6 +328,50 @@ func unpackBlocks(blocks []BlockPair, back int) {
 	}
 }
 
+func packNarrow16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	switch Width() {
+	case 16:
+		packNarrow16x16(blocks, scalesOut, energies)
+	case 8:
+		packNarrow16x8(blocks, scalesOut, energies)
+	default:
+		packNarrow16x1(blocks, scalesOut, energies)
+	}
+}
+
+func unpackNarrow16(blocks []BlockPair) {
+	switch Width() {
+	case 16:
+		unpackNarrow16x16(blocks)
+	case 8:
+		unpackNarrow16x8(blocks)
+	default:
+		unpackNarrow16x1(blocks)
+	}
+}
+
+func packNarrow8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	switch Width() {
+	case 16:
+		packNarrow8x16(blocks, scalesOut, energies)
+	case 8:
+		packNarrow8x8(blocks, scalesOut, energies)
+	default:
+		packNarrow8x1(blocks, scalesOut, energies)
+	}
+}
+
+func unpackNarrow8(blocks []BlockPair) {
+	switch Width() {
+	case 16:
+		unpackNarrow8x16(blocks)
+	case 8:
+		unpackNarrow8x8(blocks)
+	default:
+		unpackNarrow8x1(blocks)
+	}
+}
+
 type vf16 = archsimd.Float32x16
 
 type vu16 = archsimd.Uint32x16
@@ -1540,6 +1584,534 @@ func unpackBlocksx16(blocks []BlockPair, back int) {
 	archsimd.ClearAVXUpperBits()
 }
 
+//go:norace
+//go:nocheckptr
+func packNarrow16x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx16
+	const back = -VecBytes
+	var peaks [blockRun][16]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu16)(unsafe.Add(constants, 4288)), *(*vu16)(unsafe.Add(constants, 4352))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		v3 := (*(*vu16)(src))
+		v4, v5 := v3.And(v1), unsafe.Add(src, -back)
+		v6 := (*(*vu16)(v5))
+		v7 := v6.And(v1)
+		v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+		v10 := (*(*vu16)(v9))
+		v11, v12 := v10.And(v1), unsafe.Add(v9, -back)
+		v13 := (*(*vu16)(v12))
+		v14 := v13.And(v1)
+		v15 := v11.Max(v14)
+		v16 := v8.Max(v15)
+		v17 := peak.Max(v16)
+		peak = v17
+		v18 := (*(*vu16)(unsafe.Add(src, 64)))
+		v19, v20 := v18.And(v1), unsafe.Add(src, -back)
+		v21 := (*(*vu16)(unsafe.Add(v20, 64)))
+		v22 := v21.And(v1)
+		v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+		v25 := (*(*vu16)(unsafe.Add(v24, 64)))
+		v26, v27 := v25.And(v1), unsafe.Add(v24, -back)
+		v28 := (*(*vu16)(unsafe.Add(v27, 64)))
+		v29 := v28.And(v1)
+		v30 := v26.Max(v29)
+		v31 := v23.Max(v30)
+		v32 := peak.Max(v31)
+		peak = v32
+		*(*vu16)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 16 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 6272)))
+		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 6336)))
+		v38 := v33.ConcatPermute(v34, v37)
+		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 6400)))
+		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 6464)))
+		v45 := v40.ConcatPermute(v41, v44)
+		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 6528)))
+		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 6592)))
+		v50 := v39.ConcatPermute(v46, v49)
+		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 6656)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v57 := v52.ConcatPermute(v53, v56)
+		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 6784)))
+		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v64 := v59.ConcatPermute(v60, v63)
+		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 6912)))
+		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v69 := v58.ConcatPermute(v65, v68)
+		v70 := v67.Max(v69)
+		v71, v72 := v51.ToBits().InterleaveLoGrouped(v70.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v70.ToBits()).BitsToFloat32()
+		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 7040)))
+		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 7104)))
+		v79 := v74.ConcatPermute(v75, v78)
+		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 7168)))
+		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 7232)))
+		v86 := v81.ConcatPermute(v82, v85)
+		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 7296)))
+		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 7360)))
+		v91 := v80.ConcatPermute(v87, v90)
+		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 7424)))
+		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 7488)))
+		v98 := v93.ConcatPermute(v94, v97)
+		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 7552)))
+		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 7616)))
+		v105 := v100.ConcatPermute(v101, v104)
+		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 7680)))
+		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 7744)))
+		v110 := v99.ConcatPermute(v106, v109)
+		v111 := v108.Max(v110)
+		v112, v113 := v92.ToBits().InterleaveLoGrouped(v111.ToBits()).BitsToFloat32(), v92.ToBits().InterleaveHiGrouped(v111.ToBits()).BitsToFloat32()
+		v114 := v112.Max(v113)
+		v115, v116 := v73.ToBits().InterleaveLoGrouped(v114.ToBits()).BitsToFloat32(), v73.ToBits().InterleaveHiGrouped(v114.ToBits()).BitsToFloat32()
+		v117, v118 := v115.Max(v116), *(*vf16)(unsafe.Add(constants, 1216))
+		v119 := v118.Div(v117)
+		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v117, v119
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 7808)), *(*vf16)(unsafe.Add(constants, 7872)), *(*vu16)(unsafe.Add(constants, 7936))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf16
+		v123, v124 := archsimd.BroadcastFloat32x16(units[n]), (*(*vf16)(src))
+		v125 := v124.Mul(v123)
+		v126 := v125.Mul(v120)
+		v127, v128 := v126.Mul(v126), v126.Add(v121)
+		v129 := v128.ToBits()
+		v130, v131 := v129.And(v122), (*(*vf16)(unsafe.Add(src, 128)))
+		v132 := v131.Mul(v123)
+		v133 := v132.Mul(v120)
+		v134, v135 := v133.Add(vf16{}).MulAdd(v133, v127), v133.Add(v121)
+		v136 := v135.ToBits()
+		v137 := v136.And(v122)
+		v138 := v137.ShiftAllLeft(16)
+		v139 := v130.Or(v138)
+		(*(*vu16)(dst)) = v139
+		v140 := (*(*vf16)(unsafe.Add(src, 256)))
+		v141 := v140.Mul(v123)
+		v142 := v141.Mul(v120)
+		v143, v144 := v142.Add(vf16{}).MulAdd(v142, v134), v142.Add(v121)
+		v145 := v144.ToBits()
+		v146, v147 := v145.And(v122), (*(*vf16)(unsafe.Add(src, 384)))
+		v148 := v147.Mul(v123)
+		v149 := v148.Mul(v120)
+		v150, v151 := v149.Add(vf16{}).MulAdd(v149, v143), v149.Add(v121)
+		v152 := v151.ToBits()
+		v153 := v152.And(v122)
+		v154 := v153.ShiftAllLeft(16)
+		v155 := v146.Or(v154)
+		(*(*vu16)(unsafe.Add(dst, 128))) = v155
+		v156 := energy.Add(v150)
+		energy = v156
+		v157 := (*(*vf16)(unsafe.Add(src, 64)))
+		v158 := v157.Mul(v123)
+		v159 := v158.Mul(v120)
+		v160, v161 := v159.Mul(v159), v159.Add(v121)
+		v162 := v161.ToBits()
+		v163, v164 := v162.And(v122), (*(*vf16)(unsafe.Add(src, 192)))
+		v165 := v164.Mul(v123)
+		v166 := v165.Mul(v120)
+		v167, v168 := v166.Add(vf16{}).MulAdd(v166, v160), v166.Add(v121)
+		v169 := v168.ToBits()
+		v170 := v169.And(v122)
+		v171 := v170.ShiftAllLeft(16)
+		v172 := v163.Or(v171)
+		(*(*vu16)(unsafe.Add(dst, 64))) = v172
+		v173 := (*(*vf16)(unsafe.Add(src, 320)))
+		v174 := v173.Mul(v123)
+		v175 := v174.Mul(v120)
+		v176, v177 := v175.Add(vf16{}).MulAdd(v175, v167), v175.Add(v121)
+		v178 := v177.ToBits()
+		v179, v180 := v178.And(v122), (*(*vf16)(unsafe.Add(src, 448)))
+		v181 := v180.Mul(v123)
+		v182 := v181.Mul(v120)
+		v183, v184 := v182.Add(vf16{}).MulAdd(v182, v176), v182.Add(v121)
+		v185 := v184.ToBits()
+		v186 := v185.And(v122)
+		v187 := v186.ShiftAllLeft(16)
+		v188 := v179.Or(v187)
+		(*(*vu16)(unsafe.Add(dst, 192))) = v188
+		v189 := energy.Add(v183)
+		energy = v189
+		*(*uint32)(unsafe.Add(dst, 2*VecBytes)) = scales[n]
+		*(*vf16)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 16 {
+		group := unsafe.Pointer(&peaks[n])
+		v190, v191, v192 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 8000)))
+		v193, v194 := v190.ConcatPermute(v191, v192), (*(*vu16)(unsafe.Add(constants, 8064)))
+		v195 := v190.ConcatPermute(v191, v194)
+		v196, v197, v198, v199 := v193.Add(v195), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 8128)))
+		v200, v201 := v197.ConcatPermute(v198, v199), (*(*vu16)(unsafe.Add(constants, 8192)))
+		v202 := v197.ConcatPermute(v198, v201)
+		v203, v204 := v200.Add(v202), (*(*vu16)(unsafe.Add(constants, 8256)))
+		v205, v206 := v196.ConcatPermute(v203, v204), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v207 := v196.ConcatPermute(v203, v206)
+		v208, v209, v210, v211 := v205.Add(v207), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 8384)))
+		v212, v213 := v209.ConcatPermute(v210, v211), (*(*vu16)(unsafe.Add(constants, 8448)))
+		v214 := v209.ConcatPermute(v210, v213)
+		v215, v216, v217, v218 := v212.Add(v214), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 8512)))
+		v219, v220 := v216.ConcatPermute(v217, v218), (*(*vu16)(unsafe.Add(constants, 8576)))
+		v221 := v216.ConcatPermute(v217, v220)
+		v222, v223 := v219.Add(v221), (*(*vu16)(unsafe.Add(constants, 8640)))
+		v224, v225 := v215.ConcatPermute(v222, v223), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v226 := v215.ConcatPermute(v222, v225)
+		v227 := v224.Add(v226)
+		v228, v229 := v208.ToBits().InterleaveLoGrouped(v227.ToBits()).BitsToFloat32(), v208.ToBits().InterleaveHiGrouped(v227.ToBits()).BitsToFloat32()
+		v230, v231, v232, v233 := v228.Add(v229), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 8768)))
+		v234, v235 := v231.ConcatPermute(v232, v233), (*(*vu16)(unsafe.Add(constants, 8832)))
+		v236 := v231.ConcatPermute(v232, v235)
+		v237, v238, v239, v240 := v234.Add(v236), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 8896)))
+		v241, v242 := v238.ConcatPermute(v239, v240), (*(*vu16)(unsafe.Add(constants, 8960)))
+		v243 := v238.ConcatPermute(v239, v242)
+		v244, v245 := v241.Add(v243), (*(*vu16)(unsafe.Add(constants, 9024)))
+		v246, v247 := v237.ConcatPermute(v244, v245), (*(*vu16)(unsafe.Add(constants, 9088)))
+		v248 := v237.ConcatPermute(v244, v247)
+		v249, v250, v251, v252 := v246.Add(v248), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 9152)))
+		v253, v254 := v250.ConcatPermute(v251, v252), (*(*vu16)(unsafe.Add(constants, 9216)))
+		v255 := v250.ConcatPermute(v251, v254)
+		v256, v257, v258, v259 := v253.Add(v255), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 9280)))
+		v260, v261 := v257.ConcatPermute(v258, v259), (*(*vu16)(unsafe.Add(constants, 9344)))
+		v262 := v257.ConcatPermute(v258, v261)
+		v263, v264 := v260.Add(v262), (*(*vu16)(unsafe.Add(constants, 9408)))
+		v265, v266 := v256.ConcatPermute(v263, v264), (*(*vu16)(unsafe.Add(constants, 9472)))
+		v267 := v256.ConcatPermute(v263, v266)
+		v268 := v265.Add(v267)
+		v269, v270 := v249.ToBits().InterleaveLoGrouped(v268.ToBits()).BitsToFloat32(), v249.ToBits().InterleaveHiGrouped(v268.ToBits()).BitsToFloat32()
+		v271 := v269.Add(v270)
+		v272, v273 := v230.ToBits().InterleaveLoGrouped(v271.ToBits()).BitsToFloat32(), v230.ToBits().InterleaveHiGrouped(v271.ToBits()).BitsToFloat32()
+		v274 := v272.Add(v273)
+		*(*vf16)(unsafe.Pointer(&energies[n])) = v274
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow16x16(blocks []BlockPair) {
+	constants := constantsx16
+	v1 := *(*vf16)(unsafe.Add(constants, 9536))
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2, v3 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 2*VecBytes))), (*(*vu16)(src))
+		v4 := v3.ShiftAllLeft(16)
+		v5 := v4.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v6 := v5.Mul(v1)
+		v7 := v6.Mul(v2)
+		(*(*vf16)(dst)) = v7
+		v8 := (*(*vu16)(src))
+		v9 := v8.ShiftAllLeft(0)
+		v10 := v9.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v11 := v10.Mul(v1)
+		v12 := v11.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 128))) = v12
+		v13 := (*(*vu16)(unsafe.Add(src, 128)))
+		v14 := v13.ShiftAllLeft(16)
+		v15 := v14.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v16 := v15.Mul(v1)
+		v17 := v16.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 256))) = v17
+		v18 := (*(*vu16)(unsafe.Add(src, 128)))
+		v19 := v18.ShiftAllLeft(0)
+		v20 := v19.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v21 := v20.Mul(v1)
+		v22 := v21.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 384))) = v22
+		v23 := (*(*vu16)(unsafe.Add(src, 64)))
+		v24 := v23.ShiftAllLeft(16)
+		v25 := v24.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v26 := v25.Mul(v1)
+		v27 := v26.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 64))) = v27
+		v28 := (*(*vu16)(unsafe.Add(src, 64)))
+		v29 := v28.ShiftAllLeft(0)
+		v30 := v29.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v31 := v30.Mul(v1)
+		v32 := v31.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 192))) = v32
+		v33 := (*(*vu16)(unsafe.Add(src, 192)))
+		v34 := v33.ShiftAllLeft(16)
+		v35 := v34.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v36 := v35.Mul(v1)
+		v37 := v36.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 320))) = v37
+		v38 := (*(*vu16)(unsafe.Add(src, 192)))
+		v39 := v38.ShiftAllLeft(0)
+		v40 := v39.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+		v41 := v40.Mul(v1)
+		v42 := v41.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 448))) = v42
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func packNarrow8x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx16
+	const back = -VecBytes
+	var peaks [blockRun][16]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu16)(unsafe.Add(constants, 4288)), *(*vu16)(unsafe.Add(constants, 4352))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		v3 := (*(*vu16)(src))
+		v4, v5 := v3.And(v1), unsafe.Add(src, -back)
+		v6 := (*(*vu16)(v5))
+		v7 := v6.And(v1)
+		v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+		v10 := (*(*vu16)(v9))
+		v11, v12 := v10.And(v1), unsafe.Add(v9, -back)
+		v13 := (*(*vu16)(v12))
+		v14 := v13.And(v1)
+		v15 := v11.Max(v14)
+		v16 := v8.Max(v15)
+		v17 := peak.Max(v16)
+		peak = v17
+		v18 := (*(*vu16)(unsafe.Add(src, 64)))
+		v19, v20 := v18.And(v1), unsafe.Add(src, -back)
+		v21 := (*(*vu16)(unsafe.Add(v20, 64)))
+		v22 := v21.And(v1)
+		v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+		v25 := (*(*vu16)(unsafe.Add(v24, 64)))
+		v26, v27 := v25.And(v1), unsafe.Add(v24, -back)
+		v28 := (*(*vu16)(unsafe.Add(v27, 64)))
+		v29 := v28.And(v1)
+		v30 := v26.Max(v29)
+		v31 := v23.Max(v30)
+		v32 := peak.Max(v31)
+		peak = v32
+		*(*vu16)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 16 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 9600)))
+		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 9664)))
+		v38 := v33.ConcatPermute(v34, v37)
+		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 9728)))
+		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 9792)))
+		v45 := v40.ConcatPermute(v41, v44)
+		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 9856)))
+		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 9920)))
+		v50 := v39.ConcatPermute(v46, v49)
+		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 9984)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 10048)))
+		v57 := v52.ConcatPermute(v53, v56)
+		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 10112)))
+		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 10176)))
+		v64 := v59.ConcatPermute(v60, v63)
+		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 10240)))
+		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 10304)))
+		v69 := v58.ConcatPermute(v65, v68)
+		v70 := v67.Max(v69)
+		v71, v72 := v51.ToBits().InterleaveLoGrouped(v70.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v70.ToBits()).BitsToFloat32()
+		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 10368)))
+		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 10432)))
+		v79 := v74.ConcatPermute(v75, v78)
+		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 10496)))
+		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 10560)))
+		v86 := v81.ConcatPermute(v82, v85)
+		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 10624)))
+		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 10688)))
+		v91 := v80.ConcatPermute(v87, v90)
+		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 10752)))
+		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 10816)))
+		v98 := v93.ConcatPermute(v94, v97)
+		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 10880)))
+		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 10944)))
+		v105 := v100.ConcatPermute(v101, v104)
+		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 11008)))
+		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 11072)))
+		v110 := v99.ConcatPermute(v106, v109)
+		v111 := v108.Max(v110)
+		v112, v113 := v92.ToBits().InterleaveLoGrouped(v111.ToBits()).BitsToFloat32(), v92.ToBits().InterleaveHiGrouped(v111.ToBits()).BitsToFloat32()
+		v114 := v112.Max(v113)
+		v115, v116 := v73.ToBits().InterleaveLoGrouped(v114.ToBits()).BitsToFloat32(), v73.ToBits().InterleaveHiGrouped(v114.ToBits()).BitsToFloat32()
+		v117, v118 := v115.Max(v116), *(*vf16)(unsafe.Add(constants, 1216))
+		v119 := v118.Div(v117)
+		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v117, v119
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 11136)), *(*vf16)(unsafe.Add(constants, 7872)), *(*vu16)(unsafe.Add(constants, 6144))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf16
+		v123, v124 := archsimd.BroadcastFloat32x16(units[n]), (*(*vf16)(src))
+		v125 := v124.Mul(v123)
+		v126 := v125.Mul(v120)
+		v127, v128 := v126.Mul(v126), v126.Add(v121)
+		v129 := v128.ToBits()
+		v130, v131 := v129.And(v122), (*(*vf16)(unsafe.Add(src, 128)))
+		v132 := v131.Mul(v123)
+		v133 := v132.Mul(v120)
+		v134, v135 := v133.Add(vf16{}).MulAdd(v133, v127), v133.Add(v121)
+		v136 := v135.ToBits()
+		v137 := v136.And(v122)
+		v138 := v137.ShiftAllLeft(8)
+		v139, v140 := v130.Or(v138), (*(*vf16)(unsafe.Add(src, 256)))
+		v141 := v140.Mul(v123)
+		v142 := v141.Mul(v120)
+		v143, v144 := v142.Add(vf16{}).MulAdd(v142, v134), v142.Add(v121)
+		v145 := v144.ToBits()
+		v146 := v145.And(v122)
+		v147 := v146.ShiftAllLeft(16)
+		v148, v149 := v139.Or(v147), (*(*vf16)(unsafe.Add(src, 384)))
+		v150 := v149.Mul(v123)
+		v151 := v150.Mul(v120)
+		v152, v153 := v151.Add(vf16{}).MulAdd(v151, v143), v151.Add(v121)
+		v154 := v153.ToBits()
+		v155 := v154.And(v122)
+		v156 := v155.ShiftAllLeft(24)
+		v157 := v148.Or(v156)
+		(*(*vu16)(dst)) = v157
+		v158 := energy.Add(v152)
+		energy = v158
+		v159 := (*(*vf16)(unsafe.Add(src, 64)))
+		v160 := v159.Mul(v123)
+		v161 := v160.Mul(v120)
+		v162, v163 := v161.Mul(v161), v161.Add(v121)
+		v164 := v163.ToBits()
+		v165, v166 := v164.And(v122), (*(*vf16)(unsafe.Add(src, 192)))
+		v167 := v166.Mul(v123)
+		v168 := v167.Mul(v120)
+		v169, v170 := v168.Add(vf16{}).MulAdd(v168, v162), v168.Add(v121)
+		v171 := v170.ToBits()
+		v172 := v171.And(v122)
+		v173 := v172.ShiftAllLeft(8)
+		v174, v175 := v165.Or(v173), (*(*vf16)(unsafe.Add(src, 320)))
+		v176 := v175.Mul(v123)
+		v177 := v176.Mul(v120)
+		v178, v179 := v177.Add(vf16{}).MulAdd(v177, v169), v177.Add(v121)
+		v180 := v179.ToBits()
+		v181 := v180.And(v122)
+		v182 := v181.ShiftAllLeft(16)
+		v183, v184 := v174.Or(v182), (*(*vf16)(unsafe.Add(src, 448)))
+		v185 := v184.Mul(v123)
+		v186 := v185.Mul(v120)
+		v187, v188 := v186.Add(vf16{}).MulAdd(v186, v178), v186.Add(v121)
+		v189 := v188.ToBits()
+		v190 := v189.And(v122)
+		v191 := v190.ShiftAllLeft(24)
+		v192 := v183.Or(v191)
+		(*(*vu16)(unsafe.Add(dst, 64))) = v192
+		v193 := energy.Add(v187)
+		energy = v193
+		*(*uint32)(unsafe.Add(dst, 1*VecBytes)) = scales[n]
+		*(*vf16)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 16 {
+		group := unsafe.Pointer(&peaks[n])
+		v194, v195, v196 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 11200)))
+		v197, v198 := v194.ConcatPermute(v195, v196), (*(*vu16)(unsafe.Add(constants, 11264)))
+		v199 := v194.ConcatPermute(v195, v198)
+		v200, v201, v202, v203 := v197.Add(v199), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 11328)))
+		v204, v205 := v201.ConcatPermute(v202, v203), (*(*vu16)(unsafe.Add(constants, 11392)))
+		v206 := v201.ConcatPermute(v202, v205)
+		v207, v208 := v204.Add(v206), (*(*vu16)(unsafe.Add(constants, 11456)))
+		v209, v210 := v200.ConcatPermute(v207, v208), (*(*vu16)(unsafe.Add(constants, 11520)))
+		v211 := v200.ConcatPermute(v207, v210)
+		v212, v213, v214, v215 := v209.Add(v211), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 11584)))
+		v216, v217 := v213.ConcatPermute(v214, v215), (*(*vu16)(unsafe.Add(constants, 11648)))
+		v218 := v213.ConcatPermute(v214, v217)
+		v219, v220, v221, v222 := v216.Add(v218), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 11712)))
+		v223, v224 := v220.ConcatPermute(v221, v222), (*(*vu16)(unsafe.Add(constants, 11776)))
+		v225 := v220.ConcatPermute(v221, v224)
+		v226, v227 := v223.Add(v225), (*(*vu16)(unsafe.Add(constants, 11840)))
+		v228, v229 := v219.ConcatPermute(v226, v227), (*(*vu16)(unsafe.Add(constants, 11904)))
+		v230 := v219.ConcatPermute(v226, v229)
+		v231 := v228.Add(v230)
+		v232, v233 := v212.ToBits().InterleaveLoGrouped(v231.ToBits()).BitsToFloat32(), v212.ToBits().InterleaveHiGrouped(v231.ToBits()).BitsToFloat32()
+		v234, v235, v236, v237 := v232.Add(v233), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 11968)))
+		v238, v239 := v235.ConcatPermute(v236, v237), (*(*vu16)(unsafe.Add(constants, 12032)))
+		v240 := v235.ConcatPermute(v236, v239)
+		v241, v242, v243, v244 := v238.Add(v240), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 12096)))
+		v245, v246 := v242.ConcatPermute(v243, v244), (*(*vu16)(unsafe.Add(constants, 12160)))
+		v247 := v242.ConcatPermute(v243, v246)
+		v248, v249 := v245.Add(v247), (*(*vu16)(unsafe.Add(constants, 12224)))
+		v250, v251 := v241.ConcatPermute(v248, v249), (*(*vu16)(unsafe.Add(constants, 12288)))
+		v252 := v241.ConcatPermute(v248, v251)
+		v253, v254, v255, v256 := v250.Add(v252), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 12352)))
+		v257, v258 := v254.ConcatPermute(v255, v256), (*(*vu16)(unsafe.Add(constants, 12416)))
+		v259 := v254.ConcatPermute(v255, v258)
+		v260, v261, v262, v263 := v257.Add(v259), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 12480)))
+		v264, v265 := v261.ConcatPermute(v262, v263), (*(*vu16)(unsafe.Add(constants, 12544)))
+		v266 := v261.ConcatPermute(v262, v265)
+		v267, v268 := v264.Add(v266), (*(*vu16)(unsafe.Add(constants, 12608)))
+		v269, v270 := v260.ConcatPermute(v267, v268), (*(*vu16)(unsafe.Add(constants, 12672)))
+		v271 := v260.ConcatPermute(v267, v270)
+		v272 := v269.Add(v271)
+		v273, v274 := v253.ToBits().InterleaveLoGrouped(v272.ToBits()).BitsToFloat32(), v253.ToBits().InterleaveHiGrouped(v272.ToBits()).BitsToFloat32()
+		v275 := v273.Add(v274)
+		v276, v277 := v234.ToBits().InterleaveLoGrouped(v275.ToBits()).BitsToFloat32(), v234.ToBits().InterleaveHiGrouped(v275.ToBits()).BitsToFloat32()
+		v278 := v276.Add(v277)
+		*(*vf16)(unsafe.Pointer(&energies[n])) = v278
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow8x16(blocks []BlockPair) {
+	constants := constantsx16
+	v1 := *(*vf16)(unsafe.Add(constants, 12736))
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2, v3 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 1*VecBytes))), (*(*vu16)(src))
+		v4 := v3.ShiftAllLeft(24)
+		v5 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v6 := v5.Mul(v1)
+		v7 := v6.Mul(v2)
+		(*(*vf16)(dst)) = v7
+		v8 := (*(*vu16)(src))
+		v9 := v8.ShiftAllLeft(16)
+		v10 := v9.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v11 := v10.Mul(v1)
+		v12 := v11.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 128))) = v12
+		v13 := (*(*vu16)(src))
+		v14 := v13.ShiftAllLeft(8)
+		v15 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v16 := v15.Mul(v1)
+		v17 := v16.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 256))) = v17
+		v18 := (*(*vu16)(src))
+		v19 := v18.ShiftAllLeft(0)
+		v20 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v21 := v20.Mul(v1)
+		v22 := v21.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 384))) = v22
+		v23 := (*(*vu16)(unsafe.Add(src, 64)))
+		v24 := v23.ShiftAllLeft(24)
+		v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v26 := v25.Mul(v1)
+		v27 := v26.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 64))) = v27
+		v28 := (*(*vu16)(unsafe.Add(src, 64)))
+		v29 := v28.ShiftAllLeft(16)
+		v30 := v29.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v31 := v30.Mul(v1)
+		v32 := v31.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 192))) = v32
+		v33 := (*(*vu16)(unsafe.Add(src, 64)))
+		v34 := v33.ShiftAllLeft(8)
+		v35 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v36 := v35.Mul(v1)
+		v37 := v36.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 320))) = v37
+		v38 := (*(*vu16)(unsafe.Add(src, 64)))
+		v39 := v38.ShiftAllLeft(0)
+		v40 := v39.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+		v41 := v40.Mul(v1)
+		v42 := v41.Mul(v2)
+		(*(*vf16)(unsafe.Add(dst, 448))) = v42
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
 var constantsx16 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000,
 	0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7,
@@ -1639,6 +2211,108 @@ var constantsx16 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00,
 	0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,
 	0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00,
+	0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000,
+	0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204,
 })[0])
 
 type vf8 = archsimd.Float32x8
@@ -2879,6 +3553,448 @@ func unpackBlocksx8(blocks []BlockPair, back int) {
 	archsimd.ClearAVXUpperBits()
 }
 
+//go:norace
+//go:nocheckptr
+func packNarrow16x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx8
+	const back = -VecBytes
+	var peaks [blockRun][8]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu8)(unsafe.Add(constants, 992)), *(*vu8)(unsafe.Add(constants, 1024))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		for left, src := 2, src; left > 0; left-- {
+			v3 := (*(*vu8)(src))
+			v4, v5 := v3.And(v1), unsafe.Add(src, -back)
+			v6 := (*(*vu8)(v5))
+			v7 := v6.And(v1)
+			v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+			v10 := (*(*vu8)(v9))
+			v11, v12 := v10.And(v1), unsafe.Add(v9, -back)
+			v13 := (*(*vu8)(v12))
+			v14 := v13.And(v1)
+			v15 := v11.Max(v14)
+			v16 := v8.Max(v15)
+			v17 := peak.Max(v16)
+			peak = v17
+			v18 := (*(*vu8)(unsafe.Add(src, 64)))
+			v19, v20 := v18.And(v1), unsafe.Add(src, -back)
+			v21 := (*(*vu8)(unsafe.Add(v20, 64)))
+			v22 := v21.And(v1)
+			v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+			v25 := (*(*vu8)(unsafe.Add(v24, 64)))
+			v26, v27 := v25.And(v1), unsafe.Add(v24, -back)
+			v28 := (*(*vu8)(unsafe.Add(v27, 64)))
+			v29 := v28.And(v1)
+			v30 := v26.Max(v29)
+			v31 := v23.Max(v30)
+			v32 := peak.Max(v31)
+			peak = v32
+			src = unsafe.Add(src, 32)
+		}
+		*(*vu8)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 8 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34 := (*(*vf8)(group)), (*(*vf8)(unsafe.Add(group, 128)))
+		v35, v36 := v33.ConcatPermute128Scalars(0, 2, v34), v33.ConcatPermute128Scalars(1, 3, v34)
+		v37, v38, v39 := v35.Max(v36), (*(*vf8)(unsafe.Add(group, 64))), (*(*vf8)(unsafe.Add(group, 192)))
+		v40, v41 := v38.ConcatPermute128Scalars(0, 2, v39), v38.ConcatPermute128Scalars(1, 3, v39)
+		v42 := v40.Max(v41)
+		v43, v44 := v37.ToBits().InterleaveLoGrouped(v42.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHiGrouped(v42.ToBits()).BitsToFloat32()
+		v45, v46, v47 := v43.Max(v44), (*(*vf8)(unsafe.Add(group, 32))), (*(*vf8)(unsafe.Add(group, 160)))
+		v48, v49 := v46.ConcatPermute128Scalars(0, 2, v47), v46.ConcatPermute128Scalars(1, 3, v47)
+		v50, v51, v52 := v48.Max(v49), (*(*vf8)(unsafe.Add(group, 96))), (*(*vf8)(unsafe.Add(group, 224)))
+		v53, v54 := v51.ConcatPermute128Scalars(0, 2, v52), v51.ConcatPermute128Scalars(1, 3, v52)
+		v55 := v53.Max(v54)
+		v56, v57 := v50.ToBits().InterleaveLoGrouped(v55.ToBits()).BitsToFloat32(), v50.ToBits().InterleaveHiGrouped(v55.ToBits()).BitsToFloat32()
+		v58 := v56.Max(v57)
+		v59, v60 := v45.ToBits().InterleaveLoGrouped(v58.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveHiGrouped(v58.ToBits()).BitsToFloat32()
+		v61, v62 := v59.Max(v60), *(*vf8)(unsafe.Add(constants, 608))
+		v63 := v62.Div(v61)
+		*(*vf8)(unsafe.Pointer(&scales[n])), *(*vf8)(unsafe.Pointer(&units[n])) = v61, v63
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1216)), *(*vf8)(unsafe.Add(constants, 1248)), *(*vu8)(unsafe.Add(constants, 1280))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf8
+		v67 := archsimd.BroadcastFloat32x8(units[n])
+		for left, dst, src := 2, dst, src; left > 0; left-- {
+			v68 := (*(*vf8)(src))
+			v69 := v68.Mul(v67)
+			v70 := v69.Mul(v64)
+			v71, v72 := v70.Mul(v70), v70.Add(v65)
+			v73 := v72.ToBits()
+			v74, v75 := v73.And(v66), (*(*vf8)(unsafe.Add(src, 128)))
+			v76 := v75.Mul(v67)
+			v77 := v76.Mul(v64)
+			v78, v79 := v77.MulAdd(v77, v71), v77.Add(v65)
+			v80 := v79.ToBits()
+			v81 := v80.And(v66)
+			v82 := v81.ShiftAllLeft(16)
+			v83 := v74.Or(v82)
+			(*(*vu8)(dst)) = v83
+			v84 := (*(*vf8)(unsafe.Add(src, 256)))
+			v85 := v84.Mul(v67)
+			v86 := v85.Mul(v64)
+			v87, v88 := v86.MulAdd(v86, v78), v86.Add(v65)
+			v89 := v88.ToBits()
+			v90, v91 := v89.And(v66), (*(*vf8)(unsafe.Add(src, 384)))
+			v92 := v91.Mul(v67)
+			v93 := v92.Mul(v64)
+			v94, v95 := v93.MulAdd(v93, v87), v93.Add(v65)
+			v96 := v95.ToBits()
+			v97 := v96.And(v66)
+			v98 := v97.ShiftAllLeft(16)
+			v99 := v90.Or(v98)
+			(*(*vu8)(unsafe.Add(dst, 128))) = v99
+			v100 := energy.Add(v94)
+			energy = v100
+			v101 := (*(*vf8)(unsafe.Add(src, 64)))
+			v102 := v101.Mul(v67)
+			v103 := v102.Mul(v64)
+			v104, v105 := v103.Mul(v103), v103.Add(v65)
+			v106 := v105.ToBits()
+			v107, v108 := v106.And(v66), (*(*vf8)(unsafe.Add(src, 192)))
+			v109 := v108.Mul(v67)
+			v110 := v109.Mul(v64)
+			v111, v112 := v110.MulAdd(v110, v104), v110.Add(v65)
+			v113 := v112.ToBits()
+			v114 := v113.And(v66)
+			v115 := v114.ShiftAllLeft(16)
+			v116 := v107.Or(v115)
+			(*(*vu8)(unsafe.Add(dst, 64))) = v116
+			v117 := (*(*vf8)(unsafe.Add(src, 320)))
+			v118 := v117.Mul(v67)
+			v119 := v118.Mul(v64)
+			v120, v121 := v119.MulAdd(v119, v111), v119.Add(v65)
+			v122 := v121.ToBits()
+			v123, v124 := v122.And(v66), (*(*vf8)(unsafe.Add(src, 448)))
+			v125 := v124.Mul(v67)
+			v126 := v125.Mul(v64)
+			v127, v128 := v126.MulAdd(v126, v120), v126.Add(v65)
+			v129 := v128.ToBits()
+			v130 := v129.And(v66)
+			v131 := v130.ShiftAllLeft(16)
+			v132 := v123.Or(v131)
+			(*(*vu8)(unsafe.Add(dst, 192))) = v132
+			v133 := energy.Add(v127)
+			energy = v133
+			dst = unsafe.Add(dst, 32)
+			src = unsafe.Add(src, 32)
+		}
+		*(*uint32)(unsafe.Add(dst, 2*VecBytes)) = scales[n]
+		*(*vf8)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 8 {
+		group := unsafe.Pointer(&peaks[n])
+		v134, v135 := (*(*vf8)(group)), (*(*vf8)(unsafe.Add(group, 128)))
+		v136, v137 := v134.ConcatPermute128Scalars(0, 2, v135), v134.ConcatPermute128Scalars(1, 3, v135)
+		v138, v139, v140 := v136.Add(v137), (*(*vf8)(unsafe.Add(group, 64))), (*(*vf8)(unsafe.Add(group, 192)))
+		v141, v142 := v139.ConcatPermute128Scalars(0, 2, v140), v139.ConcatPermute128Scalars(1, 3, v140)
+		v143 := v141.Add(v142)
+		v144, v145 := v138.ToBits().InterleaveLoGrouped(v143.ToBits()).BitsToFloat32(), v138.ToBits().InterleaveHiGrouped(v143.ToBits()).BitsToFloat32()
+		v146, v147, v148 := v144.Add(v145), (*(*vf8)(unsafe.Add(group, 32))), (*(*vf8)(unsafe.Add(group, 160)))
+		v149, v150 := v147.ConcatPermute128Scalars(0, 2, v148), v147.ConcatPermute128Scalars(1, 3, v148)
+		v151, v152, v153 := v149.Add(v150), (*(*vf8)(unsafe.Add(group, 96))), (*(*vf8)(unsafe.Add(group, 224)))
+		v154, v155 := v152.ConcatPermute128Scalars(0, 2, v153), v152.ConcatPermute128Scalars(1, 3, v153)
+		v156 := v154.Add(v155)
+		v157, v158 := v151.ToBits().InterleaveLoGrouped(v156.ToBits()).BitsToFloat32(), v151.ToBits().InterleaveHiGrouped(v156.ToBits()).BitsToFloat32()
+		v159 := v157.Add(v158)
+		v160, v161 := v146.ToBits().InterleaveLoGrouped(v159.ToBits()).BitsToFloat32(), v146.ToBits().InterleaveHiGrouped(v159.ToBits()).BitsToFloat32()
+		v162 := v160.Add(v161)
+		*(*vf8)(unsafe.Pointer(&energies[n])) = v162
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow16x8(blocks []BlockPair) {
+	constants := constantsx8
+	v1 := *(*vf8)(unsafe.Add(constants, 1312))
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2 := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 2*VecBytes)))
+		for left, dst, src := 2, dst, src; left > 0; left-- {
+			v3 := (*(*vu8)(src))
+			v4 := v3.ShiftAllLeft(16)
+			v5 := v4.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v6 := v5.Mul(v1)
+			v7 := v6.Mul(v2)
+			(*(*vf8)(dst)) = v7
+			v8 := (*(*vu8)(src))
+			v9 := v8.ShiftAllLeft(0)
+			v10 := v9.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v11 := v10.Mul(v1)
+			v12 := v11.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 128))) = v12
+			v13 := (*(*vu8)(unsafe.Add(src, 128)))
+			v14 := v13.ShiftAllLeft(16)
+			v15 := v14.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v16 := v15.Mul(v1)
+			v17 := v16.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 256))) = v17
+			v18 := (*(*vu8)(unsafe.Add(src, 128)))
+			v19 := v18.ShiftAllLeft(0)
+			v20 := v19.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v21 := v20.Mul(v1)
+			v22 := v21.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 384))) = v22
+			v23 := (*(*vu8)(unsafe.Add(src, 64)))
+			v24 := v23.ShiftAllLeft(16)
+			v25 := v24.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v26 := v25.Mul(v1)
+			v27 := v26.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 64))) = v27
+			v28 := (*(*vu8)(unsafe.Add(src, 64)))
+			v29 := v28.ShiftAllLeft(0)
+			v30 := v29.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v31 := v30.Mul(v1)
+			v32 := v31.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 192))) = v32
+			v33 := (*(*vu8)(unsafe.Add(src, 192)))
+			v34 := v33.ShiftAllLeft(16)
+			v35 := v34.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v36 := v35.Mul(v1)
+			v37 := v36.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 320))) = v37
+			v38 := (*(*vu8)(unsafe.Add(src, 192)))
+			v39 := v38.ShiftAllLeft(0)
+			v40 := v39.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v41 := v40.Mul(v1)
+			v42 := v41.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 448))) = v42
+			dst = unsafe.Add(dst, 32)
+			src = unsafe.Add(src, 32)
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func packNarrow8x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx8
+	const back = -VecBytes
+	var peaks [blockRun][8]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu8)(unsafe.Add(constants, 992)), *(*vu8)(unsafe.Add(constants, 1024))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		for left, src := 2, src; left > 0; left-- {
+			v3 := (*(*vu8)(src))
+			v4, v5 := v3.And(v1), unsafe.Add(src, -back)
+			v6 := (*(*vu8)(v5))
+			v7 := v6.And(v1)
+			v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+			v10 := (*(*vu8)(v9))
+			v11, v12 := v10.And(v1), unsafe.Add(v9, -back)
+			v13 := (*(*vu8)(v12))
+			v14 := v13.And(v1)
+			v15 := v11.Max(v14)
+			v16 := v8.Max(v15)
+			v17 := peak.Max(v16)
+			peak = v17
+			v18 := (*(*vu8)(unsafe.Add(src, 64)))
+			v19, v20 := v18.And(v1), unsafe.Add(src, -back)
+			v21 := (*(*vu8)(unsafe.Add(v20, 64)))
+			v22 := v21.And(v1)
+			v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+			v25 := (*(*vu8)(unsafe.Add(v24, 64)))
+			v26, v27 := v25.And(v1), unsafe.Add(v24, -back)
+			v28 := (*(*vu8)(unsafe.Add(v27, 64)))
+			v29 := v28.And(v1)
+			v30 := v26.Max(v29)
+			v31 := v23.Max(v30)
+			v32 := peak.Max(v31)
+			peak = v32
+			src = unsafe.Add(src, 32)
+		}
+		*(*vu8)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 8 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34 := (*(*vf8)(group)), (*(*vf8)(unsafe.Add(group, 128)))
+		v35, v36 := v33.ConcatPermute128Scalars(0, 2, v34), v33.ConcatPermute128Scalars(1, 3, v34)
+		v37, v38, v39 := v35.Max(v36), (*(*vf8)(unsafe.Add(group, 64))), (*(*vf8)(unsafe.Add(group, 192)))
+		v40, v41 := v38.ConcatPermute128Scalars(0, 2, v39), v38.ConcatPermute128Scalars(1, 3, v39)
+		v42 := v40.Max(v41)
+		v43, v44 := v37.ToBits().InterleaveLoGrouped(v42.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHiGrouped(v42.ToBits()).BitsToFloat32()
+		v45, v46, v47 := v43.Max(v44), (*(*vf8)(unsafe.Add(group, 32))), (*(*vf8)(unsafe.Add(group, 160)))
+		v48, v49 := v46.ConcatPermute128Scalars(0, 2, v47), v46.ConcatPermute128Scalars(1, 3, v47)
+		v50, v51, v52 := v48.Max(v49), (*(*vf8)(unsafe.Add(group, 96))), (*(*vf8)(unsafe.Add(group, 224)))
+		v53, v54 := v51.ConcatPermute128Scalars(0, 2, v52), v51.ConcatPermute128Scalars(1, 3, v52)
+		v55 := v53.Max(v54)
+		v56, v57 := v50.ToBits().InterleaveLoGrouped(v55.ToBits()).BitsToFloat32(), v50.ToBits().InterleaveHiGrouped(v55.ToBits()).BitsToFloat32()
+		v58 := v56.Max(v57)
+		v59, v60 := v45.ToBits().InterleaveLoGrouped(v58.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveHiGrouped(v58.ToBits()).BitsToFloat32()
+		v61, v62 := v59.Max(v60), *(*vf8)(unsafe.Add(constants, 608))
+		v63 := v62.Div(v61)
+		*(*vf8)(unsafe.Pointer(&scales[n])), *(*vf8)(unsafe.Pointer(&units[n])) = v61, v63
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1344)), *(*vf8)(unsafe.Add(constants, 1248)), *(*vu8)(unsafe.Add(constants, 1152))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf8
+		v67 := archsimd.BroadcastFloat32x8(units[n])
+		for left, dst, src := 2, dst, src; left > 0; left-- {
+			v68 := (*(*vf8)(src))
+			v69 := v68.Mul(v67)
+			v70 := v69.Mul(v64)
+			v71, v72 := v70.Mul(v70), v70.Add(v65)
+			v73 := v72.ToBits()
+			v74, v75 := v73.And(v66), (*(*vf8)(unsafe.Add(src, 128)))
+			v76 := v75.Mul(v67)
+			v77 := v76.Mul(v64)
+			v78, v79 := v77.MulAdd(v77, v71), v77.Add(v65)
+			v80 := v79.ToBits()
+			v81 := v80.And(v66)
+			v82 := v81.ShiftAllLeft(8)
+			v83, v84 := v74.Or(v82), (*(*vf8)(unsafe.Add(src, 256)))
+			v85 := v84.Mul(v67)
+			v86 := v85.Mul(v64)
+			v87, v88 := v86.MulAdd(v86, v78), v86.Add(v65)
+			v89 := v88.ToBits()
+			v90 := v89.And(v66)
+			v91 := v90.ShiftAllLeft(16)
+			v92, v93 := v83.Or(v91), (*(*vf8)(unsafe.Add(src, 384)))
+			v94 := v93.Mul(v67)
+			v95 := v94.Mul(v64)
+			v96, v97 := v95.MulAdd(v95, v87), v95.Add(v65)
+			v98 := v97.ToBits()
+			v99 := v98.And(v66)
+			v100 := v99.ShiftAllLeft(24)
+			v101 := v92.Or(v100)
+			(*(*vu8)(dst)) = v101
+			v102 := energy.Add(v96)
+			energy = v102
+			v103 := (*(*vf8)(unsafe.Add(src, 64)))
+			v104 := v103.Mul(v67)
+			v105 := v104.Mul(v64)
+			v106, v107 := v105.Mul(v105), v105.Add(v65)
+			v108 := v107.ToBits()
+			v109, v110 := v108.And(v66), (*(*vf8)(unsafe.Add(src, 192)))
+			v111 := v110.Mul(v67)
+			v112 := v111.Mul(v64)
+			v113, v114 := v112.MulAdd(v112, v106), v112.Add(v65)
+			v115 := v114.ToBits()
+			v116 := v115.And(v66)
+			v117 := v116.ShiftAllLeft(8)
+			v118, v119 := v109.Or(v117), (*(*vf8)(unsafe.Add(src, 320)))
+			v120 := v119.Mul(v67)
+			v121 := v120.Mul(v64)
+			v122, v123 := v121.MulAdd(v121, v113), v121.Add(v65)
+			v124 := v123.ToBits()
+			v125 := v124.And(v66)
+			v126 := v125.ShiftAllLeft(16)
+			v127, v128 := v118.Or(v126), (*(*vf8)(unsafe.Add(src, 448)))
+			v129 := v128.Mul(v67)
+			v130 := v129.Mul(v64)
+			v131, v132 := v130.MulAdd(v130, v122), v130.Add(v65)
+			v133 := v132.ToBits()
+			v134 := v133.And(v66)
+			v135 := v134.ShiftAllLeft(24)
+			v136 := v127.Or(v135)
+			(*(*vu8)(unsafe.Add(dst, 64))) = v136
+			v137 := energy.Add(v131)
+			energy = v137
+			dst = unsafe.Add(dst, 32)
+			src = unsafe.Add(src, 32)
+		}
+		*(*uint32)(unsafe.Add(dst, 1*VecBytes)) = scales[n]
+		*(*vf8)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 8 {
+		group := unsafe.Pointer(&peaks[n])
+		v138, v139 := (*(*vf8)(group)), (*(*vf8)(unsafe.Add(group, 128)))
+		v140, v141 := v138.ConcatPermute128Scalars(0, 2, v139), v138.ConcatPermute128Scalars(1, 3, v139)
+		v142, v143, v144 := v140.Add(v141), (*(*vf8)(unsafe.Add(group, 64))), (*(*vf8)(unsafe.Add(group, 192)))
+		v145, v146 := v143.ConcatPermute128Scalars(0, 2, v144), v143.ConcatPermute128Scalars(1, 3, v144)
+		v147 := v145.Add(v146)
+		v148, v149 := v142.ToBits().InterleaveLoGrouped(v147.ToBits()).BitsToFloat32(), v142.ToBits().InterleaveHiGrouped(v147.ToBits()).BitsToFloat32()
+		v150, v151, v152 := v148.Add(v149), (*(*vf8)(unsafe.Add(group, 32))), (*(*vf8)(unsafe.Add(group, 160)))
+		v153, v154 := v151.ConcatPermute128Scalars(0, 2, v152), v151.ConcatPermute128Scalars(1, 3, v152)
+		v155, v156, v157 := v153.Add(v154), (*(*vf8)(unsafe.Add(group, 96))), (*(*vf8)(unsafe.Add(group, 224)))
+		v158, v159 := v156.ConcatPermute128Scalars(0, 2, v157), v156.ConcatPermute128Scalars(1, 3, v157)
+		v160 := v158.Add(v159)
+		v161, v162 := v155.ToBits().InterleaveLoGrouped(v160.ToBits()).BitsToFloat32(), v155.ToBits().InterleaveHiGrouped(v160.ToBits()).BitsToFloat32()
+		v163 := v161.Add(v162)
+		v164, v165 := v150.ToBits().InterleaveLoGrouped(v163.ToBits()).BitsToFloat32(), v150.ToBits().InterleaveHiGrouped(v163.ToBits()).BitsToFloat32()
+		v166 := v164.Add(v165)
+		*(*vf8)(unsafe.Pointer(&energies[n])) = v166
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow8x8(blocks []BlockPair) {
+	constants := constantsx8
+	v1 := *(*vf8)(unsafe.Add(constants, 1376))
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2 := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 1*VecBytes)))
+		for left, dst, src := 2, dst, src; left > 0; left-- {
+			v3 := (*(*vu8)(src))
+			v4 := v3.ShiftAllLeft(24)
+			v5 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v6 := v5.Mul(v1)
+			v7 := v6.Mul(v2)
+			(*(*vf8)(dst)) = v7
+			v8 := (*(*vu8)(src))
+			v9 := v8.ShiftAllLeft(16)
+			v10 := v9.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v11 := v10.Mul(v1)
+			v12 := v11.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 128))) = v12
+			v13 := (*(*vu8)(src))
+			v14 := v13.ShiftAllLeft(8)
+			v15 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v16 := v15.Mul(v1)
+			v17 := v16.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 256))) = v17
+			v18 := (*(*vu8)(src))
+			v19 := v18.ShiftAllLeft(0)
+			v20 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v21 := v20.Mul(v1)
+			v22 := v21.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 384))) = v22
+			v23 := (*(*vu8)(unsafe.Add(src, 64)))
+			v24 := v23.ShiftAllLeft(24)
+			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v26 := v25.Mul(v1)
+			v27 := v26.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 64))) = v27
+			v28 := (*(*vu8)(unsafe.Add(src, 64)))
+			v29 := v28.ShiftAllLeft(16)
+			v30 := v29.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v31 := v30.Mul(v1)
+			v32 := v31.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 192))) = v32
+			v33 := (*(*vu8)(unsafe.Add(src, 64)))
+			v34 := v33.ShiftAllLeft(8)
+			v35 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v36 := v35.Mul(v1)
+			v37 := v36.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 320))) = v37
+			v38 := (*(*vu8)(unsafe.Add(src, 64)))
+			v39 := v38.ShiftAllLeft(0)
+			v40 := v39.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v41 := v40.Mul(v1)
+			v42 := v41.Mul(v2)
+			(*(*vf8)(unsafe.Add(dst, 448))) = v42
+			dst = unsafe.Add(dst, 32)
+			src = unsafe.Add(src, 32)
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
 var constantsx8 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7,
 	0xbe800000, 0xbe800000, 0xbe800000, 0xbe800000, 0xbe800000, 0xbe800000, 0xbe800000, 0xbe800000, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd,
@@ -2899,4 +4015,7 @@ var constantsx8 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8,
 	0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00,
 	0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004,
+	0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000,
+	0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100,
+	0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204,
 })[0])

@@ -125,6 +125,22 @@ func unpackBlocks(blocks []BlockPair, back int) {
 	unpackBlocksx4(blocks, back)
 }
 
+func packNarrow16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	packNarrow16x4(blocks, scalesOut, energies)
+}
+
+func unpackNarrow16(blocks []BlockPair) {
+	unpackNarrow16x4(blocks)
+}
+
+func packNarrow8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	packNarrow8x4(blocks, scalesOut, energies)
+}
+
+func unpackNarrow8(blocks []BlockPair) {
+	unpackNarrow8x4(blocks)
+}
+
 type vf4 = archsimd.Float32x4
 
 type vu4 = archsimd.Uint32x4
@@ -1343,6 +1359,412 @@ func unpackBlocksx4(blocks []BlockPair, back int) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
+func packNarrow16x4(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx4
+	const back = -VecBytes
+	var peaks [blockRun][4]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu4)(unsafe.Add(constants, 464)), *(*vu4)(unsafe.Add(constants, 480))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		for left, src := 4, src; left > 0; left-- {
+			v3 := (*(*vu4)(src))
+			v4, v5 := v3.And(v1), unsafe.Add(src, -back)
+			v6 := (*(*vu4)(v5))
+			v7 := v6.And(v1)
+			v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+			v10 := (*(*vu4)(v9))
+			v11, v12 := v10.And(v1), unsafe.Add(v9, -back)
+			v13 := (*(*vu4)(v12))
+			v14 := v13.And(v1)
+			v15 := v11.Max(v14)
+			v16 := v8.Max(v15)
+			v17 := peak.Max(v16)
+			peak = v17
+			v18 := (*(*vu4)(unsafe.Add(src, 64)))
+			v19, v20 := v18.And(v1), unsafe.Add(src, -back)
+			v21 := (*(*vu4)(unsafe.Add(v20, 64)))
+			v22 := v21.And(v1)
+			v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+			v25 := (*(*vu4)(unsafe.Add(v24, 64)))
+			v26, v27 := v25.And(v1), unsafe.Add(v24, -back)
+			v28 := (*(*vu4)(unsafe.Add(v27, 64)))
+			v29 := v28.And(v1)
+			v30 := v26.Max(v29)
+			v31 := v23.Max(v30)
+			v32 := peak.Max(v31)
+			peak = v32
+			src = unsafe.Add(src, 16)
+		}
+		*(*vu4)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 4 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34 := (*(*vf4)(group)), (*(*vf4)(unsafe.Add(group, 32)))
+		v35, v36 := v33.ToBits().InterleaveLo(v34.ToBits()).BitsToFloat32(), v33.ToBits().InterleaveHi(v34.ToBits()).BitsToFloat32()
+		v37, v38, v39 := v35.Max(v36), (*(*vf4)(unsafe.Add(group, 16))), (*(*vf4)(unsafe.Add(group, 48)))
+		v40, v41 := v38.ToBits().InterleaveLo(v39.ToBits()).BitsToFloat32(), v38.ToBits().InterleaveHi(v39.ToBits()).BitsToFloat32()
+		v42 := v40.Max(v41)
+		v43, v44 := v37.ToBits().InterleaveLo(v42.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHi(v42.ToBits()).BitsToFloat32()
+		v45, v46 := v43.Max(v44), *(*vf4)(unsafe.Add(constants, 304))
+		v47 := v46.Div(v45)
+		*(*vf4)(unsafe.Pointer(&scales[n])), *(*vf4)(unsafe.Pointer(&units[n])) = v45, v47
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v48, v49, v50 := *(*vf4)(unsafe.Add(constants, 576)), *(*vf4)(unsafe.Add(constants, 592)), *(*vu4)(unsafe.Add(constants, 608))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf4
+		v51 := archsimd.BroadcastFloat32x4(units[n])
+		for left, dst, src := 4, dst, src; left > 0; left-- {
+			v52 := (*(*vf4)(src))
+			v53 := v52.Mul(v51)
+			v54 := v53.Mul(v48)
+			v55, v56 := v54.Mul(v54), v54.Add(v49)
+			v57 := v56.ToBits()
+			v58, v59 := v57.And(v50), (*(*vf4)(unsafe.Add(src, 128)))
+			v60 := v59.Mul(v51)
+			v61 := v60.Mul(v48)
+			v62, v63 := v61.MulAdd(v61, v55), v61.Add(v49)
+			v64 := v63.ToBits()
+			v65 := v64.And(v50)
+			v66 := v65.ShiftAllLeft(16)
+			v67 := v58.Or(v66)
+			(*(*vu4)(dst)) = v67
+			v68 := (*(*vf4)(unsafe.Add(src, 256)))
+			v69 := v68.Mul(v51)
+			v70 := v69.Mul(v48)
+			v71, v72 := v70.MulAdd(v70, v62), v70.Add(v49)
+			v73 := v72.ToBits()
+			v74, v75 := v73.And(v50), (*(*vf4)(unsafe.Add(src, 384)))
+			v76 := v75.Mul(v51)
+			v77 := v76.Mul(v48)
+			v78, v79 := v77.MulAdd(v77, v71), v77.Add(v49)
+			v80 := v79.ToBits()
+			v81 := v80.And(v50)
+			v82 := v81.ShiftAllLeft(16)
+			v83 := v74.Or(v82)
+			(*(*vu4)(unsafe.Add(dst, 128))) = v83
+			v84 := energy.Add(v78)
+			energy = v84
+			v85 := (*(*vf4)(unsafe.Add(src, 64)))
+			v86 := v85.Mul(v51)
+			v87 := v86.Mul(v48)
+			v88, v89 := v87.Mul(v87), v87.Add(v49)
+			v90 := v89.ToBits()
+			v91, v92 := v90.And(v50), (*(*vf4)(unsafe.Add(src, 192)))
+			v93 := v92.Mul(v51)
+			v94 := v93.Mul(v48)
+			v95, v96 := v94.MulAdd(v94, v88), v94.Add(v49)
+			v97 := v96.ToBits()
+			v98 := v97.And(v50)
+			v99 := v98.ShiftAllLeft(16)
+			v100 := v91.Or(v99)
+			(*(*vu4)(unsafe.Add(dst, 64))) = v100
+			v101 := (*(*vf4)(unsafe.Add(src, 320)))
+			v102 := v101.Mul(v51)
+			v103 := v102.Mul(v48)
+			v104, v105 := v103.MulAdd(v103, v95), v103.Add(v49)
+			v106 := v105.ToBits()
+			v107, v108 := v106.And(v50), (*(*vf4)(unsafe.Add(src, 448)))
+			v109 := v108.Mul(v51)
+			v110 := v109.Mul(v48)
+			v111, v112 := v110.MulAdd(v110, v104), v110.Add(v49)
+			v113 := v112.ToBits()
+			v114 := v113.And(v50)
+			v115 := v114.ShiftAllLeft(16)
+			v116 := v107.Or(v115)
+			(*(*vu4)(unsafe.Add(dst, 192))) = v116
+			v117 := energy.Add(v111)
+			energy = v117
+			dst = unsafe.Add(dst, 16)
+			src = unsafe.Add(src, 16)
+		}
+		*(*uint32)(unsafe.Add(dst, 2*VecBytes)) = scales[n]
+		*(*vf4)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 4 {
+		group := unsafe.Pointer(&peaks[n])
+		v118, v119 := (*(*vf4)(group)), (*(*vf4)(unsafe.Add(group, 32)))
+		v120, v121 := v118.ToBits().InterleaveLo(v119.ToBits()).BitsToFloat32(), v118.ToBits().InterleaveHi(v119.ToBits()).BitsToFloat32()
+		v122, v123, v124 := v120.Add(v121), (*(*vf4)(unsafe.Add(group, 16))), (*(*vf4)(unsafe.Add(group, 48)))
+		v125, v126 := v123.ToBits().InterleaveLo(v124.ToBits()).BitsToFloat32(), v123.ToBits().InterleaveHi(v124.ToBits()).BitsToFloat32()
+		v127 := v125.Add(v126)
+		v128, v129 := v122.ToBits().InterleaveLo(v127.ToBits()).BitsToFloat32(), v122.ToBits().InterleaveHi(v127.ToBits()).BitsToFloat32()
+		v130 := v128.Add(v129)
+		*(*vf4)(unsafe.Pointer(&energies[n])) = v130
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow16x4(blocks []BlockPair) {
+	constants := constantsx4
+	v1 := *(*vf4)(unsafe.Add(constants, 624))
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2 := archsimd.BroadcastFloat32x4(*(*float32)(unsafe.Add(src, 2*VecBytes)))
+		for left, dst, src := 4, dst, src; left > 0; left-- {
+			v3 := (*(*vu4)(src))
+			v4 := v3.ShiftAllLeft(16)
+			v5 := v4.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v6 := v5.Mul(v1)
+			v7 := v6.Mul(v2)
+			(*(*vf4)(dst)) = v7
+			v8 := (*(*vu4)(src))
+			v9 := v8.ShiftAllLeft(0)
+			v10 := v9.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v11 := v10.Mul(v1)
+			v12 := v11.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 128))) = v12
+			v13 := (*(*vu4)(unsafe.Add(src, 128)))
+			v14 := v13.ShiftAllLeft(16)
+			v15 := v14.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v16 := v15.Mul(v1)
+			v17 := v16.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 256))) = v17
+			v18 := (*(*vu4)(unsafe.Add(src, 128)))
+			v19 := v18.ShiftAllLeft(0)
+			v20 := v19.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v21 := v20.Mul(v1)
+			v22 := v21.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 384))) = v22
+			v23 := (*(*vu4)(unsafe.Add(src, 64)))
+			v24 := v23.ShiftAllLeft(16)
+			v25 := v24.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v26 := v25.Mul(v1)
+			v27 := v26.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 64))) = v27
+			v28 := (*(*vu4)(unsafe.Add(src, 64)))
+			v29 := v28.ShiftAllLeft(0)
+			v30 := v29.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v31 := v30.Mul(v1)
+			v32 := v31.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 192))) = v32
+			v33 := (*(*vu4)(unsafe.Add(src, 192)))
+			v34 := v33.ShiftAllLeft(16)
+			v35 := v34.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v36 := v35.Mul(v1)
+			v37 := v36.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 320))) = v37
+			v38 := (*(*vu4)(unsafe.Add(src, 192)))
+			v39 := v38.ShiftAllLeft(0)
+			v40 := v39.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v41 := v40.Mul(v1)
+			v42 := v41.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 448))) = v42
+			dst = unsafe.Add(dst, 16)
+			src = unsafe.Add(src, 16)
+		}
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func packNarrow8x4(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx4
+	const back = -VecBytes
+	var peaks [blockRun][4]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu4)(unsafe.Add(constants, 464)), *(*vu4)(unsafe.Add(constants, 480))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		for left, src := 4, src; left > 0; left-- {
+			v3 := (*(*vu4)(src))
+			v4, v5 := v3.And(v1), unsafe.Add(src, -back)
+			v6 := (*(*vu4)(v5))
+			v7 := v6.And(v1)
+			v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+			v10 := (*(*vu4)(v9))
+			v11, v12 := v10.And(v1), unsafe.Add(v9, -back)
+			v13 := (*(*vu4)(v12))
+			v14 := v13.And(v1)
+			v15 := v11.Max(v14)
+			v16 := v8.Max(v15)
+			v17 := peak.Max(v16)
+			peak = v17
+			v18 := (*(*vu4)(unsafe.Add(src, 64)))
+			v19, v20 := v18.And(v1), unsafe.Add(src, -back)
+			v21 := (*(*vu4)(unsafe.Add(v20, 64)))
+			v22 := v21.And(v1)
+			v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+			v25 := (*(*vu4)(unsafe.Add(v24, 64)))
+			v26, v27 := v25.And(v1), unsafe.Add(v24, -back)
+			v28 := (*(*vu4)(unsafe.Add(v27, 64)))
+			v29 := v28.And(v1)
+			v30 := v26.Max(v29)
+			v31 := v23.Max(v30)
+			v32 := peak.Max(v31)
+			peak = v32
+			src = unsafe.Add(src, 16)
+		}
+		*(*vu4)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 4 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34 := (*(*vf4)(group)), (*(*vf4)(unsafe.Add(group, 32)))
+		v35, v36 := v33.ToBits().InterleaveLo(v34.ToBits()).BitsToFloat32(), v33.ToBits().InterleaveHi(v34.ToBits()).BitsToFloat32()
+		v37, v38, v39 := v35.Max(v36), (*(*vf4)(unsafe.Add(group, 16))), (*(*vf4)(unsafe.Add(group, 48)))
+		v40, v41 := v38.ToBits().InterleaveLo(v39.ToBits()).BitsToFloat32(), v38.ToBits().InterleaveHi(v39.ToBits()).BitsToFloat32()
+		v42 := v40.Max(v41)
+		v43, v44 := v37.ToBits().InterleaveLo(v42.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHi(v42.ToBits()).BitsToFloat32()
+		v45, v46 := v43.Max(v44), *(*vf4)(unsafe.Add(constants, 304))
+		v47 := v46.Div(v45)
+		*(*vf4)(unsafe.Pointer(&scales[n])), *(*vf4)(unsafe.Pointer(&units[n])) = v45, v47
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v48, v49, v50 := *(*vf4)(unsafe.Add(constants, 640)), *(*vf4)(unsafe.Add(constants, 592)), *(*vu4)(unsafe.Add(constants, 544))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf4
+		v51 := archsimd.BroadcastFloat32x4(units[n])
+		for left, dst, src := 4, dst, src; left > 0; left-- {
+			v52 := (*(*vf4)(src))
+			v53 := v52.Mul(v51)
+			v54 := v53.Mul(v48)
+			v55, v56 := v54.Mul(v54), v54.Add(v49)
+			v57 := v56.ToBits()
+			v58, v59 := v57.And(v50), (*(*vf4)(unsafe.Add(src, 128)))
+			v60 := v59.Mul(v51)
+			v61 := v60.Mul(v48)
+			v62, v63 := v61.MulAdd(v61, v55), v61.Add(v49)
+			v64 := v63.ToBits()
+			v65 := v64.And(v50)
+			v66 := v65.ShiftAllLeft(8)
+			v67, v68 := v58.Or(v66), (*(*vf4)(unsafe.Add(src, 256)))
+			v69 := v68.Mul(v51)
+			v70 := v69.Mul(v48)
+			v71, v72 := v70.MulAdd(v70, v62), v70.Add(v49)
+			v73 := v72.ToBits()
+			v74 := v73.And(v50)
+			v75 := v74.ShiftAllLeft(16)
+			v76, v77 := v67.Or(v75), (*(*vf4)(unsafe.Add(src, 384)))
+			v78 := v77.Mul(v51)
+			v79 := v78.Mul(v48)
+			v80, v81 := v79.MulAdd(v79, v71), v79.Add(v49)
+			v82 := v81.ToBits()
+			v83 := v82.And(v50)
+			v84 := v83.ShiftAllLeft(24)
+			v85 := v76.Or(v84)
+			(*(*vu4)(dst)) = v85
+			v86 := energy.Add(v80)
+			energy = v86
+			v87 := (*(*vf4)(unsafe.Add(src, 64)))
+			v88 := v87.Mul(v51)
+			v89 := v88.Mul(v48)
+			v90, v91 := v89.Mul(v89), v89.Add(v49)
+			v92 := v91.ToBits()
+			v93, v94 := v92.And(v50), (*(*vf4)(unsafe.Add(src, 192)))
+			v95 := v94.Mul(v51)
+			v96 := v95.Mul(v48)
+			v97, v98 := v96.MulAdd(v96, v90), v96.Add(v49)
+			v99 := v98.ToBits()
+			v100 := v99.And(v50)
+			v101 := v100.ShiftAllLeft(8)
+			v102, v103 := v93.Or(v101), (*(*vf4)(unsafe.Add(src, 320)))
+			v104 := v103.Mul(v51)
+			v105 := v104.Mul(v48)
+			v106, v107 := v105.MulAdd(v105, v97), v105.Add(v49)
+			v108 := v107.ToBits()
+			v109 := v108.And(v50)
+			v110 := v109.ShiftAllLeft(16)
+			v111, v112 := v102.Or(v110), (*(*vf4)(unsafe.Add(src, 448)))
+			v113 := v112.Mul(v51)
+			v114 := v113.Mul(v48)
+			v115, v116 := v114.MulAdd(v114, v106), v114.Add(v49)
+			v117 := v116.ToBits()
+			v118 := v117.And(v50)
+			v119 := v118.ShiftAllLeft(24)
+			v120 := v111.Or(v119)
+			(*(*vu4)(unsafe.Add(dst, 64))) = v120
+			v121 := energy.Add(v115)
+			energy = v121
+			dst = unsafe.Add(dst, 16)
+			src = unsafe.Add(src, 16)
+		}
+		*(*uint32)(unsafe.Add(dst, 1*VecBytes)) = scales[n]
+		*(*vf4)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 4 {
+		group := unsafe.Pointer(&peaks[n])
+		v122, v123 := (*(*vf4)(group)), (*(*vf4)(unsafe.Add(group, 32)))
+		v124, v125 := v122.ToBits().InterleaveLo(v123.ToBits()).BitsToFloat32(), v122.ToBits().InterleaveHi(v123.ToBits()).BitsToFloat32()
+		v126, v127, v128 := v124.Add(v125), (*(*vf4)(unsafe.Add(group, 16))), (*(*vf4)(unsafe.Add(group, 48)))
+		v129, v130 := v127.ToBits().InterleaveLo(v128.ToBits()).BitsToFloat32(), v127.ToBits().InterleaveHi(v128.ToBits()).BitsToFloat32()
+		v131 := v129.Add(v130)
+		v132, v133 := v126.ToBits().InterleaveLo(v131.ToBits()).BitsToFloat32(), v126.ToBits().InterleaveHi(v131.ToBits()).BitsToFloat32()
+		v134 := v132.Add(v133)
+		*(*vf4)(unsafe.Pointer(&energies[n])) = v134
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow8x4(blocks []BlockPair) {
+	constants := constantsx4
+	v1 := *(*vf4)(unsafe.Add(constants, 656))
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2 := archsimd.BroadcastFloat32x4(*(*float32)(unsafe.Add(src, 1*VecBytes)))
+		for left, dst, src := 4, dst, src; left > 0; left-- {
+			v3 := (*(*vu4)(src))
+			v4 := v3.ShiftAllLeft(24)
+			v5 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v6 := v5.Mul(v1)
+			v7 := v6.Mul(v2)
+			(*(*vf4)(dst)) = v7
+			v8 := (*(*vu4)(src))
+			v9 := v8.ShiftAllLeft(16)
+			v10 := v9.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v11 := v10.Mul(v1)
+			v12 := v11.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 128))) = v12
+			v13 := (*(*vu4)(src))
+			v14 := v13.ShiftAllLeft(8)
+			v15 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v16 := v15.Mul(v1)
+			v17 := v16.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 256))) = v17
+			v18 := (*(*vu4)(src))
+			v19 := v18.ShiftAllLeft(0)
+			v20 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v21 := v20.Mul(v1)
+			v22 := v21.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 384))) = v22
+			v23 := (*(*vu4)(unsafe.Add(src, 64)))
+			v24 := v23.ShiftAllLeft(24)
+			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v26 := v25.Mul(v1)
+			v27 := v26.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 64))) = v27
+			v28 := (*(*vu4)(unsafe.Add(src, 64)))
+			v29 := v28.ShiftAllLeft(16)
+			v30 := v29.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v31 := v30.Mul(v1)
+			v32 := v31.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 192))) = v32
+			v33 := (*(*vu4)(unsafe.Add(src, 64)))
+			v34 := v33.ShiftAllLeft(8)
+			v35 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v36 := v35.Mul(v1)
+			v37 := v36.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 320))) = v37
+			v38 := (*(*vu4)(unsafe.Add(src, 64)))
+			v39 := v38.ShiftAllLeft(0)
+			v40 := v39.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v41 := v40.Mul(v1)
+			v42 := v41.Mul(v2)
+			(*(*vf4)(unsafe.Add(dst, 448))) = v42
+			dst = unsafe.Add(dst, 16)
+			src = unsafe.Add(src, 16)
+		}
+	}
+}
+
 var constantsx4 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0xbf000000, 0xbf000000, 0xbf000000, 0xbf000000, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0x3f5db3d7, 0xbe800000, 0xbe800000, 0xbe800000, 0xbe800000, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd, 0x3f0f1bbd,
 	0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871,
@@ -1353,4 +1775,6 @@ var constantsx4 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x1000000, 0x10000, 0x100, 0x1, 0x0, 0x0, 0x0, 0x0, 0x1000000, 0x100, 0x1000000, 0x100,
 	0x10000, 0x1, 0x10000, 0x1, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x800000, 0x800000, 0x800000, 0x800000, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8,
 	0x80, 0x80, 0x80, 0x80, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xff, 0xff, 0xff, 0xff, 0x30000004, 0x30000004, 0x30000004, 0x30000004,
+	0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0xffff, 0xffff, 0xffff, 0xffff, 0x38000100, 0x38000100, 0x38000100, 0x38000100,
+	0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204,
 })[0])

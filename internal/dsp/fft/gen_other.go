@@ -123,3 +123,19 @@ func packBlocks(blocks []BlockPair, back int) {
 func unpackBlocks(blocks []BlockPair, back int) {
 	unpackBlocksx1(blocks, back)
 }
+
+func packNarrow16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	packNarrow16x1(blocks, scalesOut, energies)
+}
+
+func unpackNarrow16(blocks []BlockPair) {
+	unpackNarrow16x1(blocks)
+}
+
+func packNarrow8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	packNarrow8x1(blocks, scalesOut, energies)
+}
+
+func unpackNarrow8(blocks []BlockPair) {
+	unpackNarrow8x1(blocks)
+}

@@ -1307,6 +1307,386 @@ func unpackBlocksx1(blocks []BlockPair, back int) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
+func packNarrow16x1(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx1
+	const back = -VecBytes
+	var peaks [blockRun][1]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu1)(unsafe.Add(constants, 8)), *(*vu1)(unsafe.Add(constants, 12))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		for left, src := 16, src; left > 0; left-- {
+			v3 := (*(*vu1)(src))
+			v4, v5 := v3&v1, unsafe.Add(src, -back)
+			v6 := (*(*vu1)(v5))
+			v7 := v6 & v1
+			v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+			v10 := (*(*vu1)(v9))
+			v11, v12 := v10&v1, unsafe.Add(v9, -back)
+			v13 := (*(*vu1)(v12))
+			v14 := v13 & v1
+			v15 := v11.Max(v14)
+			v16 := v8.Max(v15)
+			v17 := peak.Max(v16)
+			peak = v17
+			v18 := (*(*vu1)(unsafe.Add(src, 64)))
+			v19, v20 := v18&v1, unsafe.Add(src, -back)
+			v21 := (*(*vu1)(unsafe.Add(v20, 64)))
+			v22 := v21 & v1
+			v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+			v25 := (*(*vu1)(unsafe.Add(v24, 64)))
+			v26, v27 := v25&v1, unsafe.Add(v24, -back)
+			v28 := (*(*vu1)(unsafe.Add(v27, 64)))
+			v29 := v28 & v1
+			v30 := v26.Max(v29)
+			v31 := v23.Max(v30)
+			v32 := peak.Max(v31)
+			peak = v32
+			src = unsafe.Add(src, 4)
+		}
+		*(*vu1)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 1 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34 := (*(*vf1)(group)), vf1(1)
+		v35 := v34 / v33
+		*(*vf1)(unsafe.Pointer(&scales[n])), *(*vf1)(unsafe.Pointer(&units[n])) = v33, v35
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v36, v37, v38 := vf1(32767), vf1(1.2582912e+07), *(*vu1)(unsafe.Add(constants, 28))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf1
+		v39 := vf1(units[n])
+		for left, dst, src := 16, dst, src; left > 0; left-- {
+			v40 := (*(*vf1)(src))
+			v41 := v40 * v39
+			v42 := v41 * v36
+			v43, v44 := v42*v42, v42+v37
+			v45 := v44.ToBits()
+			v46, v47 := v45&v38, (*(*vf1)(unsafe.Add(src, 128)))
+			v48 := v47 * v39
+			v49 := v48 * v36
+			v50, v51 := v49*v49+v43, v49+v37
+			v52 := v51.ToBits()
+			v53 := v52 & v38
+			v54 := v53.ShiftAllLeft(16)
+			v55 := v46 | v54
+			(*(*vu1)(dst)) = v55
+			v56 := (*(*vf1)(unsafe.Add(src, 256)))
+			v57 := v56 * v39
+			v58 := v57 * v36
+			v59, v60 := v58*v58+v50, v58+v37
+			v61 := v60.ToBits()
+			v62, v63 := v61&v38, (*(*vf1)(unsafe.Add(src, 384)))
+			v64 := v63 * v39
+			v65 := v64 * v36
+			v66, v67 := v65*v65+v59, v65+v37
+			v68 := v67.ToBits()
+			v69 := v68 & v38
+			v70 := v69.ShiftAllLeft(16)
+			v71 := v62 | v70
+			(*(*vu1)(unsafe.Add(dst, 128))) = v71
+			v72 := energy + v66
+			energy = v72
+			v73 := (*(*vf1)(unsafe.Add(src, 64)))
+			v74 := v73 * v39
+			v75 := v74 * v36
+			v76, v77 := v75*v75, v75+v37
+			v78 := v77.ToBits()
+			v79, v80 := v78&v38, (*(*vf1)(unsafe.Add(src, 192)))
+			v81 := v80 * v39
+			v82 := v81 * v36
+			v83, v84 := v82*v82+v76, v82+v37
+			v85 := v84.ToBits()
+			v86 := v85 & v38
+			v87 := v86.ShiftAllLeft(16)
+			v88 := v79 | v87
+			(*(*vu1)(unsafe.Add(dst, 64))) = v88
+			v89 := (*(*vf1)(unsafe.Add(src, 320)))
+			v90 := v89 * v39
+			v91 := v90 * v36
+			v92, v93 := v91*v91+v83, v91+v37
+			v94 := v93.ToBits()
+			v95, v96 := v94&v38, (*(*vf1)(unsafe.Add(src, 448)))
+			v97 := v96 * v39
+			v98 := v97 * v36
+			v99, v100 := v98*v98+v92, v98+v37
+			v101 := v100.ToBits()
+			v102 := v101 & v38
+			v103 := v102.ShiftAllLeft(16)
+			v104 := v95 | v103
+			(*(*vu1)(unsafe.Add(dst, 192))) = v104
+			v105 := energy + v99
+			energy = v105
+			dst = unsafe.Add(dst, 4)
+			src = unsafe.Add(src, 4)
+		}
+		*(*uint32)(unsafe.Add(dst, 2*VecBytes)) = scales[n]
+		*(*vf1)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 1 {
+		group := unsafe.Pointer(&peaks[n])
+		v106 := (*(*vf1)(group))
+		*(*vf1)(unsafe.Pointer(&energies[n])) = v106
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow16x1(blocks []BlockPair) {
+	v1 := vf1(3.051851e-05)
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2 := vf1(*(*float32)(unsafe.Add(src, 2*VecBytes)))
+		for left, dst, src := 16, dst, src; left > 0; left-- {
+			v3 := (*(*vu1)(src))
+			v4 := v3.ShiftAllLeft(16)
+			v5 := v4.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v6 := v5 * v1
+			v7 := v6 * v2
+			(*(*vf1)(dst)) = v7
+			v8 := (*(*vu1)(src))
+			v9 := v8.ShiftAllLeft(0)
+			v10 := v9.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v11 := v10 * v1
+			v12 := v11 * v2
+			(*(*vf1)(unsafe.Add(dst, 128))) = v12
+			v13 := (*(*vu1)(unsafe.Add(src, 128)))
+			v14 := v13.ShiftAllLeft(16)
+			v15 := v14.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v16 := v15 * v1
+			v17 := v16 * v2
+			(*(*vf1)(unsafe.Add(dst, 256))) = v17
+			v18 := (*(*vu1)(unsafe.Add(src, 128)))
+			v19 := v18.ShiftAllLeft(0)
+			v20 := v19.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v21 := v20 * v1
+			v22 := v21 * v2
+			(*(*vf1)(unsafe.Add(dst, 384))) = v22
+			v23 := (*(*vu1)(unsafe.Add(src, 64)))
+			v24 := v23.ShiftAllLeft(16)
+			v25 := v24.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v26 := v25 * v1
+			v27 := v26 * v2
+			(*(*vf1)(unsafe.Add(dst, 64))) = v27
+			v28 := (*(*vu1)(unsafe.Add(src, 64)))
+			v29 := v28.ShiftAllLeft(0)
+			v30 := v29.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v31 := v30 * v1
+			v32 := v31 * v2
+			(*(*vf1)(unsafe.Add(dst, 192))) = v32
+			v33 := (*(*vu1)(unsafe.Add(src, 192)))
+			v34 := v33.ShiftAllLeft(16)
+			v35 := v34.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v36 := v35 * v1
+			v37 := v36 * v2
+			(*(*vf1)(unsafe.Add(dst, 320))) = v37
+			v38 := (*(*vu1)(unsafe.Add(src, 192)))
+			v39 := v38.ShiftAllLeft(0)
+			v40 := v39.BitsToInt32().ShiftAllRight(16).ConvertToFloat32()
+			v41 := v40 * v1
+			v42 := v41 * v2
+			(*(*vf1)(unsafe.Add(dst, 448))) = v42
+			dst = unsafe.Add(dst, 4)
+			src = unsafe.Add(src, 4)
+		}
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func packNarrow8x1(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
+	constants := constantsx1
+	const back = -VecBytes
+	var peaks [blockRun][1]uint32
+	var scales [blockRun]uint32
+	var units [blockRun]float32
+	v1, v2 := *(*vu1)(unsafe.Add(constants, 8)), *(*vu1)(unsafe.Add(constants, 12))
+	for n := range blocks[:min(len(blocks), blockRun)] {
+		src, peak := blocks[n].Vecs, v2
+		for left, src := 16, src; left > 0; left-- {
+			v3 := (*(*vu1)(src))
+			v4, v5 := v3&v1, unsafe.Add(src, -back)
+			v6 := (*(*vu1)(v5))
+			v7 := v6 & v1
+			v8, v9 := v4.Max(v7), unsafe.Add(v5, -back)
+			v10 := (*(*vu1)(v9))
+			v11, v12 := v10&v1, unsafe.Add(v9, -back)
+			v13 := (*(*vu1)(v12))
+			v14 := v13 & v1
+			v15 := v11.Max(v14)
+			v16 := v8.Max(v15)
+			v17 := peak.Max(v16)
+			peak = v17
+			v18 := (*(*vu1)(unsafe.Add(src, 64)))
+			v19, v20 := v18&v1, unsafe.Add(src, -back)
+			v21 := (*(*vu1)(unsafe.Add(v20, 64)))
+			v22 := v21 & v1
+			v23, v24 := v19.Max(v22), unsafe.Add(v20, -back)
+			v25 := (*(*vu1)(unsafe.Add(v24, 64)))
+			v26, v27 := v25&v1, unsafe.Add(v24, -back)
+			v28 := (*(*vu1)(unsafe.Add(v27, 64)))
+			v29 := v28 & v1
+			v30 := v26.Max(v29)
+			v31 := v23.Max(v30)
+			v32 := peak.Max(v31)
+			peak = v32
+			src = unsafe.Add(src, 4)
+		}
+		*(*vu1)(unsafe.Pointer(&peaks[n])) = peak
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 1 {
+		group := unsafe.Pointer(&peaks[n])
+		v33, v34 := (*(*vf1)(group)), vf1(1)
+		v35 := v34 / v33
+		*(*vf1)(unsafe.Pointer(&scales[n])), *(*vf1)(unsafe.Pointer(&units[n])) = v33, v35
+	}
+	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
+	v36, v37, v38 := vf1(127), vf1(1.2582912e+07), *(*vu1)(unsafe.Add(constants, 24))
+	for n, block := range blocks {
+		dst, src := block.Packed, block.Vecs
+		var energy vf1
+		v39 := vf1(units[n])
+		for left, dst, src := 16, dst, src; left > 0; left-- {
+			v40 := (*(*vf1)(src))
+			v41 := v40 * v39
+			v42 := v41 * v36
+			v43, v44 := v42*v42, v42+v37
+			v45 := v44.ToBits()
+			v46, v47 := v45&v38, (*(*vf1)(unsafe.Add(src, 128)))
+			v48 := v47 * v39
+			v49 := v48 * v36
+			v50, v51 := v49*v49+v43, v49+v37
+			v52 := v51.ToBits()
+			v53 := v52 & v38
+			v54 := v53.ShiftAllLeft(8)
+			v55, v56 := v46|v54, (*(*vf1)(unsafe.Add(src, 256)))
+			v57 := v56 * v39
+			v58 := v57 * v36
+			v59, v60 := v58*v58+v50, v58+v37
+			v61 := v60.ToBits()
+			v62 := v61 & v38
+			v63 := v62.ShiftAllLeft(16)
+			v64, v65 := v55|v63, (*(*vf1)(unsafe.Add(src, 384)))
+			v66 := v65 * v39
+			v67 := v66 * v36
+			v68, v69 := v67*v67+v59, v67+v37
+			v70 := v69.ToBits()
+			v71 := v70 & v38
+			v72 := v71.ShiftAllLeft(24)
+			v73 := v64 | v72
+			(*(*vu1)(dst)) = v73
+			v74 := energy + v68
+			energy = v74
+			v75 := (*(*vf1)(unsafe.Add(src, 64)))
+			v76 := v75 * v39
+			v77 := v76 * v36
+			v78, v79 := v77*v77, v77+v37
+			v80 := v79.ToBits()
+			v81, v82 := v80&v38, (*(*vf1)(unsafe.Add(src, 192)))
+			v83 := v82 * v39
+			v84 := v83 * v36
+			v85, v86 := v84*v84+v78, v84+v37
+			v87 := v86.ToBits()
+			v88 := v87 & v38
+			v89 := v88.ShiftAllLeft(8)
+			v90, v91 := v81|v89, (*(*vf1)(unsafe.Add(src, 320)))
+			v92 := v91 * v39
+			v93 := v92 * v36
+			v94, v95 := v93*v93+v85, v93+v37
+			v96 := v95.ToBits()
+			v97 := v96 & v38
+			v98 := v97.ShiftAllLeft(16)
+			v99, v100 := v90|v98, (*(*vf1)(unsafe.Add(src, 448)))
+			v101 := v100 * v39
+			v102 := v101 * v36
+			v103, v104 := v102*v102+v94, v102+v37
+			v105 := v104.ToBits()
+			v106 := v105 & v38
+			v107 := v106.ShiftAllLeft(24)
+			v108 := v99 | v107
+			(*(*vu1)(unsafe.Add(dst, 64))) = v108
+			v109 := energy + v103
+			energy = v109
+			dst = unsafe.Add(dst, 4)
+			src = unsafe.Add(src, 4)
+		}
+		*(*uint32)(unsafe.Add(dst, 1*VecBytes)) = scales[n]
+		*(*vf1)(unsafe.Pointer(&peaks[n])) = energy
+	}
+	for n := 0; n < min(len(blocks), blockRun); n += 1 {
+		group := unsafe.Pointer(&peaks[n])
+		v110 := (*(*vf1)(group))
+		*(*vf1)(unsafe.Pointer(&energies[n])) = v110
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func unpackNarrow8x1(blocks []BlockPair) {
+	v1 := vf1(0.007874016)
+	for _, block := range blocks {
+		dst, src := block.Vecs, block.Packed
+		v2 := vf1(*(*float32)(unsafe.Add(src, 1*VecBytes)))
+		for left, dst, src := 16, dst, src; left > 0; left-- {
+			v3 := (*(*vu1)(src))
+			v4 := v3.ShiftAllLeft(24)
+			v5 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v6 := v5 * v1
+			v7 := v6 * v2
+			(*(*vf1)(dst)) = v7
+			v8 := (*(*vu1)(src))
+			v9 := v8.ShiftAllLeft(16)
+			v10 := v9.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v11 := v10 * v1
+			v12 := v11 * v2
+			(*(*vf1)(unsafe.Add(dst, 128))) = v12
+			v13 := (*(*vu1)(src))
+			v14 := v13.ShiftAllLeft(8)
+			v15 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v16 := v15 * v1
+			v17 := v16 * v2
+			(*(*vf1)(unsafe.Add(dst, 256))) = v17
+			v18 := (*(*vu1)(src))
+			v19 := v18.ShiftAllLeft(0)
+			v20 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v21 := v20 * v1
+			v22 := v21 * v2
+			(*(*vf1)(unsafe.Add(dst, 384))) = v22
+			v23 := (*(*vu1)(unsafe.Add(src, 64)))
+			v24 := v23.ShiftAllLeft(24)
+			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v26 := v25 * v1
+			v27 := v26 * v2
+			(*(*vf1)(unsafe.Add(dst, 64))) = v27
+			v28 := (*(*vu1)(unsafe.Add(src, 64)))
+			v29 := v28.ShiftAllLeft(16)
+			v30 := v29.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v31 := v30 * v1
+			v32 := v31 * v2
+			(*(*vf1)(unsafe.Add(dst, 192))) = v32
+			v33 := (*(*vu1)(unsafe.Add(src, 64)))
+			v34 := v33.ShiftAllLeft(8)
+			v35 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v36 := v35 * v1
+			v37 := v36 * v2
+			(*(*vf1)(unsafe.Add(dst, 320))) = v37
+			v38 := (*(*vu1)(unsafe.Add(src, 64)))
+			v39 := v38.ShiftAllLeft(0)
+			v40 := v39.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v41 := v40 * v1
+			v42 := v41 * v2
+			(*(*vf1)(unsafe.Add(dst, 448))) = v42
+			dst = unsafe.Add(dst, 4)
+			src = unsafe.Add(src, 4)
+		}
+	}
+}
+
 var constantsx1 = unsafe.Pointer(&AlignedCopy([]uint32{
-	0x40000000, 0x80000000, 0x7fffffff, 0x800000, 0x80, 0xffffff00, 0xff,
+	0x40000000, 0x80000000, 0x7fffffff, 0x800000, 0x80, 0xffffff00, 0xff, 0xffff,
 })[0])

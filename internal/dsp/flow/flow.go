@@ -24,6 +24,7 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 // Task names one task of a program.
@@ -189,8 +190,8 @@ type Env interface {
 	// call makes a file, so a few large boxes are better than many small.
 	Store(ctx context.Context, result int, box signal.Box, data []byte) error
 	// Stream is Store for voltages, which may be made a little at a time. They are packed
-	// (package packed), summed and sent while still in cache. A task may have several streams open.
-	Stream(ctx context.Context, result int, box signal.Box) (Writer, error)
+	// in a form, summed and sent while still in cache. A task may have several streams open.
+	Stream(ctx context.Context, result int, box signal.Box, form packed.Form) (Writer, error)
 }
 
 // Writer takes the rows of a box in order: all of its first stream, then the next.

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 const tasks, each = 6, 16 // samples a task
@@ -53,7 +54,7 @@ func (r *rotate) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof
 	if err != nil {
 		return nil, err
 	}
-	w, err := env.Stream(ctx, 0, box)
+	w, err := env.Stream(ctx, 0, box, packed.Default)
 	if err != nil {
 		return nil, err
 	}

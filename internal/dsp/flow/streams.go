@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 // Streams stores a task's voltages, which are a box of each of some results. It opens a Writer
@@ -16,8 +17,8 @@ type Streams struct {
 }
 
 // NewStreams returns the streams for a box of each result from the first on. A box may be empty.
-func NewStreams(ctx context.Context, env Env, first int, boxes []signal.Box) *Streams {
-	open := func(result int) (Writer, error) { return env.Stream(ctx, result, boxes[result-first]) }
+func NewStreams(ctx context.Context, env Env, first int, boxes []signal.Box, form packed.Form) *Streams {
+	open := func(result int) (Writer, error) { return env.Stream(ctx, result, boxes[result-first], form) }
 	return &Streams{open, env.Free, make([]Writer, len(boxes)), first}
 }
 

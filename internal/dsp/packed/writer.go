@@ -2,9 +2,11 @@ package packed
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
 
 // A Sink takes the bytes of a box in order.
@@ -16,19 +18,30 @@ type Sink interface {
 // Writer packs the rows of a box as they are made.
 type Writer struct {
 	sink    Sink
+	form    Form
 	row, at int64 // the samples in a row, and those of the present one that have been given
 
 	begun [Block]complex64 // the samples of a block that has been given in part
-	again [runBlocks * blockBytes]byte
+	again [runBlocks * fft.PackedBytes]byte
+
+	// quietPeak is the peak of the last block that was tried and did not need coding.
+	// The next trusted blocks are not tried, if their peaks are like it.
+	quietPeak float32
+	trusted   int
 }
 
 // NewWriter returns a writer of a box that is not empty.
-func NewWriter(sink Sink, box signal.Box) *Writer { return &Writer{sink: sink, row: box.Len()} }
+func (f Form) NewWriter(sink Sink, box signal.Box) *Writer {
+	return &Writer{sink: sink, form: f, row: box.Len()}
+}
 
 // Write takes the next samples: all of the box's first stream, then the next. They must be finite.
 // The bytes don't depend on how the samples are divided among calls.
 func (w *Writer) Write(samples []complex64) error {
 	for len(samples) > 0 {
+		if w.at == 0 {
+			w.trusted = 0 // another stream has other carriers
+		}
 		n, err := w.step(samples[:min(int64(len(samples)), w.row-w.at)])
 		if err != nil {
 			return err
@@ -57,14 +70,56 @@ func (w *Writer) step(samples []complex64) (n int, err error) {
 
 // pack does its work twice, since no sum of the self-check comes after it.
 func (w *Writer) pack(samples []complex64) error {
-	room, err := w.sink.Next(len(samples) / Block * blockBytes)
+	room, err := w.sink.Next(len(samples) / Block * w.form.blockBytes())
 	if err != nil {
 		return err
 	}
-	packRun(room, samples)
-	packRun(w.again[:], samples)
+	peaks, energies := w.form.packRun(room, samples)
+	w.form.packRun(w.again[:], samples)
 	if !bytes.Equal(room, w.again[:len(room)]) {
-		return errs.Corrupt.Errorf("the self-check failed, so no result was kept: the same samples were packed in two ways")
+		return failed("the same samples were packed in two ways")
+	}
+	if w.form == Default {
+		return nil
+	}
+	for i := range len(samples) / Block {
+		if w.trusts(peaks[i], energies[i]) {
+			w.trusted--
+		} else if err := w.tryCoding(w.form.block(room, i), numbersOf(samples, i), peaks[i]); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// trustedBlocks is how seldom steady noise is searched for a carrier. A search takes as long as packing 100 blocks.
+const trustedBlocks = 255
+
+// trusts reports whether a plain block can be kept without a search. It must meet the bound, and be like the
+// last that was searched: a pulse or a carrier that is bright enough to matter changes the peak.
+func (w *Writer) trusts(peak, energy float32) bool {
+	least := float32(w.form.fullScale()) / mostCrest
+	return w.trusted > 0 && energy >= numbers*least*least && peak <= 2*w.quietPeak && 2*peak >= w.quietPeak
+}
+
+// tryCoding codes a block if it needs that, and then checks that it reads back.
+func (w *Writer) tryCoding(block []byte, x *[numbers]float32, peak float32) error {
+	if !w.form.code(block, x, float64(peak)) {
+		w.quietPeak, w.trusted = peak, trustedBlocks
+		return nil
+	}
+	w.trusted = 0
+	var read [numbers]float32
+	decode(&read, block)
+	most := stepOf(block)/2 + float64(peak)/(1<<22) // what is read is rounded to a float32
+	for i, v := range x {
+		if !(math.Abs(float64(read[i])-float64(v)) <= most) {
+			return failed("a coded block did not read back")
+		}
+	}
+	return nil
+}
+
+func failed(cause string) error {
+	return errs.Corrupt.Errorf("the self-check failed, so no result was kept: %s", cause)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 // The values of Args.Edges.
@@ -80,6 +81,9 @@ func (a Args) Canonical() Args {
 	}
 	if mhz, err := strconv.ParseFloat(a.Reference, 64); err == nil {
 		a.Reference = strconv.FormatFloat(mhz, 'g', -1, 64)
+	}
+	if a.Form() == packed.Default {
+		a.Bits = 0
 	}
 	if a.Output.Detected() {
 		a.Products = cmp.Or(a.Products, 1)

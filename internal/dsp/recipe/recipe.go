@@ -33,6 +33,7 @@ type Args struct {
 	Interference
 
 	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter" help:"[what] to store: voltage (the default), filterbank or profile"`
+	Bits     int         `json:"bits,omitempty" for:"dedisperse filter ifft" help:"store voltages at this many [bits] a number: 24 (the default), or 16 or 8 with a wider tolerance"`
 	Channels int         `json:"channels,omitempty" for:"dedisperse filter" help:"channels of a filterbank or profile, over the whole band"`
 	Average  int         `json:"average,omitempty" for:"dedisperse filter" help:"spectra averaged into each sample of a filterbank"`
 	Products int         `json:"products,omitempty" for:"dedisperse filter" help:"1 for total power (the default), or 4 for all polarisation products"`

@@ -20,7 +20,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 	if err != nil {
 		return nil, err
 	}
-	return r.remembering().complete(r.checkResponse, r.detect, r.tabulateFrames, r.zap)
+	return r.remembering().complete(r.checkResponse, r.detect, r.checkBits, r.tabulateFrames, r.zap)
 }
 
 // resolveEdges goes as far as to say which times each result covers.

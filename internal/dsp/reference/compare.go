@@ -10,11 +10,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// The largest relative L2 errors that results may have. Squaring a voltage
-// doubles its error.
+// The tolerances of results at the default width.
 const (
-	Tolerance         = 2e-6
-	DetectedTolerance = 2 * Tolerance
+	Tolerance         = recipe.Tolerance
+	DetectedTolerance = recipe.DetectedTolerance
 )
 
 // Report says how far a result is from the reference.
@@ -163,10 +162,7 @@ func (j *job) compare(got, want []complex128) {
 // report sums up what has been compared.
 func (j *job) report() (Report, error) {
 	wrong, norm := j.wrong, j.norm
-	report := Report{Tolerance: Tolerance, Values: j.compared}
-	if j.result.Detection != nil {
-		report.Tolerance = DetectedTolerance
-	}
+	report := Report{Tolerance: j.recipe.Args.Tolerance(), Values: j.compared}
 	switch {
 	case math.IsNaN(norm) || math.IsInf(norm, 0):
 		return report, errs.Invalid.Errorf("the input holds NaN or infinite samples, so it has no reference: ingest it again without them")
@@ -178,7 +174,12 @@ func (j *job) report() (Report, error) {
 		report.RelL2 = 1
 	}
 	if j.weightsWrong != 0 {
-		report.RelL2 = max(report.RelL2, math.Sqrt(j.weightsWrong/max(j.weightsNorm, 1)))
+		// Narrow voltages have exact gaps, so their wider tolerance must not excuse wrong ones.
+		strictness := 1.0
+		if j.result.Detection == nil {
+			strictness = report.Tolerance / Tolerance
+		}
+		report.RelL2 = max(report.RelL2, strictness*math.Sqrt(j.weightsWrong/max(j.weightsNorm, 1)))
 	}
 	return report, nil
 }

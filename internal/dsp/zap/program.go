@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
@@ -152,11 +153,11 @@ func (e env) Fetch(ctx context.Context, parts []flow.Part) ([][]byte, error) {
 }
 
 // Stream and Store fetch the marks that Inherited will need, since a task can't fetch while it stores.
-func (e env) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
+func (e env) Stream(ctx context.Context, result int, box signal.Box, form packed.Form) (flow.Writer, error) {
 	if _, err := Inherited(ctx, e.marks.recipe, result, box); err != nil {
 		return nil, err
 	}
-	return e.Env.Stream(ctx, result, box)
+	return e.Env.Stream(ctx, result, box, form)
 }
 
 func (e env) Store(ctx context.Context, result int, box signal.Box, data []byte) error {

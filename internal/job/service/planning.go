@@ -63,7 +63,7 @@ func pieces(problem *worker.Problem) []plan.Piece {
 		for k := range listed.Pieces {
 			stored := &listed.Pieces[k]
 			nodes := problem.Sources(stored)
-			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.Coding.BoxBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
+			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.StoredBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
 			all = append(all, piece)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -51,6 +52,9 @@ func (r *record) provenance(problem *worker.Problem, i int) api.Provenance {
 			Method: r.Request.Method, Key: r.Request.Key, Label: r.Request.Label,
 		},
 		RecordingStart: problem.Inputs[0].RecordingStart(),
+	}
+	if made.Request.Form() != packed.Default {
+		made.Tolerance = made.Request.Tolerance()
 	}
 	if made.Request.Period != 0 {
 		start := problem.Inputs[0].Start

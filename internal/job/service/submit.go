@@ -143,7 +143,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	reads.Go(func() error { return s.Store.CanPublish(ctx, caller, names...) })
 	var bytes int64
 	for _, result := range problem.Recipe.Results {
-		bytes += version.ResultBytes(result.Meta)
+		bytes += version.ResultBytes(result.Meta, problem.Recipe.Args.Form())
 	}
 	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, bytes) })
 	var counting errgroup.Group

@@ -122,14 +122,14 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ e
 }
 
 // Stream implements flow.Env.
-func (t *task) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
-	size := packed.BoxBytes(box)
+func (t *task) Stream(ctx context.Context, result int, box signal.Box, form packed.Form) (flow.Writer, error) {
+	size := form.BoxBytes(box)
 	w, err := t.worker.Store.Files.StreamPiece(ctx, t.run.writer, box, size, t.hints())
 	if err != nil {
 		return nil, err
 	}
 	t.streams = append(t.streams, w)
-	return writer{packed.NewWriter(w, box), func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
+	return writer{form.NewWriter(w, box), func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
 }
 
 type writer struct {

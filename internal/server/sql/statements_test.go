@@ -33,6 +33,8 @@ func (s site) jobs(t *testing.T) {
 	contains(t, fmt.Sprint(db.rows(`WAIT FOR JOB $1`, id)), "done spectrum 1")
 	contains(t, fmt.Sprint(db.rows(`FFT "B1937+21" WITH (key = 'k', placement = spread, width = 3) INTO spectrum`)), "done spectrum 1")
 	db.expect(fmt.Sprint(id, " done"), `CANCEL JOB $1`, id)
+	db.rows(`IFFT spectrum WITH (bits = 8) INTO narrow`)
+	db.expect("true", `SELECT max(abs(a.im - b.im)) BETWEEN 1e-2 AND 1 FROM samples('narrow', 9, 99) a JOIN samples('B1937+21', 9, 99) b USING (sample, channel, pol)`)
 	db.rows(`IFFT spectrum INTO back`)
 	db.expect("true", `SELECT max(abs(a.im - b.im)) < 1e-3 FROM samples('back', 9, 99) a JOIN samples('B1937+21', 9, 99) b USING (sample, channel, pol)`)
 

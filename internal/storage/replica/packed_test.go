@@ -12,6 +12,12 @@ import (
 
 func TestAnyBoxOfAPackedPieceIsRead(t *testing.T) {
 	t.Parallel()
+	for _, form := range packed.Forms {
+		readAnyBox(t, form)
+	}
+}
+
+func readAnyBox(t *testing.T, form packed.Form) {
 	c, random := newCluster(t, 3), rand.New(rand.NewPCG(2, 3))
 	for _, box := range []signal.Box{
 		{Stream: 1, Streams: 2, From: 7, To: 40_011},
@@ -23,15 +29,15 @@ func TestAnyBoxOfAPackedPieceIsRead(t *testing.T) {
 		for i := range rows {
 			rows[i] = complex(random.Float32(), random.Float32())
 		}
-		w, err := c.stores[0].StreamPiece(c.ctx, "job", box, packed.BoxBytes(box), Hints{})
+		w, err := c.stores[0].StreamPiece(c.ctx, "job", box, form.BoxBytes(box), Hints{})
 		c.must(err)
-		c.must(packed.NewWriter(w, box).Write(rows))
+		c.must(form.NewWriter(w, box).Write(rows))
 		p, err := w.Close()
 		c.must(err)
 		stored := make([]byte, p.Size)
 		c.must(c.stores[0].FetchRows(c.ctx, segment.Job, p, p, stored))
 		for i := range int64(box.Streams) {
-			packed.Unpack(rows[i*n:][:n], stored[i*p.RowSize():], 0, n)
+			form.Unpack(rows[i*n:][:n], stored[i*p.RowSize():], 0, n)
 		}
 		for range 60 {
 			from := random.Int64N(box.To)

@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -47,12 +46,6 @@ func Blob(size int64) Piece { return Piece{Box: signal.Box{Streams: 1, To: size}
 
 // RowSize returns the bytes of one row.
 func (p Piece) RowSize() int64 { return p.Size / int64(p.Box.Streams) }
-
-// Packed reports whether a piece of a signal has the form of package packed, which its size tells.
-// Rows too short for a block are the same in both forms, and don't count.
-func (p Piece) Packed(c signal.Coding) bool {
-	return c.Bits == 32 && c.Complex && p.Box.Len() >= packed.Block && p.Size == packed.BoxBytes(p.Box)
-}
 
 // Part describes the rows of streams [from, to), without their sum or copies.
 func (p Piece) Part(from, to int) Piece {

@@ -112,11 +112,7 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 
 // selection returns what the reading wants of a piece, in a window of time.
 func (r *reading) selection(p *Piece, from, to int64) selection {
-	sel := selection{p.Box, p.Size, r.coding.SampleBits(), r.box, from, to}
-	if p.Packed(r.coding) {
-		sel.Bits = packedBits
-	}
-	return sel
+	return selection{p.Box, p.Size, r.coding.SampleBits(), packed.FormOf(r.coding, p.Box, p.Size), r.box, from, to}
 }
 
 func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection) error {
@@ -143,7 +139,7 @@ type arrival struct {
 
 func (r *reading) newArrival(sel selection) arrival {
 	in, total := arrival{selection: sel, runs: sel.runs()}, int64(0)
-	if r.coding.IsPlain() && sel.Bits != packedBits {
+	if r.coding.IsPlain() && sel.Form == 0 {
 		in.parts = make([][]byte, len(in.runs))
 		for i, run := range in.runs {
 			in.parts[i] = r.place(run)
@@ -165,8 +161,8 @@ func (r *reading) decode(in arrival) {
 	}
 	rest := in.stored.Bytes
 	for _, run := range in.runs {
-		if in.Bits == packedBits {
-			packed.Unpack(signal.As[complex64](r.place(run)), rest, run.skip, in.Piece.Len())
+		if in.Form != 0 {
+			in.Form.Unpack(signal.As[complex64](r.place(run)), rest, run.skip, in.Piece.Len())
 		} else {
 			r.coding.Decode(signal.As[float32](r.place(run)), rest, run.skip/int64(r.coding.Bits))
 		}

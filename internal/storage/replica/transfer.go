@@ -138,17 +138,15 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
 // selection is the bytes of a piece that hold the samples of a box. Both ends
 // of a read work them out, so a request is small however many runs it has.
 type selection struct {
-	Piece signal.Box `json:"piece"`
-	Size  int64      `json:"size"`
-	Bits  int64      `json:"bits"` // in a sample, or packedBits
-	Want  signal.Box `json:"want"`
+	Piece signal.Box  `json:"piece"`
+	Size  int64       `json:"size"`
+	Bits  int64       `json:"bits"`           // in a sample, unless it is packed
+	Form  packed.Form `json:"form,omitempty"` // 0 unless it is
+	Want  signal.Box  `json:"want"`
 	// From and To narrow the selection to a window of time.
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
 }
-
-// packedBits stands for the size of a sample in a packed piece.
-const packedBits = 0
 
 // run is samples that are consecutive both in a piece and in the wanted box.
 type run struct {
@@ -176,8 +174,8 @@ func (sel selection) runs() []run {
 		for _, r := range row {
 			bit := r.from * sel.Bits
 			from, to, skip := bit/8, (bit+r.n*sel.Bits+7)/8, bit%8
-			if sel.Bits == packedBits {
-				from, to = packed.Span(r.from, r.from+r.n, rowLen)
+			if sel.Form != 0 {
+				from, to = sel.Form.Span(r.from, r.from+r.n, rowLen)
 				skip = r.from
 			}
 			start := int64(stream-sel.Piece.Stream) * rowSize
@@ -189,7 +187,7 @@ func (sel selection) runs() []run {
 
 // byteRange selects plain bytes of a piece.
 func byteRange(p Piece, span segment.Span) selection {
-	return selection{Blob(p.Size).Box, p.Size, 8, Blob(p.Size).Box, span.From, span.To}
+	return selection{Blob(p.Size).Box, p.Size, 8, 0, Blob(p.Size).Box, span.From, span.To}
 }
 
 type getRequest struct {

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -104,7 +105,7 @@ func TestEveryReaderSeesALargeDropWholeAndAtOnce(t *testing.T) {
 	for v := int64(2); v <= manyVersions; v++ {
 		all = append(all, version.Doomed{Ref: signal.Ref{Name: "feed", Version: v}})
 	}
-	want := sight{versions: manyVersions + 2, names: 3, heads: 3, described: 3, latestOfFeed: manyVersions, resultBytes: version.ResultBytes(c.peek("result").Meta)}
+	want := sight{versions: manyVersions + 2, names: 3, heads: 3, described: 3, latestOfFeed: manyVersions, resultBytes: version.ResultBytes(c.peek("result").Meta, packed.Default)}
 	after := sight{versions: 2, names: 2, heads: 2, trash: manyVersions - 1, dropEvents: manyVersions, latestOfFeed: 1}
 	halfSettled := 0
 	// Nothing ever finishes the drop at an old revision, so a reader that waited for that would hang.

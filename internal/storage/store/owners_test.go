@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -127,7 +128,7 @@ func TestRacingGiftsStayWithinAQuota(t *testing.T) {
 	for i := range gifts {
 		c.derive(fmt.Sprint("gift", i))
 	}
-	c.must(c.stores[0].SetQuota(c.ctx, bob.Name, new(version.ResultBytes(c.peek("gift0").Meta))))
+	c.must(c.stores[0].SetQuota(c.ctx, bob.Name, new(version.ResultBytes(c.peek("gift0").Meta, packed.Default))))
 	var giving sync.WaitGroup
 	var given atomic.Int64
 	for i := range gifts {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -20,7 +21,7 @@ import (
 func TestRacingJobsStayWithinAQuota(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), tiny(1)
-	size := version.ResultBytes(src.meta)
+	size := version.ResultBytes(src.meta, packed.Default)
 	c.must(c.stores[1].SetQuota(c.ctx, ann.Name, new(3*size)))
 	var jobs sync.WaitGroup
 	var published atomic.Int64

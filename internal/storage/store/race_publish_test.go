@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -51,7 +52,7 @@ func TestWhatAJobsCommitDependsOn(t *testing.T) {
 func TestAJobIsRefusedIfAnotherUsesUpTheQuotaMeanwhile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
-	c.must(c.stores[0].SetQuota(c.ctx, "ann", new(version.ResultBytes(tiny(1).meta))))
+	c.must(c.stores[0].SetQuota(c.ctx, "ann", new(version.ResultBytes(tiny(1).meta, packed.Default))))
 	first, late := c.pausePublish("first", "x"), c.pausePublish("late", "y")
 	c.must(first.finish())
 	c.refused(errs.Denied, late.finish())

@@ -33,6 +33,8 @@ var table = []Migration{
 	{Name: "access-records", Catalog: (*Upgrader).giveAccessRecords},
 	// An earlier build would take the place of a part for that of its whole group. The records from before are of whole groups, and serve as they are.
 	{Name: "split-groups"},
+	// An earlier build would misread voltages that are stored at 16 or 8 bits.
+	{Name: "narrow-voltages"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

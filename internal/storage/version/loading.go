@@ -180,7 +180,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		//guard:load-extent same
 		return &v, append(conds, same...), append(ops, grown...), err
 	}
-	v.Charge = Charge{User: v.Owner, Bytes: ResultBytes(v.Meta)}
+	v.Charge = Charge{User: v.Owner, Bytes: ResultBytes(v.Meta, v.Form())}
 	fits, err := s.affordNow(ctx, v.Owner, v.Charge.Bytes)
 	//guard:load-quota fits
 	return &v, append(conds, fits...), append(ops, v.Charge.enter(v.Charge.Bytes)), err

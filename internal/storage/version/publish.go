@@ -38,7 +38,9 @@ type Result struct {
 }
 
 // ResultBytes returns what a result counts against a quota: one copy of its samples.
-func ResultBytes(m signal.Meta) int64 { return packed.StoredBytes(m, m.Range(0, m.Samples)) }
+func ResultBytes(m signal.Meta, form packed.Form) int64 {
+	return form.StoredBytes(m, m.Range(0, m.Samples))
+}
 
 // CanPublish returns an error that publishing under some names would now meet.
 func (s *Store) CanPublish(ctx context.Context, caller api.Caller, names ...string) error {
@@ -90,7 +92,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	id := replica.OwnerID(owner)
 	var charge Charge
 	for _, r := range results {
-		charge = Charge{User: r.Caller.Name, Bytes: charge.Bytes + ResultBytes(r.Meta)}
+		charge = Charge{User: r.Caller.Name, Bytes: charge.Bytes + ResultBytes(r.Meta, r.Made.Request.Form())}
 	}
 	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + charge.User, HoldingID{id, progressIndex}.key(holdingPrefix)}
 	results = slices.Clone(results)
@@ -205,7 +207,7 @@ func (r Result) check(owner uint64) error {
 		boxes[i] = p.Box
 		foreign := slices.ContainsFunc(p.Copies, func(c replica.Copy) bool { return c.File.Owner != owner })
 		if foreign || len(p.Copies) != replica.Copies || p.Copies[0].Node == p.Copies[1].Node ||
-			p.Size != r.Meta.Coding.BoxBytes(p.Box) && !p.Packed(r.Meta.Coding) {
+			!r.Made.Request.Form().Fits(r.Meta.Coding, p.Box, p.Size) {
 			return errs.Corrupt.Errorf("box %+v of %s was not stored whole by this job", p.Box, r.Name)
 		}
 	}
@@ -232,7 +234,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if err := s.secure(ctx, id.Owner, r, groups, audited); err != nil {
 		return nil, nil, err
 	}
-	v := &Record{Holding: id, ID: h.ID, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta)}, Signal: api.Signal{
+	v := &Record{Holding: id, ID: h.ID, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta, r.Made.Request.Form())}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: r.Caller.Name, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}}

@@ -45,6 +45,8 @@ class JobOptions(TypedDict, total=False):
     """Leave out impulses, and what spectral kurtosis condemns. `Job.info["left_out"]` says how much."""
     zap_by: Literal["filter", "frames"]
     output: Literal["voltage", "filterbank", "profile"]
+    bits: Literal[24, 16, 8]
+    """Of each number of stored voltages. 16 and 8 have wider tolerances, and are still read as complex64."""
     channels: int
     average: int
     products: int

@@ -28,6 +28,10 @@ func main() {
 		g.transpose()
 		g.packBlocks()
 		g.unpackBlocks()
+		for _, bits := range []int{16, 8} {
+			g.packNarrow(bits)
+			g.unpackNarrow(bits)
+		}
 	})
 }
 

@@ -9,9 +9,9 @@ import (
 )
 
 // Discard returns a Writer for benchmarks, which packs a box and throws the bytes away.
-func Discard(box signal.Box) flow.Writer {
+func Discard(box signal.Box, form packed.Form) flow.Writer {
 	d := &discard{}
-	d.Writer = packed.NewWriter(d, box)
+	d.Writer = form.NewWriter(d, box)
 	return d
 }
 

@@ -332,11 +332,11 @@ func (e *env) record(key storedBox, data []byte) (twin bool, err error) {
 	return false, nil
 }
 
-func (e *env) Stream(_ context.Context, result int, box signal.Box) (flow.Writer, error) {
+func (e *env) Stream(_ context.Context, result int, box signal.Box, form packed.Form) (flow.Writer, error) {
 	e.open++
-	e.used.Memory += packed.BoxBytes(box)
-	rows := &sink{size: int(packed.BoxBytes(box))}
-	return writer{e, box, packed.NewWriter(rows, box), func() error {
+	e.used.Memory += form.BoxBytes(box)
+	rows := &sink{size: int(form.BoxBytes(box))}
+	return writer{e, box, form.NewWriter(rows, box), func() error {
 		e.open--
 		data := append(rows.data, rows.room...)
 		if len(data) != rows.size {
@@ -344,7 +344,7 @@ func (e *env) Stream(_ context.Context, result int, box signal.Box) (flow.Writer
 		}
 		samples, n := make([]complex64, int64(box.Streams)*box.Len()), box.Len()
 		for i := range int64(box.Streams) {
-			packed.Unpack(samples[i*n:][:n], data[i*packed.RowBytes(n):], 0, n)
+			form.Unpack(samples[i*n:][:n], data[i*form.RowBytes(n):], 0, n)
 		}
 		return e.store(result, box, signal.As[byte](samples), len(data))
 	}}, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -62,8 +63,8 @@ func (e *bare) Keep(sizes []int) (tiles [][]byte) {
 
 func (e *bare) Store(context.Context, int, signal.Box, []byte) error { return nil }
 
-func (e *bare) Stream(_ context.Context, _ int, box signal.Box) (flow.Writer, error) {
-	return flowtest.Discard(box), nil
+func (e *bare) Stream(_ context.Context, _ int, box signal.Box, form packed.Form) (flow.Writer, error) {
+	return flowtest.Discard(box, form), nil
 }
 
 // runBare runs a program on every core, a stage at a time, and adds up each stage's time.

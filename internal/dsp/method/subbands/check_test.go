@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -56,8 +57,8 @@ func (e *faultyMemory) Scratch(n int) []byte {
 	return room
 }
 
-func (e *faultyMemory) Stream(ctx context.Context, result int, box signal.Box) (_ flow.Writer, err error) {
-	e.Writer, err = e.Env.Stream(ctx, result, box)
+func (e *faultyMemory) Stream(ctx context.Context, result int, box signal.Box, form packed.Form) (_ flow.Writer, err error) {
+	e.Writer, err = e.Env.Stream(ctx, result, box, form)
 	return e, err
 }
 

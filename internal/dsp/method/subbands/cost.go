@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 )
 
@@ -93,7 +92,7 @@ func (c *cut) streamBytes() int64 {
 	if c.exchanged() {
 		results = 1
 	}
-	return results * c.streams() * packed.MostRowBytes(samples)
+	return results * c.streams() * c.Args.Form().MostRowBytes(samples)
 }
 
 func (c *cut) voltageMemory() int64 {
@@ -145,7 +144,7 @@ func (c *cut) outline() []flow.Stage {
 	streams, results := int64(c.Input.Streams()), int64(len(c.Results))
 	var made, stored int64 // of each stream
 	for r := range c.Results {
-		made, stored = made+c.Results[r].Samples, stored+packed.RowBytes(c.Results[r].Samples)
+		made, stored = made+c.Results[r].Samples, stored+c.Args.Form().RowBytes(c.Results[r].Samples)
 	}
 	voltages := flow.Stage{Name: "join", Tasks: c.voltageTasks(), Along: true, Memory: c.voltageMemory()}
 	if !c.detected() {

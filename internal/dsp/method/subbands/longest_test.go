@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -86,7 +87,7 @@ func (e *burstTask) Fetch(ctx context.Context, parts []flow.Part) ([][]byte, err
 	return data, nil
 }
 
-func (e *burstTask) Stream(_ context.Context, _ int, box signal.Box) (flow.Writer, error) {
+func (e *burstTask) Stream(_ context.Context, _ int, box signal.Box, _ packed.Form) (flow.Writer, error) {
 	e.written = box.From
 	return e, nil
 }

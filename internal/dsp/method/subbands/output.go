@@ -22,7 +22,7 @@ func (p *program) newOutput(ctx context.Context, task int, part part, env flow.E
 	if p.detected() {
 		return &output{pols: p.together(), power: p.detector.Begin(task, env), first: scratch(env, p.waiting())[:0]}
 	}
-	return &output{streams: flow.NewStreams(ctx, env, part.Result, part.Boxes)}
+	return &output{streams: flow.NewStreams(ctx, env, part.Result, part.Boxes, p.Args.Form())}
 }
 
 // add takes the next samples of a stream, from sample at of a result on. If polarisations

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -62,8 +63,8 @@ func (e *benchEnv) Store(context.Context, int, signal.Box, []byte) error { retur
 
 func (e *benchEnv) Free() {}
 
-func (e *benchEnv) Stream(_ context.Context, _ int, box signal.Box) (flow.Writer, error) {
-	return flowtest.Discard(box), nil
+func (e *benchEnv) Stream(_ context.Context, _ int, box signal.Box, form packed.Form) (flow.Writer, error) {
+	return flowtest.Discard(box, form), nil
 }
 
 func release(buffers *[]*memory.Buffer) {

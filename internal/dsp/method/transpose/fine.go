@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -252,6 +253,6 @@ func (e channelEnv) Store(ctx context.Context, _ int, box signal.Box, data []byt
 	return e.Env.Store(ctx, e.result, box, data)
 }
 
-func (e channelEnv) Stream(ctx context.Context, _ int, box signal.Box) (flow.Writer, error) {
-	return e.Env.Stream(ctx, e.result, box)
+func (e channelEnv) Stream(ctx context.Context, _ int, box signal.Box, form packed.Form) (flow.Writer, error) {
+	return e.Env.Stream(ctx, e.result, box, form)
 }

@@ -68,7 +68,7 @@ func (t *task) deliver(out *output) sink {
 	boxes := make([]signal.Box, len(t.recipe.Results))
 	for i, r := range t.recipe.Results {
 		boxes[i] = out.columns.stripe(t.part, r.Samples)
-		t.bill.StoreBytes += packed.StoredBytes(r.Meta, boxes[i]) * int64(t.units*t.width)
+		t.bill.StoreBytes += t.recipe.Args.Form().StoredBytes(r.Meta, boxes[i]) * int64(t.units*t.width)
 	}
 	switch {
 	case packed.Suits(t.recipe.Results[0].Meta):
@@ -104,12 +104,12 @@ func (t *task) deliver(out *output) sink {
 func (t *task) streamVoltages(boxes []signal.Box, settledLater bool) sink {
 	for i := range boxes {
 		boxes[i].Stream, boxes[i].Streams = t.stream(0), t.units*t.width
-		t.bill.Memory += int64(boxes[i].Streams) * packed.MostRowBytes(boxes[i].Len())
+		t.bill.Memory += int64(boxes[i].Streams) * t.recipe.Args.Form().MostRowBytes(boxes[i].Len())
 	}
 	if t.env == nil {
 		return nil
 	}
-	streams := flow.NewStreams(t.ctx, t.env, 0, boxes)
+	streams := flow.NewStreams(t.ctx, t.env, 0, boxes, t.recipe.Args.Form())
 	t.last = func() (flow.Proof, error) { return nil, streams.Close() }
 	return func(result int, panels [][]complex64) (err error) {
 		for i := 0; i < len(panels) && err == nil; i++ {
