@@ -52,7 +52,7 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 			}
 			defer release()
 			export.Meta, export.From, export.To, export.Read, export.Gaps, export.Weights = s.Meta, s.From, s.To, s.Read, s.Gaps, s.Weights
-			export.Meta.Header, export.KeepsWeights = info.ExportedHeader(), info.KeepsWeights
+			export.Meta.Header, export.KeepsWeights, export.Striped = info.ExportedHeader(), info.KeepsWeights, info.Stride != 0
 			export.Timing = func(ctx context.Context) (*client.Timing, error) { return c.Timing(ctx, info.Signal) }
 			return writeFile(ctx, path, export)
 		}),

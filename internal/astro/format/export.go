@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -23,8 +24,7 @@ import (
 // concurrently.
 type Source = func(ctx context.Context, box signal.Box, dst []byte) error
 
-// An export holds at most exportWorkers boxes of about exportBoxBytes.
-// Boxes are large because each touches every piece of a result stored in stripes.
+// An export holds at most exportWorkers boxes of up to about exportBoxBytes.
 const (
 	exportWorkers  = 4
 	exportBoxBytes = 64 << 20
@@ -35,6 +35,8 @@ type Export struct {
 	Meta     signal.Meta
 	From, To int64
 	Read     Source
+	// Striped says that the signal is stored in stripes, so that any read touches all its pieces.
+	Striped bool
 	// Gaps and Weights are nil if all samples are valid.
 	Gaps    signal.GapReader
 	Weights weight.Reader
@@ -175,7 +177,7 @@ func (e *exporting) write(ctx context.Context, w writer) error {
 		if err != nil {
 			return err
 		}
-		if err := file.writeAt(trailer, int64(len(out.header))+out.bytesOf(out.samples)); err != nil {
+		if err := file.writeAt(trailer, out.offsetOf(out.samples)); err != nil {
 			return err
 		}
 	}
@@ -199,6 +201,19 @@ func (out output) bytesOf(samples int64) int64 {
 	return (samples + out.stepSamples - 1) / out.stepSamples * out.stepBytes
 }
 
+// offsetOf returns where the step that begins with a sample is in the file.
+func (out output) offsetOf(sample int64) int64 { return int64(len(out.header)) + out.bytesOf(sample) }
+
+// boxBytes returns how much to read at a time. With small boxes, writing starts soon and ends soon after reading.
+// But they would take only slivers of stripes, or of many streams' rows.
+func (e *exporting) boxBytes() int64 {
+	const leastRow = 256 << 10
+	if e.Striped {
+		return exportBoxBytes
+	}
+	return min(exportBoxBytes, max(exportBoxBytes/2, leastRow*int64(e.Meta.Streams())))
+}
+
 func (out output) writeSamples(ctx context.Context, file *pending, e *exporting) error {
 	m := e.Meta
 	size := m.Coding.Bytes(1)
@@ -208,7 +223,7 @@ func (out output) writeSamples(ctx context.Context, file *pending, e *exporting)
 		return max(1, samples/out.stepSamples) * out.stepSamples
 	}
 	piece := samplesIn(4 * pieceBytes)
-	return inParallel(ctx, boxesOf(m.Range(0, 0), out.samples, samplesIn(exportBoxBytes)), func(ctx context.Context, box signal.Box) error {
+	return inParallel(ctx, boxesOf(m.Range(0, 0), out.samples, samplesIn(e.boxBytes())), func(ctx context.Context, box signal.Box) error {
 		n := box.Len()
 		rows, encoded := memory.Get(int(n*size)*m.Streams()), memory.Get(int(out.bytesOf(piece)))
 		defer rows.Release()
@@ -216,11 +231,12 @@ func (out output) writeSamples(ctx context.Context, file *pending, e *exporting)
 		if err := e.read(ctx, box, rows.Bytes); err != nil {
 			return err
 		}
+		disk.Reserve(file.file.File, out.offsetOf(box.From), out.offsetOf(box.To))
 		for i := int64(0); i < n; i += piece {
 			src := rowsOf{rows.Bytes, box.From, n, n * size}.part(i, piece, size)
 			data := encoded.Bytes[:out.bytesOf(src.n)]
 			out.encode(data, src)
-			if err := file.writeAt(data, int64(len(out.header))+out.bytesOf(src.first)); err != nil {
+			if err := file.writeAt(data, out.offsetOf(src.first)); err != nil {
 				return err
 			}
 		}

@@ -56,6 +56,10 @@ func transposeItems[T signal.Number](dst, src grid, rows, columns, bits int64) {
 		for c := range columns {
 			gather(to[c*toRow:][:rows], from[c:], fromRow)
 		}
+	case rows == 1 && toRow == 1:
+		copy(to[:columns], from)
+	case rows == 2 && toRow == 2:
+		zip(to, from[:columns], from[fromRow:][:columns])
 	case rows <= 8:
 		for r := range rows {
 			scatter(to[r:], from[r*fromRow:][:columns], toRow)
@@ -89,6 +93,15 @@ func gather[T any](dst, src []T, stride int64) {
 func scatter[T any](dst, src []T, stride int64) {
 	for i, v := range src {
 		dst[int64(i)*stride] = v
+	}
+}
+
+func zip[T any](dst, even, odd []T) {
+	for ; len(even) >= 2 && len(odd) >= 2 && len(dst) >= 4; dst, even, odd = dst[4:], even[2:], odd[2:] {
+		dst[0], dst[1], dst[2], dst[3] = even[0], odd[0], even[1], odd[1]
+	}
+	if len(even) > 0 {
+		dst[0], dst[1] = even[0], odd[0]
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
 const (
@@ -30,15 +32,11 @@ type file struct {
 // newFile wraps a file, and reserves its blocks if it is to be written. Reserving sets
 // the length, by which Has tells a whole file, so the last byte is left to the last write.
 func newFile(f *os.File, size int64) File {
-	var fs unix.Statfs_t
-	fd := int(f.Fd())
-	inMemory := unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
-	if inMemory {
-		reserveHugePages(fd, size-1)
-	} else if size >= leastDirect {
-		_ = unix.Fallocate(fd, 0, 0, size-1) // the writes report any lack of room
+	if size >= leastDirect {
+		disk.Reserve(f, 0, size-1)
 	}
-	return &file{File: f, fd: fd, plain: inMemory, inMemory: inMemory}
+	inMemory := disk.InMemory(f)
+	return &file{File: f, fd: int(f.Fd()), plain: inMemory, inMemory: inMemory}
 }
 
 func (f *file) Write(p []byte) (int, error) {
