@@ -1,8 +1,9 @@
 // Package client is the Go client of ChirpDB.
 //
 // Any node answers any call. A call goes to the node that last answered, and
-// moves on if that one is down, falls silent for two seconds, or has lost touch
-// with the rest. Every call is safe to repeat, so that is done unasked.
+// moves on if that one is down, falls silent for two seconds, has lost touch
+// with the rest, or is said by them to be slow or flapping.
+// Every call is safe to repeat, so that is done unasked.
 package client
 
 import (
@@ -128,9 +129,11 @@ func (c *Client) nodes() []int {
 const anyNode = -1
 
 // choose picks the node for an attempt: the preferred one, or else any that has
-// not been tried, or else any; and never a silent one before one that is not.
+// not been tried, or else any; never a silent one before one that is not, and among equals a sound one.
 func (c *Client) choose(preferred int, tried map[int]bool) int {
-	good := func(node int) bool { return c.address(node) != "" && !tried[node] && !c.peers.Suspect(node) }
+	good := func(node int) bool {
+		return c.address(node) != "" && !tried[node] && !c.peers.Suspect(node) && !c.peers.unsound(node)
+	}
 	if good(preferred) {
 		return preferred
 	}
@@ -138,11 +141,14 @@ func (c *Client) choose(preferred int, tried map[int]bool) int {
 		return home
 	}
 	rank := func(node int) (r int) {
-		if tried[node] {
+		if c.peers.unsound(node) {
 			r++
 		}
-		if c.peers.Suspect(node) {
+		if tried[node] {
 			r += 2
+		}
+		if c.peers.Suspect(node) {
+			r += 4
 		}
 		return r
 	}
@@ -151,14 +157,30 @@ func (c *Client) choose(preferred int, tried map[int]bool) int {
 	return slices.MinFunc(nodes, func(a, b int) int { return rank(a) - rank(b) })
 }
 
+// chooseVetted is choose, once withdrawals are known. A client that has been idle knows nothing of the
+// nodes' health, so its home moves to a node that has just answered.
+func (c *Client) chooseVetted(ctx context.Context, preferred int, tried map[int]bool) (int, error) {
+	node := c.choose(preferred, tried)
+	quickest, err := c.peers.vet(ctx, node)
+	if preferred != anyNode || len(quickest) == 0 || slices.Contains(quickest, node) {
+		return node, err
+	}
+	if c.address(quickest[0]) != "" {
+		c.home.Store(int64(quickest[0]))
+	}
+	return c.choose(preferred, tried), nil
+}
+
 // retry makes attempts on one node after another until one gets an answer.
 func (c *Client) retry(ctx context.Context, p retryLimits, preferred int, attempt func(node int) error) error {
 	tried := map[int]bool{}
 	var since, busySince time.Time
 	var answer error // the last failure that a node reported itself
 	for n := 1; ; n++ {
-		node := c.choose(preferred, tried)
-		err := attempt(node)
+		node, err := c.chooseVetted(ctx, preferred, tried)
+		if err == nil {
+			err = attempt(node)
+		}
 		if err != nil && ctx.Err() != nil && answer != nil {
 			return fmt.Errorf("%w; gave up: %w", answer, ctx.Err())
 		}

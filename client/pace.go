@@ -34,6 +34,7 @@ var errLagging = errors.New("other nodes take batches much sooner")
 
 // pace compares the nodes that an ingest or a load sends batches to. A batch has no time limit, since the slow link may be
 // the client's own. But then all nodes are slow alike. So a batch is taken from a node only if others are much quicker.
+// That is for the way from the client to a node, which the cluster's own picture of health can't see.
 // The parts of reads and dumps are compared in the same way. The Python client's pace.py has the same rule.
 type pace struct {
 	client *Client
@@ -128,14 +129,16 @@ func (p *pace) shunned() map[int]bool {
 	return shunned
 }
 
-// watch runs send, and ends it with errLagging if it lags.
+// watch runs send, and ends it with errLagging if it lags, or if the cluster finds its node unsound.
 func (p *pace) watch(ctx context.Context, a *attempt, send func(ctx context.Context, node int) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	p.begin(a)
+	sound := !p.client.peers.unsound(a.node)
 	go func() {
-		for wait := leastLag << a.moves; sleep.For(ctx, wait); wait = lagCheck {
-			if p.giveUp(a) {
+		for sleep.For(ctx, lagCheck) {
+			// A node that was chosen in spite of its health was the best there was.
+			if sound && a.moves == 0 && p.client.peers.unsound(a.node) || time.Since(a.began) >= leastLag<<a.moves && p.giveUp(a) {
 				cancel(errLagging)
 			}
 		}

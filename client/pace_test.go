@@ -56,6 +56,7 @@ func TestABatchLeavesOnlyANodeThatIsSlowerThanTheOthers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client := &Client{peers: &vettedPeers{Peers: rpc.NewPeers(-1, nil, nil)}}
+				client.askNoNode()
 				own, links, addresses := &link{rate: c.own}, []*link{}, []string{}
 				for node, rate := range c.nodes {
 					links, addresses, client.only = append(links, &link{rate: rate}), append(addresses, "somewhere"), append(client.only, node)
@@ -95,6 +96,7 @@ func TestManyReadsOverASlowLinkEndOneAfterAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const parts, size, step = 400, 1 << 20, 64 << 10
 		client := &Client{peers: &vettedPeers{Peers: rpc.NewPeers(-1, nil, nil)}, only: []int{0}}
+		client.askNoNode()
 		client.addresses.Store(&[]string{"somewhere"})
 		client.refreshed.Store(new(time.Now()))
 		ctx, cancel := context.WithTimeout(t.Context(), parts/2*time.Second)

@@ -23,6 +23,7 @@ func TestAnIngestOutlastsARestartButNotFullDisks(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
+	c.askNoNode()
 	for _, test := range []struct {
 		down, full time.Duration // until when the nodes give each answer
 		want       error

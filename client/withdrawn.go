@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -40,6 +41,8 @@ type vettedPeers struct {
 	addresses  func() []string // by node
 	learning   singleflight.Group
 	learnt     atomic.Pointer[time.Time]
+	// avoid is what the latest reply had in api.AvoidHeader.
+	avoid atomic.Pointer[[]int]
 }
 
 func newVettedPeers(credential *config.Credential, addresses func() []string) *vettedPeers {
@@ -64,25 +67,40 @@ func (p *vettedPeers) file() string {
 
 // Do is that of rpc.Peers.
 func (p *vettedPeers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*rpc.Reply, error) {
-	if at := p.learnt.Load(); at == nil || time.Since(*at) > relearnAfter {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case shared := <-p.learning.DoChan("", func() (any, error) { return nil, p.learn(context.WithoutCancel(ctx), node) }):
-			if shared.Err != nil {
-				return nil, shared.Err
-			}
-		}
+	if _, err := p.vet(ctx, node); err != nil {
+		return nil, err
 	}
 	reply, err := p.Peers.Do(ctx, node, method, path, body...)
 	if err == nil {
 		p.credential.NoteOrigin(reply.Header)
+		var avoid []int
+		_ = json.Unmarshal([]byte(reply.Header.Get(api.AvoidHeader)), &avoid) // it is usually absent
+		p.avoid.Store(&avoid)
 	}
 	return reply, err
 }
 
-// learn asks one node and some others. It fails only if none of them can be reached.
-func (p *vettedPeers) learn(ctx context.Context, first int) error {
+// unsound reports whether the cluster last said that a node is down, slow or flapping.
+func (p *vettedPeers) unsound(node int) bool {
+	avoid := p.avoid.Load()
+	return avoid != nil && slices.Contains(*avoid, node)
+}
+
+// vet learns of withdrawals if that is due, and then returns the nodes that were first to answer.
+func (p *vettedPeers) vet(ctx context.Context, first int) (quickest []int, _ error) {
+	if at := p.learnt.Load(); at != nil && time.Since(*at) <= relearnAfter {
+		return nil, nil
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case shared := <-p.learning.DoChan("", func() (any, error) { return p.learn(context.WithoutCancel(ctx), first) }):
+		return shared.Val.([]int), shared.Err
+	}
+}
+
+// learn asks one node and some others, and returns two that agree, if any do. It fails only if none can be reached.
+func (p *vettedPeers) learn(ctx context.Context, first int) (agreed []int, _ error) {
 	nodes, addresses := []int{first}, p.addresses()
 	for _, node := range rand.Perm(len(addresses)) {
 		if node != first && addresses[node] != "" && len(nodes) < mostAsked {
@@ -91,11 +109,11 @@ func (p *vettedPeers) learn(ctx context.Context, first int) error {
 	}
 	withdrawn, agreed, err := p.poll(ctx, nodes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	id := p.credential.Identity
 	known := id.Withdrawn()
-	if !agreed {
+	if agreed == nil {
 		delete(withdrawn, rpc.LastRestore) // one node can't undo a removal
 	} else if !maps.Equal(known, known.With(withdrawn)) {
 		text, _ := json.Marshal(withdrawn) // a map of numbers
@@ -107,20 +125,21 @@ func (p *vettedPeers) learn(ctx context.Context, first int) error {
 		id.Withdraw(withdrawn)
 	}
 	p.learnt.Store(new(time.Now()))
-	return nil
+	return agreed, nil
 }
 
 // poll returns the first list on which two nodes agree, so that one can neither hide its own
 // withdrawal nor have the others refused. Failing that, it returns all that any of them withdraws.
-func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all rpc.Withdrawn, agreed bool, err error) {
+func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all rpc.Withdrawn, agreed []int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
+		node int
 		list rpc.Withdrawn
 		err  error
 	}
 	answers, asked := make(chan answer, len(nodes)), 0
-	var lists []rpc.Withdrawn
+	var lists []answer
 	reached := false
 	late := time.NewTicker(askAnother)
 	defer late.Stop()
@@ -129,7 +148,7 @@ func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all rpc.Withdrawn,
 		for ; asked < min(heard+extra+2-min(1, len(lists)), len(nodes)); asked++ {
 			go func(node int) {
 				list, err := p.ask(ctx, node)
-				answers <- answer{list, err}
+				answers <- answer{node, list, err}
 			}(nodes[asked])
 		}
 		var a answer
@@ -151,15 +170,15 @@ func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all rpc.Withdrawn,
 		if a.err != nil {
 			continue
 		}
-		if slices.ContainsFunc(lists, func(other rpc.Withdrawn) bool { return maps.Equal(other, a.list) }) {
-			return a.list, true, nil
+		if i := slices.IndexFunc(lists, func(other answer) bool { return maps.Equal(other.list, a.list) }); i >= 0 {
+			return a.list, []int{lists[i].node, a.node}, nil
 		}
-		lists, all = append(lists, a.list), all.With(a.list)
+		lists, all = append(lists, a), all.With(a.list)
 	}
 	if reached {
 		err = nil
 	}
-	return all, false, err
+	return all, nil, err
 }
 
 func (p *vettedPeers) ask(ctx context.Context, node int) (list rpc.Withdrawn, err error) {

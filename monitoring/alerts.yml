@@ -57,6 +57,15 @@ groups:
           summary: "No node knows how many copies there are, so a loss would go unseen."
           description: "Run `chirpdb cluster status`."
 
+      - alert: ChirpDBSlowOrFlapping
+        expr: max by (job, node, part, segment, state) (chirpdb_unsound{state!="down"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.part }} is {{ $labels.state }}: node {{ $labels.node }}{{ with $labels.segment }}, segment {{ . }}{{ end }}."
+          description: >-
+            {{ range printf "topk(1, chirpdb_unsound{job=%q,node=%q,part=%q,segment=%q})" $labels.job $labels.node $labels.part $labels.segment | query }}The evidence: {{ .Labels.evidence }}. {{ end }}Work is steered away from it. Mend it, or run `chirpdb cluster drain`.
+
       - alert: ChirpDBDiskFailed
         expr: chirpdb_segment_failed == 1
         for: 1m

@@ -76,6 +76,23 @@ tests:
       - {expr: *firing, eval_time: 43m, exp_samples: [{labels: '{alertname="ChirpDBDiskFailed"}', value: 1}]}
       - {expr: *firing, eval_time: 49m, exp_samples: []}
 
+  - name: a link is slow, and then slower
+    interval: 1m
+    input_series:
+      - {series: 'chirpdb_unsound{job="chirpdb",instance="a",node="3",part="link",state="slow",evidence="it takes 50 ms"}', values: '1 1 stale'}
+      - {series: 'chirpdb_unsound{job="chirpdb",instance="a",node="3",part="link",state="slow",evidence="it takes 500 ms"}', values: '_ _ 1 1 stale'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: ChirpDBSlowOrFlapping
+        exp_alerts:
+          - exp_labels: {job: chirpdb, node: "3", part: link, state: slow, severity: warning}
+            exp_annotations:
+              summary: "A link is slow: node 3."
+              description: "The evidence: it takes 500 ms. Work is steered away from it. Mend it, or run `chirpdb cluster drain`."
+
   - name: the queue backs up
     interval: 1m
     input_series:

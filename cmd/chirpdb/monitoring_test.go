@@ -190,7 +190,6 @@ func TestEachAlertFiresAndClears(t *testing.T) {
 	p.fire("BackupOld")
 	s.run(true, "catalog", "backup", "catalog.gz")
 	p.quiet()
-	p.checkNames()
 
 	s.ruin(100_000)
 	s.run(false, "check", "raw")
@@ -254,9 +253,17 @@ func TestEachAlertFiresAndClears(t *testing.T) {
 	p.quiet("CatalogNearlyFull")
 
 	segment := filepath.Join(s.Dir, "nodes/2/segment-2")
-	succeed(t, os.Rename(segment, segment+".away"))
-	p.fire("DiskFailed")
-	succeed(t, os.Rename(segment+".away", segment))
+	for range 3 {
+		succeed(t, os.Rename(segment, segment+".away"))
+		p.fire("DiskFailed")
+		succeed(t, os.Rename(segment+".away", segment))
+		p.quiet("CatalogNearlyFull", "SlowOrFlapping")
+	}
+	p.fire("SlowOrFlapping")
+	p.checkNames()
+	if out := s.run(true, "cluster", "status"); !strings.Contains(out, "the disk of segment 2 on node 2 is flapping: it has lately gone away 3 times") {
+		t.Errorf("with a loose disk, cluster status says:\n%s", out)
+	}
 	p.quiet("CatalogNearlyFull")
 
 	for _, alert := range regexp.MustCompile(`alert: ChirpDB(\w+)`).FindAllStringSubmatch(shipped(t, "alerts.yml"), -1) {

@@ -49,7 +49,8 @@ type nodeStatus struct {
 	config.Status
 	State string `json:"state,omitempty"` // in the catalog
 	// MaintainedUntil is set while the node is under maintenance.
-	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
+	MaintainedUntil time.Time     `json:"maintained_until,omitzero"`
+	Health          []api.Verdict `json:"health,omitempty"`
 }
 
 // statusForUser has one node ask the others, since only the cluster's directory has the keys to ask them directly.
@@ -63,7 +64,7 @@ func statusForUser(ctx context.Context) (clusterStatus, error) {
 	s := clusterStatus{Storage: &status.Storage, JobCounts: status.JobCounts}
 	for _, m := range status.Nodes {
 		own := config.Status{Node: m.ID, Address: config.Address(m.Address), Up: m.Up, NodeStatus: m.Status}
-		s.Nodes = append(s.Nodes, nodeStatus{own, m.State, m.MaintainedUntil})
+		s.Nodes = append(s.Nodes, nodeStatus{own, m.State, m.MaintainedUntil, m.Health})
 	}
 	return s, err
 }
@@ -103,6 +104,7 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 	for i, n := range s.Nodes {
 		if n.Node < len(health.Nodes) {
 			s.Nodes[i].State, s.Nodes[i].MaintainedUntil = health.Nodes[n.Node].State, health.Nodes[n.Node].MaintainedUntil
+			s.Nodes[i].Health = health.Nodes[n.Node].Health
 			if n.Up && !health.Nodes[n.Node].Up {
 				s.Nodes[i].Up, s.Nodes[i].Problem = false, "it answers, but the catalog counts it as down. "
 			}
@@ -165,6 +167,11 @@ func (s clusterStatus) print(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "Jobs: %d running, %d queued.\n", s.Running, s.Queued)
+	for _, n := range s.Nodes {
+		for _, v := range n.Health {
+			fmt.Fprintf(w, "Work is steered away because %s.\n", v)
+		}
+	}
 	for _, r := range s.Storage.AtRisk {
 		name := r.String()
 		if r.InTrash {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -23,6 +24,7 @@ const (
 	Failed Ailment = "failed" // every call gives an I/O error
 	Full   Ailment = "full"   // it has no room, and says so
 	Quota  Ailment = "quota"  // it claims to have room, and refuses writes
+	Slow   Ailment = "slow"   // each sync of a file takes over a second
 )
 
 // The kinds of note, each a directory of files named as the segment's are.
@@ -107,6 +109,12 @@ type disk struct {
 	entries sync.Mutex
 }
 
+func (d *disk) dawdle() {
+	if d.has(Slow) {
+		time.Sleep(1500 * time.Millisecond)
+	}
+}
+
 // unless runs do if the disk has none of some ailments, and has not failed.
 func (d *disk) unless(do func() error, ailments ...Ailment) error {
 	if d.has(Failed) {
@@ -142,6 +150,7 @@ func (d *disk) Open(name string) (segment.File, error) {
 }
 
 func (d *disk) Patch(name string, size int64, data []byte, at int64) error {
+	d.dawdle()
 	return d.unless(func() error { return d.Disk.Patch(name, size, data, at) }, Full, Quota)
 }
 
@@ -217,6 +226,7 @@ func (f *file) ReadAt(p []byte, at int64) (n int, err error) {
 }
 
 func (f *file) Sync() error {
+	f.disk.dawdle()
 	if err := f.disk.unless(f.File.Sync); err != nil {
 		return err
 	}

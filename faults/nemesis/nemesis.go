@@ -46,6 +46,9 @@ const repairAfter = 2 * time.Second
 // Faults lists by name the faults that leave the same machines in the cluster.
 func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
 
+// Ailments lists the faults that leave a node slow or flapping.
+func Ailments() []string { return slices.Sorted(maps.Keys(ailments)) }
+
 // Changes lists the faults that change the nodes, or the catalog's members.
 func Changes() []string { return slices.Sorted(maps.Keys(changes)) }
 
@@ -54,6 +57,8 @@ func find(name string) func(*nemesis) error {
 		return (*nemesis).add
 	} else if fault, ok := faults[name]; ok {
 		return fault
+	} else if ailment, ok := ailments[name]; ok {
+		return ailment
 	}
 	return changes[name]
 }
@@ -87,7 +92,7 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	for range c.Rounds {
 		for _, i := range n.Perm(len(c.Faults)) {
 			if plan = append(plan, c.Faults[i]); find(c.Faults[i]) == nil {
-				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], append(Faults(), Changes()...))
+				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], slices.Concat(Faults(), Ailments(), Changes()))
 			}
 		}
 	}

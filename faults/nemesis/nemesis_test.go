@@ -52,6 +52,13 @@ func TestPromisesHoldThroughEveryFault(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldBesideSlowAndFlappingNodes(t *testing.T) {
+	t.Parallel()
+	for _, v := range run(t, defect.None, nemesis.Config{Nodes: 6, Faults: nemesis.Ailments(), Rounds: 1}) {
+		t.Error(v)
+	}
+}
+
 // Four members are the fewest that outlast a crash at any moment, and three the fewest of all.
 func TestPromisesHoldAsNodesChange(t *testing.T) {
 	t.Parallel()

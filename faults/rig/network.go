@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +30,7 @@ type Network struct {
 
 	mu      sync.Mutex
 	cut     func(Flow) bool // nil if nothing is
+	rate    float64         // what the cut lets through on each connection, in bytes a second
 	changed chan struct{}
 }
 
@@ -37,11 +39,14 @@ func newNetwork(nodeOf func(socket uint32) int) *Network {
 }
 
 // Cut holds back the flows that cut picks, in place of any earlier cut. Nil heals.
-func (n *Network) Cut(cut func(Flow) bool) {
+func (n *Network) Cut(cut func(Flow) bool) { n.Throttle(cut, 0) }
+
+// Throttle is a Cut that lets some bytes a second through on each connection.
+func (n *Network) Throttle(cut func(Flow) bool, rate float64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	close(n.changed)
-	n.cut, n.changed = cut, make(chan struct{})
+	n.cut, n.rate, n.changed = cut, rate, make(chan struct{})
 }
 
 // Between picks all flows between two sets of nodes.
@@ -51,16 +56,20 @@ func Between(a, b []int) func(Flow) bool {
 	}
 }
 
-// pass waits until a flow is not cut. It is worked out only if something is.
-func (n *Network) pass(flow func() Flow) {
+// pass waits until some bytes of a flow may go on. The flow is worked out only if something is cut.
+func (n *Network) pass(flow func() Flow, bytes int) {
 	for {
 		n.mu.Lock()
-		cut, changed := n.cut, n.changed
+		cut, rate, changed := n.cut, n.rate, n.changed
 		n.mu.Unlock()
 		if cut == nil {
 			return
 		}
 		if f := flow(); f.From == f.To || f.From == outsider || f.To == outsider || !cut(f) {
+			return
+		}
+		if rate > 0 {
+			time.Sleep(time.Duration(float64(bytes) / rate * float64(time.Second)))
 			return
 		}
 		<-changed
@@ -92,7 +101,7 @@ func (n *Network) relay(in net.Conn, node int, back string) {
 	defer in.Close()
 	caller := sync.OnceValue(func() int { return n.nodeOf(farSocket(in)) })
 	request, reply := func() Flow { return Flow{caller(), node, true} }, func() Flow { return Flow{node, caller(), false} }
-	n.pass(request)
+	n.pass(request, 0)
 	out, err := net.Dial("tcp4", back)
 	if err != nil {
 		return
@@ -109,7 +118,7 @@ func (n *Network) copy(dst, src net.Conn, flow func() Flow) {
 	buffer := make([]byte, 32<<10)
 	for {
 		size, readErr := src.Read(buffer)
-		n.pass(flow)
+		n.pass(flow, size)
 		if _, err := dst.Write(buffer[:size]); err != nil || readErr != nil {
 			return
 		}

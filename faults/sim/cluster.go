@@ -53,6 +53,7 @@ type cluster struct {
 type machine struct {
 	disk     *segmenttest.Disk // that of its one segment
 	capacity atomic.Int64      // of that disk, or 0 for ample
+	diskTime atomic.Int64      // added to each of its writes and syncs, if it is slow
 	process  *process          // the latest
 	// downs counts the reasons for which no process may run.
 	downs int

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/checkup"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
@@ -234,7 +235,8 @@ func (p *process) intercept(next http.Handler) http.Handler {
 		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: machineAt(r.RemoteAddr), callee: p}
 		if path, public := strings.CutPrefix(r.URL.Path, "/v1/"); public {
 			s.name = strings.ToLower(r.Method) + ":" + kindOf(path)
-		} else if s.caller == outside { // the harness is looking
+		} else if s.caller == outside || strings.HasPrefix(r.URL.Path, checkup.Prefix) {
+			// The harness is looking, or it is a ping. Those change nothing, and would use up the drawn faults.
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -270,9 +272,12 @@ func (p *process) intercept(next http.Handler) http.Handler {
 
 // beforeDisk makes a step of a disk's operation. A crash or a stall comes before the operation, and so after the last.
 func (p *process) beforeDisk(op string) error {
-	if op == "sync" {
+	if op == "sync" || op == "write" {
 		p.mu.Lock()
-		d := p.syncTime
+		d := time.Duration(p.machines[p.node].diskTime.Load())
+		if op == "sync" {
+			d += p.syncTime
+		}
 		p.mu.Unlock()
 		time.Sleep(d)
 	}

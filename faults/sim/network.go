@@ -28,12 +28,13 @@ type network struct {
 	conns     map[*conn]bool
 	cuts      map[cut]int // how many reasons there are for each
 	healed    chan struct{}
+	rates     map[int]float64 // of each connection of a machine with a slow link, in bytes a second
 }
 
 func newNetwork(seed uint64) *network {
 	return &network{
 		random: rand.New(rand.NewPCG(seed, 1)), listeners: map[string]*listener{}, conns: map[*conn]bool{},
-		cuts: map[cut]int{}, healed: make(chan struct{}),
+		cuts: map[cut]int{}, rates: map[int]float64{}, healed: make(chan struct{}),
 	}
 }
 
@@ -44,6 +45,13 @@ func (n *network) delay() time.Duration {
 		longest *= 30
 	}
 	return time.Duration(1 + n.random.Int64N(int64(longest)))
+}
+
+// throttle slows each connection between a machine and another. A rate of 0 ends that.
+func (n *network) throttle(machine int, bytesPerSecond float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.rates[machine] = bytesPerSecond
 }
 
 // A cut holds back all that a machine sends to others or is sent, or else only its calls to the catalog.
@@ -218,6 +226,7 @@ type conn struct {
 	route    route
 	wake     *sync.Cond
 	inbound  []packet
+	drained  time.Time // when a slow link will have carried all that was written
 	deadline time.Time
 	timer    *time.Timer
 	closed   bool
@@ -272,6 +281,10 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) send(data []byte) {
 	if to, delay := c.peer, c.owner.delay(); !to.closed {
+		if rate := max(c.owner.rates[c.route.from], c.owner.rates[c.route.to]); rate > 0 && c.route.from != c.route.to {
+			delay += max(0, time.Until(c.drained)) + time.Duration(float64(len(data))/rate*float64(time.Second))
+			c.drained = time.Now().Add(delay)
+		}
 		to.inbound = append(to.inbound, packet{time.Now().Add(delay), data})
 		time.AfterFunc(delay, to.rouse)
 	}

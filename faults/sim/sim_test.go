@@ -240,3 +240,10 @@ func TestDefectsAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// These scenarios check the verdicts only if no other fault is done.
+func TestOnlyThePartThatAilsIsNamedAndAvoided(t *testing.T) {
+	for i, name := range []string{"slow-link", "slow-disk", "flap"} {
+		run(t, Case{Scenario: name, Seed: uint64(7 + i)})
+	}
+}

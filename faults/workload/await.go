@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
@@ -70,6 +71,17 @@ func (w *Workload) AwaitJob() {
 	for deadline := time.Now().Add(w.Timeout); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && !w.Aborted(); {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// AwaitVerdict gives the cluster some time to name a part of a node as slow or flapping. That is no promise: all may be as slow.
+func (w *Workload) AwaitVerdict(node int) (named bool) {
+	ctx, cancel := context.WithTimeout(w.life, 20*time.Second)
+	defer cancel()
+	for !named && sleep.For(ctx, pollPeriod) {
+		nodes, err := w.admin.Nodes(ctx)
+		named = err == nil && slices.ContainsFunc(nodes[node].Health, func(v api.Verdict) bool { return v.State != api.Down })
+	}
+	return named
 }
 
 // AwaitDown waits until the cluster shows a node as down.

@@ -2,6 +2,9 @@ package api
 
 import "fmt"
 
+// AvoidHeader lists in JSON, in any reply to a user, the nodes that are down, slow or flapping. It is absent if there are none.
+const AvoidHeader = "Chirpdb-Avoid"
+
 // Condition is how well a node, a link or a disk works.
 type Condition string
 

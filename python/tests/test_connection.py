@@ -167,6 +167,23 @@ def test_calls_move_on_from_a_failed_node(cluster, name, noise, fault):
             cluster.start()
 
 
+def test_a_new_client_sends_nothing_to_a_node_that_is_down(cluster, name, noise):
+    data, pid = noise(1 << 20), cluster.pid(1)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        for via in 0, 2:
+            with chirpdb.connect(cluster.directory, via=[via]) as tied:
+                while tied._cluster.call("GET", "/v1/nodes")["nodes"][1]["up"]:
+                    time.sleep(0.05)
+        with chirpdb.connect(cluster.directory) as db:
+            db._cluster._home = 1
+            assert_array_equal(db.ingest(name, data)[:, 0, 0], data)
+            assert 1 not in db._cluster._suspect_until  # as it would be once its silence had been waited out
+    finally:
+        os.kill(pid, signal.SIGCONT)
+        cluster.start()
+
+
 def test_a_node_that_waits_for_the_catalog_is_not_taken_for_dead(cluster):
     """A call goes on for longer while nodes answer, and its error names the cause."""
     nodes = ",".join(str(cluster.pid(node)) for node in range(3))

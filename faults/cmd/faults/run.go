@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ func init() {
 	workloadFlags(f, &c.Config)
 	f.IntVar(&c.Nodes, "nodes", 6, "how many nodes: at least 4, or 5 for both-copies")
 	f.IntVar(&c.From, "from", 3, "how many nodes there are at first: the rest are added under load")
-	f.StringSliceVar(&c.Faults, "faults", append(nemesis.Faults(), nemesis.Changes()...), "the faults to do")
+	f.StringSliceVar(&c.Faults, "faults", slices.Concat(nemesis.Faults(), nemesis.Ailments(), nemesis.Changes()), "the faults to do")
 	f.IntVar(&c.Rounds, "rounds", 1, "how many times to do each")
 	f.DurationVar(&c.Hold, "hold", 4*time.Second, "the longest that a fault lasts, once work is seen to go on")
 	flaw := f.String("defect", "", fmt.Sprintf("build with a flaw that must be caught: %s or %s", defect.OneCopy, defect.NoSync))

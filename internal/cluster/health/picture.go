@@ -8,6 +8,7 @@
 package health
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -96,6 +97,14 @@ func (p *Picture) Node(id int) State {
 		return Sound
 	}
 	return p.nodes[id]
+}
+
+// Unsound lists, in order, the nodes for which Node does not give Sound.
+func (p *Picture) Unsound() []int {
+	if p == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(p.nodes))
 }
 
 // Disk returns the state of a segment's disk, whatever that of its node.

@@ -77,6 +77,8 @@ type Monitor struct {
 	totals    totals   // of work and starved only
 	history   []totals // at each tick
 
+	efforts []effort // of the recent spans
+
 	cpu, disk, network lasting
 }
 
@@ -233,6 +235,7 @@ func (m *Monitor) learn(from, to *counters, working bool) {
 	if link > quietLink {
 		m.link.add(link)
 	}
+	m.noteEffort(from, to)
 	r := &m.report
 	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))
 	cpu, threads := cpuShare(from, to, r.Cores, carrying)

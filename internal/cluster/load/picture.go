@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
@@ -29,8 +30,9 @@ const (
 // Picture keeps the last report of each node. One node gathers them, and the others copy
 // its picture when they need it. Its methods are safe for concurrent use.
 type Picture struct {
-	own   *Monitor
-	peers *rpc.Peers
+	own    *Monitor
+	peers  *rpc.Peers
+	health func() *health.Picture
 
 	mu     sync.Mutex
 	nodes  map[int]*entry
@@ -49,8 +51,11 @@ type entry struct {
 // NewPicture returns the picture seen from the monitor's node, and shows the monitor that node's calls.
 func NewPicture(own *Monitor, peers *rpc.Peers) *Picture {
 	peers.OnReply(own.replied)
-	return &Picture{own: own, peers: peers, nodes: map[int]*entry{}}
+	return &Picture{own: own, peers: peers, health: func() *health.Picture { return nil }, nodes: map[int]*entry{}}
 }
+
+// Heed has Cached allow for the cluster's health. Call it before any other method.
+func (p *Picture) Heed(latest func() *health.Picture) { p.health = latest }
 
 // Routes lets other nodes ask for this node's report, and for its picture.
 func (p *Picture) Routes(mux *http.ServeMux) {
@@ -187,6 +192,7 @@ func (p *Picture) Cached(up []int) []Report {
 		default:
 			reports[k] = e.aged()
 		}
+		reports[k].heed(p.health())
 	}
 	return reports
 }

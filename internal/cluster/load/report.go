@@ -29,6 +29,8 @@ type Report struct {
 	CPU     float64 `json:"cpu"`
 	Disk    float64 `json:"disk"`
 	Network float64 `json:"network"`
+	// Unsound says that the node or its link is slow or flapping, so that it should get no work that others can do.
+	Unsound bool `json:"unsound,omitempty"`
 	// Threads is the mean number of this node's own runnable threads. The other
 	// nodes of its Pool take them for another program's.
 	Threads float64 `json:"threads"`

@@ -85,6 +85,7 @@ func (s *services) clusterHealth(c *call) (any, error) {
 
 func (s *services) describe(n member.Node) api.Node {
 	described := api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID) && !s.store.Files.Roster().CutOff(n.ID), Generation: n.Generation}
+	described.Health = s.members.Health().Verdicts(n.ID)
 	if n.Maintained(s.clock.Now) {
 		described.MaintainedUntil, described.Restarted = n.MaintainedUntil, described.Up && s.members.Boot(n.ID) != n.MaintainedBoot
 	}

@@ -163,6 +163,10 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	if c.caller, err = s.users.Check(r.Context(), peer.Name, peer.Serial); err != nil {
 		return err
 	}
+	if avoid := s.members.Health().Unsound(); len(avoid) > 0 {
+		text, _ := json.Marshal(avoid) // whole numbers
+		w.Header().Set(api.AvoidHeader, string(text))
+	}
 	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
 		return errs.Invalid.Errorf("reading the query: %w", err)
 	}

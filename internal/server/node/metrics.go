@@ -44,7 +44,7 @@ func newMetrics(s *services) *metrics {
 // emitter gives metrics to a scrape.
 type emitter chan<- prometheus.Metric
 
-// emit takes at most one label, as its name and value.
+// emit takes the names of any labels, and then their values.
 func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("chirpdb_"+name, help, label[:half], nil), kind, value, label[half:]...)
@@ -94,7 +94,16 @@ func (s *services) collect(metrics chan<- prometheus.Metric) {
 // collectCluster gives the figures of the whole cluster, which are the same from every node.
 func (s *services) collectCluster(out emitter, v survey) {
 	states := map[string]float64{"up": 0, "down": 0, "maintenance": 0}
+	unsound := 0
 	for _, n := range s.nodeList().Nodes {
+		for _, v := range n.Health {
+			segment := ""
+			if unsound++; v.Part == api.OfDisk {
+				segment = strconv.Itoa(v.Segment)
+			}
+			out.gauge("unsound", "1 for each part that is slow, flapping or cut off.", 1, "node", "part", "segment", "state", "evidence",
+				strconv.Itoa(v.Node), string(v.Part), segment, string(v.State), v.Evidence)
+		}
 		switch {
 		case n.State == string(member.Removed):
 		case !n.MaintainedUntil.IsZero():
@@ -108,6 +117,7 @@ func (s *services) collectCluster(out emitter, v survey) {
 	for state, nodes := range states {
 		out.gauge("nodes", "Nodes in each state, by the catalog.", nodes, "state", state)
 	}
+	out.gauge("unsound_parts", "Nodes, links and disks that are slow, flapping or cut off.", float64(unsound))
 	out.gauge("versions_at_risk", "Versions with rows that have only one copy within reach.", float64(v.AtRisk.Versions))
 	out.gauge("rows_at_risk", "Rows with only one copy within reach.", float64(v.AtRisk.Rows))
 	out.gauge("versions_unavailable", "Versions with rows that have no copy within reach.", float64(v.Unavailable.Versions))

@@ -202,6 +202,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Spill)
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})
 	picture := load.NewPicture(s.monitor, s.peers)
+	picture.Heed(s.members.Health)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
@@ -223,7 +224,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
-	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
+	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.openCheckup(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -33,12 +34,22 @@ func nodesView() *view {
 		float("cpu_share", func(m m) float64 { return m.Status.CPUShare }),
 		float("disk_share", func(m m) float64 { return m.Status.DiskShare }),
 		float("network_share", func(m m) float64 { return m.Status.NetworkShare }),
-	}.unless(func(m m) bool { return !m.Up })...), func(r *reader, _ query.Request, each func(m) bool) error {
+	}.unless(func(m m) bool { return !m.Up })...).and(
+		text("health", func(m m) string { return healthText(m.Health) }),
+	), func(r *reader, _ query.Request, each func(m) bool) error {
 		for _, machine := range r.Machines(r.live) {
 			each(machine)
 		}
 		return nil
 	})
+}
+
+func healthText(verdicts []api.Verdict) string {
+	var sentences []string
+	for _, v := range verdicts {
+		sentences = append(sentences, v.String())
+	}
+	return strings.Join(sentences, "; ")
 }
 
 func segmentsView() *view {

@@ -154,11 +154,14 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 // place says where the ordinal-th of about so many pieces goes.
 func (in *Ingester) place(v api.Signal, pieces int64, whole replica.Piece, ordinal int) []placement.Placed {
 	files := in.versions.Files
-	parts := placement.New(files.Roster(), v, pieces).Place(whole, ordinal)
+	roster := files.Roster()
+	parts := placement.New(roster, v, pieces).Place(whole, ordinal)
 	anywhere := placement.Anywhere(v.Distribution)
-	for role, want := range parts[0].Want {
-		if anywhere && want != nil && files.Shunned(want.Segment) {
-			parts[0].Want[role] = nil // nobody asked for that segment, so don't wait for it again
+	for i := range parts {
+		for role, want := range parts[i].Want {
+			if want != nil && (anywhere && files.Shunned(want.Segment) || len(v.OnSegments) == 0 && !roster.Sound(*want)) {
+				parts[i].Want[role] = nil // nobody asked for that segment, so don't wait for it
+			}
 		}
 	}
 	return parts

@@ -21,10 +21,11 @@ const (
 	sluggish                           // slow, but still quicker than a trip to another node
 	remote                             // a copy could stay on the node that was wanted, or a first copy here
 	crowded                            // short of room
-	slow
-	misplaced // against the distribution
-	sameRack  // as another copy
-	stalled   // its node has stalled on this very piece
+	slow                               // by this node's own writes, or by the job's plan
+	unsound                            // by the cluster's picture of health
+	misplaced                          // against the distribution
+	sameRack                           // as another copy
+	stalled                            // its node has stalled on this very piece
 	unreachable
 	barred
 )
@@ -119,6 +120,9 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	forRoom := want != nil && c.rank > c.roster.Share(want.Segment)
 	if forRoom && site.Node != want.Node {
 		d |= remote
+	}
+	if !c.roster.Sound(site) {
+		d |= unsound
 	}
 	isSlow, busy := c.writes.state(site.Segment)
 	if busy > 0 {

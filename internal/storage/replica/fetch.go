@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -97,7 +98,7 @@ func Avoiding(ctx context.Context, nodes []int) context.Context {
 	return context.WithValue(ctx, avoidKey{}, nodes)
 }
 
-// byPromise orders copies: reachable, then local, then not slow, then least
+// byPromise orders copies: reachable, then sound, then local, then not slow, then least
 // asked. Ties fall at random, so that mirrors share the reading.
 func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
 	avoid, _ := ctx.Value(avoidKey{}).([]int)
@@ -106,6 +107,8 @@ func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
 		slow, busy := s.reads.state(c.Segment)
 		switch {
 		case !s.Reachable(roster, c.Node):
+			return 3 << 20
+		case roster.Health.Disk(c.Segment) != health.Sound, c.Node != s.self && !roster.Sound(c.Site):
 			return 2 << 20
 		case c.Node == s.self && !s.reads.shunned(c.Segment): // a busy node's own reads look slow
 			return -1

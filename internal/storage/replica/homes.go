@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -69,7 +70,7 @@ func (s *Store) cachedCopy(ctx context.Context, p *Piece) (_ Copy, cached *Piece
 	if second == s.self {
 		home = second
 	}
-	if OnNode(p.Copies, home) || !s.Reachable(s.Roster(), home) {
+	if r := s.Roster(); OnNode(p.Copies, home) || !s.Reachable(r, home) || r.Health.Node(home) != health.Sound {
 		return Copy{}, nil
 	}
 	return Copy{Site: Site{Node: home}}, &Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: p.Copies}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
@@ -30,6 +31,7 @@ type Roster struct {
 	Sites   []Site
 	Nodes   []member.Node // by number
 	live    []bool
+	Health  *health.Picture
 	cutOff  map[int]time.Time // by node: since when this one has known
 	Failed  map[int]bool      // by segment
 	Full    map[int]bool
@@ -83,7 +85,7 @@ func (s *Store) Roster() *Roster {
 			}
 		}
 	}
-	r.Nodes = s.members.Nodes()
+	r.Nodes, r.Health = s.members.Nodes(), s.members.Health()
 	most := 0
 	for id, n := range r.Nodes {
 		r.live = append(r.live, s.members.Live(id) && !r.CutOff(id))
@@ -146,6 +148,11 @@ func (r *Roster) CutOff(node int) bool { return !r.cutOff[node].IsZero() }
 
 // IsLive reports whether a node holds its lease, and is not cut off.
 func (r *Roster) IsLive(node int) bool { return node < len(r.live) && r.live[node] }
+
+// Sound reports whether a site's disk, its node and that node's link are all in good health.
+func (r *Roster) Sound(site Site) bool {
+	return r.Health.Node(site.Node) == health.Sound && r.Health.Disk(site.Segment) == health.Sound
+}
 
 // TakesWrites reports whether a site is on an active node, and neither failed nor full.
 func (r *Roster) TakesWrites(site Site) bool {

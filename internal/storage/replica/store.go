@@ -149,13 +149,15 @@ func (s *Store) Local() map[int]*segment.Segment { return s.segments }
 func (s *Store) Busy() map[int]time.Duration {
 	busy := map[int]time.Duration{}
 	for id, local := range s.segments {
-		busy[id] = local.Busy()
+		busy[id], _, _ = local.Work()
 	}
 	return busy
 }
 
-// Shunned reports whether a write to a segment has lately failed or stalled.
-func (s *Store) Shunned(segment int) bool { return s.writes.shunned(segment) }
+// Shunned reports whether a segment is not sound, or a write to it has lately failed or stalled.
+func (s *Store) Shunned(segment int) bool {
+	return s.writes.shunned(segment) || !s.Roster().Sound(Site{segment, s.members.NodeOf(segment)})
+}
 
 // Segments returns the state of this node's disks, in order.
 func (s *Store) Segments() []api.SegmentStatus {

@@ -39,6 +39,7 @@ type queue struct {
 	// busy is how long running was above 0, until changed.
 	busy      time.Duration
 	changed   time.Time
+	ended     int64 // operations that have run
 	waiting   [classes][]waiter
 	overtaken [classes]int
 }
@@ -82,6 +83,7 @@ func (q *queue) leave(c Class, turn chan struct{}) {
 		return
 	}
 	q.addRunning(-1)
+	q.ended++
 	q.admit()
 }
 
@@ -109,12 +111,21 @@ func (q *queue) addRunning(n int) {
 	q.running, q.changed = q.running+n, now
 }
 
-// Busy returns how long the segment has had reads or writes under way.
-func (s *Segment) Busy() time.Duration {
+// Work returns how long the segment has had reads or writes under way, how many have ended, and whether any is under way now.
+func (s *Segment) Work() (busy time.Duration, ended int64, working bool) {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	s.queue.addRunning(0)
-	return s.queue.busy
+	return s.queue.busy, s.queue.ended, s.queue.running > 0
+}
+
+// Exercise makes a small synced write that counts as Work, so that an idle disk can be timed.
+func (s *Segment) Exercise(ctx context.Context) {
+	if s.Status().Failure == nil {
+		_ = s.unlessHung(func() error { // Probe finds failures
+			return s.queue.do(ctx, Interactive, func() error { return rewrite(directories(s.disk)[0], s.probeName()) })
+		})
+	}
 }
 
 func (q *queue) length() int {

@@ -97,7 +97,15 @@ class Cluster:
         moves = 0
 
         def watched(address: str) -> T:
-            with pace.watch(address, size, moves) as check:
+            # A node that was chosen in spite of its health was the best there was.
+            movable = moves == 0 and not self._is_unsound(address)
+            with pace.watch(address, size, moves) as check_lag:
+
+                def check() -> None:
+                    if movable and self.connections.unsound and self._is_unsound(address):
+                        raise Lagging
+                    check_lag()
+
                 return attempt(address, check)
 
         while True:
@@ -105,6 +113,9 @@ class Cluster:
                 return self.retry(limits, best, watched, pace.shunned())
             except Lagging:
                 moves += 1
+
+    def _is_unsound(self, address: str) -> bool:
+        return address in map(self._addresses.get, self.connections.unsound)
 
     def answering(self) -> set[str]:
         """Return the addresses of the nodes that have not lately failed to answer."""
@@ -122,7 +133,10 @@ class Cluster:
         for attempts in itertools.count(1):
             node, address = self._choose(self._home if preferred is None else preferred, tried, shunned)
             try:
-                self._withdrawals.learn(self.connections, address)
+                quickest = self._withdrawals.learn(self.connections, address)
+                if preferred is None and quickest and address not in quickest:  # it may be silent
+                    others = ((n, a) for n, a in self._addresses.items() if a in quickest)
+                    node, address = next(others, (node, address))
                 result = attempt(address)
             except Unreachable as error:
                 self._suspect_until[node] = time.monotonic() + SUSPICION
@@ -168,6 +182,7 @@ class Cluster:
                 n in tried,
                 self._suspect_until.get(n, 0) > now,
                 addresses[n] in shunned,
+                n in self.connections.unsound,
                 n != preferred or n in tried,
                 random.random(),
             ),

@@ -26,6 +26,7 @@ STALLED = 20
 LONGEST_TURN = 0.25
 # Every node's certificate has this name, whatever address it is reached by.
 SERVER_NAME = "node.chirpdb"
+WITHDRAWN_PATH = "/v1/withdrawn"
 
 _STALL_OPTIONS = {
     "TCP_KEEPIDLE": STALLED // 4,
@@ -142,6 +143,8 @@ class Connections:
         self._tls.load_cert_chain(credentials / "user.pem", credentials / "user.key")
         # By process too: a forked child that used its parent's connection would take the parent's replies.
         self._idle: defaultdict[tuple[int, str], deque[_Connection]] = defaultdict(deque)
+        # The nodes that are down, slow or flapping, by the latest reply.
+        self.unsound: frozenset[int] = frozenset()
 
     def close(self) -> None:
         """Close the connections that are not in use."""
@@ -210,6 +213,8 @@ class Connections:
                 failure = None if reply.status == http.client.OK else _failure(address, reply)
                 if failure is None:
                     self._founding.note(reply.getheader(founding.HEADER, ""))
+                    if path != WITHDRAWN_PATH:  # which a node answers without the catalog
+                        self.unsound = frozenset(json.loads(reply.getheader("Chirpdb-Avoid", "[]")))
                     yield reply, stream
         except BaseException as cause:
             connection.close()
@@ -234,7 +239,7 @@ class Connections:
         """Ask for something that needs no catalog. A node that is waiting for that will soon say so itself."""
         with closing(_Connection(address, self._tls, self._withdrawn, lambda: False)) as probe:
             try:
-                probe.request("GET", "/v1/withdrawn")
+                probe.request("GET", WITHDRAWN_PATH)
                 return probe.getresponse().status == http.client.OK
             except (OSError, http.client.HTTPException):
                 return False

@@ -10,7 +10,7 @@ from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import Any
 
-from .connection import Connections, Unreachable, Withdrawn
+from .connection import WITHDRAWN_PATH, Connections, Unreachable, Withdrawn
 from .keep import keep
 
 # What has been learnt is relied on for this many seconds.
@@ -38,10 +38,10 @@ class Withdrawals:
         with suppress(OSError, ValueError):  # or else it is learnt again
             self._add(_checked(json.loads(self._file.read_bytes())))
 
-    def learn(self, connections: Connections, first: str) -> None:
-        """Ask one node and some others, if that is due. It fails only if none of them can be reached."""
+    def learn(self, connections: Connections, first: str) -> list[str]:
+        """Ask one node and some others, if that is due, and return two that agree. It fails only if none answers."""
         if time.monotonic() - self._learnt < RELEARN_AFTER:
-            return
+            return []
         others = [address for address in self.addresses if address != first]
         lists, agreed = _poll(connections, [first, *random.sample(others, min(len(others), MOST_ASKED - 1))])
         for listed in lists:
@@ -52,6 +52,7 @@ class Withdrawals:
             if self._add(listed) and agreed:
                 keep(self._file, json.dumps(listed))
         self._learnt = time.monotonic()
+        return agreed
 
     def _undo_removals(self, restored: Withdrawn) -> None:
         """Forget the removals that a restore undid, but for those in the user's directory, which may be newer."""
@@ -71,30 +72,31 @@ def _checked(listed: object) -> Withdrawn:
     return listed
 
 
-def _poll(connections: Connections, addresses: list[str]) -> tuple[list[Withdrawn], bool]:
-    """Return the first list on which two nodes agree, or else every list; and whether two agreed.
+def _poll(connections: Connections, addresses: list[str]) -> tuple[list[Withdrawn], list[str]]:
+    """Return the first list on which two nodes agree, or else every list; and the addresses of those two.
 
     So one node can neither hide its own withdrawal nor have the others refused.
     """
-    answers: SimpleQueue[Withdrawn | Exception] = SimpleQueue()
+    answers: SimpleQueue[tuple[str, Withdrawn | Exception]] = SimpleQueue()
 
     def ask(address: str) -> None:
         try:
-            answers.put(_checked(connections.call(address, "GET", "/v1/withdrawn", ())))
+            answers.put((address, _checked(connections.call(address, "GET", WITHDRAWN_PATH, ()))))
         except Exception as error:
-            answers.put(error)
+            answers.put((address, error))
 
     waiting = [Thread(target=ask, args=[address], daemon=True) for address in addresses]
     for thread in waiting[: FIRST_ASKED - 1]:
         thread.start()
     del waiting[: FIRST_ASKED - 1]
     lists: list[Withdrawn] = []
+    answered: list[str] = []
     deadline = None
     for _ in addresses:
         if waiting:
             waiting.pop(0).start()
         try:
-            answer = answers.get(timeout=None if deadline is None else max(0, deadline - time.monotonic()))
+            address, answer = answers.get(timeout=None if deadline is None else max(0, deadline - time.monotonic()))
         except Empty:
             break
         if isinstance(answer, Unreachable):
@@ -103,8 +105,9 @@ def _poll(connections: Connections, addresses: list[str]) -> tuple[list[Withdraw
         deadline = deadline or time.monotonic() + SECOND_OPINION
         if isinstance(answer, dict):
             if answer in lists:
-                return [answer], True
+                return [answer], [answered[lists.index(answer)], address]
             lists.append(answer)
+            answered.append(address)
     if deadline is None:
         raise silence
-    return lists, False
+    return lists, []

@@ -1,0 +1,69 @@
+package checkup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
+)
+
+func TestEveryNodeHasAWardenAndNobodyWatchesMoreThanAFew(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for _, size := range append(slices.Repeat([]int{2, 3, 4, 5, 12, 75}, 30), 1000) {
+		nodes, standings, live := make([]member.Node, size), make([]health.Standing, size), 0
+		for id := range nodes {
+			nodes[id] = member.Node{ID: id, Rack: fmt.Sprint(id * 5 / size)}
+			if standings[id].Live = id < 2 || random.IntN(3) > 0; standings[id].Live {
+				live++
+			}
+			if random.IntN(4) == 0 {
+				standings[id].Verdicts = []health.Verdict{{Part: health.OfLink, State: health.Slow}}
+			}
+		}
+		r, picture := newRing(nodes, func(id int) bool { return standings[id].Live }), health.NewPicture(standings)
+		for id := range nodes {
+			warden := r.warden(id, picture)
+			if warden == id || !standings[warden].Live || !slices.Contains(r.charges(warden), id) {
+				t.Fatalf("node %d of %d has the warden %d, whose charges are %v", id, size, warden, r.charges(warden))
+			}
+			if _, watched := r.walk(id, 1); standings[id].Live && len(watched) != min(live-1, health.Witnesses) {
+				t.Fatalf("node %d of %d watches %v", id, size, watched)
+			}
+		}
+	}
+}
+
+// steadyDisk does the same work between any two looks.
+type steadyDisk struct {
+	busy       time.Duration
+	ops, looks int64
+}
+
+func (d *steadyDisk) Work() (time.Duration, int64, bool) {
+	d.looks++
+	return time.Duration(d.looks) * d.busy, d.looks * d.ops, true
+}
+
+func (*steadyDisk) Exercise(context.Context) {}
+
+func TestADiskIsTimedByWhatItGetsDone(t *testing.T) {
+	full := func(ops int64) Disk { return &steadyDisk{busy: time.Second, ops: ops} }
+	c := New(Config{
+		Timeouts: func() timeouts.Table { return timeouts.For(3) },
+		// A busy disk, a slow one, a stuck one, and two segments that share a busy one.
+		Disks:  map[int]Disk{0: full(100), 1: full(5), 2: full(0), 3: full(50), 4: full(50)},
+		DiskOf: func(segment int) string { return fmt.Sprint(min(segment, 3)) },
+	})
+	timers := map[int]*diskTimer{0: {}, 1: {}, 2: {}, 3: {}, 4: {}}
+	c.timeDisks(t.Context(), timers, 1)
+	const want = "map[0:[10ms 5ms] 1:[200ms 100ms] 2:[1s 500ms] 3:[10ms 5ms] 4:[10ms 5ms]]"
+	if got := fmt.Sprint(c.timeDisks(t.Context(), timers, 0.5)); got != want {
+		t.Errorf("alone, and then beside a hog: got %s, want %s", got, want)
+	}
+}

@@ -1,0 +1,169 @@
+package checkup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
+)
+
+const (
+	// Prefix starts the paths of this package's calls.
+	Prefix    = rpc.Prefix + "checkup/"
+	pingPath  = Prefix + "ping"
+	probePath = Prefix + "probe"
+
+	// probeLasts is for how many rounds a probe counts.
+	probeLasts = 2 * health.Witnesses
+	// Where links are known to be slow, a probe is followed by a rest of probeRest times as long as it took.
+	probeRest = 20
+)
+
+var padding [health.ProbeBytes]byte
+
+// process is one run of a node.
+type process struct {
+	node int
+	boot string
+}
+
+type sighting struct {
+	health.Sighting
+	probed time.Time
+}
+
+// Routes adds the calls that witnesses make.
+func (c *Checkup) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+pingPath, rpc.JSON(func(_ context.Context, r health.Report) (health.Report, error) {
+		c.hear(r)
+		return c.report(), nil
+	}))
+	mux.HandleFunc("PUT "+probePath, func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // or the caller has gone
+	})
+	mux.HandleFunc("GET "+probePath, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(padding)))
+		_, _ = w.Write(padding[:]) // or the caller has gone
+	})
+}
+
+// watchOnly starts and stops watches, so that there is one for each of some nodes that is live.
+func (c *Checkup) watchOnly(ctx context.Context, nodes []int, stops map[process]func()) {
+	maps.DeleteFunc(stops, func(p process, stop func()) bool {
+		over := !slices.Contains(nodes, p.node) || c.Members.Boot(p.node) != p.boot
+		if over {
+			stop()
+		}
+		return over
+	})
+	for _, node := range nodes {
+		p := process{node, c.Members.Boot(node)}
+		if p.boot == "" || stops[p] != nil {
+			continue
+		}
+		watching, cancel := context.WithCancel(ctx)
+		c.tasks.Go(func() { c.watch(watching, node) })
+		stops[p] = func() {
+			cancel()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.mu.seen, node)
+		}
+	}
+}
+
+// watch pings a node about once a round, at random moments, so that it can't keep time with a stutter.
+func (c *Checkup) watch(ctx context.Context, node int) {
+	var s sighting
+	note := func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if ctx.Err() == nil {
+			c.mu.seen[node] = s
+		}
+	}
+	for next := monotonic.Now(); sleep.For(ctx, time.Until(next)); {
+		began := monotonic.Now()
+		next = began.Add(c.round()/2 + rand.N(c.round()))
+		if err := c.ping(ctx, node); err != nil {
+			s = sighting{Sighting: health.Sighting{Silent: errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, context.Canceled)}}
+			note()
+			continue
+		}
+		s.Pings = append(slices.Clone(s.Pings[max(0, len(s.Pings)+1-health.KeptPings):]), time.Since(began))
+		note()
+		if time.Since(s.probed) >= c.probeGap(node, s) { // the ping has left a connection open, so the probe times no handshake
+			s.Probe = [2]time.Duration{health.In: c.probe(ctx, node, http.MethodPut, padding[:]), health.Out: c.probe(ctx, node, http.MethodGet, nil)}
+			s.probed = began
+			note()
+		}
+	}
+}
+
+// probeGap returns the time between probes of a node. It keeps them from filling a slow link, at either end.
+func (c *Checkup) probeGap(node int, last sighting) time.Duration {
+	took := last.Probe[health.In] + last.Probe[health.Out]
+	if c.Members.Health().Node(node) == health.Sound {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, s := range c.mu.seen {
+			took = min(took, s.Probe[health.In]+s.Probe[health.Out])
+		}
+	}
+	return max(health.Witnesses*c.round()-c.round()/2, probeRest*took)
+}
+
+// ping swaps reports with a node. Its time limit is counted in ticks, so that a witness which was itself paused blames nobody.
+func (c *Checkup) ping(ctx context.Context, node int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for range timeouts.SilentTicks {
+			sleep.For(ctx, c.Timeouts().Tick)
+		}
+	}()
+	request, _ := json.Marshal(c.report()) // finite numbers
+	reply, err := c.Peers.Do(ctx, node, http.MethodPost, pingPath, request)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	text, err := io.ReadAll(reply)
+	if err != nil {
+		return err
+	}
+	var theirs health.Report
+	if err = json.Unmarshal(text, &theirs); err == nil {
+		c.hear(theirs)
+	}
+	return err
+}
+
+// probe times a transfer, for half a round at most. It returns 0 if that fails sooner.
+func (c *Checkup) probe(ctx context.Context, node int, method string, body []byte) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, c.round()/2)
+	defer cancel()
+	began := monotonic.Now()
+	reply, err := c.Peers.Do(ctx, node, method, probePath, body)
+	if err == nil {
+		defer reply.Close()
+		_, err = io.Copy(io.Discard, reply)
+	}
+	if err != nil && ctx.Err() == nil {
+		return 0
+	}
+	return max(time.Since(began), time.Microsecond)
+}
