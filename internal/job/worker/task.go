@@ -35,6 +35,7 @@ type task struct {
 	offCore  func() // nil unless the task is computing
 	slowRead bool   // its last local read was not quick
 	raise    func() // gives its thread back the priority of the rest
+	unseat   func() // lets that thread run on any processor again
 	computed time.Duration
 	// tookCore is when it last got a core, by the wall and by its thread's clock.
 	tookCore   time.Time
