@@ -159,7 +159,8 @@ type Program interface {
 	Needs(Task) []Need
 	// Reads lists the stored samples that a task reads.
 	Reads(Task) []Read
-	// Run does one task on the calling goroutine.
+	// Run does one task on the calling goroutine. One that has Needs or Reads is given its
+	// core by its first Fetch or Read, and should do little arithmetic before that.
 	Run(context.Context, Task, Env) (Proof, error)
 	// Check is given every task's proof, by stage and index; a stage whose proofs are all empty may
 	// have none. It returns an errs.Corrupt error unless they show that the result is right.
@@ -200,6 +201,7 @@ type Writer interface {
 	// Write takes the next samples, and has done with them when it returns.
 	Write(samples []complex64) error
 	// Close returns once the rows are durable. They must all have been written.
+	// It gives up the task's core for good, so it comes after all the arithmetic.
 	Close() error
 }
 

@@ -33,6 +33,7 @@ type task struct {
 	streams  []*replica.Writer
 	wire     atomic.Int64
 	offCore  func() // nil unless the task is computing
+	finished bool   // it has only its streams to wait for, and so needs no core again
 	slowRead bool   // its last local read was not quick
 	raise    func() // gives its thread back the priority of the rest
 	unseat   func() // lets that thread run on any processor again
@@ -65,8 +66,11 @@ func (t *task) execute(ctx context.Context) (err error) {
 			t.kept.Discard()
 		}
 	}()
-	if err := t.takeCore(ctx); err != nil {
-		return err
+	// A task with inputs queues for a core only once it has the first, which so arrives while others compute.
+	if program := t.run.program; len(program.Needs(t.order.Task)) == 0 && len(program.Reads(t.order.Task)) == 0 {
+		if err := t.takeCore(ctx); err != nil {
+			return err
+		}
 	}
 	t.report.Proof, err = t.run.program.Run(rpc.Metered(ctx, &t.wire), t.order.Task, t)
 	t.report.Wire = t.wire.Load()
@@ -116,7 +120,7 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ e
 	}
 	if slices.ContainsFunc(holders, func(holder int) bool { return holder != self }) {
 		err = t.transfer(ctx, fetching, fetch)
-	} else {
+	} else if err = t.takeCore(ctx); err == nil {
 		err = fetch()
 	}
 	return data, err
@@ -130,7 +134,10 @@ func (t *task) Stream(ctx context.Context, result int, box signal.Box, form pack
 		return nil, err
 	}
 	t.streams = append(t.streams, w)
-	return writer{form.NewWriter(w, box), func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
+	return writer{form.NewWriter(w, box), func() error {
+		t.finished = true
+		return t.store(ctx, result, box, size, w.Close)
+	}}, nil
 }
 
 type writer struct {
