@@ -3,6 +3,7 @@ package subbands
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -160,6 +161,19 @@ func (s *sliver) decimate(work []complex64, src []byte, at int64) (first int64, 
 	return 0, nil, proof.Failed("samples and their edge series disagree")
 }
 
+// accumulate adds the series of the samples from time at on to sums, which begins with the series' sample first.
+func (s *sliver) accumulate(sums []complex64, first int64, work []complex64, src []byte, at int64) error {
+	for step := range slices.Chunk(src, decimateStep) {
+		from, series, err := s.decimate(work, step, at)
+		if err != nil {
+			return err
+		}
+		addTo(sums[from-first:], series)
+		at += decimateStep / s.pairs.Bytes(1)
+	}
+	return nil
+}
+
 // gathering returns how much further than those of noise the two sums over some samples may differ. An offset or a carrier rounds
 // alike from one sample to the next, so its errors add up over all the samples that one of the series is made from, at every witness.
 // That makes the check no weaker than a result needs: the series carries only one part in factor of the band.
@@ -168,16 +182,25 @@ func (c *cut) gathering(samples int64) float64 {
 	return max(1, share*math.Sqrt(float64(min(samples, fft.Taps*c.factor))))
 }
 
-// decimateSamples returns how many recorded samples a decimate task reads at a time, to filter while in cache.
+// A decimate task reads a usual stored batch at once, so as to wait for a disk and a core only once.
+// It filters a little at a time, which is then still in cache for the check.
+const (
+	decimateRead = 8 << 20
+	decimateStep = 512 << 10
+)
+
+// decimateSamples returns how many recorded samples a decimate task reads at a time.
 func (c *cut) decimateSamples() int64 {
-	return min(min(512<<10, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
+	return min(min(decimateRead, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
 }
 
 // decimateBytes returns the room for them, with a zero at each end.
 func (c *cut) decimateBytes() int64 { return c.coding.Bytes(c.decimateSamples() + 2) }
 
-// decimateWork returns the size of the working space for their series.
-func (c *cut) decimateWork() int64 { return 2 * (c.decimateSamples()/c.decimations()[0] + 2*fft.Taps) }
+// decimateWork returns the size of the working space for the series of one step.
+func (c *cut) decimateWork() int64 {
+	return 2 * (min(decimateStep/c.coding.Bytes(1), c.decimateSamples())/c.decimations()[0] + 2*fft.Taps)
+}
 
 // readPairs reads a box. If that cuts a pair of real samples in two, it must have one stream,
 // and the missing half is zero.
@@ -220,11 +243,9 @@ func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error
 				return err
 			}
 			for i, size := 0, len(samples)/run.Streams; i < run.Streams; i++ {
-				at, series, err := p.sliver().decimate(work, samples[i*size:][:size], from/p.recorded)
-				if err != nil {
+				if err := p.sliver().accumulate(rows[run.Stream-piece.Stream+i], first, work, samples[i*size:][:size], from/p.recorded); err != nil {
 					return err
 				}
-				addTo(rows[run.Stream-piece.Stream+i][at-first:], series)
 			}
 		}
 	}
