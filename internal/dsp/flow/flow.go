@@ -46,6 +46,8 @@ type Stage struct {
 	// Twins says that the second half of the tasks repeats the first, and that each
 	// task stores one copy. Only Twice sets it.
 	Twins bool `json:"twins,omitempty"`
+	// Broadcast says that many tasks fetch the same small parts of the stage's tiles, so a node should keep those that it has fetched.
+	Broadcast bool `json:"broadcast,omitempty"`
 
 	// Along says that the tasks lie in order along the signal, evenly spaced on an
 	// axis from 0 to 1 that all such stages share. Each node gets one unbroken

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,34 +95,6 @@ func (t *task) Free() {
 func (t *task) Keep(sizes []int) (tiles [][]byte) {
 	t.kept, tiles = tile.NewSet(sizes)
 	return tiles
-}
-
-// Fetch implements flow.Env.
-func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ error) {
-	holders, err := t.holdersOf(ctx, parts)
-	if err != nil {
-		return nil, err
-	}
-	self, stage := t.worker.Peers.Self(), &t.run.stages[t.order.Task.Stage]
-	fetch := func() error {
-		tiles, err := t.run.fetcher.Fetch(ctx, tile.Fetch{
-			Parts: parts, Holders: holders, Bytes: stage.FetchBytes / int64(stage.Tasks),
-			Slow: func(holder int) { // nothing rests on a complaint
-				go func() { _ = t.callDriver(ctx, ComplainPath, Complaint{t.run.Job, self, t.order.Task, holder}, nil) }()
-			},
-		})
-		if err == nil {
-			data, t.release = tiles.Data, append(t.release, tiles.Release)
-			t.wire.Add(tiles.Wire)
-		}
-		return err
-	}
-	if slices.ContainsFunc(holders, func(holder int) bool { return holder != self }) {
-		err = t.transfer(ctx, fetching, fetch)
-	} else if err = t.takeCore(ctx); err == nil {
-		err = fetch()
-	}
-	return data, err
 }
 
 // Stream implements flow.Env.

@@ -72,6 +72,7 @@ type run struct {
 	opened       time.Time
 	fetcher      *tile.Fetcher
 	directory    directory
+	broadcasts   broadcasts
 	cores, disks demand
 	timesheet    timesheet
 	saved        *savedFiles // nil unless it is a section

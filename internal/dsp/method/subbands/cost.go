@@ -77,7 +77,7 @@ func (c *cut) fetchedFrames(made, overlap, rounding int64) int64 {
 
 // edgeBytes returns the most that a join task fetches of one edge series.
 func (c *cut) edgeBytes() int64 {
-	return ((min(c.span, c.segment())+2*batch*c.step)/c.factor/edgeRun + 3) * edgeRunBytes
+	return ((min(c.span, c.segment())+2*batch*c.step)/c.factor/edgeRun + 1 + 2*c.edgeUnit()) * edgeRunBytes
 }
 
 // streamBytes returns the most that a task stores, all of which it holds until that is durable.
@@ -163,7 +163,7 @@ func (c *cut) outline() []flow.Stage {
 		Seconds:   float64(streams*c.Input.Samples/c.recorded)*decimateSeconds + float64(c.pieceRows)*rowSeconds,
 	}
 	edge := flow.Stage{
-		Name: "edge", Tasks: c.bands() * len(c.Results), Memory: c.edgeMemory(), FetchBytes: results * decimate.KeepBytes,
+		Name: "edge", Tasks: c.bands() * len(c.Results), Broadcast: c.edgeUnit() > 1, Memory: c.edgeMemory(), FetchBytes: results * decimate.KeepBytes,
 		KeepBytes: results * streams * c.edgeSamples() / edgeRun * edgeRunBytes,
 		Seconds:   float64(results) * (float64(streams*c.edgeSamples())*edgeSeconds + float64(c.pieceRows)*rowSeconds),
 	}
@@ -172,7 +172,7 @@ func (c *cut) outline() []flow.Stage {
 	rounds := float64(streams * max(results, fft.CeilDiv(frames, c.hop)))
 	// A block is transformed in the nearest caches, beside its twiddles and shape, and then waits with the others.
 	inBank, inBlocks := slowing(c.bankBytes()), slowing(8*series*c.block)*slowing(128*c.block)
-	voltages.FetchBytes = streams * (made + results*segments*(batch*c.step+(edgeRun+fft.Taps)*c.factor)) / c.factor * edgeRunBytes / edgeRun
+	voltages.FetchBytes = streams * (made + results*segments*(batch*c.step+(min(c.edgeUnit()*edgeRun, c.edgeSamples())+fft.Taps)*c.factor)) / c.factor * edgeRunBytes / edgeRun
 	voltages.Seconds = rounds*(float64((series-1)*c.block+2*c.edgeBlock())*filterSeconds*inBlocks+float64(series)*blockSeconds) +
 		(float64(streams*made)+rounds*float64(batch*c.step))*joinSeconds*inBank
 	if !c.exchanged() {

@@ -226,6 +226,22 @@ func (c *cut) edgeRuns(box signal.Box) (from, to int) {
 	return int(first / edgeRun), int(last/edgeRun) + 1
 }
 
+// edgeUnit returns the number of runs to which a join task rounds out what it fetches of each edge series. Neighbours
+// then ask for the same parts, which their node fetches once. Otherwise every join of the job would call on one node.
+func (c *cut) edgeUnit() int64 {
+	const runs = 16 // over all of a task's series: about 4 KB
+	if c.exchanged() {
+		return max(1, runs/c.streams())
+	}
+	return max(1, runs/c.streams()/int64(len(c.Results)))
+}
+
+// fetchedRuns returns the runs that the task which makes a box fetches.
+func (c *cut) fetchedRuns(box signal.Box) (from, to int) {
+	from, to = c.edgeRuns(box)
+	return int(floorTo(int64(from), c.edgeUnit())), int(min(ceilTo(int64(to), c.edgeUnit()), c.edgeSamples()/edgeRun))
+}
+
 // openEdge copies the samples of some sealed runs, from number first on, to dst.
 func openEdge(dst []complex64, runs []byte, result, stream, first int) error {
 	for i := range len(runs) / edgeRunBytes {

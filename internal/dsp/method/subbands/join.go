@@ -92,7 +92,7 @@ func (t *joinTask) plan(channel int) (first int64) {
 func (t *joinTask) gather(ctx context.Context, env flow.Env) error {
 	var parts []flow.Part
 	for r, box := range t.part.All() {
-		from, to := t.edgeRuns(box)
+		from, to := t.fetchedRuns(box)
 		for i := 0; i < box.Streams && box.Len() > 0; i++ {
 			parts = append(parts, flow.Part{
 				Task: flow.Task{Stage: edgeStage, Index: t.part.band*len(t.Results) + r}, Tile: box.Stream + i - t.bandStreams(t.part.band).Stream,
@@ -193,7 +193,7 @@ func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.
 
 // interpolateEdge fills dst with the edge series' part of a round, from its batch of history on.
 func (t *joinTask) interpolateEdge(dst []fft.Vec, result, stream int, box signal.Box) error {
-	first, _ := t.edgeRuns(t.part.Box(result))
+	first, _ := t.fetchedRuns(t.part.Box(result))
 	from, to := t.edgeRuns(box)
 	runs := t.edges[result][stream-t.part.stream][(from-first)*edgeRunBytes : (to-first)*edgeRunBytes]
 	return proof.Repeat(func() ([]byte, error) {
