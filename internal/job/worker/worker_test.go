@@ -27,6 +27,8 @@ type spell struct{ flow.Program }
 
 func (spell) Needs(t flow.Task) []flow.Need { return []flow.Need{words}[:t.Stage] }
 
+func (spell) Reads(flow.Task) []flow.Read { return nil }
+
 func (spell) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof, error) {
 	switch {
 	case t.Stage == 0:
@@ -110,5 +112,32 @@ func TestAPanicFailsOnlyItsTask(t *testing.T) {
 	got := order(t, workers[0], Order{Task: flow.Task{Stage: 1, Index: 1}})
 	if tasks, _ := workers[0].cores.usage(); got.Error == nil || !strings.Contains(got.Error.Message, "a bug") || tasks != 0 {
 		t.Errorf("got %+v, with %d tasks left on cores", got, tasks)
+	}
+}
+
+func TestANodeFetchesBroadcastPartsOnce(t *testing.T) {
+	workers, _ := spellers(t)
+	workers[1].mu.runs[testRun].stages[0].Broadcast = true
+	for attempt := range 2 {
+		got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
+		if string(got.Report.Proof) != "chirp" || (got.Report.Wire > 0) != (attempt == 0) {
+			t.Errorf("attempt %d: %+v", attempt, got)
+		}
+	}
+}
+
+func TestATaskFetchesWhileTheCoresAreBusy(t *testing.T) {
+	workers, _ := spellers(t)
+	leave, err := workers[1].cores.enter(t.Context(), time.Time{}, 0, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer leave()
+	workers[0].forget(testRun) // so that the task ends at its fetch
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	got, err := workers[1].runTask(ctx, Order{Run: testRun, Epoch: 1, Due: time.Now(), Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
+	if err != nil || got.Holder == nil {
+		t.Errorf("it never asked the holder: %+v, %v", got, err)
 	}
 }

@@ -172,7 +172,8 @@ func (c *cut) outline() []flow.Stage {
 	rounds := float64(streams * max(results, fft.CeilDiv(frames, c.hop)))
 	// A block is transformed in the nearest caches, beside its twiddles and shape, and then waits with the others.
 	inBank, inBlocks := slowing(c.bankBytes()), slowing(8*series*c.block)*slowing(128*c.block)
-	voltages.FetchBytes = streams * (made + results*segments*(batch*c.step+(min(c.edgeUnit()*edgeRun, c.edgeSamples())+fft.Taps)*c.factor)) / c.factor * edgeRunBytes / edgeRun
+	voltages.FetchBytes = streams * (made + results*segments*(batch*c.step+(edgeRun+fft.Taps)*c.factor)) / c.factor * edgeRunBytes / edgeRun
+	voltages.FetchBytes += streams * results * (segments - 1) * min(c.edgeUnit()-1, c.edgeSamples()/edgeRun) * edgeRunBytes
 	voltages.Seconds = rounds*(float64((series-1)*c.block+2*c.edgeBlock())*filterSeconds*inBlocks+float64(series)*blockSeconds) +
 		(float64(streams*made)+rounds*float64(batch*c.step))*joinSeconds*inBank
 	if !c.exchanged() {

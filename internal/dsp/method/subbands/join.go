@@ -110,6 +110,9 @@ func (t *joinTask) gather(ctx context.Context, env flow.Env) error {
 	for r, box := range t.part.All() {
 		if box.Len() > 0 {
 			t.edges[r], data = data[:box.Streams], data[box.Streams:]
+			if err := t.checkEdges(r, box); err != nil {
+				return err
+			}
 		}
 	}
 	for _, f := range t.fetched {
@@ -123,6 +126,19 @@ func (t *joinTask) gather(ctx context.Context, env flow.Env) error {
 		t.rings = append(t.rings, t.newRing(s, env))
 	}
 	return err
+}
+
+// checkEdges opens the seal of every run that was fetched for a box. The node keeps them for other tasks, so damage is best found at once.
+func (t *joinTask) checkEdges(result int, box signal.Box) error {
+	first, end := t.fetchedRuns(box)
+	for i, runs := range t.edges[result] {
+		for run := first; run < end; run++ {
+			if _, err := proof.Open(runs[(run-first)*edgeRunBytes:][:edgeRunBytes], edgeStage, result, box.Stream+i, run); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // askForSeries adds the parts of the splits that the task's one result needs.
