@@ -5,10 +5,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -16,144 +14,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-// crypto/tls makes a system call for each 16 KiB record, which costs more than
-// the encryption. The two types here batch records on both sides. A buffer is
-// held only while it has bytes in it, so idle connections cost nothing.
-const (
-	batchSize = 256 << 10
-	batchRoom = batchSize + 4<<10 // with the records' headers and tags
-)
-
-var batches = sync.Pool{New: func() any { return new([batchRoom]byte) }}
-
 // connectTimeout bounds the making of a connection.
 const connectTimeout = 20 * time.Second
-
-// keepAlive finds connections whose other end has restarted or gone. Nothing else ends a reply that
-// a quick reboot cut short, or a request whose sender lost power. It slows with the tick, since on a large cluster hundreds are idle.
-func keepAlive(tick time.Duration) net.KeepAliveConfig {
-	return net.KeepAliveConfig{Enable: true, Idle: 20 * tick, Interval: 2 * time.Second, Count: 10}
-}
-
-// keptAlive is a TCP connection, real or simulated.
-type keptAlive interface {
-	SetKeepAliveConfig(config net.KeepAliveConfig) error
-}
-
-// socket is the layer under TLS.
-type socket struct {
-	net.Conn
-	raw   syscall.RawConn // nil if the connection is not the kernel's
-	heard *atomic.Bool    // set whenever bytes arrive
-
-	in     *[batchRoom]byte // TLS reads one at a time
-	unread []byte
-
-	mu struct {
-		sync.Mutex
-		out    *[batchRoom]byte // nil unless corked
-		filled int
-	}
-}
-
-func newSocket(c net.Conn, tick time.Duration, heard *atomic.Bool) (*socket, error) {
-	if c, ok := c.(keptAlive); ok {
-		_ = c.SetKeepAliveConfig(keepAlive(tick)) // fails only if already closed, which the first read reports
-	}
-	tcp, ok := c.(*net.TCPConn)
-	if !ok {
-		return &socket{Conn: c, heard: heard}, nil
-	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		c.Close()
-		return nil, err
-	}
-	return &socket{Conn: c, raw: raw, heard: heard}, nil
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	if s.raw == nil {
-		n, err := s.Conn.Read(p)
-		s.heard.CompareAndSwap(false, n > 0)
-		return n, err
-	}
-	if len(s.unread) == 0 {
-		if err := s.fill(); err != nil {
-			return 0, err
-		}
-	}
-	n := copy(p, s.unread)
-	if s.unread = s.unread[n:]; len(s.unread) == 0 {
-		batches.Put(s.in)
-		s.in, s.unread = nil, nil
-	}
-	return n, nil
-}
-
-func (s *socket) fill() error {
-	var n int
-	var readErr error
-	err := s.raw.Read(func(fd uintptr) bool {
-		in := batches.Get().(*[batchRoom]byte)
-		for n, readErr = syscall.Read(int(fd), in[:]); readErr == syscall.EINTR; { //nolint:errorlint // a bare errno
-			n, readErr = syscall.Read(int(fd), in[:])
-		}
-		if n > 0 {
-			s.in, s.unread = in, in[:n]
-			return true
-		}
-		batches.Put(in)
-		return readErr != syscall.EAGAIN //nolint:errorlint // a bare errno
-	})
-	switch {
-	case err != nil:
-		return err
-	case readErr != nil:
-		return &net.OpError{Op: "read", Net: "tcp", Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", readErr)}
-	case n == 0:
-		return io.EOF
-	}
-	s.heard.Store(true)
-	return nil
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.mu.out == nil {
-		return s.Conn.Write(p)
-	}
-	if s.mu.filled+len(p) > batchRoom {
-		if err := s.flush(); err != nil {
-			return 0, err
-		}
-	}
-	s.mu.filled += copy(s.mu.out[s.mu.filled:], p) // one record, so it fits
-	return len(p), nil
-}
-
-func (s *socket) flush() error {
-	_, err := s.Conn.Write(s.mu.out[:s.mu.filled])
-	s.mu.filled = 0
-	return err
-}
-
-// corked runs write with the socket's writes held back into batches.
-func (s *socket) corked(write func() error) error {
-	s.mu.Lock()
-	s.mu.out = batches.Get().(*[batchRoom]byte)
-	s.mu.Unlock()
-	err := write()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil {
-		err = s.flush()
-	}
-	batches.Put(s.mu.out)
-	s.mu.out, s.mu.filled = nil, 0
-	return err
-}
 
 // conn is the layer over TLS, which it hides: net/http would take it for a
 // promise of HTTP/1.1. That package writes to it from one goroutine at a time.
@@ -177,6 +39,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		defer cancel()
 		_ = c.tls.HandshakeContext(ctx)
 	})
+	c.socket.awaited.Store(int64(len(p)))
 	return c.Conn.Read(p)
 }
 
@@ -200,7 +63,7 @@ func (c *conn) Write(p []byte) (n int, err error) {
 			return 0, err
 		}
 	}
-	if len(p) <= 16<<10 {
+	if len(p) <= recordSize {
 		return c.Conn.Write(p)
 	}
 	err = c.socket.corked(func() error {

@@ -80,14 +80,22 @@ func (w *Writer) Next(n int) ([]byte, error) {
 	return w.feed.data[w.given-n : w.given : w.given], nil
 }
 
-// leastStep is the fewest bytes that are worth summing. They are then still in a near cache.
-const leastStep = 64 << 10
+const (
+	// leastStep is the fewest bytes that are worth summing. They are then still in a near cache.
+	leastStep = 64 << 10
+	// feedStep is the fewest that are worth waking the copies' threads for, which interrupt the arithmetic.
+	feedStep = 2 << 20
+)
 
 func (w *Writer) pass() {
 	if w.given > w.filled {
 		_, _ = w.rows.Write(w.feed.data[w.filled:w.given]) // it never fails
 		w.filled = w.given
-		w.feed.advance(w.image.Cover(w.filled))
+		made := w.image.Cover(w.filled)
+		if made < len(w.feed.data) {
+			made -= made % feedStep
+		}
+		w.feed.advance(made)
 	}
 }
 

@@ -80,7 +80,7 @@ func TestStreamIsWrittenBeforeItEndsAndLeavesNothingIfItDoesNot(t *testing.T) {
 	}
 	w, err := c.stores[0].StreamPiece(c.ctx, "job", Blob(4<<20).Box, 4<<20, Hints{})
 	c.must(err)
-	for _, n := range []int{3 << 19, 1} {
+	for _, n := range []int{feedStep + 1<<19, 1} {
 		_, err = w.Next(n)
 		c.must(err)
 	}

@@ -132,14 +132,15 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 	})
 }
 
-// pour copies size bytes to a file, and shows each chunk to see. It receives a chunk while a device takes the one before.
+// pour copies size bytes to a file, and shows each chunk to see. If chunks must be received, one is while a device takes the one before.
 func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size int64, see func(data []byte, at int64)) error {
 	chunk := chunkOf(f)
-	lender, ok := r.(memory.Lender)
-	if !ok {
+	lender, lends := r.(memory.Lender)
+	overlap := !lends && size > chunk && !f.InMemory()
+	if !lends {
 		buffer := memory.Get(int(min(size, 2*chunk)))
 		defer buffer.Release()
-		lender = &copier{Reader: r, room: buffer.Bytes, halves: size > chunk && !f.InMemory()}
+		lender = &copier{Reader: r, room: buffer.Bytes, halves: overlap}
 	}
 	written := make(chan error, 1) // holds an outcome whenever no write is under way
 	written <- nil
@@ -158,10 +159,10 @@ func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size i
 		if err := <-written; err != nil {
 			return err
 		}
-		if f.InMemory() {
-			write(data) // on this core, in whose cache it is
-		} else {
+		if overlap {
 			go write(data)
+		} else {
+			write(data)
 		}
 	}
 	return <-written
