@@ -27,7 +27,9 @@ type conn struct {
 	// dialled says that the other end is a node's server.
 	dialled bool
 	// admit, if set, fails once the other end's certificate has been withdrawn.
-	admit func() error
+	admit   func() error
+	looked  sync.Once
+	process int // see housemate
 }
 
 func newConn(t *tls.Conn, s *socket) *conn { return &conn{Conn: t, tls: t, socket: s} }
@@ -105,7 +107,7 @@ func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
-func (p *Peers) connect(ctx context.Context, addr string, node int, heard *atomic.Bool) (net.Conn, error) {
+func (p *Peers) connect(ctx context.Context, addr string, to *peer) (net.Conn, error) {
 	// net/http lets a dial outlive the call that started it.
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -113,11 +115,11 @@ func (p *Peers) connect(ctx context.Context, addr string, node int, heard *atomi
 	if err != nil {
 		return nil, err
 	}
-	s, err := newSocket(tcp, p.timeouts().Tick, heard)
+	s, err := newSocket(tcp, p.timeouts().Tick, &to.heard)
 	if err != nil {
 		return nil, err
 	}
-	c := newConn(tls.Client(s, p.id.Client(trust.NodeName(node))), s)
+	c := newConn(tls.Client(s, p.id.Client(trust.NodeName(to.node))), s)
 	c.dialled = true
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		tcp.Close()
@@ -125,6 +127,9 @@ func (p *Peers) connect(ctx context.Context, addr string, node int, heard *atomi
 	}
 	peer := trust.PeerOf(new(c.tls.ConnectionState()))
 	c.admit = func() error { return p.id.Admit(peer) }
+	if p.plate != nil {
+		to.process.Store(int64(c.housemate(portOf(addr))))
+	}
 	return c, nil
 }
 

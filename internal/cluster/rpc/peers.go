@@ -41,6 +41,8 @@ type Peers struct {
 	addr     func(node int) string
 	peers    sync.Map // node number to *peer
 	wire     atomic.Int64
+	plate    net.Listener // nil unless it lends to housemates
+	port     string       // on which it then serves
 	closing  context.Context
 	close    context.CancelFunc
 }
@@ -91,6 +93,9 @@ func (p *Peers) WireBytes() int64 { return p.wire.Load() }
 // Close stops watching peers and closes connections.
 func (p *Peers) Close() {
 	p.close()
+	if p.plate != nil {
+		p.plate.Close()
+	}
 	for _, to := range p.peers.Range {
 		to.(*peer).hangUp()
 	}
@@ -162,10 +167,20 @@ type Body struct {
 	// Open returns the bytes from the start, each time that the request is sent. A
 	// reader may wait for them until ctx ends. One that is a memory.Lender saves a copy.
 	Open func(ctx context.Context) io.ReadCloser
+	// Whole, if set, waits for all the bytes and returns them where they lie. A housemate is lent those, and
+	// its handler must read them before it answers.
+	Whole  func(ctx context.Context) ([]byte, error)
+	lent   []byte // what Whole returned
+	ticket string // in place of the bytes
 }
 
 // Send is Do for a body that may not all exist yet.
-func (p *Peers) Send(ctx context.Context, node int, method, path string, body Body) (*Reply, error) {
+func (p *Peers) Send(ctx context.Context, node int, method, path string, body Body) (_ *Reply, err error) {
+	if body.Whole != nil && p.peer(node).lends(body.Size) {
+		if body.lent, err = body.Whole(ctx); err != nil { // before the call begins, or it would seem to have gone astray
+			return nil, err
+		}
+	}
 	return p.do(ctx, p.peer(node).transport, node, method, path, body)
 }
 
@@ -173,7 +188,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 	to := p.peer(node)
 	whole, began := ctx, monotonic.Now()
 	ctx, c, done := to.watched(whole)
-	response, err := to.send(ctx, via, c.id, method, path, body)
+	response, err := to.sendOrLend(ctx, via, c.id, method, path, body)
 	if c.settled.Swap(true) { // it was found to be astray
 		if done(); err == nil {
 			response.Body.Close()
@@ -184,7 +199,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 		defer done()
 		return nil, to.failed(ctx, err)
 	}
-	p.count(ctx, node, response.Request.ContentLength)
+	p.count(ctx, node, body.Size)
 	if err := httperr.Read(response); err != nil {
 		response.Body.Close()
 		done()
@@ -208,9 +223,19 @@ func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, pat
 	}
 	request.Header[callHeader] = []string{id}
 	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
+	if to.process.Load() != 0 {
+		request.Header.Set(housemateHeader, to.from.port)
+	}
+	if body.ticket != "" {
+		request.Header.Set(ticketHeader, body.ticket)
+	}
 	stampDue(ctx, request.Header)
 	stampOrigin(to.from.id, request.Header)
-	return via.RoundTrip(request)
+	response, err := via.RoundTrip(request)
+	if err == nil {
+		to.borrows.Store(response.Header.Get(housemateHeader) != "")
+	}
+	return response, err
 }
 
 func joined(parts ...[]byte) (body Body) {

@@ -62,12 +62,16 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		Protocols: protocols,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxCalls},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			state := r.Context().Value(connKey{}).(*conn).tls.ConnectionState()
-			r.TLS = &state
+			c := r.Context().Value(connKey{}).(*conn)
+			r.TLS = new(c.tls.ConnectionState())
 			peer := trust.PeerOf(r.TLS)
-			switch withdrawn := id.Admit(peer); {
-			case withdrawn != nil:
-				httperr.Write(w, withdrawn)
+			refusal := id.Admit(peer)
+			if refusal == nil && peer.IsNode {
+				r, refusal = acceptLoan(c, w, r)
+			}
+			switch {
+			case refusal != nil:
+				httperr.Write(w, refusal)
 			case r.URL.Path == WithdrawnPath:
 				w.Header().Set("Content-Type", "application/json")
 				_ = json.NewEncoder(w).Encode(id.Withdrawn()) // the caller has gone if this fails

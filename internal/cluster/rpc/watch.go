@@ -42,6 +42,8 @@ type peer struct {
 	line      *line           // for Call
 	heard     atomic.Bool
 	suspect   atomic.Bool
+	process   atomic.Int64 // 0 unless this node can read its memory
+	borrows   atomic.Bool  // its last reply said that it can read this node's
 	// The pings in flight.
 	linePings, otherPings atomic.Int32
 	late                  lateness // only watch uses it
@@ -87,7 +89,7 @@ func newPeer(from *Peers, node int) *peer {
 	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		conn, err := from.connect(ctx, addr, node, &to.heard)
+		conn, err := from.connect(ctx, addr, to)
 		if errors.Is(err, syscall.ECONNREFUSED) && from.refused != nil {
 			go from.refused(node)
 		}

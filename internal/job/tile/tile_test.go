@@ -21,9 +21,13 @@ import (
 )
 
 func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
+	t.Run("by sockets", func(t *testing.T) { fetchFromEverywhere(t, rpctest.New(t, 3), 3, 0) })
+	t.Run("from housemates, of which one has spilled", func(t *testing.T) { fetchFromEverywhere(t, rpctest.Housemates(rpctest.New(t, 3)), 2, 256<<10) })
+}
+
+func fetchFromEverywhere(t *testing.T, nodes []*rpctest.Node, spilling int, expected int64) {
 	const tasks, each = 20, 5
 	r := rand.New(rand.NewPCG(1, 1))
-	nodes := rpctest.New(t, 3)
 	var stores []*Store
 	for _, node := range nodes {
 		store := NewStore([]string{t.TempDir(), filepath.Join(t.TempDir(), "broken")}, load.NewMonitor(load.Config{}))
@@ -43,7 +47,7 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 		holders[task] = task % len(nodes)
 		stores[holders[task]].Put("run", flow.Task{Index: task}, 0, set)
 	}
-	for _, store := range stores {
+	for _, store := range stores[:spilling] {
 		budget := store.Resident() / 2
 		if spilled, err := store.Shrink(budget); err != nil || spilled < budget || store.Resident() > budget {
 			t.Fatalf("spilled %d for a budget of %d, left %d: %v", spilled, budget, store.Resident(), err)
@@ -58,7 +62,7 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 				parts[task-2].Bytes = len(want[task][tile]) / 2
 			}
 		}
-		return fetcher.Fetch(ctx, Fetch{Parts: parts, Holders: holders[2:], Slow: func(int) {}})
+		return fetcher.Fetch(ctx, Fetch{Parts: parts, Holders: holders[2:], Bytes: expected, Slow: func(int) {}})
 	}
 	// Many at once share requests, and one that gives up must not harm the others.
 	var fetches sync.WaitGroup

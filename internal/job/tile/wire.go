@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -104,35 +105,59 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 			section.size, total = section.size+uint64(framed(p.to-p.from)), total+framed(p.to-p.from)
 		}
 	}
+	borrows := rpc.Borrows(r)
+	if borrows && slices.ContainsFunc(sections, section.spilled) {
+		return
+	}
 	defer s.monitor.Begin(load.Send)(int64(total))
+	if borrows {
+		var parts listing
+		for _, section := range sections {
+			_ = section.write(&parts) // only files fail
+		}
+		rpc.Lend(w, r, parts)
+		return
+	}
 	w.Header().Set("Content-Length", strconv.Itoa(total))
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
 	out.Reset(priority.Sender(r.Context(), w))
 	for _, section := range sections {
-		if !section.write(out) {
-			return
+		if section.write(out) != nil {
+			break // the sections before this one are whole
 		}
 	}
-	_ = out.Flush()
+	_ = out.Flush() // the caller has gone if this fails
 }
 
-// write sends a section, and reports whether to go on. The writer's first error
-// sticks, and means that the caller has gone.
-func (section section) write(out *bufio.Writer) bool {
-	writeSize := func(size uint64) { _, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), size)) }
-	var padding [word]byte
-	writeSize(section.size)
+func (section section) spilled() bool {
+	return slices.ContainsFunc(section.pins, func(p pinned) bool { return p.file != nil })
+}
+
+// write writes a section. Unless it is spilled, the bytes that w is given last as long as the pins.
+func (section section) write(w io.Writer) error {
+	between := binary.LittleEndian.AppendUint64(make([]byte, 0, word*(1+2*len(section.pins))), section.size)
 	for _, p := range section.pins {
 		size := p.to - p.from
-		writeSize(uint64(size))
-		if p.writeTo(out) != nil {
-			_ = out.Flush() // the sections before this one are whole
-			return false
+		between = binary.LittleEndian.AppendUint64(between, uint64(size))
+		if _, err := w.Write(between); err != nil {
+			return err
 		}
-		_, _ = out.Write(padding[:framed(size)-word-size])
+		if err := p.writeTo(w); err != nil {
+			return err
+		}
+		between = between[len(between):][:framed(size)-word-size]
 	}
-	return true
+	_, err := w.Write(between)
+	return err
+}
+
+// listing lists what is written to it, without copying.
+type listing [][]byte
+
+func (l *listing) Write(p []byte) (int, error) {
+	*l = append(*l, p)
+	return len(p), nil
 }
 
 // request sends a batch, and answers its wants in order as their bytes arrive.
@@ -147,7 +172,7 @@ func (f *Fetcher) request(ctx context.Context, b *batch, answer func(*Tiles, err
 	}
 	received, end := int64(0), f.store.monitor.Begin(load.Fetch)
 	defer func() { end(received) }()
-	reply, err := f.peers.Do(ctx, b.holder, http.MethodPost, path, body)
+	reply, err := f.peers.Borrow(ctx, b.holder, path, body, b.bytes)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -80,8 +81,9 @@ type services struct {
 // node is what exists from the start of the process.
 type node struct {
 	Config
-	host   *host.Host
-	joined atomic.Pointer[services]
+	listener net.Listener
+	host     *host.Host
+	joined   atomic.Pointer[services]
 }
 
 // Run runs a node until ctx ends, or it cannot go on.
@@ -111,7 +113,7 @@ func Run(ctx context.Context, c Config) error {
 		return errs.Unavailable.Errorf("%w: free the port, or give the node another with `chirpdb cluster replace`", err)
 	}
 	defer listener.Close()
-	n := &node{Config: c}
+	n := &node{Config: c, listener: listener}
 	if n.host, err = openHost(c); err != nil {
 		return err
 	}
@@ -179,6 +181,9 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.peers = rpc.NewPeers(n.ID, n.Identity, s.members.Addr)
 	n.host.Advise(s.peers)
 	defer s.peers.Close()
+	if err := s.peers.LendToHousemates(n.listener); err != nil {
+		slog.Warn("transfers to other nodes on this machine will be slower", "error", err)
+	}
 	s.clock = clock.New(time.Now, s.peers, s.members)
 	n.host.UseClock(s.clock.Now)
 	_, _, _ = s.clock.Bounds(ctx) // sets the clock before it stamps anything; if no node answers, Run tries again

@@ -70,6 +70,11 @@ type source struct {
 // open returns a reader from the start, which is a memory.Lender.
 func (s *source) open(ctx context.Context) io.ReadCloser { return &cursor{source: s, ctx: ctx} }
 
+// whole returns all the bytes, once they are made.
+func (s *source) whole(ctx context.Context) ([]byte, error) {
+	return (&cursor{source: s, ctx: ctx}).Lend(len(s.data))
+}
+
 type cursor struct {
 	*source
 	ctx context.Context

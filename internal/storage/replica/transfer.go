@@ -97,7 +97,7 @@ func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace b
 		return unlessEnded(ctx, func() error { return s.putLocal(ctx, how, size, from.open(ctx)) })
 	}
 	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, from.imageOf, to.File)
-	reply, err := s.peers.Send(ctx, to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open})
+	reply, err := s.peers.Send(ctx, to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open, Whole: from.whole})
 	if err != nil {
 		return err
 	}

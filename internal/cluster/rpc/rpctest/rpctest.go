@@ -23,9 +23,10 @@ type Node struct {
 
 	t    testing.TB
 	stop func()
+	port net.Listener
 }
 
-// New starts n nodes, which stop with the test.
+// New starts n nodes, which stop with the test. They use sockets alone, as separate machines do.
 func New(t testing.TB, n int) []*Node {
 	t.Helper()
 	authority, err := trust.NewAuthority("test nodes")
@@ -53,6 +54,19 @@ func New(t testing.TB, n int) []*Node {
 	return nodes
 }
 
+// Housemates has some nodes, which have made no call yet, lend each other their memory.
+func Housemates(nodes []*Node) []*Node {
+	for _, n := range nodes {
+		must(n.t, n.LendToHousemates(n.port))
+	}
+	for _, n := range nodes {
+		for _, other := range nodes {
+			must(n.t, n.Greet(n.t.Context(), other.Self()))
+		}
+	}
+	return nodes
+}
+
 // Stop closes the node's port and the connections to it.
 func (n *Node) Stop() { n.stop() }
 
@@ -62,6 +76,7 @@ func (n *Node) Start() { n.listen(n.Addr) }
 func (n *Node) listen(addr string) string {
 	l, err := net.Listen("tcp", addr)
 	must(n.t, err)
+	n.port = l
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	n.stop = func() {
