@@ -19,7 +19,7 @@ import (
 // benchEnv has a node's memory, but reads that only copy and stores that do nothing.
 type benchEnv struct {
 	flow.Env
-	noise   []byte
+	noise   [2][]byte    // by input
 	tiles   [][][][]byte // by stage, task and tile
 	task    flow.Task
 	scratch []*memory.Buffer
@@ -31,9 +31,9 @@ func (e *benchEnv) Scratch(n int) []byte {
 	return e.scratch[len(e.scratch)-1].Bytes
 }
 
-func (e *benchEnv) Read(_ context.Context, _ flow.Read, dst []byte) error {
+func (e *benchEnv) Read(_ context.Context, r flow.Read, dst []byte) error {
 	for len(dst) > 0 { // from a new place each time, or most of the spectrum would be zero
-		dst = dst[copy(dst, e.noise[2*rand.IntN(1<<19):]):]
+		dst = dst[copy(dst, e.noise[r.Input][8*rand.IntN(1<<17):]):]
 	}
 	return nil
 }
@@ -84,7 +84,7 @@ func cpuTime(b *testing.B) time.Duration {
 
 // benchmark reports each stage's least CPU time, in ns a sample.
 func benchmark(b *testing.B, p *program) {
-	e := &benchEnv{noise: record(signal.ComplexInt8, 1<<20, 1, 1, noise(1, 20)).Data}
+	e := &benchEnv{noise: [2][]byte{record(signal.ComplexInt8, 1<<20, 1, 1, noise(1, 20)).Data, record(signal.Complex64, 1<<18, 1, 1, noise(2, 1)).Data}}
 	least := make([]time.Duration, len(p.stages))
 	for b.Loop() {
 		e.tiles = nil
@@ -130,6 +130,7 @@ func BenchmarkStages(b *testing.B) {
 		{"four DMs", dedisperse(recipe.Trim, 1, 2, 3, 4), 1 << 26, 1, 64},
 		{"fft", recipe.Args{Op: recipe.FFT}, 1 << 26, 1, 64},
 		{"ifft", recipe.Args{Op: recipe.IFFT}, 1 << 26, 1, 64},
+		{"filter", recipe.Args{Op: recipe.Filter}, 1 << 26, 1, 64},
 		{"prime fft", recipe.Args{Op: recipe.FFT}, 15<<20 + 7, 1, 64},
 		{"prime", dedisperse(recipe.Wrap, 1), 15<<20 + 7, 1, 64},
 	} {

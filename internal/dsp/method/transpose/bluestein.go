@@ -223,7 +223,7 @@ func (t *task) sweptSpectra(x *exchange, parts int) func(stream int) ([]complex6
 			}
 			receive.settle(stream*parts+i, panels[i])
 		}
-		if response.fill != nil {
+		if response.parts != nil {
 			if err := response.fill(stripe, stream); err != nil {
 				return nil, err
 			}

@@ -30,13 +30,12 @@ func (c *cut) walk(box signal.Box, visit func(part, bytes int)) {
 	}
 	for from, to := range box.Runs() {
 		column := int(from % int64(c.columns.total))
-		for left := int(to - from); left > 0; {
-			part := column / c.columns.width
+		for left, part := int(to-from), column/c.columns.width; left > 0; {
 			first, width := c.columns.span(part)
 			n := min(left, first+width-column)
 			visit(part, n*c.size)
-			if left, column = left-n, column+n; column == c.columns.total {
-				column = 0
+			if left, column, part = left-n, column+n, part+1; column == c.columns.total {
+				column, part = 0, 0
 			}
 		}
 	}
@@ -72,9 +71,9 @@ func (c *cut) deal(tiles [][]byte, box signal.Box, stream int, data []byte) {
 }
 
 // collect declares a task's tiles of a cut, one from each of some tasks of a
-// stage. The function that it returns fills dst with the task's stripe of one
-// stream, and then with zeros.
-func (t *task) collect(c *cut, group int, from flow.Need, boxOf func(task int) signal.Box) func(dst []byte, stream int) error {
+// stage. The function that it returns calls put with each part of the task's stripe of one
+// stream, and the byte of the stripe at which it starts.
+func (t *task) collect(c *cut, group int, from flow.Need, boxOf func(task int) signal.Box) func(stream int, put func(at int, part []byte)) error {
 	stripe := c.columns.stripe(t.part, c.samples)
 	_, streams := c.streams.span(group)
 	from.Tile = group*c.columns.parts() + t.part
@@ -82,7 +81,7 @@ func (t *task) collect(c *cut, group int, from flow.Need, boxOf func(task int) s
 	in := t.need(from, streams*bytes)
 	t.bill.Seconds += float64(streams*bytes) * copySeconds
 
-	return func(dst []byte, stream int) error {
+	return func(stream int, put func(int, []byte)) error {
 		missing := bytes
 		for i, tile := range in.tiles {
 			if len(tile) == 0 {
@@ -95,14 +94,15 @@ func (t *task) collect(c *cut, group int, from flow.Need, boxOf func(task int) s
 			}
 			tile = nth(tile, stream-first, len(tile)/(end-first))
 			missing -= len(tile)
-			for from, to := range box.SharedRuns(stripe) {
-				tile = tile[copy(dst[int(stripe.Index(from))*c.size:], tile[:int(to-from)*c.size]):]
+			for from, to := range box.Runs() { // what the stripe has of one run is unbroken in it
+				at, end := int(stripe.Index(from))*c.size, int(stripe.Index(to))*c.size
+				put(at, tile[:end-at])
+				tile = tile[end-at:]
 			}
 		}
 		if missing != 0 {
 			return proof.Failed("a tile is missing")
 		}
-		clear(dst[bytes:])
 		return t.ctx.Err()
 	}
 }

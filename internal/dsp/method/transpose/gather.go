@@ -113,22 +113,29 @@ func (p *program) runGather(ctx context.Context, id flow.Task, env flow.Env) err
 	return nil
 }
 
-// source fills dst with a task's stripe of an input, for one stream of the
-// current unit.
+// source has a task's stripe of an input, for each stream of the current unit.
 type source struct {
 	coding signal.Coding
-	size   int // of a sample
-	fill   func(dst []byte, stream int) error
+	size   int                                                   // of a sample
+	parts  func(stream int, put func(at int, part []byte)) error // as collect returns
+}
+
+// fill fills dst with the stripe, and then with zeros.
+func (s source) fill(dst []byte, stream int) error {
+	filled := 0
+	err := s.parts(stream, func(at int, part []byte) { filled += copy(dst[at:], part) })
+	clear(dst[filled:])
+	return err
 }
 
 // gathered declares a task's share of an input.
 func (t *task) gathered(i int) source {
 	in := &t.gather.inputs[i]
 	collect := t.collect(&in.cut, t.group%in.cut.streams.parts(), in.tasks, func(task int) signal.Box { return t.gather.reads[task].Box })
-	return source{in.meta.Coding.Plain(), in.cut.size, func(dst []byte, stream int) error {
+	return source{in.meta.Coding.Plain(), in.cut.size, func(stream int, put func(int, []byte)) error {
 		if stream = t.stream(stream); i == theResponse {
 			stream = t.recipe.ResponseStream(stream)
 		}
-		return collect(dst, stream)
+		return collect(stream, put)
 	}}
 }

@@ -23,6 +23,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
@@ -45,6 +46,7 @@ type program struct {
 	detector   *detect.Detector
 	channeller *channeller
 	stages     []flow.Stage
+	flat       func() []fft.Vec // see rowChirp
 }
 
 // phase is a stage in which task group*parts + part takes one part of a group of
@@ -101,6 +103,7 @@ func New(rec *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 
 func newProgram(recipe *recipe.Recipe, seed uint64, g gather, l layout) *program {
 	p := &program{recipe: recipe, seed: seed, layout: l, gather: &g}
+	p.flat = sync.OnceValue(func() []fft.Vec { return flatResponse(1 / float32(recipe.Length)) })
 	if fft.Smooth(recipe.Length) {
 		p.planSmooth()
 	} else {

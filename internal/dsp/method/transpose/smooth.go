@@ -65,7 +65,11 @@ func (t *task) finishSpectrum(x *exchange, out *output) func() error {
 	first, rows := x.bands.span(t.part)
 	n := x.panels.total
 	receive, put := t.receiveRows(x), t.deliver(out)
-	spec, band, flip := t.vecs(x.rowSize), t.scratch(8*rows*n), t.flipper(rows, n, 8)
+	spec, band := t.vecs(x.rowSize), t.newBand(rows, n, 8)
+	var flipped []byte
+	if rows > 1 {
+		flipped = t.scratch(8 * rows * n)
+	}
 	t.spendOnRows(x.matrix, 1, orderSeconds)
 	return func() error {
 		for i := range rows {
@@ -73,12 +77,12 @@ func (t *task) finishSpectrum(x *exchange, out *output) func() error {
 			if err != nil {
 				return err
 			}
-			bins := nth(signal.As[complex64](band), i, n)
+			bins := signal.As[complex64](band.row(i))
 			if err := x.row().Forward(spec, src, coding, func(piece fft.Piece) { piece.Store(bins) }); err != nil {
 				return err
 			}
 		}
-		return put(0, [][]complex64{signal.As[complex64](flip(band))})
+		return put(0, [][]complex64{signal.As[complex64](band.stripe(flipped))})
 	}
 }
 
@@ -87,17 +91,18 @@ func (t *task) finishSpectrum(x *exchange, out *output) func() error {
 func (t *task) storedBand(input int) (row func(stream, row int) ([]byte, error), coding signal.Coding) {
 	in, n := t.gathered(input), t.panels.total
 	first, rows := t.bands.span(t.part)
-	stripe, flip := t.scratch(rows*n*in.size), t.flipper(n, rows, in.size)
+	band := t.newBand(rows, n, in.size)
 	t.spend(t.width*rows*n, orderSeconds)
-	var band []byte
 	return func(stream, row int) ([]byte, error) {
 		if row == first {
-			if err := in.fill(stripe, stream); err != nil {
+			if t.gather.inputs[input].meta.Samples < t.recipe.Length {
+				clear(band.data)
+			}
+			if err := in.parts(stream, band.put); err != nil {
 				return nil, err
 			}
-			band = flip(stripe)
 		}
-		return nth(band, row-first, n*in.size), nil
+		return band.row(row - first), nil
 	}, in.coding
 }
 

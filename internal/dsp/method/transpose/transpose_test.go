@@ -178,7 +178,12 @@ func plan(t testing.TB, args recipe.Args, c signal.Coding, samples int64, nchan 
 	in := record(c, 0, nchan, 1, nil)
 	in.Meta.Samples = samples
 	shape.Stored = [][]signal.Box{in.Boxes(4 << 20 / int64(nchan))}
-	return job{args, []flowtest.Signal{in}, shape}.build(t)
+	inputs := []flowtest.Signal{in}
+	if args.Op == recipe.Filter {
+		in.Meta.Coding = signal.Complex64
+		inputs, shape.Stored = append(inputs, in), append(shape.Stored, in.Boxes(1<<20/int64(nchan)))
+	}
+	return job{args, inputs, shape}.build(t)
 }
 
 func TestLargeJobsAreCutAsAsked(t *testing.T) {
