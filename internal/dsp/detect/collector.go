@@ -19,6 +19,9 @@ const (
 	leastRow = 1024
 	// mostRegionBytes bounds what one task of the last stage stores.
 	mostRegionBytes = 32 << 20
+	// leastTileBytes is the least that it should fetch from each task. A profile's come from every
+	// node, so more and smaller regions would mostly add requests.
+	leastTileBytes = 16 << 10
 )
 
 // Stretches says how a program's first stage shares out the making of fine channels.
@@ -229,7 +232,10 @@ func (c *Collector) cutRegions(shape flow.Shape) {
 	}
 	// A task holds what it stores and what it fetches, which at the ends of stretches is more.
 	fetched := float64(c.keptBytes(c.merges)) / float64(stored)
-	bytes := min(max(float64(stored)/float64(max(shape.Tasks, 1)), leastReduceBytes/max(1, fetched)), mostRegionBytes)
+	each, _ := c.unit(0)
+	sources := min(int64(c.tasks(c.merges)/c.groups), each/(stretchesEach(c.merges)*c.cut.Step)) // of one sub-integration
+	least := float64(min(max(leastReduceBytes, sources*leastTileBytes), 4*leastReduceBytes))
+	bytes := min(max(float64(stored)/float64(max(shape.Tasks, 1)), least/max(1, fetched)), mostRegionBytes)
 	if shape.TaskMemory > 0 {
 		bytes = min(bytes, float64(shape.TaskMemory)/(4+4*fetched))
 	}
