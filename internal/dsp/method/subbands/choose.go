@@ -108,7 +108,7 @@ func (c *cut) fit(exchanged bool, memory int64) bool {
 	c.segments = int(fft.CeilDiv(all, c.rounds))
 	if exchanged {
 		frames := fft.CeilDiv(c.splitSpan(), c.step) + granule
-		each := min(frames*int64(len(c.groups))/int64(c.Tasks), mostExchanged/2/c.streams()/c.step, memory/32/c.streams()/c.step)
+		each := min(frames*int64(len(c.groups))/int64(c.Tasks), mostExchanged/c.streams()/c.step, memory/32/c.streams()/c.step)
 		c.splitFrames = ceilTo(fft.CeilDiv(frames, fft.CeilDiv(frames, max(each, 2*granule))), granule)
 		if c.splits = int(fft.CeilDiv(frames, c.splitFrames)); c.splitMemory() > c.TaskMemory {
 			return false
