@@ -228,6 +228,8 @@ type Shape struct {
 	Stored [][]signal.Box `json:"-"`
 	// Run is how many of the signal's boxes in a row are usually on one node. 0 stands for 1.
 	Run int `json:"run,omitempty"`
+	// PairedRuns is the number of those runs, if each has its second copies on one node too, and otherwise 0.
+	PairedRuns int `json:"paired_runs,omitempty"`
 	// Layout counts those boxes once a plan is fixed, and 0 before. A move can
 	// split them, and nodes that saw different ones would cut different tasks.
 	Layout int `json:"layout,omitempty"`

@@ -60,7 +60,7 @@ func (s *Planner) build(w way, tasks int) (c cut) {
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	memories := []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2, s.budget / 2}
 	for i, memory := range memories {
-		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay, Run: s.input.run()}
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay, Run: s.input.run(), PairedRuns: s.input.pairedRuns()}
 		if c.stages, c.err = s.request.Stages(w.method.Name, c.shape); c.err == nil {
 			break
 		}

@@ -10,9 +10,10 @@ import (
 
 // layout says where a job's input is. Slices are fractions of it, by node.
 type layout struct {
-	bytes  float64
-	pieces int
-	runs   int // of neighbouring pieces with their first copies on one node
+	bytes      float64
+	pieces     int
+	runs       int // of neighbouring pieces with their first copies on one node
+	mirrorRuns int // the same for their second copies
 	// mostFirst is the most first copies on one node.
 	mostFirst int
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
@@ -43,6 +44,9 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 		copies[k], l.mostFirst = [2]int{a, b}, max(l.mostFirst, firsts[p.Nodes[0]])
 		if l.bytes += float64(p.Bytes); k == 0 || p.Nodes[0] != pieces[k-1].Nodes[0] {
 			l.runs++
+		}
+		if k == 0 || p.Nodes[1] != pieces[k-1].Nodes[1] {
+			l.mirrorRuns++
 		}
 	}
 	if l.bytes <= 0 {
@@ -101,6 +105,14 @@ func balance(copies [][2]int, parts, cost []float64) []float64 {
 
 // run returns the usual number of pieces in a run. Those at the ends may be short.
 func (l *layout) run() int { return (l.pieces + l.runs/2) / l.runs }
+
+// pairedRuns returns flow.Shape's PairedRuns. A few pieces may have strayed from their runs.
+func (l *layout) pairedRuns() int {
+	if l.mirrorRuns > 2*l.runs {
+		return 0
+	}
+	return l.runs
+}
 
 // whole is the part of a task's rows that can be sure to be on its node.
 // Neighbouring runs are on different nodes, so a long task finds only one. So does a

@@ -30,7 +30,7 @@ type job struct {
 	spreading   float64 // the most that any chirp's lag changes for each cycle a sample
 	longestEdge int64   // the most samples of an edge series that fit a task
 
-	// Each decimate task reads one piece of the input: a stored box, or else a stretch of time.
+	// Each decimate task reads one piece of the input: a few stored boxes, or else a stretch of time.
 	pieces       int
 	stored       []signal.Box
 	pieceRows    int64 // the streams of all the pieces
@@ -42,6 +42,8 @@ const (
 	pieceSamples = 1 << 23
 	// mostPieces bounds what an edge task fetches, which is a little from each.
 	mostPieces = 1 << 17
+	// mostBoxes is the most stored boxes in a piece. One takes less time to decimate than a wide job's driver takes to order it.
+	mostBoxes = 4
 )
 
 func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
@@ -58,7 +60,10 @@ func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
 	// Strided boxes are too finely cut to be filtered one by one.
 	if len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 && len(shape.Stored[0]) <= mostPieces &&
 		!slices.ContainsFunc(shape.Stored[0], func(b signal.Box) bool { return b.Stride != 0 }) {
-		j.stored, j.pieces = shape.Stored[0], len(shape.Stored[0])
+		boxes := shape.Stored[0]
+		fit := int(2 * pieceSamples / max(1, int64(boxes[0].Streams)*boxes[len(boxes)/2].Len()))
+		j.stored = joinBoxes(boxes, shape.PairedRuns, min(fit, mostBoxes, mostBoxes*len(boxes)/j.Tasks))
+		j.pieces = len(j.stored)
 		for _, box := range j.stored {
 			j.pieceRows += int64(box.Streams)
 			j.largestPiece = max(j.largestPiece, int64(box.Streams)*box.Len())
@@ -68,6 +73,25 @@ func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
 	j.pieces = int(fft.CeilDiv(j.Input.Samples, j.pieceLength()))
 	j.pieceRows, j.largestPiece = int64(j.pieces*j.Input.Streams()), j.piece(0).Len()*int64(j.Input.Streams())
 	return j
+}
+
+// joinBoxes joins boxes that follow each other in time, up to so many together, within each of some
+// equal runs. Invariant: the result covers the same samples, in the same order.
+func joinBoxes(boxes []signal.Box, runs, most int) (joined []signal.Box) {
+	if most <= 1 || runs == 0 {
+		return boxes
+	}
+	groups := runs * fft.CeilDiv(len(boxes), runs*most)
+	group := func(i int) int { return i * groups / len(boxes) }
+	for i, box := range boxes {
+		last := len(joined) - 1
+		if i > 0 && group(i) == group(i-1) && joined[last].To == box.From && joined[last].Stream == box.Stream && joined[last].Streams == box.Streams {
+			joined[last].To = box.To
+		} else {
+			joined = append(joined, box)
+		}
+	}
+	return joined
 }
 
 func (j *job) pieceLength() int64 {
