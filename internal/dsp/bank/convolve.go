@@ -117,6 +117,9 @@ func (r *run) walk(levels []level, dst, src, work unsafe.Pointer, at int) {
 			r.walk(levels[1:], part, part, part, at+k*l.rows)
 		}
 	}
+	if apart := int(uintptr(dst) - uintptr(work)); max(apart, -apart) >= l.radix*stride {
+		clear(unsafe.Slice((*byte)(dst), l.radix*stride)) // which takes its cache lines without reading them from memory
+	}
 	unalong[l.radix](dst, work, l.twiddles, -stride, l.rows)
 }
 

@@ -34,8 +34,8 @@ func (b *Bank) NewJoiner(scratch []byte) *Joiner {
 // batch before. To begin, give that batch with a nil dst.
 func (j *Joiner) Join(dst []complex64, src [][]fft.Vec, frame int) {
 	j.locate(src, frame)
-	for _, p := range j.slots {
-		Fetch(p, batchBytes)
+	for _, series := range src { // in order of address, which the processor can follow
+		Fetch(address(series[frame/fft.Lanes:]), batchBytes)
 	}
 	j.transform(history, true, func(p unsafe.Pointer, slot int) { gather(p, j.slots[slot:]) })
 	partBytes := partRows * rowBytes

@@ -113,7 +113,7 @@ func (w *Weights) Sum(z, outer []complex64) (sum complex128, energy float64) {
 		for l := range Lanes {
 			sum += complex128(part.At(l))
 		}
-		energy += totalPower(&powers, signal.As[float32](run))
+		energy += totalPower(addLanes(&powers), signal.As[float32](run))
 		z, outer = z[min(len(run), len(z)):], outer[len(run)/Block:]
 	}
 	return sum, energy

@@ -141,7 +141,7 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	}
 }
 
-func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerInt8(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	switch Width() {
 	case 16:
 		innerInt8x16(sums, w, x, n, periods)
@@ -152,7 +152,7 @@ func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	}
 }
 
-func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerFloat32(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	switch Width() {
 	case 16:
 		innerFloat32x16(sums, w, x, n, periods)
@@ -174,7 +174,7 @@ func addPowers(sums, p []Vec) {
 	}
 }
 
-func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8(sums [][4]float32, x unsafe.Pointer, n int) {
 	switch Width() {
 	case 16:
 		runSquaresInt8x16(sums, x, n)
@@ -185,7 +185,7 @@ func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
 	}
 }
 
-func runSquaresFloat32(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32(sums [][4]float32, x unsafe.Pointer, n int) {
 	switch Width() {
 	case 16:
 		runSquaresFloat32x16(sums, x, n)
@@ -911,76 +911,105 @@ func squaresx16(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x16(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerInt8x16(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx16
-	var total0Re, total0Im vf16
-	var total1Re, total1Im vf16
-	var total2Re, total2Im vf16
-	var total3Re, total3Im vf16
+	var sum, energy vf16
+	v2, v4, v6 := *(*vu16)(unsafe.Add(constants, 1600)), *(*vu16)(unsafe.Add(constants, 1664)), *(*vu16)(unsafe.Add(constants, 1728))
+	v8, v10 := *(*vu16)(unsafe.Add(constants, 1792)), *(*vu16)(unsafe.Add(constants, 1856))
 	for range periods {
 		for n, w := n, w; n > 0; n -= 64 {
-			v2, v3 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 0)))), *(*vu16)(unsafe.Add(constants, 1600))
-			v4, v5 := v2.Permute(v3), *(*vu16)(unsafe.Add(constants, 1664))
-			v6 := v4.ShiftLeft(v5)
-			v7, v8 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(w))
-			v9, v10 := v8.MulAdd(v7, total0Re), v7.MulAdd(v7, total0Im)
-			total0Re, total0Im = v9, v10
-			v12 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 16))))
-			v13 := v12.Permute(v3)
-			v14 := v13.ShiftLeft(v5)
-			v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 64)))
-			v17, v18 := v16.MulAdd(v15, total1Re), v15.MulAdd(v15, total1Im)
-			total1Re, total1Im = v17, v18
-			v20 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 32))))
-			v21 := v20.Permute(v3)
-			v22 := v21.ShiftLeft(v5)
-			v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 128)))
-			v25, v26 := v24.MulAdd(v23, total2Re), v23.MulAdd(v23, total2Im)
-			total2Re, total2Im = v25, v26
-			v28 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 48))))
-			v29 := v28.Permute(v3)
-			v30 := v29.ShiftLeft(v5)
-			v31, v32 := v30.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 192)))
-			v33, v34 := v32.MulAdd(v31, total3Re), v31.MulAdd(v31, total3Im)
-			total3Re, total3Im = v33, v34
+			v12 := (*(*vu16)(x))
+			v13 := v12.Permute(v2)
+			v14 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v4.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v15 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v6.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v16 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v8.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v17, v18 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v10.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32(), (*(*vf16)(w))
+			v19, v20, v21, v22 := (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192))), v18.Mul(v14)
+			v23 := v19.MulAdd(v15, v22)
+			v24 := v20.MulAdd(v16, v23)
+			v25 := v21.MulAdd(v17, v24)
+			v26 := sum.Add(v25)
+			sum = v26
+			v27 := v14.Mul(v14)
+			v28 := v15.MulAdd(v15, v27)
+			v29 := v16.MulAdd(v16, v28)
+			v30 := v17.MulAdd(v17, v29)
+			v31 := energy.Add(v30)
+			energy = v31
 			w = unsafe.Add(w, 256)
 			x = unsafe.Add(x, 64)
 		}
 	}
-	v35, v36, v37, v38 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
-	v39, v40 := v35.Add(v37), v36.Add(v38)
-	(*(*vf16)(unsafe.Pointer(sums))), (*(*vf16)(unsafe.Add(unsafe.Pointer(sums), 64))) = v39, v40
+	v32 := *(*vf16)(unsafe.Add(constants, 1920))
+	v33 := sum.Mul(v32)
+	v34, v35 := v33.GetLo(), v33.GetHi()
+	v36 := v34.Add(v35)
+	v37, v38 := v36.GetLo(), v36.GetHi()
+	v39 := v37.Add(v38)
+	v40, v41 := v39.ToBits().InterleaveLo(v39.ToBits()).BitsToFloat32(), v39.ToBits().InterleaveHi(v39.ToBits()).BitsToFloat32()
+	v42 := v40.Add(v41)
+	v43, v44 := v42.ToBits().InterleaveLo(v42.ToBits()).BitsToFloat32(), v42.ToBits().InterleaveHi(v42.ToBits()).BitsToFloat32()
+	v45 := v43.Add(v44)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[0]))) = v45
+	v46 := *(*vf16)(unsafe.Add(constants, 1984))
+	v47 := energy.Mul(v46)
+	v48, v49 := v47.GetLo(), v47.GetHi()
+	v50 := v48.Add(v49)
+	v51, v52 := v50.GetLo(), v50.GetHi()
+	v53 := v51.Add(v52)
+	v54, v55 := v53.ToBits().InterleaveLo(v53.ToBits()).BitsToFloat32(), v53.ToBits().InterleaveHi(v53.ToBits()).BitsToFloat32()
+	v56 := v54.Add(v55)
+	v57, v58 := v56.ToBits().InterleaveLo(v56.ToBits()).BitsToFloat32(), v56.ToBits().InterleaveHi(v56.ToBits()).BitsToFloat32()
+	v59 := v57.Add(v58)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[1]))) = v59
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x16(sums *Vec, w, x unsafe.Pointer, n, periods int) {
-	var total0Re, total0Im vf16
-	var total1Re, total1Im vf16
-	var total2Re, total2Im vf16
-	var total3Re, total3Im vf16
+func innerFloat32x16(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
+	constants := constantsx16
+	var sum, energy vf16
 	for range periods {
 		for n, w := n, w; n > 0; n -= 64 {
-			v1, v2 := (*(*vf16)(x)), (*(*vf16)(w))
-			v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
-			total0Re, total0Im = v3, v4
-			v5, v6 := (*(*vf16)(unsafe.Add(x, 64))), (*(*vf16)(unsafe.Add(w, 64)))
-			v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
-			total1Re, total1Im = v7, v8
-			v9, v10 := (*(*vf16)(unsafe.Add(x, 128))), (*(*vf16)(unsafe.Add(w, 128)))
-			v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
-			total2Re, total2Im = v11, v12
-			v13, v14 := (*(*vf16)(unsafe.Add(x, 192))), (*(*vf16)(unsafe.Add(w, 192)))
-			v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
-			total3Re, total3Im = v15, v16
+			v5, v6, v7, v8, v9 := (*(*vf16)(x)), (*(*vf16)(unsafe.Add(x, 64))), (*(*vf16)(unsafe.Add(x, 128))), (*(*vf16)(unsafe.Add(x, 192))), (*(*vf16)(w))
+			v10, v11, v12, v13 := (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192))), v9.Mul(v5)
+			v14 := v10.MulAdd(v6, v13)
+			v15 := v11.MulAdd(v7, v14)
+			v16 := v12.MulAdd(v8, v15)
+			v17 := sum.Add(v16)
+			sum = v17
+			v18 := v5.Mul(v5)
+			v19 := v6.MulAdd(v6, v18)
+			v20 := v7.MulAdd(v7, v19)
+			v21 := v8.MulAdd(v8, v20)
+			v22 := energy.Add(v21)
+			energy = v22
 			w = unsafe.Add(w, 256)
 			x = unsafe.Add(x, 256)
 		}
 	}
-	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
-	v21, v22 := v17.Add(v19), v18.Add(v20)
-	(*(*vf16)(unsafe.Pointer(sums))), (*(*vf16)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+	v23 := *(*vf16)(unsafe.Add(constants, 1216))
+	v24 := sum.Mul(v23)
+	v25, v26 := v24.GetLo(), v24.GetHi()
+	v27 := v25.Add(v26)
+	v28, v29 := v27.GetLo(), v27.GetHi()
+	v30 := v28.Add(v29)
+	v31, v32 := v30.ToBits().InterleaveLo(v30.ToBits()).BitsToFloat32(), v30.ToBits().InterleaveHi(v30.ToBits()).BitsToFloat32()
+	v33 := v31.Add(v32)
+	v34, v35 := v33.ToBits().InterleaveLo(v33.ToBits()).BitsToFloat32(), v33.ToBits().InterleaveHi(v33.ToBits()).BitsToFloat32()
+	v36 := v34.Add(v35)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[0]))) = v36
+	v37 := energy.Mul(v23)
+	v38, v39 := v37.GetLo(), v37.GetHi()
+	v40 := v38.Add(v39)
+	v41, v42 := v40.GetLo(), v40.GetHi()
+	v43 := v41.Add(v42)
+	v44, v45 := v43.ToBits().InterleaveLo(v43.ToBits()).BitsToFloat32(), v43.ToBits().InterleaveHi(v43.ToBits()).BitsToFloat32()
+	v46 := v44.Add(v45)
+	v47, v48 := v46.ToBits().InterleaveLo(v46.ToBits()).BitsToFloat32(), v46.ToBits().InterleaveHi(v46.ToBits()).BitsToFloat32()
+	v49 := v47.Add(v48)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[1]))) = v49
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -1002,67 +1031,68 @@ func addPowersx16(sums, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func runSquaresInt8x16(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8x16(sums [][4]float32, x unsafe.Pointer, n int) {
 	constants := constantsx16
+	v2, v4, v6 := *(*vu16)(unsafe.Add(constants, 1600)), *(*vu16)(unsafe.Add(constants, 1664)), *(*vu16)(unsafe.Add(constants, 1728))
+	v8, v10 := *(*vu16)(unsafe.Add(constants, 1792)), *(*vu16)(unsafe.Add(constants, 1856))
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf16
+		var sum vf16
 		for n := n; n > 0; n -= 64 {
-			v2, v3 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 0)))), *(*vu16)(unsafe.Add(constants, 1600))
-			v4, v5 := v2.Permute(v3), *(*vu16)(unsafe.Add(constants, 1664))
-			v6 := v4.ShiftLeft(v5)
-			v7 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v8 := v7.MulAdd(v7, sum0)
-			sum0 = v8
-			v10 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 16))))
-			v11 := v10.Permute(v3)
-			v12 := v11.ShiftLeft(v5)
-			v13 := v12.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v14 := v13.MulAdd(v13, sum1)
-			sum1 = v14
-			v16 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 32))))
-			v17 := v16.Permute(v3)
-			v18 := v17.ShiftLeft(v5)
-			v19 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v20 := v19.MulAdd(v19, sum2)
-			sum2 = v20
-			v22 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 48))))
-			v23 := v22.Permute(v3)
-			v24 := v23.ShiftLeft(v5)
-			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v26 := v25.MulAdd(v25, sum3)
-			sum3 = v26
+			v12 := (*(*vu16)(x))
+			v13 := v12.Permute(v2)
+			v14 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v4.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v15 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v6.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v16 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v8.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v17, v18 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v10.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32(), v14.Mul(v14)
+			v19 := v15.MulAdd(v15, v18)
+			v20 := v16.MulAdd(v16, v19)
+			v21 := v17.MulAdd(v17, v20)
+			v22 := sum.Add(v21)
+			sum = v22
 			x = unsafe.Add(x, 64)
 		}
-		v27, v28 := sum0.Add(sum1), sum2.Add(sum3)
-		v29 := v27.Add(v28)
-		(*(*vf16)(unsafe.Pointer(&sums[i]))) = v29
+		v23 := *(*vf16)(unsafe.Add(constants, 1984))
+		v24 := sum.Mul(v23)
+		v25, v26 := v24.GetLo(), v24.GetHi()
+		v27 := v25.Add(v26)
+		v28, v29 := v27.GetLo(), v27.GetHi()
+		v30 := v28.Add(v29)
+		v31, v32 := v30.ToBits().InterleaveLo(v30.ToBits()).BitsToFloat32(), v30.ToBits().InterleaveHi(v30.ToBits()).BitsToFloat32()
+		v33 := v31.Add(v32)
+		v34, v35 := v33.ToBits().InterleaveLo(v33.ToBits()).BitsToFloat32(), v33.ToBits().InterleaveHi(v33.ToBits()).BitsToFloat32()
+		v36 := v34.Add(v35)
+		(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[i]))) = v36
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func runSquaresFloat32x16(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32x16(sums [][4]float32, x unsafe.Pointer, n int) {
+	constants := constantsx16
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf16
+		var sum vf16
 		for n := n; n > 0; n -= 64 {
-			v1 := (*(*vf16)(x))
-			v2 := v1.MulAdd(v1, sum0)
-			sum0 = v2
-			v3 := (*(*vf16)(unsafe.Add(x, 64)))
-			v4 := v3.MulAdd(v3, sum1)
-			sum1 = v4
-			v5 := (*(*vf16)(unsafe.Add(x, 128)))
-			v6 := v5.MulAdd(v5, sum2)
-			sum2 = v6
-			v7 := (*(*vf16)(unsafe.Add(x, 192)))
-			v8 := v7.MulAdd(v7, sum3)
-			sum3 = v8
+			v5, v6, v7, v8 := (*(*vf16)(x)), (*(*vf16)(unsafe.Add(x, 64))), (*(*vf16)(unsafe.Add(x, 128))), (*(*vf16)(unsafe.Add(x, 192)))
+			v9 := v5.Mul(v5)
+			v10 := v6.MulAdd(v6, v9)
+			v11 := v7.MulAdd(v7, v10)
+			v12 := v8.MulAdd(v8, v11)
+			v13 := sum.Add(v12)
+			sum = v13
 			x = unsafe.Add(x, 256)
 		}
-		v9, v10 := sum0.Add(sum1), sum2.Add(sum3)
-		v11 := v9.Add(v10)
-		(*(*vf16)(unsafe.Pointer(&sums[i]))) = v11
+		v14 := *(*vf16)(unsafe.Add(constants, 1216))
+		v15 := sum.Mul(v14)
+		v16, v17 := v15.GetLo(), v15.GetHi()
+		v18 := v16.Add(v17)
+		v19, v20 := v18.GetLo(), v18.GetHi()
+		v21 := v19.Add(v20)
+		v22, v23 := v21.ToBits().InterleaveLo(v21.ToBits()).BitsToFloat32(), v21.ToBits().InterleaveHi(v21.ToBits()).BitsToFloat32()
+		v24 := v22.Add(v23)
+		v25, v26 := v24.ToBits().InterleaveLo(v24.ToBits()).BitsToFloat32(), v24.ToBits().InterleaveHi(v24.ToBits()).BitsToFloat32()
+		v27 := v25.Add(v26)
+		(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[i]))) = v27
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1157,10 +1187,10 @@ func unpackInt8x16(g grid) {
 		first, samples := g.at(0, panel, 1)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0)))), *(*vu16)(unsafe.Add(constants, 1600))
-			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 1664))
+			v1, v2 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0)))), *(*vu16)(unsafe.Add(constants, 2048))
+			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2112))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 1728))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2176))
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v6, v7
 			v = unsafe.Add(v, 128)
 			samples = unsafe.Add(samples, g.stride)
@@ -1177,7 +1207,7 @@ func unpackFloat32x16(g grid) {
 		first, samples := g.at(0, panel, 4)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := (*(*vf16)(samples)), *(*vf16)(unsafe.Add(constants, 1728))
+			v1, v2 := (*(*vf16)(samples)), *(*vf16)(unsafe.Add(constants, 2176))
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v1, v2
 			v = unsafe.Add(v, 128)
 			samples = unsafe.Add(samples, g.stride)
@@ -1194,10 +1224,10 @@ func unpackComplexInt8x16(g grid) {
 		first, samples := g.at(0, panel, 2)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(samples, 0))), *(*vu16)(unsafe.Add(constants, 1792))
-			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 1856))
+			v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(samples, 0))), *(*vu16)(unsafe.Add(constants, 2240))
+			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2304))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 1920))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 2368))
 			v8 := v3.ShiftLeft(v7)
 			v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v6, v9
@@ -1216,8 +1246,8 @@ func unpackComplex64x16(g grid) {
 		first, samples := g.at(0, panel, 8)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2, v3 := (*(*vf16)(samples)), (*(*vf16)(unsafe.Add(samples, 64))), (*(*vu16)(unsafe.Add(constants, 1984)))
-			v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 2048)))
+			v1, v2, v3 := (*(*vf16)(samples)), (*(*vf16)(unsafe.Add(samples, 64))), (*(*vu16)(unsafe.Add(constants, 2432)))
+			v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 2496)))
 			v6 := v1.ConcatPermute(v2, v5)
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v4, v6
 			v = unsafe.Add(v, 128)
@@ -1235,8 +1265,8 @@ func packComplex64x16(g grid) {
 		first, samples := g.at(0, panel, 8)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2, v3 := (*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))), (*(*vu16)(unsafe.Add(constants, 2112)))
-			v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 2176)))
+			v1, v2, v3 := (*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))), (*(*vu16)(unsafe.Add(constants, 2560)))
+			v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 2624)))
 			v6 := v1.ConcatPermute(v2, v5)
 			(*(*vf16)(samples)), (*(*vf16)(unsafe.Add(samples, 64))) = v4, v6
 			v = unsafe.Add(v, 128)
@@ -1297,38 +1327,38 @@ func transposeRowsx16(dst, src square) {
 		v11, v12 := *(*vf16)(unsafe.Add(from, int(fromRows[10])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[11])*VecBytes))
 		v13, v14 := *(*vf16)(unsafe.Add(from, int(fromRows[12])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[13])*VecBytes))
 		v15, v16 := *(*vf16)(unsafe.Add(from, int(fromRows[14])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[15])*VecBytes))
-		v17 := (*(*vu16)(unsafe.Add(constants, 2240)))
-		v18, v19 := v1.ConcatPermute(v9, v17), (*(*vu16)(unsafe.Add(constants, 2304)))
-		v20, v21 := v1.ConcatPermute(v9, v19), (*(*vu16)(unsafe.Add(constants, 2368)))
-		v22, v23 := v2.ConcatPermute(v10, v21), (*(*vu16)(unsafe.Add(constants, 2432)))
-		v24, v25 := v2.ConcatPermute(v10, v23), (*(*vu16)(unsafe.Add(constants, 2496)))
-		v26, v27 := v3.ConcatPermute(v11, v25), (*(*vu16)(unsafe.Add(constants, 2560)))
-		v28, v29 := v3.ConcatPermute(v11, v27), (*(*vu16)(unsafe.Add(constants, 2624)))
-		v30, v31 := v4.ConcatPermute(v12, v29), (*(*vu16)(unsafe.Add(constants, 2688)))
-		v32, v33 := v4.ConcatPermute(v12, v31), (*(*vu16)(unsafe.Add(constants, 2752)))
-		v34, v35 := v5.ConcatPermute(v13, v33), (*(*vu16)(unsafe.Add(constants, 2816)))
-		v36, v37 := v5.ConcatPermute(v13, v35), (*(*vu16)(unsafe.Add(constants, 2880)))
-		v38, v39 := v6.ConcatPermute(v14, v37), (*(*vu16)(unsafe.Add(constants, 2944)))
-		v40, v41 := v6.ConcatPermute(v14, v39), (*(*vu16)(unsafe.Add(constants, 3008)))
-		v42, v43 := v7.ConcatPermute(v15, v41), (*(*vu16)(unsafe.Add(constants, 3072)))
-		v44, v45 := v7.ConcatPermute(v15, v43), (*(*vu16)(unsafe.Add(constants, 3136)))
-		v46, v47 := v8.ConcatPermute(v16, v45), (*(*vu16)(unsafe.Add(constants, 3200)))
-		v48, v49 := v8.ConcatPermute(v16, v47), (*(*vu16)(unsafe.Add(constants, 3264)))
-		v50, v51 := v18.ConcatPermute(v34, v49), (*(*vu16)(unsafe.Add(constants, 3328)))
-		v52, v53 := v18.ConcatPermute(v34, v51), (*(*vu16)(unsafe.Add(constants, 3392)))
-		v54, v55 := v22.ConcatPermute(v38, v53), (*(*vu16)(unsafe.Add(constants, 3456)))
-		v56, v57 := v22.ConcatPermute(v38, v55), (*(*vu16)(unsafe.Add(constants, 3520)))
-		v58, v59 := v26.ConcatPermute(v42, v57), (*(*vu16)(unsafe.Add(constants, 3584)))
-		v60, v61 := v26.ConcatPermute(v42, v59), (*(*vu16)(unsafe.Add(constants, 3648)))
-		v62, v63 := v30.ConcatPermute(v46, v61), (*(*vu16)(unsafe.Add(constants, 3712)))
-		v64, v65 := v30.ConcatPermute(v46, v63), (*(*vu16)(unsafe.Add(constants, 3776)))
-		v66, v67 := v20.ConcatPermute(v36, v65), (*(*vu16)(unsafe.Add(constants, 3840)))
-		v68, v69 := v20.ConcatPermute(v36, v67), (*(*vu16)(unsafe.Add(constants, 3904)))
-		v70, v71 := v24.ConcatPermute(v40, v69), (*(*vu16)(unsafe.Add(constants, 3968)))
-		v72, v73 := v24.ConcatPermute(v40, v71), (*(*vu16)(unsafe.Add(constants, 4032)))
-		v74, v75 := v28.ConcatPermute(v44, v73), (*(*vu16)(unsafe.Add(constants, 4096)))
-		v76, v77 := v28.ConcatPermute(v44, v75), (*(*vu16)(unsafe.Add(constants, 4160)))
-		v78, v79 := v32.ConcatPermute(v48, v77), (*(*vu16)(unsafe.Add(constants, 4224)))
+		v17 := (*(*vu16)(unsafe.Add(constants, 2688)))
+		v18, v19 := v1.ConcatPermute(v9, v17), (*(*vu16)(unsafe.Add(constants, 2752)))
+		v20, v21 := v1.ConcatPermute(v9, v19), (*(*vu16)(unsafe.Add(constants, 2816)))
+		v22, v23 := v2.ConcatPermute(v10, v21), (*(*vu16)(unsafe.Add(constants, 2880)))
+		v24, v25 := v2.ConcatPermute(v10, v23), (*(*vu16)(unsafe.Add(constants, 2944)))
+		v26, v27 := v3.ConcatPermute(v11, v25), (*(*vu16)(unsafe.Add(constants, 3008)))
+		v28, v29 := v3.ConcatPermute(v11, v27), (*(*vu16)(unsafe.Add(constants, 3072)))
+		v30, v31 := v4.ConcatPermute(v12, v29), (*(*vu16)(unsafe.Add(constants, 3136)))
+		v32, v33 := v4.ConcatPermute(v12, v31), (*(*vu16)(unsafe.Add(constants, 3200)))
+		v34, v35 := v5.ConcatPermute(v13, v33), (*(*vu16)(unsafe.Add(constants, 3264)))
+		v36, v37 := v5.ConcatPermute(v13, v35), (*(*vu16)(unsafe.Add(constants, 3328)))
+		v38, v39 := v6.ConcatPermute(v14, v37), (*(*vu16)(unsafe.Add(constants, 3392)))
+		v40, v41 := v6.ConcatPermute(v14, v39), (*(*vu16)(unsafe.Add(constants, 3456)))
+		v42, v43 := v7.ConcatPermute(v15, v41), (*(*vu16)(unsafe.Add(constants, 3520)))
+		v44, v45 := v7.ConcatPermute(v15, v43), (*(*vu16)(unsafe.Add(constants, 3584)))
+		v46, v47 := v8.ConcatPermute(v16, v45), (*(*vu16)(unsafe.Add(constants, 3648)))
+		v48, v49 := v8.ConcatPermute(v16, v47), (*(*vu16)(unsafe.Add(constants, 3712)))
+		v50, v51 := v18.ConcatPermute(v34, v49), (*(*vu16)(unsafe.Add(constants, 3776)))
+		v52, v53 := v18.ConcatPermute(v34, v51), (*(*vu16)(unsafe.Add(constants, 3840)))
+		v54, v55 := v22.ConcatPermute(v38, v53), (*(*vu16)(unsafe.Add(constants, 3904)))
+		v56, v57 := v22.ConcatPermute(v38, v55), (*(*vu16)(unsafe.Add(constants, 3968)))
+		v58, v59 := v26.ConcatPermute(v42, v57), (*(*vu16)(unsafe.Add(constants, 4032)))
+		v60, v61 := v26.ConcatPermute(v42, v59), (*(*vu16)(unsafe.Add(constants, 4096)))
+		v62, v63 := v30.ConcatPermute(v46, v61), (*(*vu16)(unsafe.Add(constants, 4160)))
+		v64, v65 := v30.ConcatPermute(v46, v63), (*(*vu16)(unsafe.Add(constants, 4224)))
+		v66, v67 := v20.ConcatPermute(v36, v65), (*(*vu16)(unsafe.Add(constants, 4288)))
+		v68, v69 := v20.ConcatPermute(v36, v67), (*(*vu16)(unsafe.Add(constants, 4352)))
+		v70, v71 := v24.ConcatPermute(v40, v69), (*(*vu16)(unsafe.Add(constants, 4416)))
+		v72, v73 := v24.ConcatPermute(v40, v71), (*(*vu16)(unsafe.Add(constants, 4480)))
+		v74, v75 := v28.ConcatPermute(v44, v73), (*(*vu16)(unsafe.Add(constants, 4544)))
+		v76, v77 := v28.ConcatPermute(v44, v75), (*(*vu16)(unsafe.Add(constants, 4608)))
+		v78, v79 := v32.ConcatPermute(v48, v77), (*(*vu16)(unsafe.Add(constants, 4672)))
 		v80, v81 := v32.ConcatPermute(v48, v79), v50.ToBits().InterleaveLoGrouped(v58.ToBits()).BitsToFloat32()
 		v82, v83 := v50.ToBits().InterleaveHiGrouped(v58.ToBits()).BitsToFloat32(), v54.ToBits().InterleaveLoGrouped(v62.ToBits()).BitsToFloat32()
 		v84, v85 := v54.ToBits().InterleaveHiGrouped(v62.ToBits()).BitsToFloat32(), v52.ToBits().InterleaveLoGrouped(v60.ToBits()).BitsToFloat32()
@@ -1373,7 +1403,7 @@ func packBlocksx16(blocks []BlockPair, back int) {
 	var peaks [blockRun][16]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu16)(unsafe.Add(constants, 4288)), *(*vu16)(unsafe.Add(constants, 4352))
+	v1, v2 := *(*vu16)(unsafe.Add(constants, 4736)), *(*vu16)(unsafe.Add(constants, 4800))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		v3 := (*(*vu16)(src))
@@ -1406,43 +1436,43 @@ func packBlocksx16(blocks []BlockPair, back int) {
 	}
 	for n := 0; n < min(len(blocks), blockRun); n += 16 {
 		group := unsafe.Pointer(&peaks[n])
-		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 4416)))
-		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 4480)))
+		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 4864)))
+		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 4928)))
 		v38 := v33.ConcatPermute(v34, v37)
-		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 4544)))
-		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 4608)))
+		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 4992)))
+		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 5056)))
 		v45 := v40.ConcatPermute(v41, v44)
-		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 4672)))
-		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 4736)))
+		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 5120)))
+		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 5184)))
 		v50 := v39.ConcatPermute(v46, v49)
-		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 4800)))
-		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 4864)))
+		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 5248)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 5312)))
 		v57 := v52.ConcatPermute(v53, v56)
-		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 4928)))
-		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 4992)))
+		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 5376)))
+		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 5440)))
 		v64 := v59.ConcatPermute(v60, v63)
-		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 5056)))
-		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 5120)))
+		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 5568)))
 		v69 := v58.ConcatPermute(v65, v68)
 		v70 := v67.Max(v69)
 		v71, v72 := v51.ToBits().InterleaveLoGrouped(v70.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v70.ToBits()).BitsToFloat32()
-		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 5184)))
-		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 5248)))
+		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 5696)))
 		v79 := v74.ConcatPermute(v75, v78)
-		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 5312)))
-		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 5376)))
+		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 5760)))
+		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 5824)))
 		v86 := v81.ConcatPermute(v82, v85)
-		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 5440)))
-		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 5888)))
+		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 5952)))
 		v91 := v80.ConcatPermute(v87, v90)
-		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 5568)))
-		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 6016)))
+		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 6080)))
 		v98 := v93.ConcatPermute(v94, v97)
-		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 5696)))
-		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 5760)))
+		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 6144)))
+		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 6208)))
 		v105 := v100.ConcatPermute(v101, v104)
-		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 5824)))
-		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 5888)))
+		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 6272)))
+		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 6336)))
 		v110 := v99.ConcatPermute(v106, v109)
 		v111 := v108.Max(v110)
 		v112, v113 := v92.ToBits().InterleaveLoGrouped(v111.ToBits()).BitsToFloat32(), v92.ToBits().InterleaveHiGrouped(v111.ToBits()).BitsToFloat32()
@@ -1452,8 +1482,8 @@ func packBlocksx16(blocks []BlockPair, back int) {
 		v119 := v118.Div(v117)
 		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v117, v119
 	}
-	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 5952)), *(*vu16)(unsafe.Add(constants, 6016)), *(*vu16)(unsafe.Add(constants, 6080))
-	v123 := *(*vu16)(unsafe.Add(constants, 6144))
+	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 6400)), *(*vu16)(unsafe.Add(constants, 6464)), *(*vu16)(unsafe.Add(constants, 6528))
+	v123 := *(*vu16)(unsafe.Add(constants, 6592))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
 		v124, v125 := archsimd.BroadcastFloat32x16(units[n]), unsafe.Add(src, -back)
@@ -1533,7 +1563,7 @@ func packBlocksx16(blocks []BlockPair, back int) {
 //go:nocheckptr
 func unpackBlocksx16(blocks []BlockPair, back int) {
 	constants := constantsx16
-	v1, v2, v3 := *(*vf16)(unsafe.Add(constants, 6208)), *(*vu16)(unsafe.Add(constants, 6080)), *(*vu16)(unsafe.Add(constants, 6144))
+	v1, v2, v3 := *(*vf16)(unsafe.Add(constants, 6656)), *(*vu16)(unsafe.Add(constants, 6528)), *(*vu16)(unsafe.Add(constants, 6592))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v4, v5, v6, v7 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 3*VecBytes))), (*(*vu16)(src)), (*(*vu16)(unsafe.Add(src, 128))), (*(*vu16)(unsafe.Add(src, 256)))
@@ -1592,7 +1622,7 @@ func packNarrow16x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32)
 	var peaks [blockRun][16]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu16)(unsafe.Add(constants, 4288)), *(*vu16)(unsafe.Add(constants, 4352))
+	v1, v2 := *(*vu16)(unsafe.Add(constants, 4736)), *(*vu16)(unsafe.Add(constants, 4800))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		v3 := (*(*vu16)(src))
@@ -1625,43 +1655,43 @@ func packNarrow16x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32)
 	}
 	for n := 0; n < min(len(blocks), blockRun); n += 16 {
 		group := unsafe.Pointer(&peaks[n])
-		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 6272)))
-		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 6336)))
+		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 6784)))
 		v38 := v33.ConcatPermute(v34, v37)
-		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 6400)))
-		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 6464)))
+		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 6912)))
 		v45 := v40.ConcatPermute(v41, v44)
-		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 6528)))
-		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 6592)))
+		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 7040)))
 		v50 := v39.ConcatPermute(v46, v49)
-		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 6656)))
-		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 7104)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 7168)))
 		v57 := v52.ConcatPermute(v53, v56)
-		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 6784)))
-		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 7232)))
+		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 7296)))
 		v64 := v59.ConcatPermute(v60, v63)
-		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 6912)))
-		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 7360)))
+		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 7424)))
 		v69 := v58.ConcatPermute(v65, v68)
 		v70 := v67.Max(v69)
 		v71, v72 := v51.ToBits().InterleaveLoGrouped(v70.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v70.ToBits()).BitsToFloat32()
-		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 7040)))
-		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 7104)))
+		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 7488)))
+		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 7552)))
 		v79 := v74.ConcatPermute(v75, v78)
-		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 7168)))
-		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 7232)))
+		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 7616)))
+		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 7680)))
 		v86 := v81.ConcatPermute(v82, v85)
-		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 7296)))
-		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 7360)))
+		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 7744)))
+		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 7808)))
 		v91 := v80.ConcatPermute(v87, v90)
-		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 7424)))
-		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 7488)))
+		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 7872)))
+		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 7936)))
 		v98 := v93.ConcatPermute(v94, v97)
-		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 7552)))
-		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 7616)))
+		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 8000)))
+		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 8064)))
 		v105 := v100.ConcatPermute(v101, v104)
-		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 7680)))
-		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 7744)))
+		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 8128)))
+		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 8192)))
 		v110 := v99.ConcatPermute(v106, v109)
 		v111 := v108.Max(v110)
 		v112, v113 := v92.ToBits().InterleaveLoGrouped(v111.ToBits()).BitsToFloat32(), v92.ToBits().InterleaveHiGrouped(v111.ToBits()).BitsToFloat32()
@@ -1672,7 +1702,7 @@ func packNarrow16x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32)
 		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v117, v119
 	}
 	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
-	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 7808)), *(*vf16)(unsafe.Add(constants, 7872)), *(*vu16)(unsafe.Add(constants, 7936))
+	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 8256)), *(*vf16)(unsafe.Add(constants, 8320)), *(*vu16)(unsafe.Add(constants, 8384))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
 		var energy vf16
@@ -1741,43 +1771,43 @@ func packNarrow16x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32)
 	}
 	for n := 0; n < min(len(blocks), blockRun); n += 16 {
 		group := unsafe.Pointer(&peaks[n])
-		v190, v191, v192 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 8000)))
-		v193, v194 := v190.ConcatPermute(v191, v192), (*(*vu16)(unsafe.Add(constants, 8064)))
+		v190, v191, v192 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 8448)))
+		v193, v194 := v190.ConcatPermute(v191, v192), (*(*vu16)(unsafe.Add(constants, 8512)))
 		v195 := v190.ConcatPermute(v191, v194)
-		v196, v197, v198, v199 := v193.Add(v195), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 8128)))
-		v200, v201 := v197.ConcatPermute(v198, v199), (*(*vu16)(unsafe.Add(constants, 8192)))
+		v196, v197, v198, v199 := v193.Add(v195), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 8576)))
+		v200, v201 := v197.ConcatPermute(v198, v199), (*(*vu16)(unsafe.Add(constants, 8640)))
 		v202 := v197.ConcatPermute(v198, v201)
-		v203, v204 := v200.Add(v202), (*(*vu16)(unsafe.Add(constants, 8256)))
-		v205, v206 := v196.ConcatPermute(v203, v204), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v203, v204 := v200.Add(v202), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v205, v206 := v196.ConcatPermute(v203, v204), (*(*vu16)(unsafe.Add(constants, 8768)))
 		v207 := v196.ConcatPermute(v203, v206)
-		v208, v209, v210, v211 := v205.Add(v207), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 8384)))
-		v212, v213 := v209.ConcatPermute(v210, v211), (*(*vu16)(unsafe.Add(constants, 8448)))
+		v208, v209, v210, v211 := v205.Add(v207), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 8832)))
+		v212, v213 := v209.ConcatPermute(v210, v211), (*(*vu16)(unsafe.Add(constants, 8896)))
 		v214 := v209.ConcatPermute(v210, v213)
-		v215, v216, v217, v218 := v212.Add(v214), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 8512)))
-		v219, v220 := v216.ConcatPermute(v217, v218), (*(*vu16)(unsafe.Add(constants, 8576)))
+		v215, v216, v217, v218 := v212.Add(v214), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 8960)))
+		v219, v220 := v216.ConcatPermute(v217, v218), (*(*vu16)(unsafe.Add(constants, 9024)))
 		v221 := v216.ConcatPermute(v217, v220)
-		v222, v223 := v219.Add(v221), (*(*vu16)(unsafe.Add(constants, 8640)))
-		v224, v225 := v215.ConcatPermute(v222, v223), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v222, v223 := v219.Add(v221), (*(*vu16)(unsafe.Add(constants, 9088)))
+		v224, v225 := v215.ConcatPermute(v222, v223), (*(*vu16)(unsafe.Add(constants, 9152)))
 		v226 := v215.ConcatPermute(v222, v225)
 		v227 := v224.Add(v226)
 		v228, v229 := v208.ToBits().InterleaveLoGrouped(v227.ToBits()).BitsToFloat32(), v208.ToBits().InterleaveHiGrouped(v227.ToBits()).BitsToFloat32()
-		v230, v231, v232, v233 := v228.Add(v229), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 8768)))
-		v234, v235 := v231.ConcatPermute(v232, v233), (*(*vu16)(unsafe.Add(constants, 8832)))
+		v230, v231, v232, v233 := v228.Add(v229), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 9216)))
+		v234, v235 := v231.ConcatPermute(v232, v233), (*(*vu16)(unsafe.Add(constants, 9280)))
 		v236 := v231.ConcatPermute(v232, v235)
-		v237, v238, v239, v240 := v234.Add(v236), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 8896)))
-		v241, v242 := v238.ConcatPermute(v239, v240), (*(*vu16)(unsafe.Add(constants, 8960)))
+		v237, v238, v239, v240 := v234.Add(v236), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 9344)))
+		v241, v242 := v238.ConcatPermute(v239, v240), (*(*vu16)(unsafe.Add(constants, 9408)))
 		v243 := v238.ConcatPermute(v239, v242)
-		v244, v245 := v241.Add(v243), (*(*vu16)(unsafe.Add(constants, 9024)))
-		v246, v247 := v237.ConcatPermute(v244, v245), (*(*vu16)(unsafe.Add(constants, 9088)))
+		v244, v245 := v241.Add(v243), (*(*vu16)(unsafe.Add(constants, 9472)))
+		v246, v247 := v237.ConcatPermute(v244, v245), (*(*vu16)(unsafe.Add(constants, 9536)))
 		v248 := v237.ConcatPermute(v244, v247)
-		v249, v250, v251, v252 := v246.Add(v248), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 9152)))
-		v253, v254 := v250.ConcatPermute(v251, v252), (*(*vu16)(unsafe.Add(constants, 9216)))
+		v249, v250, v251, v252 := v246.Add(v248), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 9600)))
+		v253, v254 := v250.ConcatPermute(v251, v252), (*(*vu16)(unsafe.Add(constants, 9664)))
 		v255 := v250.ConcatPermute(v251, v254)
-		v256, v257, v258, v259 := v253.Add(v255), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 9280)))
-		v260, v261 := v257.ConcatPermute(v258, v259), (*(*vu16)(unsafe.Add(constants, 9344)))
+		v256, v257, v258, v259 := v253.Add(v255), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 9728)))
+		v260, v261 := v257.ConcatPermute(v258, v259), (*(*vu16)(unsafe.Add(constants, 9792)))
 		v262 := v257.ConcatPermute(v258, v261)
-		v263, v264 := v260.Add(v262), (*(*vu16)(unsafe.Add(constants, 9408)))
-		v265, v266 := v256.ConcatPermute(v263, v264), (*(*vu16)(unsafe.Add(constants, 9472)))
+		v263, v264 := v260.Add(v262), (*(*vu16)(unsafe.Add(constants, 9856)))
+		v265, v266 := v256.ConcatPermute(v263, v264), (*(*vu16)(unsafe.Add(constants, 9920)))
 		v267 := v256.ConcatPermute(v263, v266)
 		v268 := v265.Add(v267)
 		v269, v270 := v249.ToBits().InterleaveLoGrouped(v268.ToBits()).BitsToFloat32(), v249.ToBits().InterleaveHiGrouped(v268.ToBits()).BitsToFloat32()
@@ -1793,7 +1823,7 @@ func packNarrow16x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32)
 //go:nocheckptr
 func unpackNarrow16x16(blocks []BlockPair) {
 	constants := constantsx16
-	v1 := *(*vf16)(unsafe.Add(constants, 9536))
+	v1 := *(*vf16)(unsafe.Add(constants, 9984))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v2, v3 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 2*VecBytes))), (*(*vu16)(src))
@@ -1856,7 +1886,7 @@ func packNarrow8x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 	var peaks [blockRun][16]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu16)(unsafe.Add(constants, 4288)), *(*vu16)(unsafe.Add(constants, 4352))
+	v1, v2 := *(*vu16)(unsafe.Add(constants, 4736)), *(*vu16)(unsafe.Add(constants, 4800))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		v3 := (*(*vu16)(src))
@@ -1889,43 +1919,43 @@ func packNarrow8x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 	}
 	for n := 0; n < min(len(blocks), blockRun); n += 16 {
 		group := unsafe.Pointer(&peaks[n])
-		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 9600)))
-		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 9664)))
+		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 10048)))
+		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 10112)))
 		v38 := v33.ConcatPermute(v34, v37)
-		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 9728)))
-		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 9792)))
+		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 10176)))
+		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 10240)))
 		v45 := v40.ConcatPermute(v41, v44)
-		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 9856)))
-		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 9920)))
+		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 10304)))
+		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 10368)))
 		v50 := v39.ConcatPermute(v46, v49)
-		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 9984)))
-		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 10048)))
+		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 10432)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 10496)))
 		v57 := v52.ConcatPermute(v53, v56)
-		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 10112)))
-		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 10176)))
+		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 10560)))
+		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 10624)))
 		v64 := v59.ConcatPermute(v60, v63)
-		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 10240)))
-		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 10304)))
+		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 10688)))
+		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 10752)))
 		v69 := v58.ConcatPermute(v65, v68)
 		v70 := v67.Max(v69)
 		v71, v72 := v51.ToBits().InterleaveLoGrouped(v70.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v70.ToBits()).BitsToFloat32()
-		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 10368)))
-		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 10432)))
+		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 10816)))
+		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 10880)))
 		v79 := v74.ConcatPermute(v75, v78)
-		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 10496)))
-		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 10560)))
+		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 10944)))
+		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 11008)))
 		v86 := v81.ConcatPermute(v82, v85)
-		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 10624)))
-		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 10688)))
+		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 11072)))
+		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 11136)))
 		v91 := v80.ConcatPermute(v87, v90)
-		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 10752)))
-		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 10816)))
+		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 11200)))
+		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 11264)))
 		v98 := v93.ConcatPermute(v94, v97)
-		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 10880)))
-		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 10944)))
+		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 11328)))
+		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 11392)))
 		v105 := v100.ConcatPermute(v101, v104)
-		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 11008)))
-		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 11072)))
+		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 11456)))
+		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 11520)))
 		v110 := v99.ConcatPermute(v106, v109)
 		v111 := v108.Max(v110)
 		v112, v113 := v92.ToBits().InterleaveLoGrouped(v111.ToBits()).BitsToFloat32(), v92.ToBits().InterleaveHiGrouped(v111.ToBits()).BitsToFloat32()
@@ -1936,7 +1966,7 @@ func packNarrow8x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v117, v119
 	}
 	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
-	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 11136)), *(*vf16)(unsafe.Add(constants, 7872)), *(*vu16)(unsafe.Add(constants, 6144))
+	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 11584)), *(*vf16)(unsafe.Add(constants, 8320)), *(*vu16)(unsafe.Add(constants, 6592))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
 		var energy vf16
@@ -2005,43 +2035,43 @@ func packNarrow8x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 	}
 	for n := 0; n < min(len(blocks), blockRun); n += 16 {
 		group := unsafe.Pointer(&peaks[n])
-		v194, v195, v196 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 11200)))
-		v197, v198 := v194.ConcatPermute(v195, v196), (*(*vu16)(unsafe.Add(constants, 11264)))
+		v194, v195, v196 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 11648)))
+		v197, v198 := v194.ConcatPermute(v195, v196), (*(*vu16)(unsafe.Add(constants, 11712)))
 		v199 := v194.ConcatPermute(v195, v198)
-		v200, v201, v202, v203 := v197.Add(v199), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 11328)))
-		v204, v205 := v201.ConcatPermute(v202, v203), (*(*vu16)(unsafe.Add(constants, 11392)))
+		v200, v201, v202, v203 := v197.Add(v199), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 11776)))
+		v204, v205 := v201.ConcatPermute(v202, v203), (*(*vu16)(unsafe.Add(constants, 11840)))
 		v206 := v201.ConcatPermute(v202, v205)
-		v207, v208 := v204.Add(v206), (*(*vu16)(unsafe.Add(constants, 11456)))
-		v209, v210 := v200.ConcatPermute(v207, v208), (*(*vu16)(unsafe.Add(constants, 11520)))
+		v207, v208 := v204.Add(v206), (*(*vu16)(unsafe.Add(constants, 11904)))
+		v209, v210 := v200.ConcatPermute(v207, v208), (*(*vu16)(unsafe.Add(constants, 11968)))
 		v211 := v200.ConcatPermute(v207, v210)
-		v212, v213, v214, v215 := v209.Add(v211), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 11584)))
-		v216, v217 := v213.ConcatPermute(v214, v215), (*(*vu16)(unsafe.Add(constants, 11648)))
+		v212, v213, v214, v215 := v209.Add(v211), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 12032)))
+		v216, v217 := v213.ConcatPermute(v214, v215), (*(*vu16)(unsafe.Add(constants, 12096)))
 		v218 := v213.ConcatPermute(v214, v217)
-		v219, v220, v221, v222 := v216.Add(v218), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 11712)))
-		v223, v224 := v220.ConcatPermute(v221, v222), (*(*vu16)(unsafe.Add(constants, 11776)))
+		v219, v220, v221, v222 := v216.Add(v218), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 12160)))
+		v223, v224 := v220.ConcatPermute(v221, v222), (*(*vu16)(unsafe.Add(constants, 12224)))
 		v225 := v220.ConcatPermute(v221, v224)
-		v226, v227 := v223.Add(v225), (*(*vu16)(unsafe.Add(constants, 11840)))
-		v228, v229 := v219.ConcatPermute(v226, v227), (*(*vu16)(unsafe.Add(constants, 11904)))
+		v226, v227 := v223.Add(v225), (*(*vu16)(unsafe.Add(constants, 12288)))
+		v228, v229 := v219.ConcatPermute(v226, v227), (*(*vu16)(unsafe.Add(constants, 12352)))
 		v230 := v219.ConcatPermute(v226, v229)
 		v231 := v228.Add(v230)
 		v232, v233 := v212.ToBits().InterleaveLoGrouped(v231.ToBits()).BitsToFloat32(), v212.ToBits().InterleaveHiGrouped(v231.ToBits()).BitsToFloat32()
-		v234, v235, v236, v237 := v232.Add(v233), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 11968)))
-		v238, v239 := v235.ConcatPermute(v236, v237), (*(*vu16)(unsafe.Add(constants, 12032)))
+		v234, v235, v236, v237 := v232.Add(v233), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 12416)))
+		v238, v239 := v235.ConcatPermute(v236, v237), (*(*vu16)(unsafe.Add(constants, 12480)))
 		v240 := v235.ConcatPermute(v236, v239)
-		v241, v242, v243, v244 := v238.Add(v240), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 12096)))
-		v245, v246 := v242.ConcatPermute(v243, v244), (*(*vu16)(unsafe.Add(constants, 12160)))
+		v241, v242, v243, v244 := v238.Add(v240), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 12544)))
+		v245, v246 := v242.ConcatPermute(v243, v244), (*(*vu16)(unsafe.Add(constants, 12608)))
 		v247 := v242.ConcatPermute(v243, v246)
-		v248, v249 := v245.Add(v247), (*(*vu16)(unsafe.Add(constants, 12224)))
-		v250, v251 := v241.ConcatPermute(v248, v249), (*(*vu16)(unsafe.Add(constants, 12288)))
+		v248, v249 := v245.Add(v247), (*(*vu16)(unsafe.Add(constants, 12672)))
+		v250, v251 := v241.ConcatPermute(v248, v249), (*(*vu16)(unsafe.Add(constants, 12736)))
 		v252 := v241.ConcatPermute(v248, v251)
-		v253, v254, v255, v256 := v250.Add(v252), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 12352)))
-		v257, v258 := v254.ConcatPermute(v255, v256), (*(*vu16)(unsafe.Add(constants, 12416)))
+		v253, v254, v255, v256 := v250.Add(v252), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 12800)))
+		v257, v258 := v254.ConcatPermute(v255, v256), (*(*vu16)(unsafe.Add(constants, 12864)))
 		v259 := v254.ConcatPermute(v255, v258)
-		v260, v261, v262, v263 := v257.Add(v259), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 12480)))
-		v264, v265 := v261.ConcatPermute(v262, v263), (*(*vu16)(unsafe.Add(constants, 12544)))
+		v260, v261, v262, v263 := v257.Add(v259), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 12928)))
+		v264, v265 := v261.ConcatPermute(v262, v263), (*(*vu16)(unsafe.Add(constants, 12992)))
 		v266 := v261.ConcatPermute(v262, v265)
-		v267, v268 := v264.Add(v266), (*(*vu16)(unsafe.Add(constants, 12608)))
-		v269, v270 := v260.ConcatPermute(v267, v268), (*(*vu16)(unsafe.Add(constants, 12672)))
+		v267, v268 := v264.Add(v266), (*(*vu16)(unsafe.Add(constants, 13056)))
+		v269, v270 := v260.ConcatPermute(v267, v268), (*(*vu16)(unsafe.Add(constants, 13120)))
 		v271 := v260.ConcatPermute(v267, v270)
 		v272 := v269.Add(v271)
 		v273, v274 := v253.ToBits().InterleaveLoGrouped(v272.ToBits()).BitsToFloat32(), v253.ToBits().InterleaveHiGrouped(v272.ToBits()).BitsToFloat32()
@@ -2057,7 +2087,7 @@ func packNarrow8x16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 //go:nocheckptr
 func unpackNarrow8x16(blocks []BlockPair) {
 	constants := constantsx16
-	v1 := *(*vf16)(unsafe.Add(constants, 12736))
+	v1 := *(*vf16)(unsafe.Add(constants, 13184))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v2, v3 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 1*VecBytes))), (*(*vu16)(src))
@@ -2138,6 +2168,13 @@ var constantsx16 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331,
 	0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5,
 	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda,
+	0x0, 0x4, 0x8, 0xc, 0x1, 0x5, 0x9, 0xd, 0x2, 0x6, 0xa, 0xe, 0x3, 0x7, 0xb, 0xf,
+	0x808080, 0x1808080, 0x2808080, 0x3808080, 0x808080, 0x1808080, 0x2808080, 0x3808080, 0x808080, 0x1808080, 0x2808080, 0x3808080, 0x808080, 0x1808080, 0x2808080, 0x3808080,
+	0x4808080, 0x5808080, 0x6808080, 0x7808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080,
+	0x8808080, 0x9808080, 0xa808080, 0xb808080, 0x8808080, 0x9808080, 0xa808080, 0xb808080, 0x8808080, 0x9808080, 0xa808080, 0xb808080, 0x8808080, 0x9808080, 0xa808080, 0xb808080,
+	0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080,
+	0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000,
+	0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000,
 	0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1, 0x2, 0x2, 0x2, 0x2, 0x3, 0x3, 0x3, 0x3,
 	0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0,
 	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
@@ -2914,76 +2951,97 @@ func squaresx8(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerInt8x8(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx8
-	var total0Re, total0Im vf8
-	var total1Re, total1Im vf8
-	var total2Re, total2Im vf8
-	var total3Re, total3Im vf8
+	var sum, energy vf8
+	v2, v4, v6, v8 := *(*vu8)(unsafe.Add(constants, 800)), *(*vu8)(unsafe.Add(constants, 832)), *(*vu8)(unsafe.Add(constants, 864)), *(*vu8)(unsafe.Add(constants, 896))
+	v10 := *(*vu8)(unsafe.Add(constants, 928))
 	for range periods {
 		for n, w := n, w; n > 0; n -= 32 {
-			v2, v3 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 800))
-			v4, v5 := v2.Permute(v3), *(*vu8)(unsafe.Add(constants, 832))
-			v6 := v4.ShiftLeft(v5)
-			v7, v8 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(w))
-			v9, v10 := v8.MulAdd(v7, total0Re), v7.MulAdd(v7, total0Im)
-			total0Re, total0Im = v9, v10
-			v12 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 8))).ReshapeToUint32s()
-			v13 := v12.Permute(v3)
-			v14 := v13.ShiftLeft(v5)
-			v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 32)))
-			v17, v18 := v16.MulAdd(v15, total1Re), v15.MulAdd(v15, total1Im)
-			total1Re, total1Im = v17, v18
-			v20 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 16))).ReshapeToUint32s()
-			v21 := v20.Permute(v3)
-			v22 := v21.ShiftLeft(v5)
-			v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 64)))
-			v25, v26 := v24.MulAdd(v23, total2Re), v23.MulAdd(v23, total2Im)
-			total2Re, total2Im = v25, v26
-			v28 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 24))).ReshapeToUint32s()
-			v29 := v28.Permute(v3)
-			v30 := v29.ShiftLeft(v5)
-			v31, v32 := v30.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 96)))
-			v33, v34 := v32.MulAdd(v31, total3Re), v31.MulAdd(v31, total3Im)
-			total3Re, total3Im = v33, v34
+			v12 := (*(*vu8)(x))
+			v13 := v12.Permute(v2)
+			v14 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v4.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v15 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v6.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v16 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v8.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v17, v18 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v10.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32(), (*(*vf8)(w))
+			v19, v20, v21, v22 := (*(*vf8)(unsafe.Add(w, 32))), (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96))), v18.Mul(v14)
+			v23 := v19.MulAdd(v15, v22)
+			v24 := v20.MulAdd(v16, v23)
+			v25 := v21.MulAdd(v17, v24)
+			v26 := sum.Add(v25)
+			sum = v26
+			v27 := v14.Mul(v14)
+			v28 := v15.MulAdd(v15, v27)
+			v29 := v16.MulAdd(v16, v28)
+			v30 := v17.MulAdd(v17, v29)
+			v31 := energy.Add(v30)
+			energy = v31
 			w = unsafe.Add(w, 128)
 			x = unsafe.Add(x, 32)
 		}
 	}
-	v35, v36, v37, v38 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
-	v39, v40 := v35.Add(v37), v36.Add(v38)
-	(*(*vf8)(unsafe.Pointer(sums))), (*(*vf8)(unsafe.Add(unsafe.Pointer(sums), 64))) = v39, v40
+	v32 := *(*vf8)(unsafe.Add(constants, 960))
+	v33 := sum.Mul(v32)
+	v34, v35 := v33.GetLo(), v33.GetHi()
+	v36 := v34.Add(v35)
+	v37, v38 := v36.ToBits().InterleaveLo(v36.ToBits()).BitsToFloat32(), v36.ToBits().InterleaveHi(v36.ToBits()).BitsToFloat32()
+	v39 := v37.Add(v38)
+	v40, v41 := v39.ToBits().InterleaveLo(v39.ToBits()).BitsToFloat32(), v39.ToBits().InterleaveHi(v39.ToBits()).BitsToFloat32()
+	v42 := v40.Add(v41)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[0]))) = v42
+	v43 := *(*vf8)(unsafe.Add(constants, 992))
+	v44 := energy.Mul(v43)
+	v45, v46 := v44.GetLo(), v44.GetHi()
+	v47 := v45.Add(v46)
+	v48, v49 := v47.ToBits().InterleaveLo(v47.ToBits()).BitsToFloat32(), v47.ToBits().InterleaveHi(v47.ToBits()).BitsToFloat32()
+	v50 := v48.Add(v49)
+	v51, v52 := v50.ToBits().InterleaveLo(v50.ToBits()).BitsToFloat32(), v50.ToBits().InterleaveHi(v50.ToBits()).BitsToFloat32()
+	v53 := v51.Add(v52)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[1]))) = v53
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
-	var total0Re, total0Im vf8
-	var total1Re, total1Im vf8
-	var total2Re, total2Im vf8
-	var total3Re, total3Im vf8
+func innerFloat32x8(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
+	constants := constantsx8
+	var sum, energy vf8
 	for range periods {
 		for n, w := n, w; n > 0; n -= 32 {
-			v1, v2 := (*(*vf8)(x)), (*(*vf8)(w))
-			v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
-			total0Re, total0Im = v3, v4
-			v5, v6 := (*(*vf8)(unsafe.Add(x, 32))), (*(*vf8)(unsafe.Add(w, 32)))
-			v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
-			total1Re, total1Im = v7, v8
-			v9, v10 := (*(*vf8)(unsafe.Add(x, 64))), (*(*vf8)(unsafe.Add(w, 64)))
-			v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
-			total2Re, total2Im = v11, v12
-			v13, v14 := (*(*vf8)(unsafe.Add(x, 96))), (*(*vf8)(unsafe.Add(w, 96)))
-			v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
-			total3Re, total3Im = v15, v16
+			v5, v6, v7, v8, v9 := (*(*vf8)(x)), (*(*vf8)(unsafe.Add(x, 32))), (*(*vf8)(unsafe.Add(x, 64))), (*(*vf8)(unsafe.Add(x, 96))), (*(*vf8)(w))
+			v10, v11, v12, v13 := (*(*vf8)(unsafe.Add(w, 32))), (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96))), v9.Mul(v5)
+			v14 := v10.MulAdd(v6, v13)
+			v15 := v11.MulAdd(v7, v14)
+			v16 := v12.MulAdd(v8, v15)
+			v17 := sum.Add(v16)
+			sum = v17
+			v18 := v5.Mul(v5)
+			v19 := v6.MulAdd(v6, v18)
+			v20 := v7.MulAdd(v7, v19)
+			v21 := v8.MulAdd(v8, v20)
+			v22 := energy.Add(v21)
+			energy = v22
 			w = unsafe.Add(w, 128)
 			x = unsafe.Add(x, 128)
 		}
 	}
-	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
-	v21, v22 := v17.Add(v19), v18.Add(v20)
-	(*(*vf8)(unsafe.Pointer(sums))), (*(*vf8)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+	v23 := *(*vf8)(unsafe.Add(constants, 608))
+	v24 := sum.Mul(v23)
+	v25, v26 := v24.GetLo(), v24.GetHi()
+	v27 := v25.Add(v26)
+	v28, v29 := v27.ToBits().InterleaveLo(v27.ToBits()).BitsToFloat32(), v27.ToBits().InterleaveHi(v27.ToBits()).BitsToFloat32()
+	v30 := v28.Add(v29)
+	v31, v32 := v30.ToBits().InterleaveLo(v30.ToBits()).BitsToFloat32(), v30.ToBits().InterleaveHi(v30.ToBits()).BitsToFloat32()
+	v33 := v31.Add(v32)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[0]))) = v33
+	v34 := energy.Mul(v23)
+	v35, v36 := v34.GetLo(), v34.GetHi()
+	v37 := v35.Add(v36)
+	v38, v39 := v37.ToBits().InterleaveLo(v37.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHi(v37.ToBits()).BitsToFloat32()
+	v40 := v38.Add(v39)
+	v41, v42 := v40.ToBits().InterleaveLo(v40.ToBits()).BitsToFloat32(), v40.ToBits().InterleaveHi(v40.ToBits()).BitsToFloat32()
+	v43 := v41.Add(v42)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[1]))) = v43
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -3009,67 +3067,64 @@ func addPowersx8(sums, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func runSquaresInt8x8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8x8(sums [][4]float32, x unsafe.Pointer, n int) {
 	constants := constantsx8
+	v2, v4, v6, v8 := *(*vu8)(unsafe.Add(constants, 800)), *(*vu8)(unsafe.Add(constants, 832)), *(*vu8)(unsafe.Add(constants, 864)), *(*vu8)(unsafe.Add(constants, 896))
+	v10 := *(*vu8)(unsafe.Add(constants, 928))
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf8
+		var sum vf8
 		for n := n; n > 0; n -= 32 {
-			v2, v3 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 800))
-			v4, v5 := v2.Permute(v3), *(*vu8)(unsafe.Add(constants, 832))
-			v6 := v4.ShiftLeft(v5)
-			v7 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v8 := v7.MulAdd(v7, sum0)
-			sum0 = v8
-			v10 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 8))).ReshapeToUint32s()
-			v11 := v10.Permute(v3)
-			v12 := v11.ShiftLeft(v5)
-			v13 := v12.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v14 := v13.MulAdd(v13, sum1)
-			sum1 = v14
-			v16 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 16))).ReshapeToUint32s()
-			v17 := v16.Permute(v3)
-			v18 := v17.ShiftLeft(v5)
-			v19 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v20 := v19.MulAdd(v19, sum2)
-			sum2 = v20
-			v22 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 24))).ReshapeToUint32s()
-			v23 := v22.Permute(v3)
-			v24 := v23.ShiftLeft(v5)
-			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v26 := v25.MulAdd(v25, sum3)
-			sum3 = v26
+			v12 := (*(*vu8)(x))
+			v13 := v12.Permute(v2)
+			v14 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v4.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v15 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v6.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v16 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v8.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()
+			v17, v18 := v13.ReshapeToUint8s().PermuteOrZeroGrouped(v10.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32(), v14.Mul(v14)
+			v19 := v15.MulAdd(v15, v18)
+			v20 := v16.MulAdd(v16, v19)
+			v21 := v17.MulAdd(v17, v20)
+			v22 := sum.Add(v21)
+			sum = v22
 			x = unsafe.Add(x, 32)
 		}
-		v27, v28 := sum0.Add(sum1), sum2.Add(sum3)
-		v29 := v27.Add(v28)
-		(*(*vf8)(unsafe.Pointer(&sums[i]))) = v29
+		v23 := *(*vf8)(unsafe.Add(constants, 992))
+		v24 := sum.Mul(v23)
+		v25, v26 := v24.GetLo(), v24.GetHi()
+		v27 := v25.Add(v26)
+		v28, v29 := v27.ToBits().InterleaveLo(v27.ToBits()).BitsToFloat32(), v27.ToBits().InterleaveHi(v27.ToBits()).BitsToFloat32()
+		v30 := v28.Add(v29)
+		v31, v32 := v30.ToBits().InterleaveLo(v30.ToBits()).BitsToFloat32(), v30.ToBits().InterleaveHi(v30.ToBits()).BitsToFloat32()
+		v33 := v31.Add(v32)
+		(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[i]))) = v33
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func runSquaresFloat32x8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32x8(sums [][4]float32, x unsafe.Pointer, n int) {
+	constants := constantsx8
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf8
+		var sum vf8
 		for n := n; n > 0; n -= 32 {
-			v1 := (*(*vf8)(x))
-			v2 := v1.MulAdd(v1, sum0)
-			sum0 = v2
-			v3 := (*(*vf8)(unsafe.Add(x, 32)))
-			v4 := v3.MulAdd(v3, sum1)
-			sum1 = v4
-			v5 := (*(*vf8)(unsafe.Add(x, 64)))
-			v6 := v5.MulAdd(v5, sum2)
-			sum2 = v6
-			v7 := (*(*vf8)(unsafe.Add(x, 96)))
-			v8 := v7.MulAdd(v7, sum3)
-			sum3 = v8
+			v5, v6, v7, v8 := (*(*vf8)(x)), (*(*vf8)(unsafe.Add(x, 32))), (*(*vf8)(unsafe.Add(x, 64))), (*(*vf8)(unsafe.Add(x, 96)))
+			v9 := v5.Mul(v5)
+			v10 := v6.MulAdd(v6, v9)
+			v11 := v7.MulAdd(v7, v10)
+			v12 := v8.MulAdd(v8, v11)
+			v13 := sum.Add(v12)
+			sum = v13
 			x = unsafe.Add(x, 128)
 		}
-		v9, v10 := sum0.Add(sum1), sum2.Add(sum3)
-		v11 := v9.Add(v10)
-		(*(*vf8)(unsafe.Pointer(&sums[i]))) = v11
+		v14 := *(*vf8)(unsafe.Add(constants, 608))
+		v15 := sum.Mul(v14)
+		v16, v17 := v15.GetLo(), v15.GetHi()
+		v18 := v16.Add(v17)
+		v19, v20 := v18.ToBits().InterleaveLo(v18.ToBits()).BitsToFloat32(), v18.ToBits().InterleaveHi(v18.ToBits()).BitsToFloat32()
+		v21 := v19.Add(v20)
+		v22, v23 := v21.ToBits().InterleaveLo(v21.ToBits()).BitsToFloat32(), v21.ToBits().InterleaveHi(v21.ToBits()).BitsToFloat32()
+		v24 := v22.Add(v23)
+		(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[i]))) = v24
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -3169,10 +3224,10 @@ func unpackInt8x8(g grid) {
 		first, samples := g.at(0, panel, 1)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(samples, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 800))
-			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 832))
+			v1, v2 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(samples, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 1024))
+			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1056))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 864))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1088))
 			(*(*vf8)(v)), (*(*vf8)(unsafe.Add(v, 64))) = v6, v7
 			v8 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(samples, 8))).ReshapeToUint32s()
 			v9 := v8.Permute(v2)
@@ -3194,7 +3249,7 @@ func unpackFloat32x8(g grid) {
 		first, samples := g.at(0, panel, 4)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := (*(*vf8)(samples)), *(*vf8)(unsafe.Add(constants, 864))
+			v1, v2 := (*(*vf8)(samples)), *(*vf8)(unsafe.Add(constants, 1088))
 			(*(*vf8)(v)), (*(*vf8)(unsafe.Add(v, 64))) = v1, v2
 			v3 := (*(*vf8)(unsafe.Add(samples, 32)))
 			(*(*vf8)(unsafe.Add(v, 32))), (*(*vf8)(unsafe.Add(v, 96))) = v3, v2
@@ -3213,10 +3268,10 @@ func unpackComplexInt8x8(g grid) {
 		first, samples := g.at(0, panel, 2)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0))), *(*vu8)(unsafe.Add(constants, 896))
-			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 928))
+			v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0))), *(*vu8)(unsafe.Add(constants, 1120))
+			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1152))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 960))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 1184))
 			v8 := v3.ShiftLeft(v7)
 			v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 			(*(*vf8)(v)), (*(*vf8)(unsafe.Add(v, 64))) = v6, v9
@@ -3357,7 +3412,7 @@ func packBlocksx8(blocks []BlockPair, back int) {
 	var peaks [blockRun][8]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu8)(unsafe.Add(constants, 992)), *(*vu8)(unsafe.Add(constants, 1024))
+	v1, v2 := *(*vu8)(unsafe.Add(constants, 1216)), *(*vu8)(unsafe.Add(constants, 1248))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		for left, src := 2, src; left > 0; left-- {
@@ -3411,8 +3466,8 @@ func packBlocksx8(blocks []BlockPair, back int) {
 		v63 := v62.Div(v61)
 		*(*vf8)(unsafe.Pointer(&scales[n])), *(*vf8)(unsafe.Pointer(&units[n])) = v61, v63
 	}
-	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1056)), *(*vu8)(unsafe.Add(constants, 1088)), *(*vu8)(unsafe.Add(constants, 1120))
-	v67 := *(*vu8)(unsafe.Add(constants, 1152))
+	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1280)), *(*vu8)(unsafe.Add(constants, 1312)), *(*vu8)(unsafe.Add(constants, 1344))
+	v67 := *(*vu8)(unsafe.Add(constants, 1376))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
 		v68 := archsimd.BroadcastFloat32x8(units[n])
@@ -3497,7 +3552,7 @@ func packBlocksx8(blocks []BlockPair, back int) {
 //go:nocheckptr
 func unpackBlocksx8(blocks []BlockPair, back int) {
 	constants := constantsx8
-	v1, v2, v3 := *(*vf8)(unsafe.Add(constants, 1184)), *(*vu8)(unsafe.Add(constants, 1120)), *(*vu8)(unsafe.Add(constants, 1152))
+	v1, v2, v3 := *(*vf8)(unsafe.Add(constants, 1408)), *(*vu8)(unsafe.Add(constants, 1344)), *(*vu8)(unsafe.Add(constants, 1376))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v4 := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 3*VecBytes)))
@@ -3561,7 +3616,7 @@ func packNarrow16x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 	var peaks [blockRun][8]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu8)(unsafe.Add(constants, 992)), *(*vu8)(unsafe.Add(constants, 1024))
+	v1, v2 := *(*vu8)(unsafe.Add(constants, 1216)), *(*vu8)(unsafe.Add(constants, 1248))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		for left, src := 2, src; left > 0; left-- {
@@ -3616,7 +3671,7 @@ func packNarrow16x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 		*(*vf8)(unsafe.Pointer(&scales[n])), *(*vf8)(unsafe.Pointer(&units[n])) = v61, v63
 	}
 	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
-	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1216)), *(*vf8)(unsafe.Add(constants, 1248)), *(*vu8)(unsafe.Add(constants, 1280))
+	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1440)), *(*vf8)(unsafe.Add(constants, 1472)), *(*vu8)(unsafe.Add(constants, 1504))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
 		var energy vf8
@@ -3714,7 +3769,7 @@ func packNarrow16x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) 
 //go:nocheckptr
 func unpackNarrow16x8(blocks []BlockPair) {
 	constants := constantsx8
-	v1 := *(*vf8)(unsafe.Add(constants, 1312))
+	v1 := *(*vf8)(unsafe.Add(constants, 1536))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v2 := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 2*VecBytes)))
@@ -3782,7 +3837,7 @@ func packNarrow8x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
 	var peaks [blockRun][8]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu8)(unsafe.Add(constants, 992)), *(*vu8)(unsafe.Add(constants, 1024))
+	v1, v2 := *(*vu8)(unsafe.Add(constants, 1216)), *(*vu8)(unsafe.Add(constants, 1248))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		for left, src := 2, src; left > 0; left-- {
@@ -3837,7 +3892,7 @@ func packNarrow8x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
 		*(*vf8)(unsafe.Pointer(&scales[n])), *(*vf8)(unsafe.Pointer(&units[n])) = v61, v63
 	}
 	*scalesOut = *(*[blockRun]float32)(unsafe.Pointer(&scales))
-	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1344)), *(*vf8)(unsafe.Add(constants, 1248)), *(*vu8)(unsafe.Add(constants, 1152))
+	v64, v65, v66 := *(*vf8)(unsafe.Add(constants, 1568)), *(*vf8)(unsafe.Add(constants, 1472)), *(*vu8)(unsafe.Add(constants, 1376))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
 		var energy vf8
@@ -3935,7 +3990,7 @@ func packNarrow8x8(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
 //go:nocheckptr
 func unpackNarrow8x8(blocks []BlockPair) {
 	constants := constantsx8
-	v1 := *(*vf8)(unsafe.Add(constants, 1376))
+	v1 := *(*vf8)(unsafe.Add(constants, 1600))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v2 := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 1*VecBytes)))
@@ -4008,14 +4063,18 @@ var constantsx8 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000,
 	0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb,
 	0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5,
-	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1,
-	0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
-	0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8,
-	0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
-	0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8,
-	0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00,
-	0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004,
-	0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000,
-	0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100,
-	0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204,
+	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x0, 0x2, 0x4, 0x6, 0x1, 0x3, 0x5, 0x7,
+	0x808080, 0x1808080, 0x2808080, 0x3808080, 0x808080, 0x1808080, 0x2808080, 0x3808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080,
+	0x8808080, 0x9808080, 0xa808080, 0xb808080, 0x8808080, 0x9808080, 0xa808080, 0xb808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080,
+	0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000,
+	0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0,
+	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3,
+	0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0,
+	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000,
+	0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80,
+	0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,
+	0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x30000004, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00,
+	0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff,
+	0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x38000100, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000,
+	0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204,
 })[0])

@@ -57,11 +57,11 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	squaresx4(powers, p)
 }
 
-func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerInt8(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	innerInt8x4(sums, w, x, n, periods)
 }
 
-func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerFloat32(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	innerFloat32x4(sums, w, x, n, periods)
 }
 
@@ -69,11 +69,11 @@ func addPowers(sums, p []Vec) {
 	addPowersx4(sums, p)
 }
 
-func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8(sums [][4]float32, x unsafe.Pointer, n int) {
 	runSquaresInt8x4(sums, x, n)
 }
 
-func runSquaresFloat32(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32(sums [][4]float32, x unsafe.Pointer, n int) {
 	runSquaresFloat32x4(sums, x, n)
 }
 
@@ -728,71 +728,89 @@ func squaresx4(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x4(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerInt8x4(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx4
-	var total0Re, total0Im vf4
-	var total1Re, total1Im vf4
-	var total2Re, total2Im vf4
-	var total3Re, total3Im vf4
+	var sum, energy vf4
+	v2 := *(*vu4)(unsafe.Add(constants, 400))
 	for range periods {
 		for n, w := n, w; n > 0; n -= 16 {
-			v2, v3 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0))), *(*vu4)(unsafe.Add(constants, 400))
-			v4 := v2.Mul(v3)
-			v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(w))
-			v7, v8 := v6.MulAdd(v5, total0Re), v5.MulAdd(v5, total0Im)
-			total0Re, total0Im = v7, v8
-			v10 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
-			v11 := v10.Mul(v3)
-			v12, v13 := v11.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 16)))
-			v14, v15 := v13.MulAdd(v12, total1Re), v12.MulAdd(v12, total1Im)
-			total1Re, total1Im = v14, v15
-			v17 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
-			v18 := v17.Mul(v3)
-			v19, v20 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 32)))
-			v21, v22 := v20.MulAdd(v19, total2Re), v19.MulAdd(v19, total2Im)
-			total2Re, total2Im = v21, v22
-			v24 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
-			v25 := v24.Mul(v3)
-			v26, v27 := v25.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 48)))
-			v28, v29 := v27.MulAdd(v26, total3Re), v26.MulAdd(v26, total3Im)
-			total3Re, total3Im = v28, v29
+			v14 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0)))
+			v15 := v14.Mul(v2)
+			v16, v17 := v15.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
+			v18 := v17.Mul(v2)
+			v19, v20 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
+			v21 := v20.Mul(v2)
+			v22, v23 := v21.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
+			v24 := v23.Mul(v2)
+			v25, v26, v27, v28 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16))), (*(*vf4)(unsafe.Add(w, 32)))
+			v29, v30 := (*(*vf4)(unsafe.Add(w, 48))), v26.Mul(v16)
+			v31 := v27.MulAdd(v19, v30)
+			v32 := v28.MulAdd(v22, v31)
+			v33 := v29.MulAdd(v25, v32)
+			v34 := sum.Add(v33)
+			sum = v34
+			v35 := v16.Mul(v16)
+			v36 := v19.MulAdd(v19, v35)
+			v37 := v22.MulAdd(v22, v36)
+			v38 := v25.MulAdd(v25, v37)
+			v39 := energy.Add(v38)
+			energy = v39
 			w = unsafe.Add(w, 64)
 			x = unsafe.Add(x, 16)
 		}
 	}
-	v30, v31, v32, v33 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
-	v34, v35 := v30.Add(v32), v31.Add(v33)
-	(*(*vf4)(unsafe.Pointer(sums))), (*(*vf4)(unsafe.Add(unsafe.Pointer(sums), 64))) = v34, v35
+	v40 := *(*vf4)(unsafe.Add(constants, 304))
+	v41 := sum.Mul(v40)
+	v42, v43 := v41.ToBits().InterleaveLo(v41.ToBits()).BitsToFloat32(), v41.ToBits().InterleaveHi(v41.ToBits()).BitsToFloat32()
+	v44 := v42.Add(v43)
+	v45, v46 := v44.ToBits().InterleaveLo(v44.ToBits()).BitsToFloat32(), v44.ToBits().InterleaveHi(v44.ToBits()).BitsToFloat32()
+	v47 := v45.Add(v46)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[0]))) = v47
+	v48 := energy.Mul(v40)
+	v49, v50 := v48.ToBits().InterleaveLo(v48.ToBits()).BitsToFloat32(), v48.ToBits().InterleaveHi(v48.ToBits()).BitsToFloat32()
+	v51 := v49.Add(v50)
+	v52, v53 := v51.ToBits().InterleaveLo(v51.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHi(v51.ToBits()).BitsToFloat32()
+	v54 := v52.Add(v53)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[1]))) = v54
 }
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x4(sums *Vec, w, x unsafe.Pointer, n, periods int) {
-	var total0Re, total0Im vf4
-	var total1Re, total1Im vf4
-	var total2Re, total2Im vf4
-	var total3Re, total3Im vf4
+func innerFloat32x4(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
+	constants := constantsx4
+	var sum, energy vf4
 	for range periods {
 		for n, w := n, w; n > 0; n -= 16 {
-			v1, v2 := (*(*vf4)(x)), (*(*vf4)(w))
-			v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
-			total0Re, total0Im = v3, v4
-			v5, v6 := (*(*vf4)(unsafe.Add(x, 16))), (*(*vf4)(unsafe.Add(w, 16)))
-			v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
-			total1Re, total1Im = v7, v8
-			v9, v10 := (*(*vf4)(unsafe.Add(x, 32))), (*(*vf4)(unsafe.Add(w, 32)))
-			v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
-			total2Re, total2Im = v11, v12
-			v13, v14 := (*(*vf4)(unsafe.Add(x, 48))), (*(*vf4)(unsafe.Add(w, 48)))
-			v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
-			total3Re, total3Im = v15, v16
+			v5, v6, v7, v8, v9 := (*(*vf4)(x)), (*(*vf4)(unsafe.Add(x, 16))), (*(*vf4)(unsafe.Add(x, 32))), (*(*vf4)(unsafe.Add(x, 48))), (*(*vf4)(w))
+			v10, v11, v12, v13 := (*(*vf4)(unsafe.Add(w, 16))), (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48))), v9.Mul(v5)
+			v14 := v10.MulAdd(v6, v13)
+			v15 := v11.MulAdd(v7, v14)
+			v16 := v12.MulAdd(v8, v15)
+			v17 := sum.Add(v16)
+			sum = v17
+			v18 := v5.Mul(v5)
+			v19 := v6.MulAdd(v6, v18)
+			v20 := v7.MulAdd(v7, v19)
+			v21 := v8.MulAdd(v8, v20)
+			v22 := energy.Add(v21)
+			energy = v22
 			w = unsafe.Add(w, 64)
 			x = unsafe.Add(x, 64)
 		}
 	}
-	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
-	v21, v22 := v17.Add(v19), v18.Add(v20)
-	(*(*vf4)(unsafe.Pointer(sums))), (*(*vf4)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+	v23 := *(*vf4)(unsafe.Add(constants, 304))
+	v24 := sum.Mul(v23)
+	v25, v26 := v24.ToBits().InterleaveLo(v24.ToBits()).BitsToFloat32(), v24.ToBits().InterleaveHi(v24.ToBits()).BitsToFloat32()
+	v27 := v25.Add(v26)
+	v28, v29 := v27.ToBits().InterleaveLo(v27.ToBits()).BitsToFloat32(), v27.ToBits().InterleaveHi(v27.ToBits()).BitsToFloat32()
+	v30 := v28.Add(v29)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[0]))) = v30
+	v31 := energy.Mul(v23)
+	v32, v33 := v31.ToBits().InterleaveLo(v31.ToBits()).BitsToFloat32(), v31.ToBits().InterleaveHi(v31.ToBits()).BitsToFloat32()
+	v34 := v32.Add(v33)
+	v35, v36 := v34.ToBits().InterleaveLo(v34.ToBits()).BitsToFloat32(), v34.ToBits().InterleaveHi(v34.ToBits()).BitsToFloat32()
+	v37 := v35.Add(v36)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[1]))) = v37
 }
 
 //go:norace
@@ -816,62 +834,61 @@ func addPowersx4(sums, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func runSquaresInt8x4(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8x4(sums [][4]float32, x unsafe.Pointer, n int) {
 	constants := constantsx4
+	v2 := *(*vu4)(unsafe.Add(constants, 400))
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf4
+		var sum vf4
 		for n := n; n > 0; n -= 16 {
-			v2, v3 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0))), *(*vu4)(unsafe.Add(constants, 400))
-			v4 := v2.Mul(v3)
-			v5 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v6 := v5.MulAdd(v5, sum0)
-			sum0 = v6
-			v8 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
-			v9 := v8.Mul(v3)
-			v10 := v9.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v11 := v10.MulAdd(v10, sum1)
-			sum1 = v11
-			v13 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
-			v14 := v13.Mul(v3)
-			v15 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v16 := v15.MulAdd(v15, sum2)
-			sum2 = v16
-			v18 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
-			v19 := v18.Mul(v3)
-			v20 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
-			v21 := v20.MulAdd(v20, sum3)
-			sum3 = v21
+			v14 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0)))
+			v15 := v14.Mul(v2)
+			v16, v17 := v15.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
+			v18 := v17.Mul(v2)
+			v19, v20 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
+			v21 := v20.Mul(v2)
+			v22, v23 := v21.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
+			v24 := v23.Mul(v2)
+			v25, v26 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v16.Mul(v16)
+			v27 := v19.MulAdd(v19, v26)
+			v28 := v22.MulAdd(v22, v27)
+			v29 := v25.MulAdd(v25, v28)
+			v30 := sum.Add(v29)
+			sum = v30
 			x = unsafe.Add(x, 16)
 		}
-		v22, v23 := sum0.Add(sum1), sum2.Add(sum3)
-		v24 := v22.Add(v23)
-		(*(*vf4)(unsafe.Pointer(&sums[i]))) = v24
+		v31 := *(*vf4)(unsafe.Add(constants, 304))
+		v32 := sum.Mul(v31)
+		v33, v34 := v32.ToBits().InterleaveLo(v32.ToBits()).BitsToFloat32(), v32.ToBits().InterleaveHi(v32.ToBits()).BitsToFloat32()
+		v35 := v33.Add(v34)
+		v36, v37 := v35.ToBits().InterleaveLo(v35.ToBits()).BitsToFloat32(), v35.ToBits().InterleaveHi(v35.ToBits()).BitsToFloat32()
+		v38 := v36.Add(v37)
+		(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[i]))) = v38
 	}
 }
 
 //go:norace
 //go:nocheckptr
-func runSquaresFloat32x4(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32x4(sums [][4]float32, x unsafe.Pointer, n int) {
+	constants := constantsx4
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf4
+		var sum vf4
 		for n := n; n > 0; n -= 16 {
-			v1 := (*(*vf4)(x))
-			v2 := v1.MulAdd(v1, sum0)
-			sum0 = v2
-			v3 := (*(*vf4)(unsafe.Add(x, 16)))
-			v4 := v3.MulAdd(v3, sum1)
-			sum1 = v4
-			v5 := (*(*vf4)(unsafe.Add(x, 32)))
-			v6 := v5.MulAdd(v5, sum2)
-			sum2 = v6
-			v7 := (*(*vf4)(unsafe.Add(x, 48)))
-			v8 := v7.MulAdd(v7, sum3)
-			sum3 = v8
+			v5, v6, v7, v8 := (*(*vf4)(x)), (*(*vf4)(unsafe.Add(x, 16))), (*(*vf4)(unsafe.Add(x, 32))), (*(*vf4)(unsafe.Add(x, 48)))
+			v9 := v5.Mul(v5)
+			v10 := v6.MulAdd(v6, v9)
+			v11 := v7.MulAdd(v7, v10)
+			v12 := v8.MulAdd(v8, v11)
+			v13 := sum.Add(v12)
+			sum = v13
 			x = unsafe.Add(x, 64)
 		}
-		v9, v10 := sum0.Add(sum1), sum2.Add(sum3)
-		v11 := v9.Add(v10)
-		(*(*vf4)(unsafe.Pointer(&sums[i]))) = v11
+		v14 := *(*vf4)(unsafe.Add(constants, 304))
+		v15 := sum.Mul(v14)
+		v16, v17 := v15.ToBits().InterleaveLo(v15.ToBits()).BitsToFloat32(), v15.ToBits().InterleaveHi(v15.ToBits()).BitsToFloat32()
+		v18 := v16.Add(v17)
+		v19, v20 := v18.ToBits().InterleaveLo(v18.ToBits()).BitsToFloat32(), v18.ToBits().InterleaveHi(v18.ToBits()).BitsToFloat32()
+		v21 := v19.Add(v20)
+		(*(*archsimd.Float32x4)(unsafe.Pointer(&sums[i]))) = v21
 	}
 }
 

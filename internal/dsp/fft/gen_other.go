@@ -56,11 +56,11 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	squaresx1(powers, p)
 }
 
-func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerInt8(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	innerInt8x1(sums, w, x, n, periods)
 }
 
-func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+func innerFloat32(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
 	innerFloat32x1(sums, w, x, n, periods)
 }
 
@@ -68,11 +68,11 @@ func addPowers(sums, p []Vec) {
 	addPowersx1(sums, p)
 }
 
-func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8(sums [][4]float32, x unsafe.Pointer, n int) {
 	runSquaresInt8x1(sums, x, n)
 }
 
-func runSquaresFloat32(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32(sums [][4]float32, x unsafe.Pointer, n int) {
 	runSquaresFloat32x1(sums, x, n)
 }
 

@@ -577,62 +577,63 @@ func squaresx1(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x1(sums *Vec, w, x unsafe.Pointer, n, periods int) {
-	var total0Re, total0Im vf1
-	var total1Re, total1Im vf1
-	var total2Re, total2Im vf1
-	var total3Re, total3Im vf1
+func innerInt8x1(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
+	var sum, energy vf1
 	for range periods {
 		for n, w := n, w; n > 0; n -= 4 {
-			v2, v3 := vf1((*[1]int8)(unsafe.Add(x, 0))[0]), (*(*vf1)(w))
-			v4, v5 := v3*v2+total0Re, v2*v2+total0Im
-			total0Re, total0Im = v4, v5
-			v7, v8 := vf1((*[1]int8)(unsafe.Add(x, 1))[0]), (*(*vf1)(unsafe.Add(w, 4)))
-			v9, v10 := v8*v7+total1Re, v7*v7+total1Im
-			total1Re, total1Im = v9, v10
-			v12, v13 := vf1((*[1]int8)(unsafe.Add(x, 2))[0]), (*(*vf1)(unsafe.Add(w, 8)))
-			v14, v15 := v13*v12+total2Re, v12*v12+total2Im
-			total2Re, total2Im = v14, v15
-			v17, v18 := vf1((*[1]int8)(unsafe.Add(x, 3))[0]), (*(*vf1)(unsafe.Add(w, 12)))
-			v19, v20 := v18*v17+total3Re, v17*v17+total3Im
-			total3Re, total3Im = v19, v20
+			v5, v6, v7 := vf1((*[1]int8)(unsafe.Add(x, 0))[0]), vf1((*[1]int8)(unsafe.Add(x, 1))[0]), vf1((*[1]int8)(unsafe.Add(x, 2))[0])
+			v8, v9, v10, v11, v12 := vf1((*[1]int8)(unsafe.Add(x, 3))[0]), (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4))), (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12)))
+			v13 := v9 * v5
+			v14 := v10*v6 + v13
+			v15 := v11*v7 + v14
+			v16 := v12*v8 + v15
+			v17 := sum + v16
+			sum = v17
+			v18 := v5 * v5
+			v19 := v6*v6 + v18
+			v20 := v7*v7 + v19
+			v21 := v8*v8 + v20
+			v22 := energy + v21
+			energy = v22
 			w = unsafe.Add(w, 16)
 			x = unsafe.Add(x, 4)
 		}
 	}
-	v21, v22, v23, v24 := total0Re+total1Re, total0Im+total1Im, total2Re+total3Re, total2Im+total3Im
-	v25, v26 := v21+v23, v22+v24
-	(*(*vf1)(unsafe.Pointer(sums))), (*(*vf1)(unsafe.Add(unsafe.Pointer(sums), 64))) = v25, v26
+	v23 := vf1(1)
+	v24 := sum * v23
+	(*(*vf1)(unsafe.Pointer(&sums[0]))) = v24
+	v25 := energy * v23
+	(*(*vf1)(unsafe.Pointer(&sums[1]))) = v25
 }
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x1(sums *Vec, w, x unsafe.Pointer, n, periods int) {
-	var total0Re, total0Im vf1
-	var total1Re, total1Im vf1
-	var total2Re, total2Im vf1
-	var total3Re, total3Im vf1
+func innerFloat32x1(sums *[2][4]float32, w, x unsafe.Pointer, n, periods int) {
+	var sum, energy vf1
 	for range periods {
 		for n, w := n, w; n > 0; n -= 4 {
-			v1, v2 := (*(*vf1)(x)), (*(*vf1)(w))
-			v3, v4 := v2*v1+total0Re, v1*v1+total0Im
-			total0Re, total0Im = v3, v4
-			v5, v6 := (*(*vf1)(unsafe.Add(x, 4))), (*(*vf1)(unsafe.Add(w, 4)))
-			v7, v8 := v6*v5+total1Re, v5*v5+total1Im
-			total1Re, total1Im = v7, v8
-			v9, v10 := (*(*vf1)(unsafe.Add(x, 8))), (*(*vf1)(unsafe.Add(w, 8)))
-			v11, v12 := v10*v9+total2Re, v9*v9+total2Im
-			total2Re, total2Im = v11, v12
-			v13, v14 := (*(*vf1)(unsafe.Add(x, 12))), (*(*vf1)(unsafe.Add(w, 12)))
-			v15, v16 := v14*v13+total3Re, v13*v13+total3Im
-			total3Re, total3Im = v15, v16
+			v5, v6, v7, v8, v9 := (*(*vf1)(x)), (*(*vf1)(unsafe.Add(x, 4))), (*(*vf1)(unsafe.Add(x, 8))), (*(*vf1)(unsafe.Add(x, 12))), (*(*vf1)(w))
+			v10, v11, v12, v13 := (*(*vf1)(unsafe.Add(w, 4))), (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12))), v9*v5
+			v14 := v10*v6 + v13
+			v15 := v11*v7 + v14
+			v16 := v12*v8 + v15
+			v17 := sum + v16
+			sum = v17
+			v18 := v5 * v5
+			v19 := v6*v6 + v18
+			v20 := v7*v7 + v19
+			v21 := v8*v8 + v20
+			v22 := energy + v21
+			energy = v22
 			w = unsafe.Add(w, 16)
 			x = unsafe.Add(x, 16)
 		}
 	}
-	v17, v18, v19, v20 := total0Re+total1Re, total0Im+total1Im, total2Re+total3Re, total2Im+total3Im
-	v21, v22 := v17+v19, v18+v20
-	(*(*vf1)(unsafe.Pointer(sums))), (*(*vf1)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+	v23 := vf1(1)
+	v24 := sum * v23
+	(*(*vf1)(unsafe.Pointer(&sums[0]))) = v24
+	v25 := energy * v23
+	(*(*vf1)(unsafe.Pointer(&sums[1]))) = v25
 }
 
 //go:norace
@@ -656,53 +657,43 @@ func addPowersx1(sums, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func runSquaresInt8x1(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresInt8x1(sums [][4]float32, x unsafe.Pointer, n int) {
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf1
+		var sum vf1
 		for n := n; n > 0; n -= 4 {
-			v2 := vf1((*[1]int8)(unsafe.Add(x, 0))[0])
-			v3 := v2*v2 + sum0
-			sum0 = v3
-			v5 := vf1((*[1]int8)(unsafe.Add(x, 1))[0])
-			v6 := v5*v5 + sum1
-			sum1 = v6
-			v8 := vf1((*[1]int8)(unsafe.Add(x, 2))[0])
-			v9 := v8*v8 + sum2
-			sum2 = v9
-			v11 := vf1((*[1]int8)(unsafe.Add(x, 3))[0])
-			v12 := v11*v11 + sum3
-			sum3 = v12
+			v5, v6, v7 := vf1((*[1]int8)(unsafe.Add(x, 0))[0]), vf1((*[1]int8)(unsafe.Add(x, 1))[0]), vf1((*[1]int8)(unsafe.Add(x, 2))[0])
+			v8, v9 := vf1((*[1]int8)(unsafe.Add(x, 3))[0]), v5*v5
+			v10 := v6*v6 + v9
+			v11 := v7*v7 + v10
+			v12 := v8*v8 + v11
+			v13 := sum + v12
+			sum = v13
 			x = unsafe.Add(x, 4)
 		}
-		v13, v14 := sum0+sum1, sum2+sum3
-		v15 := v13 + v14
+		v14 := vf1(1)
+		v15 := sum * v14
 		(*(*vf1)(unsafe.Pointer(&sums[i]))) = v15
 	}
 }
 
 //go:norace
 //go:nocheckptr
-func runSquaresFloat32x1(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+func runSquaresFloat32x1(sums [][4]float32, x unsafe.Pointer, n int) {
 	for i := range sums {
-		var sum0, sum1, sum2, sum3 vf1
+		var sum vf1
 		for n := n; n > 0; n -= 4 {
-			v1 := (*(*vf1)(x))
-			v2 := v1*v1 + sum0
-			sum0 = v2
-			v3 := (*(*vf1)(unsafe.Add(x, 4)))
-			v4 := v3*v3 + sum1
-			sum1 = v4
-			v5 := (*(*vf1)(unsafe.Add(x, 8)))
-			v6 := v5*v5 + sum2
-			sum2 = v6
-			v7 := (*(*vf1)(unsafe.Add(x, 12)))
-			v8 := v7*v7 + sum3
-			sum3 = v8
+			v5, v6, v7, v8 := (*(*vf1)(x)), (*(*vf1)(unsafe.Add(x, 4))), (*(*vf1)(unsafe.Add(x, 8))), (*(*vf1)(unsafe.Add(x, 12)))
+			v9 := v5 * v5
+			v10 := v6*v6 + v9
+			v11 := v7*v7 + v10
+			v12 := v8*v8 + v11
+			v13 := sum + v12
+			sum = v13
 			x = unsafe.Add(x, 16)
 		}
-		v9, v10 := sum0+sum1, sum2+sum3
-		v11 := v9 + v10
-		(*(*vf1)(unsafe.Pointer(&sums[i]))) = v11
+		v14 := vf1(1)
+		v15 := sum * v14
+		(*(*vf1)(unsafe.Pointer(&sums[i]))) = v15
 	}
 }
 

@@ -24,7 +24,7 @@ func Dot(p []Vec, w []complex64) (sums [Lanes]complex128, energy float64) {
 		for l := range sums {
 			sums[l] += complex128(part.At(l))
 		}
-		energy += totalPower(&powers, numbers(run))
+		energy += totalPower(addLanes(&powers), numbers(run))
 	}
 	return sums, energy
 }
@@ -34,7 +34,7 @@ func Energy(p []Vec) (sum float64) {
 	var powers [Lanes]float32
 	for run := range slices.Chunk(p, sumRun) {
 		squares(&powers, run)
-		sum += totalPower(&powers, numbers(run))
+		sum += totalPower(addLanes(&powers), numbers(run))
 	}
 	return sum
 }
@@ -42,7 +42,7 @@ func Energy(p []Vec) (sum float64) {
 // AddEnergies adds to each of sums the squares of the next n real values of src, whose coding is plain.
 // n is a multiple of 64, and at most 2,048.
 func AddEnergies(sums []float64, src []byte, c signal.Coding, n int) {
-	var parts [batch][Lanes]float32
+	var parts [batch][4]float32
 	size := n * c.Bits / 8
 	for some := range slices.Chunk(sums, batch) {
 		run, values := front(src, len(some)*size), []float32(nil) // the squares of int8s stay in range
@@ -55,7 +55,7 @@ func AddEnergies(sums []float64, src []byte, c signal.Coding, n int) {
 			if c.Bits != 8 {
 				values = signal.As[float32](run[i*size:][:size])
 			}
-			some[i] += totalPower(&parts[i], values)
+			some[i] += totalPower(float64(parts[i][0]), values)
 		}
 		src = src[len(run):]
 	}
@@ -74,7 +74,7 @@ func Inner(w []float32, src []byte, c signal.Coding) (sum, energy float64) {
 	if !c.IsPlain() || len(w) == 0 || len(w)%unit != 0 {
 		panic("fft: an inner product needs plain samples, and a multiple of 64 weights")
 	}
-	var parts Vec
+	var parts [2][4]float32
 	for at := 0; len(src) >= size; {
 		most := min(len(src)>>shift&-unit, 4*sumRun*Width())
 		n, periods := min(most, len(w)-at), 1
@@ -91,12 +91,12 @@ func Inner(w []float32, src []byte, c signal.Coding) (sum, energy float64) {
 		} else {
 			innerInt8(&parts, address(w[at:]), address(run), n, periods)
 		}
-		sum += addLanes(&parts.Re)
+		sum += float64(parts[0][0])
 		var values []float32 // the squares of int8s stay in range
 		if size > 1 {
 			values = signal.As[float32](run)
 		}
-		energy += totalPower(&parts.Im, values)
+		energy += totalPower(float64(parts[1][0]), values)
 		if src, at = src[min(len(run), len(src)):], at+n; at == len(w) {
 			at = 0
 		}
@@ -104,9 +104,9 @@ func Inner(w []float32, src []byte, c signal.Coding) (sum, energy float64) {
 	return sum, energy
 }
 
-// totalPower returns the sum of the squares of some values, given a kernel's parts of it.
-func totalPower(powers *[Lanes]float32, values []float32) (sum float64) {
-	if sum = addLanes(powers); sum < 1e-24 || sum > 1e36 { // squares may have left the range of float32
+// totalPower returns the sum of the squares of some values, given a kernel's sum of them.
+func totalPower(sum float64, values []float32) float64 {
+	if sum < 1e-24 || sum > 1e36 { // squares may have left the range of float32
 		return wideSquares(values)
 	}
 	return sum

@@ -33,13 +33,7 @@ func (g gen) vector(p string, i int) string { return g.Once("%s", emit.Mem("Vf",
 
 // accumulate adds row number row of p, times a weight for each of its two parts, to a sum.
 func (g gen) accumulate(sum *emit.Cx, p string, row int, weights emit.Cx) {
-	term := func(sum, x, weight string) string {
-		if sum == "" {
-			return g.Op("Mul", x, weight)
-		}
-		return g.Op("MulAdd", x, weight, sum)
-	}
-	*sum = emit.Cx{Re: term(sum.Re, g.vector(p, 2*row), weights.Re), Im: term(sum.Im, g.vector(p, 2*row+1), weights.Im)}
+	*sum = emit.Cx{Re: g.AddProduct(sum.Re, g.vector(p, 2*row), weights.Re), Im: g.AddProduct(sum.Im, g.vector(p, 2*row+1), weights.Im)}
 }
 
 // weights loads row i of a window g that has one or two vectors a row.
@@ -68,7 +62,7 @@ func (g gen) foldPairs(d design) {
 	g.Block(fmt.Sprint("for range ", batch/pair), func() {
 		sums := [pair][]emit.Cx{make([]emit.Cx, d.parts), make([]emit.Cx, d.parts)}
 		for row := range length + d.hop {
-			for t := range pair {
+			for t := pair - 1; t >= 0; t-- { // the later frame is a weight's last use, so this order saves a copy
 				if i := row - d.hop*t; i >= 0 && i < length {
 					g.accumulate(&sums[t][i%d.parts], "x", row, g.weights(i, 1))
 				}

@@ -209,6 +209,14 @@ func (e *Emitter) Op(method, x string, args ...string) string {
 
 var operators = map[string]string{"Add": "+", "Sub": "-", "Mul": "*", "Div": "/", "And": "&", "Or": "|", "Xor": "^"}
 
+// AddProduct returns sum + a*b. An empty sum is zero.
+func (e *Emitter) AddProduct(sum, a, b string) string {
+	if sum == "" {
+		return e.Op("Mul", a, b)
+	}
+	return e.Op("MulAdd", a, b, sum)
+}
+
 // Horner returns the polynomial in x with some coefficients, the constant one first.
 func (e *Emitter) Horner(x string, coefficients ...string) string {
 	if len(coefficients) == 1 {

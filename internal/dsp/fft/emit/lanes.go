@@ -146,6 +146,39 @@ func (e *Emitter) LoadInt8(p string, offset, parts int) []string {
 	return values
 }
 
+// LoadFourInt8 loads four vectors of int8s, in far fewer steps than LoadInt8 would. Their values are too large by a power of two, the gain.
+func (e *Emitter) LoadFourInt8(p string) (values [4]string, gain float64) {
+	if e.Lanes < 8 {
+		for i := range values {
+			values[i] = e.LoadInt8(p, i*e.Lanes, 1)[0]
+		}
+		return values, 1
+	}
+	// Each 128 bits get a word of every vector. Then each lane takes its byte at the top, with zeros below.
+	words := e.Op("Permute", e.Let("%s", Mem("Vu", p, 0)), e.Words(func(l int) uint32 { return uint32(l%4*e.Lanes/4 + l/4) }))
+	for i := range values {
+		places := e.Words(func(l int) uint32 { return uint32(4*i+l%4)<<24 | 0x808080 })
+		values[i] = e.Let("%s.ReshapeToUint8s().PermuteOrZeroGrouped(%s.ReshapeToUint8s().BitsToInt8()).ReshapeToUint32s().BitsToInt32().ConvertToFloat32()", words, places)
+	}
+	return values, 1 << 24
+}
+
+// StoreTotal stores the sum of a vector's lanes in the first of four float32s, and may overwrite the rest.
+// Taking it out as a scalar would need an SSE instruction, which stalls some processors.
+func (e *Emitter) StoreTotal(p string, x string) {
+	if e.Lanes == 1 {
+		e.Line("%s = %s", Mem("Vf", p, 0), x)
+		return
+	}
+	for lanes := e.Lanes; lanes > 4; lanes /= 2 {
+		x = e.Op("Add", e.Op("GetLo", x), e.Op("GetHi", x))
+	}
+	for range 2 {
+		x = e.Op("Add", e.onBits("InterleaveLo", x, x), e.onBits("InterleaveHi", x, x))
+	}
+	e.Line("%s = %s", Mem("archsimd.Float32x4", p, 0), x)
+}
+
 // LowWords returns a Vu of the low 32 bits of Lanes float64s. half(h) gives each of the two Vds
 // that hold them, in the order of fft.Float64Place. With one lane, there is only the first.
 func (e *Emitter) LowWords(half func(h int) string) string {

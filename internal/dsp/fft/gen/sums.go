@@ -54,53 +54,62 @@ func (g gen) addPowers() {
 	})
 }
 
+// fourVectors loads values of a size in bytes, which are too large by the gain.
+func (g gen) fourVectors(p string, size int) (x [4]string, gain float64) {
+	if size == 1 {
+		return g.LoadFourInt8(p)
+	}
+	for i := range x {
+		x[i] = g.floats(p, i*g.Bytes())
+	}
+	return x, 1
+}
+
+// addProducts adds, to a variable, the sum of the products of four pairs of vectors.
+func (g gen) addProducts(total string, a, b [4]string) {
+	var sum string
+	for i := range a {
+		sum = g.AddProduct(sum, a[i], b[i])
+	}
+	g.Line("%s = %s", total, g.Op("Add", total, sum))
+}
+
 // runSquares emits kernels that sum the squares of each run of n values, a multiple of 64.
-// They leave parts of each sum in as many lanes as a vector has.
 func (g gen) runSquares() {
 	for _, size := range []int{1, 4} {
-		g.Kernel(map[int]string{1: "runSquaresInt8", 4: "runSquaresFloat32"}[size], "sums [][Lanes]float32, x unsafe.Pointer, n int", func() {
+		g.Kernel(map[int]string{1: "runSquaresInt8", 4: "runSquaresFloat32"}[size], "sums [][4]float32, x unsafe.Pointer, n int", func() {
+			_, gain := g.fourVectors("x", size) // which leaves its constants outside the loops
 			g.Block("for i := range sums", func() {
-				g.Line("var sum0, sum1, sum2, sum3 Vf")
+				g.Line("var sum Vf")
 				g.Block(fmt.Sprint("for n := n; n > 0; n -= ", 4*g.Lanes), func() {
-					for i := range 4 {
-						x := g.floats("x", i*g.Bytes())
-						if size == 1 {
-							x = g.LoadInt8("x", i*g.Lanes, 1)[0]
-						}
-						g.Line("sum%d = %s", i, g.Op("MulAdd", x, x, fmt.Sprint("sum", i)))
-					}
+					x, _ := g.fourVectors("x", size)
+					g.addProducts("sum", x, x)
 					g.Step(4*g.Lanes*size, "x")
 				})
-				g.Line("%s = %s", emit.Mem("Vf", "unsafe.Pointer(&sums[i])", 0), g.Op("Add", g.Op("Add", "sum0", "sum1"), g.Op("Add", "sum2", "sum3")))
+				g.StoreTotal("unsafe.Pointer(&sums[i])", g.Op("Mul", "sum", g.Splat(1/(gain*gain))))
 			})
 		})
 	}
 }
 
-// inner emits kernels that sum w[i] x[i] and x[i]^2 over some periods of n values, a multiple of 64,
-// each with the same weights. They leave parts of those in the real and imaginary parts of
-// as many lanes as a vector has.
+// inner emits kernels that sum w[i] x[i] and x[i]^2 over some periods of n values, a multiple of 64, each with the same weights.
 func (g gen) inner() {
 	for _, size := range []int{1, 4} {
-		g.Kernel(map[int]string{1: "innerInt8", 4: "innerFloat32"}[size], "sums *Vec, w, x unsafe.Pointer, n, periods int", func() {
-			var totals [4]emit.Cx
-			for i := range totals {
-				totals[i] = g.total(fmt.Sprint("total", i))
-			}
+		g.Kernel(map[int]string{1: "innerInt8", 4: "innerFloat32"}[size], "sums *[2][4]float32, w, x unsafe.Pointer, n, periods int", func() {
+			g.Line("var sum, energy Vf")
+			_, gain := g.fourVectors("x", size) // which leaves its constants outside the loops
 			g.Block("for range periods", func() {
-				g.Block(fmt.Sprint("for n, w := n, w; n > 0; n -= ", len(totals)*g.Lanes), func() {
-					for i, total := range totals {
-						x := g.floats("x", i*g.Bytes())
-						if size == 1 {
-							x = g.LoadInt8("x", i*g.Lanes, 1)[0]
-						}
-						g.set(total, emit.Cx{Re: g.Op("MulAdd", g.floats("w", i*g.Bytes()), x, total.Re), Im: g.Op("MulAdd", x, x, total.Im)})
-					}
-					g.Step(len(totals)*g.Bytes(), "w")
-					g.Step(len(totals)*g.Lanes*size, "x")
+				g.Block(fmt.Sprint("for n, w := n, w; n > 0; n -= ", 4*g.Lanes), func() {
+					x, _ := g.fourVectors("x", size)
+					w, _ := g.fourVectors("w", 4)
+					g.addProducts("sum", w, x)
+					g.addProducts("energy", x, x)
+					g.Step(4*g.Bytes(), "w")
+					g.Step(4*g.Lanes*size, "x")
 				})
 			})
-			g.store("unsafe.Pointer(sums)", g.Add(g.Add(totals[0], totals[1]), g.Add(totals[2], totals[3])))
+			g.StoreTotal("unsafe.Pointer(&sums[0])", g.Op("Mul", "sum", g.Splat(1/gain)))
+			g.StoreTotal("unsafe.Pointer(&sums[1])", g.Op("Mul", "energy", g.Splat(1/(gain*gain))))
 		})
 	}
 }

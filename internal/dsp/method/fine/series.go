@@ -191,9 +191,9 @@ func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) 
 		}
 	}
 	pool := address(s.pool[pol*tileBytes:])
-	for i := range s.legs {
+	for i := 0; i < len(s.legs) && pol == 0; i++ { // the polarisations lie side by side, and come sooner together
 		for _, tile := range &s.legs[i] {
-			bank.Fetch(unsafe.Add(pool, -tile), tileBytes)
+			bank.Fetch(unsafe.Add(pool, -tile), len(s.input.buffers)*tileBytes)
 		}
 	}
 	s.show("waiting", s.pool[pol*tileBytes-s.legs[0][0]:][:tileBytes])

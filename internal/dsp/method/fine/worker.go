@@ -178,9 +178,19 @@ func (w *worker) spectrumOf(pol int) []byte {
 
 // checkSpectrum checks the spectrum once it has been used, so as to guard it all the while.
 func (w *worker) checkSpectrum() error {
-	for pol := 0; pol < w.pols && w.held.series >= 0; pol++ {
-		sum, energy := fft.Inner(w.forwardCheck.output, w.spectrumOf(pol), signal.Float32)
-		if !sumsAgree(w.held.sums[pol], sum, energy/float64(w.forward.length)) {
+	if w.held.series < 0 {
+		return nil
+	}
+	var sums, energies [2]float64
+	for at, weights := 0, w.forwardCheck.output; at < len(weights); at += checkPeriod {
+		some := weights[at:min(at+checkPeriod, len(weights))] // which stay in cache for the second polarisation
+		for pol := range w.pols {
+			sum, energy := fft.Inner(some, w.spectrumOf(pol)[4*at:][:4*len(some)], signal.Float32)
+			sums[pol], energies[pol] = sums[pol]+sum, energies[pol]+energy
+		}
+	}
+	for pol, sum := range sums[:w.pols] {
+		if !sumsAgree(w.held.sums[pol], sum, energies[pol]/float64(w.forward.length)) {
 			return proof.Failed("a block with a weighted sum of %g had %g after its transform", w.held.sums[pol], sum)
 		}
 	}

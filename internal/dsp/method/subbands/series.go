@@ -2,6 +2,7 @@ package subbands
 
 import (
 	"context"
+	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -132,8 +133,14 @@ func (f *fetched) take(data [][]byte) [][]byte {
 func (f *fetched) frames(room []fft.Vec, series int, from, n int64) ([]fft.Vec, error) {
 	first := floorTo(from, granule)
 	for _, r := range f.runs[series] {
-		for at := max(first, r.from); at < min(from+n, r.from+r.frames); at += granule {
-			packed, err := proof.Open(r.sealed[(at-r.from)/granule*granuleBytes:][:granuleBytes], splitStage, f.stream, series, int(at))
+		at, end := max(first, r.from), min(ceilTo(from+n, granule), r.from+r.frames)
+		if at >= end {
+			continue
+		}
+		sealed := r.sealed[(at-r.from)/granule*granuleBytes : (end-r.from)/granule*granuleBytes]
+		bank.Fetch(unsafe.Pointer(&sealed[0]), len(sealed))
+		for ; at < end; at, sealed = at+granule, sealed[granuleBytes:] {
+			packed, err := proof.Open(sealed[:granuleBytes], splitStage, f.stream, series, int(at))
 			if err != nil {
 				return nil, err
 			}

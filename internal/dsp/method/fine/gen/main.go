@@ -98,14 +98,7 @@ func (g gen) fromSamples(name string, bytes int, load func(p string) emit.Cx) {
 
 // addPower returns sum + |x|^2. An empty sum is zero.
 func (g gen) addPower(sum string, x emit.Cx) string {
-	return g.addTimes(g.addTimes(sum, x.Re, x.Re), x.Im, x.Im)
-}
-
-func (g gen) addTimes(sum, a, b string) string {
-	if sum == "" {
-		return g.Op("Mul", a, b)
-	}
-	return g.Op("MulAdd", a, b, sum)
+	return g.AddProduct(g.AddProduct(sum, x.Re, x.Re), x.Im, x.Im)
 }
 
 // fromTiles emits a first pass that reads a series. Each entry of tiles has a tile for each leg.
@@ -191,7 +184,7 @@ func (g gen) tileSums() {
 				tile := g.Let("unsafe.Add(pool, -tiles[i])")
 				var sums [2]string
 				for v := range 2 * tileFrames / g.Lanes {
-					sums[v%2] = g.addTimes(sums[v%2], g.Let("%s", emit.Mem("Vf", tile, v*g.Bytes())), g.Let("%s", emit.Mem("Vf", "weights", v*g.Bytes())))
+					sums[v%2] = g.AddProduct(sums[v%2], g.Let("%s", emit.Mem("Vf", tile, v*g.Bytes())), g.Let("%s", emit.Mem("Vf", "weights", v*g.Bytes())))
 				}
 				g.Line("lanes[i] = %s", g.Op("Add", sums[0], sums[1]))
 			})
@@ -255,7 +248,7 @@ func (g gen) detector(name string, pols int, add func(sums []string, x []emit.Cx
 				w := g.Load(g.Row("weights", sample))
 				for pol := range x {
 					row := g.Load(g.Row(from(pol), 0))
-					x[pol], weighed[pol] = row.Swapped(), g.addTimes(g.addTimes(weighed[pol], w.Re, row.Re), w.Im, row.Im)
+					x[pol], weighed[pol] = row.Swapped(), g.AddProduct(g.AddProduct(weighed[pol], w.Re, row.Re), w.Im, row.Im)
 				}
 				sums = add(sums, x)
 			}
@@ -289,8 +282,8 @@ func (g gen) power(pols int) {
 func (g gen) products() {
 	g.detector("products", 2, func(sums []string, x []emit.Cx) []string {
 		p, q := x[0], x[1]
-		im := g.Op("Sub", g.addTimes(sums[3], p.Re, q.Im), g.Op("Mul", p.Im, q.Re))
-		re := g.addTimes(g.addTimes(sums[2], p.Re, q.Re), p.Im, q.Im)
+		im := g.Op("Sub", g.AddProduct(sums[3], p.Re, q.Im), g.Op("Mul", p.Im, q.Re))
+		re := g.AddProduct(g.AddProduct(sums[2], p.Re, q.Re), p.Im, q.Im)
 		return []string{g.addPower(sums[0], p), g.addPower(sums[1], q), re, im}
 	})
 }
