@@ -164,6 +164,7 @@ func conj(x complex64) complex64 { return complex(real(x), -imag(x)) }
 // runEdge keeps one tile for each stream of its band, which holds the filtered series.
 func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error {
 	band, result := t.Index/len(p.Results), t.Index%len(p.Results)
+	go p.edgeFilter() // while the slivers arrive, since every join waits for this task
 	slivers, err := flow.FetchTiles(ctx, env, p.Needs(t)[0])
 	if err != nil {
 		return err
