@@ -97,7 +97,7 @@ func Get(n int) *Buffer {
 	pool.peak = max(pool.peak, pool.inUse)
 	for i := 0; ; i++ {
 		if i == len(pool.arenas) {
-			pool.arenas = append(pool.arenas, newArena(max((size+chunk-1)/chunk*chunk, int(min(arenaSize, AddressSpace()/8/chunk*chunk)))))
+			pool.arenas = append(pool.arenas, newArena(size))
 		}
 		a := pool.arenas[i]
 		if s, ok := a.take(size); ok {
@@ -119,6 +119,10 @@ func (b *Buffer) Release() {
 	pool.inUse -= int64(b.span.to - b.span.from)
 	b.arena.put(b.span)
 	b.arena = nil
+	trimLater()
+}
+
+func trimLater() {
 	if !pool.trimming {
 		pool.trimming = true
 		time.AfterFunc(idle, trim)
@@ -132,7 +136,8 @@ func InUse() int64 {
 	return pool.inUse
 }
 
-func newArena(size int) *arena {
+func newArena(least int) *arena {
+	size := max((least+chunk-1)/chunk*chunk, int(min(arenaSize, AddressSpace()/8/chunk*chunk)))
 	bytes, err := unix.Mmap(-1, 0, size+chunk, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
 	if err != nil {
 		panic(fmt.Sprintf("memory: mapping %d bytes: %v", size, err)) // as make would

@@ -78,3 +78,22 @@ func TestFreePagesMakeWayForWhatIsSetAside(t *testing.T) {
 		t.Errorf("%d chunks are resident, want 6", got)
 	}
 }
+
+func TestPrefaultingKeepsWithinTheBudgetAndChangesNoBytes(t *testing.T) {
+	defer SetBudget(0)
+	for budget, want := range map[int64]int64{0: 1, 5: 5, 20: 8} {
+		trim()
+		trim()
+		SetBudget(budget * chunk)
+		live := Get(chunk)
+		live.Bytes[0] = 7
+		for range 3 { // each call saves the pages from the next trim
+			Prefault(8*chunk, func() bool { return true })
+			trim()
+		}
+		if got := pool.resident / chunk; got != want || live.Bytes[0] != 7 {
+			t.Errorf("with a budget of %d chunks, %d are resident, want %d; a live byte is %d", budget, got, want, live.Bytes[0])
+		}
+		live.Release()
+	}
+}

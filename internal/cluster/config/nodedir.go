@@ -176,13 +176,18 @@ func (d *NodeDir) CatalogDir(dataDir string) string {
 // Share divides this machine between the nodes that have its host name. Half
 // of the memory is left for the system's file cache and for other programs.
 func (d *NodeDir) Share() (budget int64, cores int, err error) {
+	sharing := d.Sharing()
+	total, err := memory.Machine()
+	return total / 2 / int64(sharing), (runtime.GOMAXPROCS(0) + sharing - 1) / sharing, err
+}
+
+// Sharing counts the nodes that have this one's host name, itself included.
+func (d *NodeDir) Sharing() (sharing int) {
 	own, _ := d.Self().Address.split()
-	sharing := 0
 	for _, n := range d.Nodes {
 		if host, _ := n.Address.split(); host == own && !n.Removed {
 			sharing++
 		}
 	}
-	total, err := memory.Machine()
-	return total / 2 / int64(sharing), (runtime.GOMAXPROCS(0) + sharing - 1) / sharing, err
+	return sharing
 }

@@ -229,7 +229,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
-	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.openCheckup(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
+	for _, run := range []func(context.Context) error{s.clock.Run, s.monitor.Run, s.openSQL(), s.openCheckup(), s.keepConnected, s.keepPagesWarm, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
