@@ -17,6 +17,7 @@ type (
 	Coding = signal.Coding
 	Gap    = signal.Gap
 	Meta   = signal.Meta
+	Pulse  = signal.Pulse
 	Ref    = signal.Ref
 	Time   = signal.Time
 
@@ -66,6 +67,7 @@ type (
 // The operations of a job, and the kinds of signal.
 const (
 	Dedisperse = recipe.Dedisperse
+	Search     = recipe.Search
 	Filter     = recipe.Filter
 	FFT        = recipe.FFT
 	IFFT       = recipe.IFFT
@@ -74,6 +76,8 @@ const (
 	Spectrum   = signal.Spectrum
 	Filterbank = signal.Filterbank
 	Profile    = signal.Profile
+	Pulses     = signal.Pulses
+	Series     = signal.Series
 )
 
 // The kinds of error, for errors.Is. After ErrUnavailable, a change may or may

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -19,6 +22,7 @@ func init() {
 	var path string
 	var part partFlags
 	var export format.Export
+	var dms []float64
 	cmd := &cobra.Command{
 		Use:   "export NAME -o FILE",
 		Short: "Write a signal, or a part of it, to a file",
@@ -31,6 +35,9 @@ func init() {
   .fil   a filterbank, for SIGPROC
   .dat   a filterbank summed over the band, with an .inf, for PRESTO
 
+A search's table of pulses goes to .csv, or to PRESTO's .singlepulse. Its series go to .npy,
+or to a .dat and an .inf each, named FILE_DM12.50.dat unless there is only one.
+
 In .sf, .fil and .dat, gaps are filled with the local mean. The weights of a filterbank
 or profile go beside its .npy, in NAME.weights.npy. The file appears whole or not at all.`,
 		Args: cobra.ExactArgs(1),
@@ -38,6 +45,13 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 			info, err := c.Info(ctx, args[0])
 			if err != nil {
 				return err
+			}
+			toSeries := info.Kind == client.Series && strings.EqualFold(filepath.Ext(path), ".dat")
+			if len(dms) > 0 && !toSeries {
+				return errs.Invalid.Errorf("--dm chooses which of a search's series go to .dat files: leave it out")
+			}
+			if info.Kind == client.Pulses {
+				return exportTable(ctx, c, info.Signal, &part, path)
 			}
 			s, err := part.of(c, info)
 			if err != nil {
@@ -54,6 +68,9 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 			export.Meta, export.From, export.To, export.Read, export.Gaps, export.Weights = s.Meta, s.From, s.To, s.Read, s.Gaps, s.Weights
 			export.Meta.Header, export.KeepsWeights, export.Striped = info.ExportedHeader(), info.KeepsWeights, info.Stride != 0
 			export.Timing = func(ctx context.Context) (*client.Timing, error) { return c.Timing(ctx, info.Signal) }
+			if toSeries {
+				return exportSeries(ctx, info.Signal, export, dms, path)
+			}
 			return writeFile(ctx, path, export)
 		}),
 	}
@@ -61,6 +78,7 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 	part.add(cmd)
 	cmd.Flags().IntVar(&export.Bits, "bits", 0, "`bits` of a value in .fil or .sf: 32 (the default) or 8")
 	cmd.Flags().IntVar(&export.Products, "products", 0, "1 for total power, or 4 (default: all the `products`, but total power in a 32-bit .fil)")
+	cmd.Flags().Float64SliceVar(&dms, "dm", nil, "of a search's series, write only those at these `DMs`")
 	root.AddCommand(cmd)
 }
 
@@ -79,6 +97,10 @@ func writeFile(ctx context.Context, path string, export format.Export) error {
 	} else if err != nil {
 		return err
 	}
+	return reportFile(path, note)
+}
+
+func reportFile(path, note string) error {
 	file, err := os.Stat(path)
 	if err != nil {
 		return err

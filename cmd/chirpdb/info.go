@@ -48,7 +48,12 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "mirrored\tmade from real samples: frequency 0 is a channel's edge, and negative frequencies are its mirror image\n")
 	}
 	fmt.Fprintf(w, "start\t%s\n", s.Start)
-	fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, s.Seconds())
+	if s.Kind != client.Pulses {
+		fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, s.Seconds())
+	}
+	if s.Kind.FromSearch() {
+		fmt.Fprintf(w, "searched\t%.9g s, in %d channels, at DM %.100s\n", s.Seconds(), s.Made.Request.Channels, s.Made.Request.DMText())
+	}
 	if bins := int64(s.Bins); s.Kind == client.Profile && bins > 0 && s.Samples > bins {
 		fmt.Fprintf(w, "subints\t%d of %g s; the last is %.9g s\n", s.Samples/bins, s.SecondsBefore(bins), s.Seconds()-s.SecondsBefore(s.Samples-bins))
 	}
@@ -65,6 +70,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 		if s.Made.LeftOut != nil {
 			fmt.Fprintf(w, "left out\t%s\n", s.Made.LeftOut)
 		}
+		describeUnlisted(w, s.Made.Unlisted, "\t")
 	}
 	fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
 	describeGaps(w, s)

@@ -68,7 +68,11 @@ func summarise(w io.Writer, j client.Job) {
 		return
 	}
 	for _, r := range j.Results {
-		fmt.Fprintf(w, "%s@%d: %d samples, from input sample %d", r.Signal, r.Version, r.Samples, r.FirstSample)
+		what := fmt.Sprintf("%d samples, from input sample %d", r.Samples, r.FirstSample)
+		if j.Unlisted != nil {
+			what = "a table of pulses"
+		}
+		fmt.Fprintf(w, "%s@%d: %s", r.Signal, r.Version, what)
 		if r.LeftOutShare != j.LeftOutShare {
 			fmt.Fprintf(w, ", with %.3g%% left out", 100*r.LeftOutShare)
 		}
@@ -77,6 +81,7 @@ func summarise(w io.Writer, j client.Job) {
 	if j.LeftOut != nil {
 		fmt.Fprintf(w, "left out %s\n", j.LeftOut)
 	}
+	describeUnlisted(w, j.Unlisted, ": ")
 	fmt.Fprintf(w, "job %s: %.2f s (%.2f predicted, %.2f queued); %s, %s on %d nodes; %s on the wire; %d tasks, %d redone\n",
 		j.ID, j.Seconds, j.PredictedSeconds, j.QueuedSeconds, j.Method, j.Placement, j.Nodes, sizeText(j.WireBytes), j.Tasks, j.TasksRedone)
 }

@@ -22,6 +22,7 @@ import (
 type plotOptions struct {
 	path, job, kind string
 	unzoomed        bool
+	pulse           int
 	part            partFlags
 }
 
@@ -38,6 +39,9 @@ func init() {
   spectrum   power against frequency (results of fft)
   dm         signal-to-noise against DM and time, from the results of --job ID, or those called NAME.dm*
 
+A search's table is drawn against DM and time. With --pulse, or --kind pulse for the brightest,
+a short job dedisperses that pulse, and its waterfall is drawn.
+
 A figure fetches a bounded number of samples. Its caption says what was left out.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: connected(o.run),
@@ -46,6 +50,7 @@ A figure fetches a bounded number of samples. Its caption says what was left out
 	cmd.Flags().StringVar(&o.job, "job", "", "draw the job with this `ID`: its timeline, or with --kind dm its results")
 	cmd.Flags().StringVar(&o.kind, "kind", "", "the `kind` of plot: pulse, waterfall, profile, spectrum or dm")
 	cmd.Flags().BoolVar(&o.unzoomed, "no-zoom", false, "show a profile's whole turn, or a dedispersed pulse over its whole sweep")
+	cmd.Flags().IntVar(&o.pulse, "pulse", 0, "of a search's table, draw the pulse with this `number`")
 	o.part.add(cmd)
 	root.AddCommand(cmd)
 }
@@ -165,8 +170,15 @@ func readIn(held context.Context, s plot.Signal) plot.Signal {
 
 func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name string) (*plot.Figure, error) {
 	info, err := c.Info(ctx, name)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case info.Kind == client.Pulses:
+		return o.drawTable(ctx, c, info.Signal)
+	case info.Kind == client.Series:
+		return nil, errs.Invalid.Errorf("%s is a search's series, which has no plot: export it, or draw a search's table of pulses", info.Ref())
+	case o.part.set.Changed("pulse"):
+		return nil, errs.Invalid.Errorf("--pulse picks a row of a search's table, and %s is not one: leave it out", info.Ref())
 	}
 	ctx, release, err := c.Hold(ctx, info.Ref())
 	if err != nil {

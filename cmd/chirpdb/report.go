@@ -38,6 +38,12 @@ func sizeText(n int64) string { return humanize.IBytes(uint64(n)) }
 func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 func shapeText(m client.Meta) string {
+	switch m.Kind {
+	case client.Pulses:
+		return fmt.Sprintf("a table with room for %d pulses", m.Samples)
+	case client.Series:
+		return fmt.Sprintf("%d samples x %d DMs", m.Samples, m.NChan)
+	}
 	return fmt.Sprintf("%d samples x %d chan x %d pol", m.Samples, m.NChan, m.NPol)
 }
 

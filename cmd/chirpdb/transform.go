@@ -156,7 +156,12 @@ func (s *submission) run(ctx context.Context, c *client.Client, args []string) (
 	if job, err = await(ctx, c, job); err != nil {
 		return err
 	}
-	return report(job, func(w io.Writer) { summarise(w, job) })
+	return report(job, func(w io.Writer) {
+		summarise(w, job)
+		if job.Unlisted != nil {
+			listBrightest(ctx, w, c, job)
+		}
+	})
 }
 
 // runAll makes a job of each name or, if there are none, of each recording that is found.

@@ -88,6 +88,27 @@ func TestTheTutorial(t *testing.T) {
 	})
 }
 
+func TestTheSearchTutorial(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/tutorial-search.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := terminal{clustertest.Start(t, 3, 1).Dir, t.TempDir()}
+	s.follow(t, string(page))
+	ask := func(query string) string {
+		return strings.Join(strings.Fields(s.run(t, `chirpdb sql "`+query+`"`))[1:], " ")
+	}
+	if names := ask("SELECT name FROM signals ORDER BY name"); names != "burst0 burst1 burst2 frb frb.pulses" {
+		t.Errorf("the signals are %s", names)
+	}
+	for _, name := range []string{"burst0", "burst1", "burst2"} {
+		if bin := ask("SELECT bin FROM power('" + name + "', 0.0004) ORDER BY power DESC LIMIT 1"); bin != "12" {
+			t.Errorf("%s peaks in bin %s of 25", name, bin)
+		}
+	}
+}
+
 // needPrograms skips a test that lacks some programs, unless it runs in .ci/run, which installs them.
 func needPrograms(t *testing.T, names ...string) {
 	t.Helper()

@@ -33,6 +33,10 @@ func verify(ctx context.Context, c *client.Client, args []string) error {
 		Version int64  `json:"version"`
 		client.Report
 	}{info.Name, info.Version, found}, func(w io.Writer) {
+		if info.Kind == client.Pulses {
+			fmt.Fprintf(w, "%s: largest error in S/N %.2g over %d pulses (tolerance %.3g)\n", info.Ref(), found.SNRError, found.Values, found.Tolerance)
+			return
+		}
 		fmt.Fprintf(w, "%s: relative L2 error %.2g over %d values (tolerance %g)\n", info.Ref(), found.RelL2, found.Values, found.Tolerance)
 	})
 	if found.Err() != nil {

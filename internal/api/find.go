@@ -143,10 +143,10 @@ func isKind(text string) (condition, error) {
 	switch kind := signal.Kind(text); kind {
 	case Recording:
 		return func(s *Signal) bool { return s.Made == nil }, nil
-	case signal.Voltage, signal.Spectrum, signal.Filterbank, signal.Profile:
+	case signal.Voltage, signal.Spectrum, signal.Filterbank, signal.Profile, signal.Pulses, signal.Series:
 		return func(s *Signal) bool { return s.Kind == kind }, nil
 	}
-	return nil, errs.Invalid.Errorf("there is no kind %.40q: use recording, voltage, spectrum, filterbank or profile", text)
+	return nil, errs.Invalid.Errorf("there is no kind %.40q: use recording, voltage, spectrum, filterbank, profile, pulses or series", text)
 }
 
 // ParseCone reads a position, and checks a radius in degrees about it.

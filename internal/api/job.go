@@ -3,6 +3,7 @@
 package api
 
 import (
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -61,6 +62,8 @@ type Job struct {
 	TransformLength int64       `json:"transform_length"`
 	// LeftOut is set by the commit, if the request asks to leave out interference. It is the first result's.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
+	// Unlisted is set by the commit of a search for pulses.
+	Unlisted *recipe.Unlisted `json:"unlisted,omitempty"`
 
 	Method           string  `json:"method"`
 	Placement        string  `json:"placement"`
@@ -97,6 +100,18 @@ func (j Job) Err() error {
 		return j.Error
 	}
 	return errs.Cancelled.Errorf("job %s was %s", j.ID, j.State)
+}
+
+// Warning returns what the job's user should know before trusting its result. It is usually empty.
+func (j Job) Warning() string {
+	var all []string
+	if j.LeftOut != nil && j.LeftOut.Warning != "" {
+		all = append(all, j.LeftOut.Warning)
+	}
+	if j.Unlisted != nil && j.Unlisted.Warning != "" {
+		all = append(all, j.Unlisted.Warning)
+	}
+	return strings.Join(all, "; ")
 }
 
 // JobResult is one signal that a job makes. Version is 0 until the commit.

@@ -14,6 +14,7 @@ import (
 // JobRequest or recipe.Args with these tags:
 //
 //	help    what it does, with a [word] in brackets to stand for its value
+//	search  its help for that operation, if that differs
 //	option  its name, if that is not its JSON name
 //	for     the operations that take it, if not all do
 //	as      one of the values of Option.As, if users give it otherwise than as the field's plain value
@@ -49,7 +50,7 @@ func (o Option) Takes(op recipe.Op) bool {
 func (r *JobRequest) Options() (options []Option) {
 	request := reflect.ValueOf(r).Elem()
 	for _, f := range reflect.VisibleFields(request.Type()) {
-		help := f.Tag.Get("help")
+		help := cmp.Or(f.Tag.Get(string(r.Op)), f.Tag.Get("help"))
 		if help == "" {
 			continue
 		}

@@ -38,6 +38,8 @@ type Provenance struct {
 
 	// LeftOut is nil unless the request asks to leave out interference.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
+	// Unlisted is nil unless the version is a table of pulses.
+	Unlisted *recipe.Unlisted `json:"unlisted,omitempty"`
 }
 
 // Args returns the request's arguments, with the definition that made the version.

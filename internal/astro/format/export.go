@@ -49,6 +49,9 @@ type Export struct {
 	Bits, Products int
 	// InSeries makes a DADA file one of a series, which has the whole signal's start and an offset.
 	InSeries bool
+
+	// summedChannels, unless it is 0, is how many channels were added up to make the signal's one.
+	summedChannels int
 }
 
 // exporting is an Export under way. Its Meta describes just the exported range, in the plain coding.
@@ -124,6 +127,8 @@ func (x Export) Write(ctx context.Context, path string) (note string, err error)
 	switch m := x.Meta; {
 	case !ok:
 		return "", errs.Invalid.Errorf("cannot tell a format from the name %q; end it in one of %s", path, strings.Join(slices.Sorted(maps.Keys(outputs)), ", "))
+	case m.Kind == signal.Series && extension != ".npy":
+		return "", errs.Invalid.Errorf("a search's series cannot be written to %q; end the name in .dat or .npy", path)
 	case x.From < 0 || x.To <= x.From || x.To > m.Samples:
 		return "", errs.Invalid.Errorf("samples %d to %d are not within the signal's %d; change --start or --samples", x.From, x.To, m.Samples)
 	case x.Bits != 0 && !w.bits || x.Products != 0 && !w.products:

@@ -30,7 +30,9 @@ func prestoOutput(_ context.Context, e *exporting) (output, error) {
 		return output{}, err
 	}
 	site := e.telescope(false)
-	info := func() []byte { return prestoInfo(m, site, filepath.Base(base), &e.filled) }
+	described := m
+	described.NChan = cmp.Or(e.summedChannels, m.NChan)
+	info := func() []byte { return prestoInfo(described, site, filepath.Base(base), &e.filled) }
 	return output{samples: m.Samples, stepBytes: 4, sidecar: info, sidecarPath: base + ".inf",
 		encode: func(dst []byte, src rowsOf) {
 			sum, total := signal.As[float32](dst), make([]float32, src.n)

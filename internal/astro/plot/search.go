@@ -16,7 +16,7 @@ import (
 const (
 	// searchValues bounds the samples that a search fetches, and searchSteps the steps of time that it keeps, over all its DMs.
 	searchValues, searchSteps = 1 << 29, 1 << 24
-	snrLabel                  = "Signal-to-noise"
+	snrLabel, dmLabel         = "Signal-to-noise", "DM (pc/cm³)"
 )
 
 // trial is the power at one DM, summed over the band.
@@ -138,7 +138,7 @@ func Search(ctx context.Context, name string, signals []Signal) (*Figure, error)
 	near, _ := snrImage(trials, from, to, min(reach, widestPulse(g.columns)))
 	colours := scale(span{0, max(pulse.snr, significant)})
 
-	const dmLabel, split, lowTop, highBottom, highTop = "DM (pc/cm³)", 340, 170, 215, 370
+	const split, lowTop, highBottom, highTop = 340, 170, 215, 370
 	unit, perSecond := timeUnit(float64(s.To) / s.Rate)
 	offset := float64(s.From) / s.Rate
 	addImage(f.add(left, bottom, right, lowTop, fmt.Sprintf("Time from %v (%s)", s.Start, unit), dmLabel), all,

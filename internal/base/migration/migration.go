@@ -25,6 +25,7 @@ var Known = []string{
 	"access-records",
 	"split-groups",
 	"narrow-voltages",
+	"searches",
 	"pages",
 }
 

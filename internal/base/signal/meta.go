@@ -11,6 +11,8 @@ const (
 	Spectrum   Kind = "spectrum"   // complex bins in natural order
 	Filterbank Kind = "filterbank" // detected power against time
 	Profile    Kind = "profile"    // folded power: Bins phase bins for each sub-integration
+	Pulses     Kind = "pulses"     // what a search found: a table, whose samples are rows
+	Series     Kind = "series"     // a search's sums over the band against time, with a channel for each DM
 )
 
 // Meta is everything about a signal but its samples and their placement.
@@ -53,8 +55,11 @@ func (m Meta) Streams() int { return m.NChan * m.NPol }
 // ChannelBW returns the signed width of one channel in MHz.
 func (m Meta) ChannelBW() float64 { return m.BWMHz / float64(m.NChan) }
 
-// ChannelFreq returns the centre of channel c in MHz.
+// ChannelFreq returns the centre of channel c in MHz. Each of a search's series has the whole band.
 func (m Meta) ChannelFreq(c int) float64 {
+	if m.Kind == Series {
+		return m.FreqMHz
+	}
 	return m.FreqMHz + (float64(c)+0.5-float64(m.NChan)/2)*m.ChannelBW()
 }
 

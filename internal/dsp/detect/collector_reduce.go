@@ -108,7 +108,7 @@ func (c *Collector) reduce(ctx context.Context, task flow.Task, env flow.Env, su
 		return nil, err
 	}
 	n, channels := int(samples.len()), int(outputs.len())
-	box := signal.Box{Stream: int(outputs.from) * c.Products, Streams: channels * c.Products, From: samples.from, To: samples.to}
+	box := region{outputs, samples}.box(c.Products)
 	out := signal.As[float32](env.Scratch(4 * channels * n * c.width))
 	values, weights := out[:box.Streams*n], out[box.Streams*n:]
 	sums = sums[:n*c.width]

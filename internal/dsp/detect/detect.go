@@ -166,10 +166,16 @@ func (d *Detector) cut(shape flow.Shape, stored, fetched, fixed int64) {
 	want := min(max(stored, fetched/4)/leastReduceBytes, int64(shape.Tasks))
 	if shape.TaskMemory > 0 {
 		room := shape.TaskMemory - min(fixed, shape.TaskMemory/2)
+		if d.recipe.FeedsSearch() { // which keeps the means as tiles
+			room /= 2
+		}
 		want = max(want, fft.CeilDiv(reduceMemory(stored, fetched), room))
 	}
 	each := max(1, fft.CeilDiv(want, int64(len(d.recipe.Results))))
 	d.groupCuts = int(min(each, d.groups()))
+	if d.recipe.FeedsSearch() { // it stores no rows, and takes all channels together
+		d.groupCuts = 1
+	}
 	cuts := fft.CeilDiv(each, int64(d.groupCuts))
 	for _, r := range d.recipe.Results {
 		cuts = min(cuts, r.Meta.Samples)

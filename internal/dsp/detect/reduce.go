@@ -68,10 +68,7 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	}
 	var t tally
 	samples := int(cells.samples.len())
-	box := signal.Box{
-		Stream: int(cells.groups.from) * d.Products, Streams: int(cells.groups.len()) * d.Products,
-		From: cells.samples.from, To: cells.samples.to,
-	}
+	box := cells.box(d.Products)
 	values, perGroup := box.Streams*samples, 0
 	if d.storesWeights() {
 		perGroup = samples

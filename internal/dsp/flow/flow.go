@@ -59,6 +59,8 @@ type Stage struct {
 	// Reach is the length of the axis, centred on a task, over which the bytes that
 	// it fetches from Along stages are spread: the sweep, over the signal's length.
 	Reach float64 `json:"reach,omitempty"`
+	// Transient says that the stage's tiles grow with the signal, and that fewer sections are better than saving them.
+	Transient bool `json:"transient,omitempty"`
 
 	ReadBytes  int64 `json:"read_bytes"`  // stored samples read, at their recorded width
 	FetchBytes int64 `json:"fetch_bytes"` // tiles fetched

@@ -26,16 +26,20 @@ type Pass struct {
 // Passes cuts a program into about some number of sections of equal work, or into more if
 // they would have too many tasks. It makes fewer if so many would save more than the job
 // reads and stores. If any cut would, as in a search of a short signal, it may also save in proportion
-// to its arithmetic, up to spare bytes. It returns nil if the program is best run whole.
+// to its arithmetic, up to spare bytes. It saves Transient tiles only if no cut can do without.
+// It returns nil if the program is best run whole.
 func Passes(p Program, sections int, spare int64) []Pass {
 	stages := p.Stages()
 	var seconds float64
 	var tasks int
-	var affordable int64
+	var affordable, lasting int64
 	for _, s := range stages {
 		seconds, tasks, affordable = seconds+s.Seconds, tasks+s.Tasks, affordable+s.ReadBytes/2+s.StoreBytes*3/2
+		if !s.Transient {
+			lasting += s.KeepBytes
+		}
 	}
-	for _, most := range []int64{affordable, affordable + min(spare, int64(seconds*savedPerSecond))} {
+	for _, most := range slices.Compact([]int64{min(lasting, affordable), affordable, affordable + min(spare, int64(seconds*savedPerSecond))}) {
 		for n := max(sections, tasks/MostSectionTasks); n > 1; n /= 2 {
 			if passes, saved := cutPasses(p, seconds/float64(n)); saved <= most {
 				return passes

@@ -45,6 +45,9 @@ var All = []Method{
 // Program returns the method's program for a recipe, with all that no method knows of: the view,
 // interference, the check of amplitudes and the input's weights.
 func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	if r.Search != nil {
+		return m.searchProgram(r, shape)
+	}
 	return weight.Carrying(r, shape, func(shape flow.Shape) (flow.Program, error) {
 		program, err := view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })
 		if err != nil {

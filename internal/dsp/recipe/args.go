@@ -37,6 +37,12 @@ func (a Args) settle() (_ Args, err error) {
 	if a.Definition, err = a.settleDefinition(); err != nil {
 		return a, err
 	}
+	if a.Op == Search {
+		return a.settleSearch()
+	}
+	if a.Searching != (Searching{}) {
+		return a, errs.Invalid.Errorf("--max-width, --sigma, --coherent-step, --most, --zero-dm and --keep-interference are options of search: leave them out")
+	}
 	if a, err = a.settleEphemeris(); err != nil {
 		return a, err
 	}
@@ -59,7 +65,7 @@ func (a Args) settle() (_ Args, err error) {
 			return a, errs.Invalid.Errorf("%s transforms the whole signal as it is: leave out --dm and --edges", a.Op)
 		}
 	default:
-		return a, errs.Invalid.Errorf("unknown operation %q: use dedisperse, filter, fft or ifft", a.Op)
+		return a, errs.Invalid.Errorf("unknown operation %q: use dedisperse, search, filter, fft or ifft", a.Op)
 	}
 	if a.Edges != Trim && a.Edges != Pad && a.Edges != Wrap {
 		return a, errs.Invalid.Errorf("unknown edges %q: use trim, pad or wrap", a.Edges)
@@ -148,6 +154,9 @@ func defaultTarget(input string, args Args, i int, user string) string {
 // Target names result i of a job whose user may have chosen the name into.
 // With several DMs, that name gains each DM.
 func Target(into, input string, args Args, i int, user string) string {
+	if args.Op == Search { // all its DMs make one result
+		args.DMs = nil
+	}
 	switch {
 	case into == "":
 		return defaultTarget(input, args, i, user)

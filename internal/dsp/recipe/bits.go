@@ -2,9 +2,11 @@ package recipe
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
@@ -14,6 +16,8 @@ const (
 	DetectedTolerance = 2 * Tolerance
 	// These add, to Tolerance, the bounds of package packed, which hold for any signal.
 	tolerance16, tolerance8 = 8e-5, 2e-2
+	// These are a search's. Its series may have a few levels in a thousand that round the other way.
+	snrTolerance, seriesTolerance = 0.01, 0.005
 )
 
 // Form returns the form in which a job stores its results, if they are voltages.
@@ -24,6 +28,10 @@ func (a Args) Tolerance() float64 {
 	switch {
 	case a.Output.Detected():
 		return DetectedTolerance
+	case a.Output == signal.Pulses: // in S/N, with room for one level that rounds the other way
+		return significant(snrTolerance+1/(LevelsPerDeviation*math.Sqrt(float64(a.Channels))), 2)
+	case a.Output == signal.Series:
+		return seriesTolerance
 	case a.Bits == 16:
 		return tolerance16
 	case a.Bits == 8:

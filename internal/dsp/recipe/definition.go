@@ -16,6 +16,8 @@ const (
 	FirstDefinition = 1
 	// balancedDefinition is the first that limits a value's imbalance.
 	balancedDefinition = 3
+	// searchDefinition is the first that has a search for pulses.
+	searchDefinition = 3
 	// Definition is the one that a request gets unless it names another.
 	Definition = 3
 )
@@ -32,6 +34,9 @@ func (a Args) settleDefinition() (int, error) {
 // doesn't depend on how many DMs, or how long a polyco, the job was given.
 func (r *Recipe) ArgsOf(i int) Args {
 	a := r.Args
+	if r.Search != nil {
+		return a
+	}
 	a.Length = r.Length
 	if len(a.DMs) > 0 {
 		a.DMs = []float64{a.DMs[i]}

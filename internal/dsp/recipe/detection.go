@@ -115,10 +115,15 @@ func (r *Recipe) checkDetection() error {
 		return errs.Invalid.Errorf("%d channels can't be made from the signal's %d: ask for %[2]d times a power of two, or for a divisor of %[2]d", a.Channels, in.NChan)
 	case finer && a.Definition == FirstDefinition:
 		return errs.Invalid.Errorf("definition 1, of release 0.2.0, made finer channels from plain frames, which this release can't compute: use that release, or run the job again by the latest definition")
-	case finer && in.BWMHz != 0 && r.rate()/1e6 > 1.01*math.Abs(in.ChannelBW()):
+	case finer && r.oversampled():
 		return errs.Invalid.Errorf("the signal is oversampled, so finer channels would not tile its band: ask for at most %d --channels", in.NChan)
 	}
 	return nil
+}
+
+// oversampled reports whether the input's channels have more samples than their width needs.
+func (r *Recipe) oversampled() bool {
+	return r.Input.BWMHz != 0 && r.rate()/1e6 > 1.01*math.Abs(r.Input.ChannelBW())
 }
 
 // average finishes filterbanks, of which the shortest has fewest frames.

@@ -10,14 +10,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
+var errListAndRange = errs.Invalid.Errorf("there is both a list of DMs and a range: give one")
+
 // settleDMs expands a range, and checks the list.
 func (a Args) settleDMs() (Args, error) {
 	shared := a.Timed()
 	if a.DMRange != "" {
 		if len(a.DMs) > 0 {
-			return a, errs.Invalid.Errorf("there is both a list of DMs and a range: give one")
+			return a, errListAndRange
 		}
-		dms, err := expandDMs(a.DMRange)
+		dms, err := expandDMs(a.DMRange, MaxDMs)
 		if err != nil {
 			return a, err
 		}
@@ -41,7 +43,7 @@ func (a Args) settleDMs() (Args, error) {
 
 // expandDMs lists LO:HI:STEP in exact decimal arithmetic, so that each DM is the
 // number that a user would write.
-func expandDMs(text string) (dms []float64, err error) {
+func expandDMs(text string, most int) (dms []float64, err error) {
 	var parts []*big.Rat
 	for field := range strings.SplitSeq(text, ":") {
 		v, err := strconv.ParseFloat(field, 64)
@@ -56,8 +58,8 @@ func expandDMs(text string) (dms []float64, err error) {
 		return nil, errs.Invalid.Errorf("the range of DMs is %q: give LO:HI:STEP, with LO no more than HI and a positive STEP, as in 340:360:0.5", text)
 	}
 	for dm, high, step := parts[0], parts[1], parts[2]; dm.Cmp(high) <= 0; dm.Add(dm, step) {
-		if len(dms) == MaxDMs {
-			return nil, errs.Invalid.Errorf("the range %s has more than the %d DMs that one job takes: use a larger step, or split it over several jobs", text, MaxDMs)
+		if len(dms) == most {
+			return nil, errs.Invalid.Errorf("the range %s has more than the %d DMs that one job takes: use a larger step, or split it over several jobs", text, most)
 		}
 		v, _ := dm.Float64()
 		dms = append(dms, v)

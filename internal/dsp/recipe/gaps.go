@@ -16,6 +16,9 @@ const maxLaps = 64
 
 // SetGaps tells the recipe that the stored signal has gaps, and how to find them.
 func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
+	if r.Search != nil { // its result keeps no gaps
+		return r.Search.Filterbank.SetGaps(gaps)
+	}
 	if err := r.checkUnmoved(); err != nil {
 		return err
 	}

@@ -17,25 +17,27 @@ const (
 	Filter     Op = "filter"
 	FFT        Op = "fft"
 	IFFT       Op = "ifft"
+	Search     Op = "search"
 )
 
 // Args is what a user asks for. Empty fields take their defaults. A field with
 // help is an option of the command and of SQL: see api.Option.
 type Args struct {
 	Op  Op        `json:"op"`
-	DMs []float64 `json:"dm,omitempty" for:"dedisperse filter" help:"dispersion [measures] in pc/cm^3, as a list or as LO:HI:STEP; each makes a signal"`
+	DMs []float64 `json:"dm,omitempty" for:"dedisperse filter search" help:"dispersion [measures] in pc/cm^3, as a list or as LO:HI:STEP; each makes a signal" search:"the dispersion [measures] to try, in pc/cm^3, as LO:HI:STEP or a list"`
 	// DMRange is LO:HI:STEP, in place of DMs. Users give it as the same option.
 	DMRange   string `json:"dm_range,omitempty"`
 	Edges     string `json:"edges,omitempty" for:"dedisperse filter" help:"[how] to treat the ends: trim, pad or wrap (default trim, and wrap without a DM)"`
-	Reference string `json:"reference,omitempty" for:"dedisperse filter" help:"the [frequency] that is not delayed: band (the default), channel, or MHz"`
+	Reference string `json:"reference,omitempty" for:"dedisperse filter search" help:"the [frequency] that is not delayed: band (the default), channel, or MHz" search:"time the pulses at this [frequency]: band (its centre, the default), or MHz"`
 
 	Selection
 	Interference
+	Searching
 
-	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter" help:"[what] to store: voltage (the default), filterbank or profile"`
+	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter search" help:"[what] to store: voltage (the default), filterbank or profile" search:"[what] to store: pulses (the default), or series for the time series at each DM"`
 	Bits     int         `json:"bits,omitempty" for:"dedisperse filter ifft" help:"store voltages at this many [bits] a number: 24 (the default), or 16 or 8 with a wider tolerance"`
-	Channels int         `json:"channels,omitempty" for:"dedisperse filter" help:"channels of a filterbank or profile, over the whole band"`
-	Average  int         `json:"average,omitempty" for:"dedisperse filter" help:"spectra averaged into each sample of a filterbank"`
+	Channels int         `json:"channels,omitempty" for:"dedisperse filter search" help:"channels of a filterbank or profile, over the whole band" search:"channels in which to search, over the whole band (default: up to 4096, none under 62.5 kHz)"`
+	Average  int         `json:"average,omitempty" for:"dedisperse filter search" help:"spectra averaged into each sample of a filterbank"`
 	Products int         `json:"products,omitempty" for:"dedisperse filter" help:"1 for total power (the default), or 4 for all polarisation products"`
 
 	Bins      int     `json:"bins,omitempty" for:"dedisperse filter" help:"phase bins of a profile"`
@@ -50,6 +52,8 @@ type Args struct {
 	AxisDMs    []float64 `json:"axis_dm,omitempty" for:"dedisperse filter" help:"give all results the one time axis that a range over these [DMs] would"`
 	Length     int64     `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`
 	Definition int       `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
+
+	searched bool // see Recipe.FeedsSearch
 }
 
 // Recipe fixes a job's answer. For each stream of Input, padded with zeros to
@@ -72,6 +76,8 @@ type Recipe struct {
 	Response *signal.Meta // of Length samples, for Filter
 	Length   int64
 	Results  []Result // one for each DM
+	// Search is nil unless the job is one. Its only result then has only a Meta, and all the rest is there.
+	Search *PulseSearch
 	// Realigned says that the request had no DM, and Args has the input's: see keepReference.
 	Realigned bool
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.

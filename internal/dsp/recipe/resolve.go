@@ -16,6 +16,12 @@ import (
 // Resolve gives the same recipe on every machine, and the same again when
 // given the recipe's own Args.
 func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
+	if input.Kind.FromSearch() || response != nil && response.Kind.FromSearch() {
+		return nil, errs.Invalid.Errorf("no job takes a search's table of pulses or its series: export that, or use the recording that was searched")
+	}
+	if args.Op == Search {
+		return resolveSearch(args, input, response)
+	}
 	r, err := resolveEdges(args, input, response)
 	if err != nil {
 		return nil, err

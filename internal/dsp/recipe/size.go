@@ -32,6 +32,12 @@ func (r *Recipe) checkChannels() error {
 
 func (r *Recipe) checkVolume() error {
 	samples, dms := float64(r.samples())*float64(r.Input.Streams()), len(r.Args.DMs)
+	if r.FeedsSearch() {
+		if dms > 1 && samples*float64(dms) > maxDetected {
+			return errs.Invalid.Errorf("the search has %.3g samples at %d coherent DMs, and the limit on their product is %.3g: use a larger --coherent-step, or split it with --from and --duration", samples, dms, float64(maxDetected))
+		}
+		return nil
+	}
 	if dms > 1 && samples*float64(dms) > MaxSearched {
 		return errs.Invalid.Errorf("the job has %.3g samples at %d DMs, and the limit on samples times DMs is %.3g: give at most %d DMs, and %s", samples, dms, float64(MaxSearched), max(1, int(MaxSearched/samples)), splitRemedy)
 	}

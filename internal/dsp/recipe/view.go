@@ -13,8 +13,8 @@ import (
 
 // Selection asks for a stretch of time and a part of the band. Empty fields select all.
 type Selection struct {
-	From     string  `json:"from,omitempty" for:"dedisperse filter fft" help:"begin at this [time]: seconds from the first sample, ISO 8601 UTC, or mjd:NUMBER"`
-	Duration float64 `json:"duration,omitempty" as:"positive" for:"dedisperse filter fft" help:"take only so many [seconds] (default: to the end)"`
+	From     string  `json:"from,omitempty" for:"dedisperse filter fft search" help:"begin at this [time]: seconds from the first sample, ISO 8601 UTC, or mjd:NUMBER"`
+	Duration float64 `json:"duration,omitempty" as:"positive" for:"dedisperse filter fft search" help:"take only so many [seconds] (default: to the end)"`
 	Band     string  `json:"band,omitempty" help:"take only the sky frequencies [LO:HI], in MHz"`
 }
 
@@ -88,6 +88,8 @@ func (s Selection) ViewOf(m signal.Meta) (*View, error) {
 	switch {
 	case lowErr != nil || highErr != nil || !(low < high):
 		return nil, errs.Invalid.Errorf("--band is %q: give the lower and the higher frequency in MHz, as in 1300:1350", s.Band)
+	case m.Kind.FromSearch():
+		return nil, errs.Invalid.Errorf("a search's result is summed over the band: leave out --band, or give it to the search")
 	case m.BWMHz == 0:
 		return nil, errs.Invalid.Errorf("the signal has no bandwidth, which --band needs: ingest it again with --freq and --bw")
 	}

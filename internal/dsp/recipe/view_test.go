@@ -23,15 +23,15 @@ func TestABurstComesOutOfAnHour(t *testing.T) {
 
 func TestRangesOfDMs(t *testing.T) {
 	for text, want := range map[string][]float64{"349.5:349.8:0.1": {349.5, 349.6, 349.7, 349.8}, "-1:0.5:1": {-1, 0}, "2:2:1": {2}} {
-		if got, err := expandDMs(text); err != nil || !slices.Equal(got, want) {
+		if got, err := expandDMs(text, MaxDMs); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%s gave %v, %v", text, got, err)
 		}
 	}
-	if got, err := expandDMs("0:102.3:0.1"); err != nil || len(got) != MaxDMs {
+	if got, err := expandDMs("0:102.3:0.1", MaxDMs); err != nil || len(got) != MaxDMs {
 		t.Errorf("the longest range gave %d DMs, %v", len(got), err)
 	}
 	for _, text := range []string{"1:2", "2:1:1", "1:2:0", "1:2:3:4", "0:102.4:0.1", "0:inf:1", "0:1:1e-300", "a:b:c"} {
-		if _, err := expandDMs(text); !errors.Is(err, errs.Invalid) {
+		if _, err := expandDMs(text, MaxDMs); !errors.Is(err, errs.Invalid) {
 			t.Errorf("%s: %v", text, err)
 		}
 	}

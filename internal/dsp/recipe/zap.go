@@ -16,10 +16,10 @@ import (
 
 // Interference asks that some of the input be left out, before it is dedispersed.
 type Interference struct {
-	ZapBand string `json:"zap_band,omitempty" as:"list" for:"dedisperse filter" help:"leave out the sky frequencies [LO:HI,...], in MHz"`
-	ZapTime string `json:"zap_time,omitempty" as:"list" for:"dedisperse filter" help:"leave out the recording's times [FROM:TO,...]: seconds from its first sample, UTC, or mjd:NUMBER"`
-	SK      bool   `json:"sk,omitempty" for:"dedisperse filter" help:"leave out impulses, and the frequencies that spectral kurtosis condemns"`
-	ZapBy   string `json:"zap_by,omitempty" for:"dedisperse filter" help:"[how] to leave those out: filter the input, or drop frames of fine channels (default: frames, where that loses little)"`
+	ZapBand string `json:"zap_band,omitempty" as:"list" for:"dedisperse filter search" help:"leave out the sky frequencies [LO:HI,...], in MHz"`
+	ZapTime string `json:"zap_time,omitempty" as:"list" for:"dedisperse filter search" help:"leave out the recording's times [FROM:TO,...]: seconds from its first sample, UTC, or mjd:NUMBER"`
+	SK      bool   `json:"sk,omitempty" for:"dedisperse filter search" help:"leave out impulses, and the frequencies that spectral kurtosis condemns"`
+	ZapBy   string `json:"zap_by,omitempty" for:"dedisperse filter search" help:"[how] to leave those out: filter the input, or drop frames of fine channels (default: frames, where that loses little)"`
 }
 
 const (

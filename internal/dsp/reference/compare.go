@@ -21,13 +21,18 @@ type Report struct {
 	// RelL2 is the norm of the difference over the norm of the reference. If the
 	// result keeps under half of its input's energy, it is over a norm in
 	// proportion to the input instead.
-	RelL2     float64 `json:"rel_l2"`
+	RelL2 float64 `json:"rel_l2"`
+	// SNRError stands for RelL2 in a search, and is the largest error of any S/N.
+	SNRError  float64 `json:"snr_error,omitempty"`
 	Tolerance float64 `json:"tolerance"`
 	Values    int64   `json:"values"` // compared, over all streams
 }
 
 // Err returns an errs.Corrupt error unless the result is within the tolerance.
 func (r Report) Err() error {
+	if !(r.SNRError <= r.Tolerance) {
+		return errs.Corrupt.Errorf("the search differs from the float64 reference by %.3g in S/N, and the tolerance is %.3g", r.SNRError, r.Tolerance)
+	}
 	if r.RelL2 <= r.Tolerance {
 		return nil
 	}

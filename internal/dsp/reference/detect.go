@@ -182,6 +182,13 @@ func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, o
 		total.misplaced = j.misplaced(channel + i)
 	}
 	streams, first, samples := len(totals)*m.NPol, totals[0].from, int64(len(totals[0].weights))
+	if j.takeChannel != nil {
+		err := j.settleWeights(ctx, signal.Box{Stream: channel * m.NPol, Streams: streams, From: first, To: first + samples}, totals)
+		for i, total := range totals {
+			j.takeChannel(channel+i, total)
+		}
+		return err
+	}
 	for from, most := int64(0), max(1, maxChunk/int64(streams)); from < samples; from += most {
 		box := signal.Box{Stream: channel * m.NPol, Streams: streams, From: first + from, To: first + min(from+most, samples)}
 		if err := j.settleWeights(ctx, box, totals); err != nil {

@@ -47,6 +47,9 @@ func Verify(ctx context.Context, r *recipe.Recipe, result int, input, response, 
 
 // VerifyWithGaps is Verify, and also compares the weights that the result's own gaps give it, unless their reader is nil.
 func VerifyWithGaps(ctx context.Context, r *recipe.Recipe, result int, input, response, stored Reader, gaps signal.GapReader) (Report, error) {
+	if r.Search != nil {
+		return verifySearch(ctx, r, input, stored)
+	}
 	j, err := newJob(r, result, input, response)
 	if err != nil {
 		return Report{}, err
@@ -66,6 +69,8 @@ type job struct {
 	storedGaps      signal.GapReader // likewise, and nil unless its gaps are too
 	gaps            []signal.Gap     // of the input, if they have weights
 	leftOut         []leftOut        // by input channel, if the recipe has a Zap
+	// takeChannel, if set, gets the sums of each detected channel in place of a sink, once their weights are settled.
+	takeChannel func(channel int, sums *channelSums)
 
 	mu           sync.Mutex // guards the rest
 	inputEnergy  float64

@@ -39,7 +39,7 @@ func SpotCheck(ctx context.Context, r *recipe.Recipe, result int, input, respons
 	}
 	switch {
 	case !HasPatches(r):
-		return j.verify(ctx, stored)
+		return Verify(ctx, r, result, input, response, stored)
 	case j.result.Detection != nil:
 		return j.spotCheckPower(ctx, stored, seed)
 	}

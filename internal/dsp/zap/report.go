@@ -146,6 +146,10 @@ func (t *fleeting) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
 
 // Report says how much each result of a job left out, given proofs that have passed its Check. It is nil if the job asked for nothing of the kind.
 func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
+	if r.Search != nil { // its first filterbank stands for all
+		all := Report(r.Search.Filterbank, proofs)
+		return all[:min(1, len(all))]
+	}
 	if r.Zap == nil {
 		return nil
 	}

@@ -25,7 +25,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 
 	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
-	job.LeftOut = results[0].Made.LeftOut
+	job.LeftOut, job.Unlisted = results[0].Made.LeftOut, results[0].Made.Unlisted
 	for i := 0; i < len(results) && job.LeftOut != nil; i++ {
 		job.Results[i].LeftOutShare = results[i].Made.LeftOut.Share
 	}

@@ -35,6 +35,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))
 	s.forUsers("GET /v1/weights", urgently(s.readWeights))
 	s.forUsers("GET /v1/gaps", s.listGaps)
+	s.forUsers("GET /v1/pulses", s.listPulses)
 	s.forUsers("GET /v1/hold", s.holdSignal)
 	s.forUsers("POST /v1/undrop", s.once(s.undropSignal))
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss)

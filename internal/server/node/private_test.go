@@ -76,6 +76,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/dump":      {readers, "?name=SIGNAL", ""},
 	"GET /v1/dump/part": {readers, "?name=private&to=16", ""},
 	"GET /v1/weights":   {readers, "?name=SIGNAL", ""},
+	"GET /v1/pulses":    {readers, "?name=SIGNAL", ""},
 	"GET /v1/gaps":      {readers, "?name=SIGNAL", ""},
 	"GET /v1/hold":      {readers, "?name=SIGNAL", ""},
 	"POST /v1/check":    {readers, "?name=SIGNAL", ""},
@@ -125,7 +126,7 @@ var routeAudiences = map[string]struct {
 var tableAudiences = map[string]audience{
 	"signals": users, "versions": users, "trash": users, "skew": users, "segments": users, "nodes": users, "jobs": users, "queue": users,
 	"quotas": users, "projects": users, "usage": users, "events": users, "columns": users, "rebalance": users, "headers": users, "near": users,
-	"signal_rows": readers, "samples": readers, "stats": readers, "power": readers, "gaps": readers, "subints": readers,
+	"signal_rows": readers, "samples": readers, "stats": readers, "power": readers, "gaps": readers, "subints": readers, "pulses": readers,
 	"lost_and_found": admins,
 }
 
@@ -134,7 +135,7 @@ var tableArguments = map[string]string{"power": "('SIGNAL', 1)", "near": "('0,0'
 // statementAudiences has the statements that name a signal or a project.
 var statementAudiences = map[string]audience{
 	"FFT SIGNAL": readers, "IFFT SIGNAL": readers, "DEDISPERSE SIGNAL WITH (dm = 0)": readers, "EXPLAIN FFT SIGNAL": readers,
-	"FILTER public WITH (response = SIGNAL)": readers, "FFT (SELECT 'SIGNAL')": readers,
+	"FILTER public WITH (response = SIGNAL)": readers, "FFT (SELECT 'SIGNAL')": readers, "SEARCH SIGNAL WITH (dm = 0)": readers,
 
 	"ALTER SIGNAL SIGNAL SET (project = none)": owners, "ALTER SIGNAL SIGNAL SET (owner = eve)": owners,
 	"ALTER SIGNAL SIGNAL SET DISTRIBUTED BY (scan)": owners, "ALTER SIGNAL SIGNAL ACCEPT LOSS": owners, "ALTER SIGNAL private CLOSE": owners,
@@ -144,7 +145,7 @@ var statementAudiences = map[string]audience{
 }
 
 // unsuited matches what needs another kind of signal than the test has, and so can only be denied or invalid.
-var unsuited = regexp.MustCompile(`^(subints|IFFT|DEDISPERSE|POST /v1/tempo2)`)
+var unsuited = regexp.MustCompile(`^(subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2)`)
 
 // routesInSource returns the patterns that this package registers for users.
 func routesInSource() (patterns []string) {

@@ -33,6 +33,9 @@ func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read fun
 		if err != nil {
 			return err
 		}
+		if snap.Kind == signal.Pulses {
+			return errs.Invalid.Errorf("%s is a table of pulses, and has no samples: use pulses()", snap.Ref())
+		}
 		start, _ := request.Args[t.Required].(int64)
 		count, counted := request.Args[t.Required+1].(int64)
 		if start < 0 || count < 0 {

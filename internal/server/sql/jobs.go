@@ -228,7 +228,7 @@ func (p *parser) explain() *Statement {
 	analyze := p.OneOf("analyze", "analyse") != "" || p.Accept("(", "analyze", ")")
 	op := p.OneOf(ops...)
 	if op == "" {
-		p.Fail(pg.Unsupported, "EXPLAIN takes DEDISPERSE, FILTER, FFT or IFFT")
+		p.Fail(pg.Unsupported, "EXPLAIN takes DEDISPERSE, SEARCH, FILTER, FFT or IFFT")
 	}
 	build := p.submission(op, p.signalName())
 	statement := p.action("EXPLAIN", []pg.Column{{Name: "QUERY PLAN", Type: pg.Text}}, func(ctx context.Context, params []any, emit emitter) error {

@@ -25,7 +25,7 @@ type parser struct {
 // Fail raises an error at the next token.
 func (p *parser) Fail(code pg.Code, format string, args ...any) { p.Tokens.Fail(code, format, args...) }
 
-var ops = []string{string(recipe.Dedisperse), string(recipe.Filter), string(recipe.FFT), string(recipe.IFFT)}
+var ops = []string{string(recipe.Dedisperse), string(recipe.Search), string(recipe.Filter), string(recipe.FFT), string(recipe.IFFT)}
 
 func (p *parser) statement() *Statement {
 	if op := p.OneOf(ops...); op != "" {
@@ -94,7 +94,7 @@ func (p *parser) statement() *Statement {
 		}
 		return command("DEALLOCATE", func(context.Context) error { return p.client.Deallocate(name) })
 	}
-	const known = "SELECT, DEDISPERSE, FILTER, FFT, IFFT, EXPLAIN, ALTER SIGNAL, DROP SIGNAL, CANCEL JOB or WAIT FOR JOB"
+	const known = "SELECT, DEDISPERSE, SEARCH, FILTER, FFT, IFFT, EXPLAIN, ALTER SIGNAL, DROP SIGNAL, CANCEL JOB or WAIT FOR JOB"
 	if slices.ContainsFunc(strings.Fields("insert update delete create copy declare prepare grant truncate vacuum"), p.Peek(0).Is) {
 		p.Fail(pg.Unsupported, "%s is not supported: the statements are %s", strings.ToUpper(p.Peek(0).Text), known)
 	}

@@ -159,7 +159,7 @@ var runColumns = columns[api.Job]{
 	integer("tasks_redone", func(j api.Job) int { return j.TasksRedone }),
 	integer("tasks_saved", func(j api.Job) int { return j.TasksSaved }),
 	float("left_out", func(j api.Job) float64 { return j.LeftOut.Share }).unless(func(j api.Job) bool { return j.LeftOut == nil }),
-	text("warning", func(j api.Job) string { return j.LeftOut.Warning }).unless(func(j api.Job) bool { return j.LeftOut == nil || j.LeftOut.Warning == "" }),
+	text("warning", api.Job.Warning),
 }
 
 func jobColumns() columns[api.Job] {

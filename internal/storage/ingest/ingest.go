@@ -81,7 +81,7 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 	switch {
 	case r.Source == "" || len(r.Source) > maxSourceBytes:
 		return errs.Invalid.Errorf("an ingest needs a fingerprint of its source, of 1 to %d bytes", maxSourceBytes)
-	case !slices.Contains([]signal.Kind{signal.Voltage, signal.Spectrum, signal.Filterbank, signal.Profile}, m.Kind):
+	case !slices.Contains([]signal.Kind{signal.Voltage, signal.Spectrum, signal.Filterbank, signal.Profile}, m.Kind) && !m.Kind.FromSearch():
 		return errs.Invalid.Errorf("%.40q is not a kind of signal: use voltage, spectrum, filterbank or profile", m.Kind)
 	case m.NChan < 1 || m.NPol < 1 || m.NChan > maxStreams/m.NPol:
 		return errs.Invalid.Errorf("%d channels of %d polarisations are not 1 to %d streams", m.NChan, m.NPol, maxStreams)
@@ -123,6 +123,8 @@ func checkShortBatches(r api.IngestRequest) error {
 // Dumps are not held to it, since earlier releases stored such signals.
 func checkProcessing(m signal.Meta) error {
 	switch d := m.Dedispersed; {
+	case m.Kind.FromSearch():
+		return errs.Invalid.Errorf("only a search makes a signal of the kind %s: copy one with `chirpdb dump` and `load`", m.Kind)
 	case m.Bins < 0 || m.Bins > recipe.MaxBins || m.Kind == signal.Profile && m.Bins == 0:
 		return errs.Invalid.Errorf("a %s can't have %d phase bins: give 1 to %d for a profile, and otherwise none", m.Kind, m.Bins, recipe.MaxBins)
 	case d != nil && (d.Constant < 0 || d.Constant == 0 && m.Kind.Detected() || d.ReferenceMHz < 0):

@@ -41,7 +41,15 @@ func CheckHead(h dump.Head, name string) error {
 		!within(int64(in.Scan)) || !within(in.Base) || in.Blocks < 0 || in.Total < 0 || in.BatchSamples < 1 || in.BatchSamples > maxSamples {
 		return dump.Damaged("its description contradicts itself")
 	}
-	return nil
+	if !sig.Kind.FromSearch() {
+		return nil
+	}
+	if sig.Made != nil && sig.Coding.Bits == 32 && !sig.Coding.Complex {
+		if _, err := sig.Made.Args().Searched(sig.Meta); err == nil {
+			return nil
+		}
+	}
+	return dump.Damaged("it does not describe the search that made it")
 }
 
 // BeginLoad reads the first two lines of a dump, and opens a load for its pieces. cluster is this one's ID.

@@ -35,6 +35,8 @@ var table = []Migration{
 	{Name: "split-groups"},
 	// An earlier build would misread voltages that are stored at 16 or 8 bits.
 	{Name: "narrow-voltages"},
+	// An earlier build could not run a queued search, and would take a table of pulses for samples.
+	{Name: "searches"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

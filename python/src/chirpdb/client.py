@@ -423,6 +423,14 @@ class Client:
         """Remove dispersion coherently at one DM or several, and wait for the commit."""
         return self.submit("dedisperse", signal, dm=dm, **options).wait(progress)
 
+    def search(self, signal: str | Signal, dm: DMs, *, progress: Progress = None, **options: Unpack[JobOptions]) -> Job:
+        """Find single pulses at some DMs, and wait until their table is stored. `result.pulses()` fetches it."""
+        return self.submit("search", signal, dm=dm, **options).wait(progress)
+
+    def pulses(self, table: str | Signal) -> Any:
+        """Return a search's table as a pandas DataFrame."""
+        return self[reference_to(table)].pulses()
+
     def filter(
         self,
         signal: str | Signal,

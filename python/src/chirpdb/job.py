@@ -21,7 +21,7 @@ from .units import Instant, Quantity, given, plain, utc_text
 # A node answers a wait as soon as the job ends, and otherwise after this many seconds: few enough to move a bar.
 WAIT_SECONDS = 0.25
 
-Op = Literal["dedisperse", "filter", "fft", "ifft"]
+Op = Literal["dedisperse", "search", "filter", "fft", "ifft"]
 DMs = float | Sequence[float] | NDArray[Any] | Quantity | str
 """One DM, several, or a range written as "LO:HI:STEP"."""
 
@@ -44,7 +44,14 @@ class JobOptions(TypedDict, total=False):
     sk: bool
     """Leave out impulses, and what spectral kurtosis condemns. `Job.info["left_out"]` says how much."""
     zap_by: Literal["filter", "frames"]
-    output: Literal["voltage", "filterbank", "profile"]
+    max_width: float | Quantity
+    """The widest pulse that a search looks for, in seconds. The next five are also a search's."""
+    sigma: float
+    coherent_step: float | Quantity
+    most: int
+    zero_dm: bool
+    keep_interference: bool
+    output: Literal["voltage", "filterbank", "profile", "pulses", "series"]
     bits: Literal[24, 16, 8]
     """Of each number of stored voltages. 16 and 8 have wider tolerances, and are still read as complex64."""
     channels: int
@@ -123,6 +130,9 @@ def job_request(
             request[name] = _ranges_text(name, request[name])
     if request.get("duration") == 0:  # which a node would take for the default
         raise errors.Invalid("duration is 0: give a positive number of seconds, or leave it out")
+    for name in ("max_width", "sigma", "coherent_step", "most"):
+        if request.get(name) == 0:
+            raise errors.Invalid(f"{name} is 0: give a positive number, or leave it out")
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = seconds_of("keep", keep)
     for file in request.keys() & {"polyco", "predictor", "par"}:
@@ -183,8 +193,9 @@ class Job:
                 failure = self.info.get("failure")
                 raise errors.from_reply(failure) if failure else errors.Cancelled(f"job {self.id} was {self.state}")
             report(self.info["tasks"], self.info["tasks"])
-        if warning := self.info.get("left_out", {}).get("warning"):
-            warnings.warn(warning, stacklevel=2)
+        for part in ("left_out", "unlisted"):
+            if warning := self.info.get(part, {}).get("warning"):
+                warnings.warn(warning, stacklevel=2)
         return self
 
     @property

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import lazy
+from . import lazy, search
 from .cluster import Cluster
 from .read import Read
 
@@ -73,6 +73,8 @@ class Signal:
     def frequencies_mhz(self) -> NDArray[np.float64]:
         """The centre of each channel."""
         nchan = self.shape[1]
+        if self.kind == "series":  # each has the whole band
+            return np.full(nchan, self.freq_mhz, np.float64)
         return self.freq_mhz + (np.arange(nchan, dtype=np.float64) + 0.5 - nchan / 2) * self.bw_mhz / nchan
 
     @property
@@ -108,6 +110,15 @@ class Signal:
             raise ValueError(f"{self.ref} is a {self.kind}, and only a profile has sub-integrations")
         ends = np.arange(0, len(self) + 1, self.info["bins"]) / self.sample_rate_hz
         return np.diff(np.minimum(ends, self.info.get("folded_seconds", np.inf)))
+
+    def pulses(self) -> Any:
+        """Return a search's table as a pandas DataFrame, with a row for each pulse in order of time."""
+        return search.pulses_of(self)
+
+    @property
+    def dms(self) -> NDArray[np.float64]:
+        """The DMs that a search tried. Its series have a channel for each."""
+        return search.dms_of(self)
 
     def to_dask(self, chunks: Any = None) -> Any:
         """Return a dask array, which fetches a chunk only when it is computed. By default a chunk has all streams."""

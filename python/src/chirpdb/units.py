@@ -12,8 +12,8 @@ from . import errors
 # The unit in which each option is sent.
 UNITS = (
     dict.fromkeys(["freq_mhz", "bw_mhz", "band", "reference", "zap_band"], "MHz")
-    | dict.fromkeys(["from_", "duration", "period", "subint", "checkpoint", "keep", "zap_time"], "s")
-    | dict.fromkeys(["dm", "axis_dm"], "pc / cm3")
+    | dict.fromkeys(["from_", "duration", "period", "subint", "checkpoint", "keep", "zap_time", "max_width"], "s")
+    | dict.fromkeys(["dm", "axis_dm", "coherent_step"], "pc / cm3")
     | {"sample_rate_hz": "Hz", "radius": "deg"}
 )
 

@@ -16,3 +16,4 @@ func (x Float32s) Max(y Float32s) Float32s       { return max(x, y) }
 func (x Float32s) Neg() Float32s                 { return -x }
 func (x Uint32s) Sub(y Uint32s) Uint32s          { return x - y }
 func (x Int32s) ShiftAllRight(n uint64) Int32s   { return x >> n }
+func (x Int16s) ShiftAllRight(n uint64) Int16s   { return x >> n }

@@ -108,6 +108,9 @@ func newProgram(c *cut) *program {
 
 func (p *program) Stages() []flow.Stage { return p.stages }
 
+// Regions describes the last stage of a program that makes filterbanks.
+func (p *program) Regions() detect.Regions { return p.detector.Regions() }
+
 func (p *program) Needs(t flow.Task) []flow.Need {
 	switch {
 	case t.Stage > p.voltageStage:

@@ -1,0 +1,68 @@
+package format
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// PulseTable is some consecutive rows of a table that a search made.
+type PulseTable struct {
+	recipe.Searched
+	Rows []signal.Pulse
+	// First is the number of the first of those in the whole table.
+	First int
+	// RecordingStart is nil if it is not known.
+	RecordingStart *signal.Time
+}
+
+// Write writes the file at path, whole or not at all, in the format that its extension names.
+func (t PulseTable) Write(path string) error {
+	switch strings.ToLower(filepath.Ext(path)) {
+	case ".csv":
+		return WriteFile(path, t.csv())
+	case ".singlepulse":
+		return WriteFile(path, t.singlePulse())
+	}
+	return errs.Invalid.Errorf("a table of pulses cannot be written to %q; end the name in .csv or .singlepulse", path)
+}
+
+// csv has the columns of SQL's pulses(). None needs quotes.
+func (t PulseTable) csv() []byte {
+	text, start := []byte("pulse,time,utc,recording_time,dm,snr,width,crowded\n"), t.Filterbank.Start
+	for i, p := range t.Rows {
+		var recorded string
+		if t.RecordingStart != nil {
+			recorded = fmt.Sprint(start.Sub(*t.RecordingStart) + p.Time)
+		}
+		text = fmt.Appendf(text, "%d,%v,%v,%s,%v,%v,%v,%t\n", t.First+i, p.Time, start.AddSeconds(p.Time), recorded, p.DM, p.SNR, p.Width, p.Crowded)
+	}
+	return text
+}
+
+// singlePulse is PRESTO's list, which times a pulse's middle in the highest channel, as a .dat does.
+func (t PulseTable) singlePulse() []byte {
+	text, m := []byte("# DM      Sigma      Time (s)     Sample    Downfact\n"), t.Filterbank
+	places := dmPlaces(t.DMs)
+	for _, p := range t.Rows {
+		m.Dedispersed = &signal.Dedispersion{DM: p.DM, ReferenceMHz: t.ReferenceMHz, Constant: recipe.DispersionConstant}
+		seconds := p.Time + prestoEpoch(m).Sub(m.Start)
+		text = fmt.Appendf(text, "%7.*f %7.2f %13.6f %10.0f     %3.0f\n", places, p.DM, p.SNR, seconds, math.Floor(seconds*m.Rate), p.Width*m.Rate)
+	}
+	return text
+}
+
+// dmPlaces returns how many decimal places show some DMs exactly. That is at least PRESTO's two, and at most nine.
+func dmPlaces(dms []float64) int {
+	places := 2
+	for _, dm := range dms {
+		_, fraction, _ := strings.Cut(fmt.Sprintf("%.9f", dm), ".")
+		places = max(places, len(strings.TrimRight(fraction, "0")))
+	}
+	return places
+}

@@ -1,0 +1,147 @@
+package pulse
+
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+const (
+	// A cell is dead if its mean weight is under leastCellWeight, or its deviation under leastDeviation of its mean.
+	leastCellWeight, leastDeviation = 0.25, 1e-5
+	// The mean over the channels is subtracted in meanSteps to a level. Each channel rounds it at a different
+	// step, ditherStride after the one before, so that together they subtract its fraction too.
+	meanSteps, ditherStride = 64, 39
+)
+
+// Channel is some samples of one channel, with all that is needed to make their levels.
+type Channel struct {
+	Power
+	// Cells has the moments of the cells from FirstCell on. They include those of the samples, and any neighbours of those.
+	Cells     []Moments
+	FirstCell int64
+	Levels    []int16
+}
+
+// live returns a cell's moments, and whether it exists and is not dead.
+func (c *Channel) live(s *recipe.PulseSearch, cell int64) (Moments, bool) {
+	if cell < 0 || cell >= s.Cells() {
+		return Moments{}, false
+	}
+	m := c.Cells[cell-c.FirstCell]
+	from, to := s.CellSamples(cell)
+	return m, m.Weight >= leastCellWeight*float64(to-from) && m.deviation() > max(leastDeviation*m.Mean, leastPower)
+}
+
+// MakeLevels fills the Levels of every channel, given the number of their first sample. It sets
+// undispersed to their sum at each time, before any mean is subtracted.
+func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, undispersed []int32) error {
+	clear(undispersed)
+	for from, n := int64(0), int64(len(undispersed)); from < n; {
+		// Take what lies in one half of one cell.
+		cell := s.CellOf(first + from)
+		start, end := s.CellSamples(cell)
+		nearer := cell + 1
+		if middle := (start + end) / 2; first+from < middle {
+			end, nearer = middle, cell-1
+		}
+		to := min(n, end-first)
+		var live []Channel
+		for _, c := range channels {
+			c.Power, c.Levels = c.Part(from, to), c.Levels[from:to]
+			own, ok := c.live(s, cell)
+			if !ok {
+				clear(c.Levels)
+				continue
+			}
+			neighbour, ok := c.live(s, nearer)
+			if !ok {
+				neighbour, ok = c.live(s, 2*cell-nearer)
+			}
+			var slope float64
+			if ok {
+				slope = (neighbour.Mean - own.Mean) / (neighbour.Time - own.Time)
+			}
+			if err := c.quantise(own.Mean+slope*(float64(first+from)-own.Time), slope, recipe.LevelsPerDeviation/own.deviation()); err != nil {
+				return err
+			}
+			addUp(undispersed[from:to], c.Levels)
+			if s.ZeroDM {
+				live = append(live, c)
+			}
+		}
+		if s.ZeroDM {
+			subtractMean(live, undispersed[from:to])
+		}
+		from = to
+	}
+	return nil
+}
+
+// quantise sets the levels, given the baseline at the first sample. It checks one in each run against float64.
+func (c *Channel) quantise(base, slope, gain float64) error {
+	for at, run := range c.runs() {
+		var padded [vectorUnit]int16
+		n := min(len(run.Values), len(c.Levels)-at)
+		levels, base := c.Levels[at:], base+slope*float64(at)
+		if n < len(run.Values) {
+			levels = padded[:]
+		}
+		quantise(address(levels), address(run.Values), address(run.Weights), len(run.Values), float32(base), float32(slope), float32(gain))
+		if n < len(run.Values) {
+			copy(c.Levels[at:], levels)
+		}
+		i := int(math.Float32bits(run.Values[0])) % n
+		want := gain * float64(run.Weights[i]) * (float64(run.Values[i]) - base - slope*float64(i))
+		if got := c.Levels[at+i]; !(math.Abs(float64(got)-limited(want)) < 1) {
+			return proof.Failed("a level is %d, and should be %.2f", got, want)
+		}
+	}
+	return nil
+}
+
+func limited(level float64) float64 { return max(-recipe.MostLevel, min(level, recipe.MostLevel)) }
+
+// addUp adds levels to as many sums.
+func addUp(sums []int32, levels []int16) {
+	levels = levels[:len(sums)]
+	whole := len(sums) - len(sums)%vectorUnit
+	addLevels(address(sums), address(levels), whole)
+	for i := whole; i < len(sums); i++ {
+		sums[i] += int32(levels[i])
+	}
+}
+
+// subtractMean takes the weighted mean of the live channels from each, given their sums.
+func subtractMean(live []Channel, sums []int32) {
+	weights, unweighted := make([]float64, len(sums)), 0.0
+	for _, c := range live {
+		if c.Weights == nil {
+			unweighted++
+		}
+		for t, w := range c.Weights {
+			weights[t] += float64(w)
+		}
+	}
+	means := make([]int16, len(sums))
+	for t, sum := range sums {
+		if sum != 0 {
+			means[t] = int16(math.Floor(meanSteps*limited(float64(sum)/(weights[t]+unweighted)) + 0.5))
+		}
+	}
+	for i, c := range live {
+		dither, done := i*ditherStride%meanSteps, 0
+		if c.Weights == nil {
+			done = len(sums) - len(sums)%vectorUnit
+			subtractDithered(address(c.Levels), address(means), done, int16(dither))
+		}
+		for t := done; t < len(sums); t++ {
+			mean := float64(means[t])
+			if c.Weights != nil {
+				mean *= float64(c.Weights[t])
+			}
+			c.Levels[t] = int16(limited(float64(c.Levels[t]) - math.Floor((mean+float64(dither)+0.5)/meanSteps)))
+		}
+	}
+}

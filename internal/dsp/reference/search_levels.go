@@ -1,0 +1,143 @@
+package reference
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// Levels is a filterbank as a search sums it. Its channels run from the highest frequency down.
+type Levels struct {
+	Channels [][]int16
+	// Undispersed has their sum at each time, from before any mean was subtracted.
+	Undispersed []int32
+}
+
+// cellNoise describes one cell of one channel.
+type cellNoise struct {
+	live                  bool
+	time, mean, deviation float64
+}
+
+func measureCell(power, weights []float64, from, to int64) (c cellNoise) {
+	var count, weight, squares float64
+	for t := from; t < to; t++ {
+		if w := weights[t]; w > 0 {
+			count, weight, c.time, c.mean = count+1, weight+w, c.time+w*float64(t), c.mean+w*power[t]
+		}
+	}
+	c.time, c.mean = c.time/weight, c.mean/weight
+	for t := from; t < to; t++ {
+		squares += weights[t] * (power[t] - c.mean) * (power[t] - c.mean)
+	}
+	c.deviation = math.Sqrt(squares / count)
+	c.live = weight >= float64(to-from)/4 && c.deviation > max(1e-5*c.mean, 1e-37)
+	return c
+}
+
+// UnroundedLevels returns one channel's levels before they are rounded, and which of its cells are live.
+func UnroundedLevels(s *recipe.PulseSearch, power, weights []float64) (levels []float64, live []bool) {
+	cells := make([]cellNoise, s.Cells()+2) // with a dead one at each end
+	for i := range s.Cells() {
+		from, to := s.CellSamples(i)
+		cells[i+1] = measureCell(power, weights, from, to)
+	}
+	levels = make([]float64, len(power))
+	for i := range s.Cells() {
+		from, to := s.CellSamples(i)
+		before, own, after := cells[i], cells[i+1], cells[i+2]
+		live = append(live, own.live)
+		for t := from; t < to && own.live; t++ {
+			other, baseline := after, own.mean
+			if before.live && (t < (from+to)/2 || !after.live) {
+				other = before
+			}
+			if other.live {
+				baseline += (other.mean - own.mean) * (float64(t) - own.time) / (other.time - own.time)
+			}
+			levels[t] = limitLevel(recipe.LevelsPerDeviation * weights[t] * (power[t] - baseline) / own.deviation)
+		}
+	}
+	return levels, live
+}
+
+func limitLevel(z float64) float64 { return math.Copysign(min(math.Abs(z), recipe.MostLevel), z) }
+
+// searchLevels works out a search's filterbank at one coherent DM, and returns its levels.
+func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, input Reader) (Levels, error) {
+	j, err := newJob(s.Filterbank, coherent, input, nil)
+	if err != nil {
+		return Levels{}, err
+	}
+	m, d := j.result.Meta, j.result.Detection
+	if bytes := 2 * int64(m.NChan) * m.Samples; j.free.Add(-bytes) < 0 {
+		return Levels{}, errs.Invalid.Errorf("the reference of this search takes %d MiB, which is more than half of the free memory: verify a search of a part, made with --from and --duration", bytes>>20)
+	}
+	l := Levels{Channels: make([][]int16, m.NChan), Undispersed: make([]int32, m.Samples)}
+	live, lowered := make([][]bool, m.NChan), make([][][]float64, m.NChan) // by cell; weights are kept only where some are not 1
+	j.takeChannel = func(channel int, sums *channelSums) {
+		if m.BWMHz > 0 {
+			channel = m.NChan - 1 - channel
+		}
+		for t, weight := range sums.weights {
+			if sums.weights[t] /= float64(d.Group * d.Average); weight > 0 {
+				sums.powers[t] /= weight
+			}
+		}
+		var unrounded []float64
+		unrounded, live[channel] = UnroundedLevels(s, sums.powers, sums.weights)
+		l.Channels[channel], lowered[channel] = make([]int16, m.Samples), make([][]float64, s.Cells())
+		for t, z := range unrounded {
+			l.Channels[channel][t] = int16(math.RoundToEven(z))
+		}
+		for cell := range s.Cells() {
+			from, to := s.CellSamples(cell)
+			if weights := sums.weights[from:to]; s.ZeroDM && live[channel][cell] && slices.Min(weights) < 1 {
+				lowered[channel][cell] = slices.Clone(weights)
+			}
+		}
+	}
+	if err := j.run(ctx, nil); err != nil {
+		return l, err
+	}
+	for cell := range s.Cells() {
+		from, to := s.CellSamples(cell)
+		var levels [][]int16
+		var weights [][]float64
+		for channel, z := range l.Channels {
+			if live[channel][cell] {
+				levels, weights = append(levels, z[from:to]), append(weights, lowered[channel][cell])
+			}
+		}
+		for t := range to - from {
+			for _, z := range levels {
+				l.Undispersed[from+t] += int32(z[t])
+			}
+			if sum := l.Undispersed[from+t]; s.ZeroDM && sum != 0 {
+				subtractMean(levels, weights, t, float64(sum))
+			}
+		}
+	}
+	return l, nil
+}
+
+// subtractMean applies --zero-dm to one sample of the live channels, given their sum. Missing weights are 1.
+func subtractMean(levels [][]int16, weights [][]float64, t int64, sum float64) {
+	weight := func(i int) float64 {
+		if weights[i] == nil {
+			return 1
+		}
+		return weights[i][t]
+	}
+	var all float64
+	for i := range levels {
+		all += weight(i)
+	}
+	mean := math.Floor(64*limitLevel(sum/all)+0.5) / 64
+	for i, z := range levels {
+		z[t] = int16(limitLevel(float64(z[t]) - math.Floor(weight(i)*mean+(float64(39*i%64)+0.5)/64)))
+	}
+}

@@ -1,0 +1,151 @@
+package search
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/pulse"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// A task of the search stage has usualBlocks, or as many as hold usualLevels, unless memory or the planner wants fewer.
+// Neighbouring tasks fetch a sweep of the same levels, which is then a small part of them.
+const usualBlocks, usualLevels = 8, 1 << 24
+
+// tally begins the tile of such a task, and its pulses follow.
+type tally struct{ Blocks, Pulses, Rejected, Crowded int64 }
+
+var tallyBytes, hitBytes = int64(binary.Size(tally{})), int64(binary.Size(pulse.Hit{}))
+
+func (p *program) blocks() int64 { return fft.CeilDiv(p.Samples, recipe.SearchBlock) }
+
+// work returns that of a task. Tasks lie in order of time, and then of batches.
+func (p *program) work(task int) pulse.Work {
+	from := int64(task/len(p.Batches)) * p.taskSamples
+	return pulse.Work{PulseSearch: p.PulseSearch, Batch: p.Batches[task%len(p.Batches)], From: from, To: min(from+p.taskSamples, p.blocks()*recipe.SearchBlock)}
+}
+
+// cutSearch chooses taskSamples.
+func (p *program) cutSearch(shape flow.Shape) {
+	blocks := int64(max(usualBlocks, usualLevels/recipe.SearchBlock/p.channels()))
+	blocks = max(1, min(blocks, p.blocks(), p.blocks()*int64(len(p.Batches))/int64(max(shape.Tasks, 1))))
+	for ; ; blocks /= 2 {
+		p.taskSamples = blocks * recipe.SearchBlock
+		if blocks == 1 || shape.TaskMemory == 0 || p.describeSearch().Memory <= shape.TaskMemory {
+			return
+		}
+	}
+}
+
+// describeSearch takes the first task of each batch to stand for all of them.
+func (p *program) describeSearch() flow.Stage {
+	times := fft.CeilDiv(p.Samples, p.taskSamples)
+	s := flow.Stage{Name: "search", Tasks: int(times) * len(p.Batches)}
+	var reach int64
+	for batch := range p.Batches {
+		w := p.work(batch)
+		from, to := w.NeedsUndispersed()
+		levels := 4 * (to - from + 2*slabSamples)
+		reach = max(reach, to-from)
+		for group := range pulse.Groups(p.PulseSearch) {
+			from, to := w.Needs(group)
+			levels += 2 * int64(pulse.GroupSize(p.PulseSearch)) * min(to-from+2*slabSamples, p.Samples)
+		}
+		s.FetchBytes += times * levels
+		s.Seconds += float64(times) * (w.Seconds() + secondsPerByte*float64(levels))
+		made := 3 * p.mostFoundBytes()
+		if p.storesSeries {
+			made = 4 * int64(w.Batch.To-w.Batch.From) * p.taskSamples
+		}
+		s.Memory = max(s.Memory, levels+w.Memory()+made)
+	}
+	if p.storesSeries {
+		s.Name, s.StoreBytes = "series", 4*int64(len(p.DMs))*(p.Stored.To-p.Stored.From)
+		s.Seconds += secondsPerByte * float64(s.StoreBytes)
+	} else { // most blocks have no pulse
+		s.KeepBytes = int64(s.Tasks)*(proof.SealBytes+tallyBytes) + p.blocks()*int64(len(p.Batches))*hitBytes
+	}
+	return p.along(s, reach)
+}
+
+// mostFoundBytes bounds a task's tile.
+func (p *program) mostFoundBytes() int64 {
+	return proof.SealBytes + tallyBytes + p.taskSamples/recipe.SearchBlock*recipe.MostInBlock*hitBytes
+}
+
+func (p *program) searchNeeds(task int) []flow.Need {
+	w := p.work(task)
+	first, end := p.stretchesOver(w.NeedsUndispersed())
+	return []flow.Need{{Stage: p.levelStage, From: p.levelTask(first, w.Batch.Coherent).Index, To: p.levelTask(end-1, w.Batch.Coherent).Index + 1}}
+}
+
+func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
+	searcher, err := p.fetchLevels(ctx, env, p.work(t.Index))
+	if err != nil {
+		return err
+	}
+	var all tally
+	var pulses []pulse.Hit
+	for block := searcher.From; block < searcher.To; block += recipe.SearchBlock {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		found, err := searcher.Search(block)
+		if err != nil {
+			return err
+		}
+		pulses = append(pulses, found.Pulses...)
+		all.Blocks++
+		all.Rejected += int64(found.Rejected)
+		if found.Crowded {
+			all.Crowded++
+		}
+	}
+	all.Pulses = int64(len(pulses))
+	tiles, seal := p.keep(t, env, int(tallyBytes+all.Pulses*hitBytes))
+	defer seal()
+	if _, err := binary.Encode(tiles[0], binary.LittleEndian, all); err != nil {
+		return err
+	}
+	_, err = binary.Encode(tiles[0][tallyBytes:], binary.LittleEndian, pulses)
+	return err
+}
+
+// fetchLevels returns a searcher that has all the levels for some work. Each group is fetched at its own delays.
+func (p *program) fetchLevels(ctx context.Context, env flow.Env, w pulse.Work) (*pulse.Searcher, error) {
+	groups := pulse.Groups(p.PulseSearch)
+	var parts []flow.Part
+	var starts []int64
+	want := func(tile int, from, to int64) {
+		for stretch, end := p.stretchesOver(from, to); stretch < end; stretch++ {
+			first, after := p.stretch(stretch)
+			for slab := max(0, from-first) / slabSamples; first+slab*slabSamples < min(to, after); slab++ {
+				parts = append(parts, whole(p.levelTask(stretch, w.Batch.Coherent), int(slab)*(groups+1)+tile))
+				starts = append(starts, first+slab*slabSamples)
+			}
+		}
+	}
+	for group := range groups {
+		from, to := w.Needs(group)
+		want(group, from, to)
+	}
+	from, to := w.NeedsUndispersed()
+	want(groups, from, to)
+	tiles, err := p.fetch(ctx, env, parts)
+	if err != nil {
+		return nil, err
+	}
+	searcher := pulse.NewSearcher(w, env.Scratch)
+	for i, tile := range tiles {
+		if group := parts[i].Tile % (groups + 1); group < groups {
+			searcher.SetLevels(group, starts[i], signal.As[int16](tile))
+		} else {
+			searcher.SetUndispersed(starts[i], signal.As[int32](tile))
+		}
+	}
+	return searcher, nil
+}

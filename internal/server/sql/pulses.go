@@ -1,0 +1,43 @@
+package sql
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+func pulsesFunction() *view {
+	type pulse struct {
+		signal.Pulse
+		table  *timed
+		number int
+	}
+	return newView(query.Table{Name: "pulses", Args: []pg.Column{signalArg}, Required: 1}, columns[pulse]{
+		integer("pulse", func(p pulse) int { return p.number }),
+		float("time", func(p pulse) float64 { return p.Time }),
+	}.and(clockColumns("", func(p pulse) (*timed, float64) { return p.table, p.Time })...).and(
+		float("dm", func(p pulse) float64 { return p.DM }),
+		float("snr", func(p pulse) float64 { return float64(p.SNR) }),
+		float("width", func(p pulse) float64 { return p.Width }),
+		boolean("crowded", func(p pulse) bool { return p.Crowded }),
+		text("input", func(p pulse) string { return p.table.Made.Input.String() }),
+	), func(r *reader, request query.Request, each func(pulse) bool) error {
+		table, err := r.timed(request.Args[0].(string))
+		if err != nil {
+			return err
+		}
+		release, err := request.Hold(signal.PulseReadBytes)
+		defer release()
+		if err != nil {
+			return err
+		}
+		number := 0
+		for p, err := range signal.EachPulse(r.live, table.Meta, 0, table.Read) {
+			if err != nil || !each(pulse{p, table, number}) {
+				return err
+			}
+			number++
+		}
+		return nil
+	})
+}
