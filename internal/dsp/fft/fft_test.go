@@ -286,7 +286,17 @@ func TestInnerMatchesAPlainLoop(t *testing.T) {
 }
 
 func TestDecimatorMatchesAPlainLoop(t *testing.T) {
-	weight := func(i, tap int) float64 { return math.Cos(float64(i*Taps + tap)) }
+	for _, taps := range [][2]int{{0, Taps}, {2, 6}, {1, 6}, {6, 8}} {
+		testDecimator(t, func(i, tap int) float64 {
+			if tap < taps[0] || tap >= taps[1] {
+				return 0
+			}
+			return math.Cos(float64(i*Taps + tap))
+		})
+	}
+}
+
+func testDecimator(t *testing.T, weight func(i, tap int) float64) {
 	for i, factor := range []int{16, 48, 64, 4096} {
 		d := NewDecimator(factor, weight)
 		for _, skip := range []int{0, 5, factor - 1} {

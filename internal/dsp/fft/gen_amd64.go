@@ -207,14 +207,25 @@ func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []com
 	}
 }
 
-func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
+func filterTaps(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
 	switch Width() {
 	case 16:
-		filterTapsx16(ring, first, p, weights)
+		filterTapsx16(ring, first, tap, src, weights)
 	case 8:
-		filterTapsx8(ring, first, p, weights)
+		filterTapsx8(ring, first, tap, src, weights)
 	default:
-		filterTapsx1(ring, first, p, weights)
+		filterTapsx1(ring, first, tap, src, weights)
+	}
+}
+
+func filterTapsInt8(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	switch Width() {
+	case 16:
+		filterTapsInt8x16(ring, first, tap, src, weights)
+	case 8:
+		filterTapsInt8x8(ring, first, tap, src, weights)
+	default:
+		filterTapsInt8x1(ring, first, tap, src, weights)
 	}
 }
 
@@ -1136,46 +1147,95 @@ func weighBlocksx16(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []
 
 //go:norace
 //go:nocheckptr
-func filterTapsx16(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	for tap := 0; tap < Taps; tap += 4 {
-		row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)
-		var sum0Re, sum0Im vf16
-		var sum1Re, sum1Im vf16
-		var sum2Re, sum2Im vf16
-		var sum3Re, sum3Im vf16
-		for n, row, w := len(p), row, w; n > 0; n-- {
-			v1, v2, v3 := (*(*vf16)(row)), (*(*vf16)(unsafe.Add(row, 64))), (*(*vf16)(w))
-			v4, v5 := v3.Add(vf16{}).MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
-			sum0Re, sum0Im = v4, v5
-			v6 := (*(*vf16)(unsafe.Add(w, 64)))
-			v7, v8 := v6.Add(vf16{}).MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
-			sum1Re, sum1Im = v7, v8
-			v9 := (*(*vf16)(unsafe.Add(w, 128)))
-			v10, v11 := v9.Add(vf16{}).MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
-			sum2Re, sum2Im = v10, v11
-			v12 := (*(*vf16)(unsafe.Add(w, 192)))
-			v13, v14 := v1.MulAdd(v12, sum3Re), v12.MulAdd(v2, sum3Im)
-			sum3Re, sum3Im = v13, v14
-			row = unsafe.Add(row, 128)
-			w = unsafe.Add(w, 512)
-		}
-		v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
-		v16, v17 := (*(*vf16)(v15)), (*(*vf16)(unsafe.Add(v15, 64)))
-		v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
-		(*(*vf16)(v15)), (*(*vf16)(unsafe.Add(v15, 64))) = v18, v19
-		v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
-		v21, v22 := (*(*vf16)(v20)), (*(*vf16)(unsafe.Add(v20, 64)))
-		v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
-		(*(*vf16)(v20)), (*(*vf16)(unsafe.Add(v20, 64))) = v23, v24
-		v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
-		v26, v27 := (*(*vf16)(v25)), (*(*vf16)(unsafe.Add(v25, 64)))
-		v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
-		(*(*vf16)(v25)), (*(*vf16)(unsafe.Add(v25, 64))) = v28, v29
-		v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
-		v31, v32 := (*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64)))
-		v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
-		(*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64))) = v33, v34
+func filterTapsx16(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	var sum0Re, sum0Im vf16
+	var sum1Re, sum1Im vf16
+	var sum2Re, sum2Im vf16
+	var sum3Re, sum3Im vf16
+	for n, row, w := len(weights), src, w; n > 0; n-- {
+		v1, v2, v3 := (*(*vf16)(row)), (*(*vf16)(unsafe.Add(row, 64))), (*(*vf16)(w))
+		v4, v5 := v3.Add(vf16{}).MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
+		sum0Re, sum0Im = v4, v5
+		v6 := (*(*vf16)(unsafe.Add(w, 64)))
+		v7, v8 := v6.Add(vf16{}).MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
+		sum1Re, sum1Im = v7, v8
+		v9 := (*(*vf16)(unsafe.Add(w, 128)))
+		v10, v11 := v9.Add(vf16{}).MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
+		sum2Re, sum2Im = v10, v11
+		v12 := (*(*vf16)(unsafe.Add(w, 192)))
+		v13, v14 := v1.MulAdd(v12, sum3Re), v12.MulAdd(v2, sum3Im)
+		sum3Re, sum3Im = v13, v14
+		row = unsafe.Add(row, 128)
+		w = unsafe.Add(w, 512)
 	}
+	v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+	v16, v17 := (*(*vf16)(v15)), (*(*vf16)(unsafe.Add(v15, 64)))
+	v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
+	(*(*vf16)(v15)), (*(*vf16)(unsafe.Add(v15, 64))) = v18, v19
+	v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+	v21, v22 := (*(*vf16)(v20)), (*(*vf16)(unsafe.Add(v20, 64)))
+	v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
+	(*(*vf16)(v20)), (*(*vf16)(unsafe.Add(v20, 64))) = v23, v24
+	v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+	v26, v27 := (*(*vf16)(v25)), (*(*vf16)(unsafe.Add(v25, 64)))
+	v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
+	(*(*vf16)(v25)), (*(*vf16)(unsafe.Add(v25, 64))) = v28, v29
+	v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+	v31, v32 := (*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64)))
+	v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
+	(*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64))) = v33, v34
+	src = unsafe.Add(src, 64)
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func filterTapsInt8x16(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	constants := constantsx16
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	var sum0Re, sum0Im vf16
+	var sum1Re, sum1Im vf16
+	var sum2Re, sum2Im vf16
+	var sum3Re, sum3Im vf16
+	for n, row, w := len(weights), src, w; n > 0; n-- {
+		v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(row, 0))), *(*vu16)(unsafe.Add(constants, 2048))
+		v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2112))
+		v5 := v3.ShiftLeft(v4)
+		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 2176))
+		v8 := v3.ShiftLeft(v7)
+		v9, v10 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(w))
+		v11, v12 := v10.Add(vf16{}).MulAdd(v6, sum0Re), v10.MulAdd(v9, sum0Im)
+		sum0Re, sum0Im = v11, v12
+		v13 := (*(*vf16)(unsafe.Add(w, 64)))
+		v14, v15 := v13.Add(vf16{}).MulAdd(v6, sum1Re), v13.MulAdd(v9, sum1Im)
+		sum1Re, sum1Im = v14, v15
+		v16 := (*(*vf16)(unsafe.Add(w, 128)))
+		v17, v18 := v16.Add(vf16{}).MulAdd(v6, sum2Re), v16.MulAdd(v9, sum2Im)
+		sum2Re, sum2Im = v17, v18
+		v19 := (*(*vf16)(unsafe.Add(w, 192)))
+		v20, v21 := v6.MulAdd(v19, sum3Re), v19.MulAdd(v9, sum3Im)
+		sum3Re, sum3Im = v20, v21
+		row = unsafe.Add(row, 32)
+		w = unsafe.Add(w, 512)
+	}
+	v22 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+	v23, v24 := (*(*vf16)(v22)), (*(*vf16)(unsafe.Add(v22, 64)))
+	v25, v26 := sum0Re.Add(v23), sum0Im.Add(v24)
+	(*(*vf16)(v22)), (*(*vf16)(unsafe.Add(v22, 64))) = v25, v26
+	v27 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+	v28, v29 := (*(*vf16)(v27)), (*(*vf16)(unsafe.Add(v27, 64)))
+	v30, v31 := sum1Re.Add(v28), sum1Im.Add(v29)
+	(*(*vf16)(v27)), (*(*vf16)(unsafe.Add(v27, 64))) = v30, v31
+	v32 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+	v33, v34 := (*(*vf16)(v32)), (*(*vf16)(unsafe.Add(v32, 64)))
+	v35, v36 := sum2Re.Add(v33), sum2Im.Add(v34)
+	(*(*vf16)(v32)), (*(*vf16)(unsafe.Add(v32, 64))) = v35, v36
+	v37 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+	v38, v39 := (*(*vf16)(v37)), (*(*vf16)(unsafe.Add(v37, 64)))
+	v40, v41 := sum3Re.Add(v38), sum3Im.Add(v39)
+	(*(*vf16)(v37)), (*(*vf16)(unsafe.Add(v37, 64))) = v40, v41
+	src = unsafe.Add(src, 32)
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -1187,10 +1247,10 @@ func unpackInt8x16(g grid) {
 		first, samples := g.at(0, panel, 1)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0)))), *(*vu16)(unsafe.Add(constants, 2048))
-			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2112))
+			v1, v2 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0)))), *(*vu16)(unsafe.Add(constants, 2240))
+			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2304))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2176))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2368))
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v6, v7
 			v = unsafe.Add(v, 128)
 			samples = unsafe.Add(samples, g.stride)
@@ -1207,7 +1267,7 @@ func unpackFloat32x16(g grid) {
 		first, samples := g.at(0, panel, 4)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := (*(*vf16)(samples)), *(*vf16)(unsafe.Add(constants, 2176))
+			v1, v2 := (*(*vf16)(samples)), *(*vf16)(unsafe.Add(constants, 2368))
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v1, v2
 			v = unsafe.Add(v, 128)
 			samples = unsafe.Add(samples, g.stride)
@@ -1224,10 +1284,10 @@ func unpackComplexInt8x16(g grid) {
 		first, samples := g.at(0, panel, 2)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(samples, 0))), *(*vu16)(unsafe.Add(constants, 2240))
-			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2304))
+			v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(samples, 0))), *(*vu16)(unsafe.Add(constants, 2048))
+			v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 2112))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 2368))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 2176))
 			v8 := v3.ShiftLeft(v7)
 			v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v6, v9
@@ -2175,12 +2235,12 @@ var constantsx16 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080,
 	0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000,
 	0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000,
-	0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1, 0x2, 0x2, 0x2, 0x2, 0x3, 0x3, 0x3, 0x3,
-	0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0,
-	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
 	0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3, 0x4, 0x4, 0x5, 0x5, 0x6, 0x6, 0x7, 0x7,
 	0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8,
 	0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0,
+	0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1, 0x2, 0x2, 0x2, 0x2, 0x3, 0x3, 0x3, 0x3,
+	0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0,
+	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
 	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
 	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
 	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
@@ -3168,50 +3228,102 @@ func weighBlocksx8(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []c
 
 //go:norace
 //go:nocheckptr
-func filterTapsx8(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	for tap := 0; tap < Taps; tap += 4 {
-		row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)
-		for left, row, w, base := 2, row, w, base; left > 0; left-- {
-			var sum0Re, sum0Im vf8
-			var sum1Re, sum1Im vf8
-			var sum2Re, sum2Im vf8
-			var sum3Re, sum3Im vf8
-			for n, row, w := len(p), row, w; n > 0; n-- {
-				v1, v2, v3 := (*(*vf8)(row)), (*(*vf8)(unsafe.Add(row, 64))), (*(*vf8)(w))
-				v4, v5 := v3.MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
-				sum0Re, sum0Im = v4, v5
-				v6 := (*(*vf8)(unsafe.Add(w, 64)))
-				v7, v8 := v6.MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
-				sum1Re, sum1Im = v7, v8
-				v9 := (*(*vf8)(unsafe.Add(w, 128)))
-				v10, v11 := v9.MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
-				sum2Re, sum2Im = v10, v11
-				v12 := (*(*vf8)(unsafe.Add(w, 192)))
-				v13, v14 := v1.MulAdd(v12, sum3Re), v12.MulAdd(v2, sum3Im)
-				sum3Re, sum3Im = v13, v14
-				row = unsafe.Add(row, 128)
-				w = unsafe.Add(w, 512)
-			}
-			v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
-			v16, v17 := (*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64)))
-			v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
-			(*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64))) = v18, v19
-			v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
-			v21, v22 := (*(*vf8)(v20)), (*(*vf8)(unsafe.Add(v20, 64)))
-			v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
-			(*(*vf8)(v20)), (*(*vf8)(unsafe.Add(v20, 64))) = v23, v24
-			v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
-			v26, v27 := (*(*vf8)(v25)), (*(*vf8)(unsafe.Add(v25, 64)))
-			v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
-			(*(*vf8)(v25)), (*(*vf8)(unsafe.Add(v25, 64))) = v28, v29
-			v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
-			v31, v32 := (*(*vf8)(v30)), (*(*vf8)(unsafe.Add(v30, 64)))
-			v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
-			(*(*vf8)(v30)), (*(*vf8)(unsafe.Add(v30, 64))) = v33, v34
-			row = unsafe.Add(row, 32)
-			w = unsafe.Add(w, 32)
-			base = unsafe.Add(base, 32)
+func filterTapsx8(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	for left, w, base := 2, w, base; left > 0; left-- {
+		var sum0Re, sum0Im vf8
+		var sum1Re, sum1Im vf8
+		var sum2Re, sum2Im vf8
+		var sum3Re, sum3Im vf8
+		for n, row, w := len(weights), src, w; n > 0; n-- {
+			v1, v2, v3 := (*(*vf8)(row)), (*(*vf8)(unsafe.Add(row, 64))), (*(*vf8)(w))
+			v4, v5 := v3.MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
+			sum0Re, sum0Im = v4, v5
+			v6 := (*(*vf8)(unsafe.Add(w, 64)))
+			v7, v8 := v6.MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
+			sum1Re, sum1Im = v7, v8
+			v9 := (*(*vf8)(unsafe.Add(w, 128)))
+			v10, v11 := v9.MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
+			sum2Re, sum2Im = v10, v11
+			v12 := (*(*vf8)(unsafe.Add(w, 192)))
+			v13, v14 := v1.MulAdd(v12, sum3Re), v12.MulAdd(v2, sum3Im)
+			sum3Re, sum3Im = v13, v14
+			row = unsafe.Add(row, 128)
+			w = unsafe.Add(w, 512)
 		}
+		v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v16, v17 := (*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64)))
+		v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
+		(*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64))) = v18, v19
+		v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v21, v22 := (*(*vf8)(v20)), (*(*vf8)(unsafe.Add(v20, 64)))
+		v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
+		(*(*vf8)(v20)), (*(*vf8)(unsafe.Add(v20, 64))) = v23, v24
+		v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v26, v27 := (*(*vf8)(v25)), (*(*vf8)(unsafe.Add(v25, 64)))
+		v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
+		(*(*vf8)(v25)), (*(*vf8)(unsafe.Add(v25, 64))) = v28, v29
+		v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v31, v32 := (*(*vf8)(v30)), (*(*vf8)(unsafe.Add(v30, 64)))
+		v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
+		(*(*vf8)(v30)), (*(*vf8)(unsafe.Add(v30, 64))) = v33, v34
+		src = unsafe.Add(src, 32)
+		w = unsafe.Add(w, 32)
+		base = unsafe.Add(base, 32)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func filterTapsInt8x8(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	constants := constantsx8
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	for left, w, base := 2, w, base; left > 0; left-- {
+		var sum0Re, sum0Im vf8
+		var sum1Re, sum1Im vf8
+		var sum2Re, sum2Im vf8
+		var sum3Re, sum3Im vf8
+		for n, row, w := len(weights), src, w; n > 0; n-- {
+			v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(row, 0))), *(*vu8)(unsafe.Add(constants, 1024))
+			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1056))
+			v5 := v3.ShiftLeft(v4)
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 1088))
+			v8 := v3.ShiftLeft(v7)
+			v9, v10 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(w))
+			v11, v12 := v10.MulAdd(v6, sum0Re), v10.MulAdd(v9, sum0Im)
+			sum0Re, sum0Im = v11, v12
+			v13 := (*(*vf8)(unsafe.Add(w, 64)))
+			v14, v15 := v13.MulAdd(v6, sum1Re), v13.MulAdd(v9, sum1Im)
+			sum1Re, sum1Im = v14, v15
+			v16 := (*(*vf8)(unsafe.Add(w, 128)))
+			v17, v18 := v16.MulAdd(v6, sum2Re), v16.MulAdd(v9, sum2Im)
+			sum2Re, sum2Im = v17, v18
+			v19 := (*(*vf8)(unsafe.Add(w, 192)))
+			v20, v21 := v6.MulAdd(v19, sum3Re), v19.MulAdd(v9, sum3Im)
+			sum3Re, sum3Im = v20, v21
+			row = unsafe.Add(row, 32)
+			w = unsafe.Add(w, 512)
+		}
+		v22 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v23, v24 := (*(*vf8)(v22)), (*(*vf8)(unsafe.Add(v22, 64)))
+		v25, v26 := sum0Re.Add(v23), sum0Im.Add(v24)
+		(*(*vf8)(v22)), (*(*vf8)(unsafe.Add(v22, 64))) = v25, v26
+		v27 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v28, v29 := (*(*vf8)(v27)), (*(*vf8)(unsafe.Add(v27, 64)))
+		v30, v31 := sum1Re.Add(v28), sum1Im.Add(v29)
+		(*(*vf8)(v27)), (*(*vf8)(unsafe.Add(v27, 64))) = v30, v31
+		v32 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v33, v34 := (*(*vf8)(v32)), (*(*vf8)(unsafe.Add(v32, 64)))
+		v35, v36 := sum2Re.Add(v33), sum2Im.Add(v34)
+		(*(*vf8)(v32)), (*(*vf8)(unsafe.Add(v32, 64))) = v35, v36
+		v37 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v38, v39 := (*(*vf8)(v37)), (*(*vf8)(unsafe.Add(v37, 64)))
+		v40, v41 := sum3Re.Add(v38), sum3Im.Add(v39)
+		(*(*vf8)(v37)), (*(*vf8)(unsafe.Add(v37, 64))) = v40, v41
+		src = unsafe.Add(src, 16)
+		w = unsafe.Add(w, 32)
+		base = unsafe.Add(base, 32)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -3224,10 +3336,10 @@ func unpackInt8x8(g grid) {
 		first, samples := g.at(0, panel, 1)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(samples, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 1024))
-			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1056))
+			v1, v2 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(samples, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 1120))
+			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1152))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1088))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1184))
 			(*(*vf8)(v)), (*(*vf8)(unsafe.Add(v, 64))) = v6, v7
 			v8 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(samples, 8))).ReshapeToUint32s()
 			v9 := v8.Permute(v2)
@@ -3249,7 +3361,7 @@ func unpackFloat32x8(g grid) {
 		first, samples := g.at(0, panel, 4)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := (*(*vf8)(samples)), *(*vf8)(unsafe.Add(constants, 1088))
+			v1, v2 := (*(*vf8)(samples)), *(*vf8)(unsafe.Add(constants, 1184))
 			(*(*vf8)(v)), (*(*vf8)(unsafe.Add(v, 64))) = v1, v2
 			v3 := (*(*vf8)(unsafe.Add(samples, 32)))
 			(*(*vf8)(unsafe.Add(v, 32))), (*(*vf8)(unsafe.Add(v, 96))) = v3, v2
@@ -3268,10 +3380,10 @@ func unpackComplexInt8x8(g grid) {
 		first, samples := g.at(0, panel, 2)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0))), *(*vu8)(unsafe.Add(constants, 1120))
-			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1152))
+			v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(samples, 0))), *(*vu8)(unsafe.Add(constants, 1024))
+			v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 1056))
 			v5 := v3.ShiftLeft(v4)
-			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 1184))
+			v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 1088))
 			v8 := v3.ShiftLeft(v7)
 			v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 			(*(*vf8)(v)), (*(*vf8)(unsafe.Add(v, 64))) = v6, v9
@@ -4067,9 +4179,9 @@ var constantsx8 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0x808080, 0x1808080, 0x2808080, 0x3808080, 0x808080, 0x1808080, 0x2808080, 0x3808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080, 0x4808080, 0x5808080, 0x6808080, 0x7808080,
 	0x8808080, 0x9808080, 0xa808080, 0xb808080, 0x8808080, 0x9808080, 0xa808080, 0xb808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080, 0xc808080, 0xd808080, 0xe808080, 0xf808080,
 	0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x33800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000, 0x27800000,
-	0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1, 0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0,
-	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3,
-	0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0,
+	0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8,
+	0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x0, 0x0, 0x0, 0x0, 0x1, 0x1, 0x1, 0x1,
+	0x18, 0x10, 0x8, 0x0, 0x18, 0x10, 0x8, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
 	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000,
 	0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80,
 	0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,

@@ -81,8 +81,12 @@ func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []com
 	weighBlocksx4(sum, powers, z, outer, w)
 }
 
-func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	filterTapsx4(ring, first, p, weights)
+func filterTaps(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	filterTapsx4(ring, first, tap, src, weights)
+}
+
+func filterTapsInt8(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	filterTapsInt8x4(ring, first, tap, src, weights)
 }
 
 func unpackInt8(g grid) {
@@ -930,50 +934,101 @@ func weighBlocksx4(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []c
 
 //go:norace
 //go:nocheckptr
-func filterTapsx4(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	for tap := 0; tap < Taps; tap += 4 {
-		row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)
-		for left, row, w, base := 4, row, w, base; left > 0; left-- {
-			var sum0Re, sum0Im vf4
-			var sum1Re, sum1Im vf4
-			var sum2Re, sum2Im vf4
-			var sum3Re, sum3Im vf4
-			for n, row, w := len(p), row, w; n > 0; n-- {
-				v1, v2, v3 := (*(*vf4)(row)), (*(*vf4)(unsafe.Add(row, 64))), (*(*vf4)(w))
-				v4, v5 := v3.MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
-				sum0Re, sum0Im = v4, v5
-				v6 := (*(*vf4)(unsafe.Add(w, 64)))
-				v7, v8 := v6.MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
-				sum1Re, sum1Im = v7, v8
-				v9 := (*(*vf4)(unsafe.Add(w, 128)))
-				v10, v11 := v9.MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
-				sum2Re, sum2Im = v10, v11
-				v12 := (*(*vf4)(unsafe.Add(w, 192)))
-				v13, v14 := v12.MulAdd(v1, sum3Re), v12.MulAdd(v2, sum3Im)
-				sum3Re, sum3Im = v13, v14
-				row = unsafe.Add(row, 128)
-				w = unsafe.Add(w, 512)
-			}
-			v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
-			v16, v17 := (*(*vf4)(v15)), (*(*vf4)(unsafe.Add(v15, 64)))
-			v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
-			(*(*vf4)(v15)), (*(*vf4)(unsafe.Add(v15, 64))) = v18, v19
-			v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
-			v21, v22 := (*(*vf4)(v20)), (*(*vf4)(unsafe.Add(v20, 64)))
-			v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
-			(*(*vf4)(v20)), (*(*vf4)(unsafe.Add(v20, 64))) = v23, v24
-			v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
-			v26, v27 := (*(*vf4)(v25)), (*(*vf4)(unsafe.Add(v25, 64)))
-			v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
-			(*(*vf4)(v25)), (*(*vf4)(unsafe.Add(v25, 64))) = v28, v29
-			v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
-			v31, v32 := (*(*vf4)(v30)), (*(*vf4)(unsafe.Add(v30, 64)))
-			v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
-			(*(*vf4)(v30)), (*(*vf4)(unsafe.Add(v30, 64))) = v33, v34
-			row = unsafe.Add(row, 16)
-			w = unsafe.Add(w, 16)
-			base = unsafe.Add(base, 16)
+func filterTapsx4(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	for left, w, base := 4, w, base; left > 0; left-- {
+		var sum0Re, sum0Im vf4
+		var sum1Re, sum1Im vf4
+		var sum2Re, sum2Im vf4
+		var sum3Re, sum3Im vf4
+		for n, row, w := len(weights), src, w; n > 0; n-- {
+			v1, v2, v3 := (*(*vf4)(row)), (*(*vf4)(unsafe.Add(row, 64))), (*(*vf4)(w))
+			v4, v5 := v3.MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
+			sum0Re, sum0Im = v4, v5
+			v6 := (*(*vf4)(unsafe.Add(w, 64)))
+			v7, v8 := v6.MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
+			sum1Re, sum1Im = v7, v8
+			v9 := (*(*vf4)(unsafe.Add(w, 128)))
+			v10, v11 := v9.MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
+			sum2Re, sum2Im = v10, v11
+			v12 := (*(*vf4)(unsafe.Add(w, 192)))
+			v13, v14 := v12.MulAdd(v1, sum3Re), v12.MulAdd(v2, sum3Im)
+			sum3Re, sum3Im = v13, v14
+			row = unsafe.Add(row, 128)
+			w = unsafe.Add(w, 512)
 		}
+		v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v16, v17 := (*(*vf4)(v15)), (*(*vf4)(unsafe.Add(v15, 64)))
+		v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
+		(*(*vf4)(v15)), (*(*vf4)(unsafe.Add(v15, 64))) = v18, v19
+		v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v21, v22 := (*(*vf4)(v20)), (*(*vf4)(unsafe.Add(v20, 64)))
+		v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
+		(*(*vf4)(v20)), (*(*vf4)(unsafe.Add(v20, 64))) = v23, v24
+		v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v26, v27 := (*(*vf4)(v25)), (*(*vf4)(unsafe.Add(v25, 64)))
+		v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
+		(*(*vf4)(v25)), (*(*vf4)(unsafe.Add(v25, 64))) = v28, v29
+		v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v31, v32 := (*(*vf4)(v30)), (*(*vf4)(unsafe.Add(v30, 64)))
+		v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
+		(*(*vf4)(v30)), (*(*vf4)(unsafe.Add(v30, 64))) = v33, v34
+		src = unsafe.Add(src, 16)
+		w = unsafe.Add(w, 16)
+		base = unsafe.Add(base, 16)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func filterTapsInt8x4(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	constants := constantsx4
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	for left, w, base := 4, w, base; left > 0; left-- {
+		var sum0Re, sum0Im vf4
+		var sum1Re, sum1Im vf4
+		var sum2Re, sum2Im vf4
+		var sum3Re, sum3Im vf4
+		for n, row, w := len(weights), src, w; n > 0; n-- {
+			v1 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(row, 0))).ReshapeToUint32s()
+			v2, v3 := v1.InterleaveLo(v1), *(*vu4)(unsafe.Add(constants, 416))
+			v4 := v2.Mul(v3)
+			v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu4)(unsafe.Add(constants, 432))
+			v7 := v2.Mul(v6)
+			v8, v9 := v7.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(w))
+			v10, v11 := v9.MulAdd(v5, sum0Re), v9.MulAdd(v8, sum0Im)
+			sum0Re, sum0Im = v10, v11
+			v12 := (*(*vf4)(unsafe.Add(w, 64)))
+			v13, v14 := v12.MulAdd(v5, sum1Re), v12.MulAdd(v8, sum1Im)
+			sum1Re, sum1Im = v13, v14
+			v15 := (*(*vf4)(unsafe.Add(w, 128)))
+			v16, v17 := v15.MulAdd(v5, sum2Re), v15.MulAdd(v8, sum2Im)
+			sum2Re, sum2Im = v16, v17
+			v18 := (*(*vf4)(unsafe.Add(w, 192)))
+			v19, v20 := v18.MulAdd(v5, sum3Re), v18.MulAdd(v8, sum3Im)
+			sum3Re, sum3Im = v19, v20
+			row = unsafe.Add(row, 32)
+			w = unsafe.Add(w, 512)
+		}
+		v21 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v22, v23 := (*(*vf4)(v21)), (*(*vf4)(unsafe.Add(v21, 64)))
+		v24, v25 := sum0Re.Add(v22), sum0Im.Add(v23)
+		(*(*vf4)(v21)), (*(*vf4)(unsafe.Add(v21, 64))) = v24, v25
+		v26 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v27, v28 := (*(*vf4)(v26)), (*(*vf4)(unsafe.Add(v26, 64)))
+		v29, v30 := sum1Re.Add(v27), sum1Im.Add(v28)
+		(*(*vf4)(v26)), (*(*vf4)(unsafe.Add(v26, 64))) = v29, v30
+		v31 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v32, v33 := (*(*vf4)(v31)), (*(*vf4)(unsafe.Add(v31, 64)))
+		v34, v35 := sum2Re.Add(v32), sum2Im.Add(v33)
+		(*(*vf4)(v31)), (*(*vf4)(unsafe.Add(v31, 64))) = v34, v35
+		v36 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v37, v38 := (*(*vf4)(v36)), (*(*vf4)(unsafe.Add(v36, 64)))
+		v39, v40 := sum3Re.Add(v37), sum3Im.Add(v38)
+		(*(*vf4)(v36)), (*(*vf4)(unsafe.Add(v36, 64))) = v39, v40
+		src = unsafe.Add(src, 8)
+		w = unsafe.Add(w, 16)
+		base = unsafe.Add(base, 16)
 	}
 }
 
@@ -987,7 +1042,7 @@ func unpackInt8x4(g grid) {
 		for range g.rows {
 			v1, v2 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(samples, 0))), *(*vu4)(unsafe.Add(constants, 400))
 			v3 := v1.Mul(v2)
-			v4, v5 := v3.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 416))
+			v4, v5 := v3.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 448))
 			(*(*vf4)(v)), (*(*vf4)(unsafe.Add(v, 64))) = v4, v5
 			v6 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(samples, 4)))
 			v7 := v6.Mul(v2)
@@ -1015,7 +1070,7 @@ func unpackFloat32x4(g grid) {
 		first, samples := g.at(0, panel, 4)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2 := (*(*vf4)(samples)), *(*vf4)(unsafe.Add(constants, 416))
+			v1, v2 := (*(*vf4)(samples)), *(*vf4)(unsafe.Add(constants, 448))
 			(*(*vf4)(v)), (*(*vf4)(unsafe.Add(v, 64))) = v1, v2
 			v3 := (*(*vf4)(unsafe.Add(samples, 16)))
 			(*(*vf4)(unsafe.Add(v, 16))), (*(*vf4)(unsafe.Add(v, 80))) = v3, v2
@@ -1038,9 +1093,9 @@ func unpackComplexInt8x4(g grid) {
 		v := unsafe.Pointer(first)
 		for range g.rows {
 			v1 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(samples, 0))).ReshapeToUint32s()
-			v2, v3 := v1.InterleaveLo(v1), *(*vu4)(unsafe.Add(constants, 432))
+			v2, v3 := v1.InterleaveLo(v1), *(*vu4)(unsafe.Add(constants, 416))
 			v4 := v2.Mul(v3)
-			v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu4)(unsafe.Add(constants, 448))
+			v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu4)(unsafe.Add(constants, 432))
 			v7 := v2.Mul(v6)
 			v8 := v7.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 			(*(*vf4)(v)), (*(*vf4)(unsafe.Add(v, 64))) = v5, v8
@@ -1789,8 +1844,8 @@ var constantsx4 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def,
 	0xbcaae72e, 0xbcaae72e, 0xbcaae72e, 0xbcaae72e, 0x3e81e0ec, 0x3e81e0ec, 0x3e81e0ec, 0x3e81e0ec, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000,
 	0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5,
-	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x1000000, 0x10000, 0x100, 0x1, 0x0, 0x0, 0x0, 0x0, 0x1000000, 0x100, 0x1000000, 0x100,
-	0x10000, 0x1, 0x10000, 0x1, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x800000, 0x800000, 0x800000, 0x800000, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8,
+	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x1000000, 0x10000, 0x100, 0x1, 0x1000000, 0x100, 0x1000000, 0x100, 0x10000, 0x1, 0x10000, 0x1,
+	0x0, 0x0, 0x0, 0x0, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x800000, 0x800000, 0x800000, 0x800000, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8,
 	0x80, 0x80, 0x80, 0x80, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xff, 0xff, 0xff, 0xff, 0x30000004, 0x30000004, 0x30000004, 0x30000004,
 	0x46fffe00, 0x46fffe00, 0x46fffe00, 0x46fffe00, 0x4b400000, 0x4b400000, 0x4b400000, 0x4b400000, 0xffff, 0xffff, 0xffff, 0xffff, 0x38000100, 0x38000100, 0x38000100, 0x38000100,
 	0x42fe0000, 0x42fe0000, 0x42fe0000, 0x42fe0000, 0x3c010204, 0x3c010204, 0x3c010204, 0x3c010204,

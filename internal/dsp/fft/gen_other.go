@@ -80,8 +80,12 @@ func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []com
 	weighBlocksx1(sum, powers, z, outer, w)
 }
 
-func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	filterTapsx1(ring, first, p, weights)
+func filterTaps(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	filterTapsx1(ring, first, tap, src, weights)
+}
+
+func filterTapsInt8(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	filterTapsInt8x1(ring, first, tap, src, weights)
 }
 
 func unpackInt8(g grid) {

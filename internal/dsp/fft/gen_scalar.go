@@ -735,50 +735,95 @@ func weighBlocksx1(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []c
 
 //go:norace
 //go:nocheckptr
-func filterTapsx1(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	for tap := 0; tap < Taps; tap += 4 {
-		row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)
-		for left, row, w, base := 16, row, w, base; left > 0; left-- {
-			var sum0Re, sum0Im vf1
-			var sum1Re, sum1Im vf1
-			var sum2Re, sum2Im vf1
-			var sum3Re, sum3Im vf1
-			for n, row, w := len(p), row, w; n > 0; n-- {
-				v1, v2, v3 := (*(*vf1)(row)), (*(*vf1)(unsafe.Add(row, 64))), (*(*vf1)(w))
-				v4, v5 := v3*v1+sum0Re, v3*v2+sum0Im
-				sum0Re, sum0Im = v4, v5
-				v6 := (*(*vf1)(unsafe.Add(w, 64)))
-				v7, v8 := v6*v1+sum1Re, v6*v2+sum1Im
-				sum1Re, sum1Im = v7, v8
-				v9 := (*(*vf1)(unsafe.Add(w, 128)))
-				v10, v11 := v9*v1+sum2Re, v9*v2+sum2Im
-				sum2Re, sum2Im = v10, v11
-				v12 := (*(*vf1)(unsafe.Add(w, 192)))
-				v13, v14 := v12*v1+sum3Re, v12*v2+sum3Im
-				sum3Re, sum3Im = v13, v14
-				row = unsafe.Add(row, 128)
-				w = unsafe.Add(w, 512)
-			}
-			v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
-			v16, v17 := (*(*vf1)(v15)), (*(*vf1)(unsafe.Add(v15, 64)))
-			v18, v19 := sum0Re+v16, sum0Im+v17
-			(*(*vf1)(v15)), (*(*vf1)(unsafe.Add(v15, 64))) = v18, v19
-			v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
-			v21, v22 := (*(*vf1)(v20)), (*(*vf1)(unsafe.Add(v20, 64)))
-			v23, v24 := sum1Re+v21, sum1Im+v22
-			(*(*vf1)(v20)), (*(*vf1)(unsafe.Add(v20, 64))) = v23, v24
-			v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
-			v26, v27 := (*(*vf1)(v25)), (*(*vf1)(unsafe.Add(v25, 64)))
-			v28, v29 := sum2Re+v26, sum2Im+v27
-			(*(*vf1)(v25)), (*(*vf1)(unsafe.Add(v25, 64))) = v28, v29
-			v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
-			v31, v32 := (*(*vf1)(v30)), (*(*vf1)(unsafe.Add(v30, 64)))
-			v33, v34 := sum3Re+v31, sum3Im+v32
-			(*(*vf1)(v30)), (*(*vf1)(unsafe.Add(v30, 64))) = v33, v34
-			row = unsafe.Add(row, 4)
-			w = unsafe.Add(w, 4)
-			base = unsafe.Add(base, 4)
+func filterTapsx1(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	for left, w, base := 16, w, base; left > 0; left-- {
+		var sum0Re, sum0Im vf1
+		var sum1Re, sum1Im vf1
+		var sum2Re, sum2Im vf1
+		var sum3Re, sum3Im vf1
+		for n, row, w := len(weights), src, w; n > 0; n-- {
+			v1, v2, v3 := (*(*vf1)(row)), (*(*vf1)(unsafe.Add(row, 64))), (*(*vf1)(w))
+			v4, v5 := v3*v1+sum0Re, v3*v2+sum0Im
+			sum0Re, sum0Im = v4, v5
+			v6 := (*(*vf1)(unsafe.Add(w, 64)))
+			v7, v8 := v6*v1+sum1Re, v6*v2+sum1Im
+			sum1Re, sum1Im = v7, v8
+			v9 := (*(*vf1)(unsafe.Add(w, 128)))
+			v10, v11 := v9*v1+sum2Re, v9*v2+sum2Im
+			sum2Re, sum2Im = v10, v11
+			v12 := (*(*vf1)(unsafe.Add(w, 192)))
+			v13, v14 := v12*v1+sum3Re, v12*v2+sum3Im
+			sum3Re, sum3Im = v13, v14
+			row = unsafe.Add(row, 128)
+			w = unsafe.Add(w, 512)
 		}
+		v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v16, v17 := (*(*vf1)(v15)), (*(*vf1)(unsafe.Add(v15, 64)))
+		v18, v19 := sum0Re+v16, sum0Im+v17
+		(*(*vf1)(v15)), (*(*vf1)(unsafe.Add(v15, 64))) = v18, v19
+		v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v21, v22 := (*(*vf1)(v20)), (*(*vf1)(unsafe.Add(v20, 64)))
+		v23, v24 := sum1Re+v21, sum1Im+v22
+		(*(*vf1)(v20)), (*(*vf1)(unsafe.Add(v20, 64))) = v23, v24
+		v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v26, v27 := (*(*vf1)(v25)), (*(*vf1)(unsafe.Add(v25, 64)))
+		v28, v29 := sum2Re+v26, sum2Im+v27
+		(*(*vf1)(v25)), (*(*vf1)(unsafe.Add(v25, 64))) = v28, v29
+		v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v31, v32 := (*(*vf1)(v30)), (*(*vf1)(unsafe.Add(v30, 64)))
+		v33, v34 := sum3Re+v31, sum3Im+v32
+		(*(*vf1)(v30)), (*(*vf1)(unsafe.Add(v30, 64))) = v33, v34
+		src = unsafe.Add(src, 4)
+		w = unsafe.Add(w, 4)
+		base = unsafe.Add(base, 4)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func filterTapsInt8x1(ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32) {
+	w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)
+	for left, w, base := 16, w, base; left > 0; left-- {
+		var sum0Re, sum0Im vf1
+		var sum1Re, sum1Im vf1
+		var sum2Re, sum2Im vf1
+		var sum3Re, sum3Im vf1
+		for n, row, w := len(weights), src, w; n > 0; n-- {
+			v1, v2, v3 := vf1((*[2]int8)(unsafe.Add(row, 0))[0]), vf1((*[2]int8)(unsafe.Add(row, 0))[1]), (*(*vf1)(w))
+			v4, v5 := v3*v1+sum0Re, v3*v2+sum0Im
+			sum0Re, sum0Im = v4, v5
+			v6 := (*(*vf1)(unsafe.Add(w, 64)))
+			v7, v8 := v6*v1+sum1Re, v6*v2+sum1Im
+			sum1Re, sum1Im = v7, v8
+			v9 := (*(*vf1)(unsafe.Add(w, 128)))
+			v10, v11 := v9*v1+sum2Re, v9*v2+sum2Im
+			sum2Re, sum2Im = v10, v11
+			v12 := (*(*vf1)(unsafe.Add(w, 192)))
+			v13, v14 := v12*v1+sum3Re, v12*v2+sum3Im
+			sum3Re, sum3Im = v13, v14
+			row = unsafe.Add(row, 32)
+			w = unsafe.Add(w, 512)
+		}
+		v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v16, v17 := (*(*vf1)(v15)), (*(*vf1)(unsafe.Add(v15, 64)))
+		v18, v19 := sum0Re+v16, sum0Im+v17
+		(*(*vf1)(v15)), (*(*vf1)(unsafe.Add(v15, 64))) = v18, v19
+		v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v21, v22 := (*(*vf1)(v20)), (*(*vf1)(unsafe.Add(v20, 64)))
+		v23, v24 := sum1Re+v21, sum1Im+v22
+		(*(*vf1)(v20)), (*(*vf1)(unsafe.Add(v20, 64))) = v23, v24
+		v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v26, v27 := (*(*vf1)(v25)), (*(*vf1)(unsafe.Add(v25, 64)))
+		v28, v29 := sum2Re+v26, sum2Im+v27
+		(*(*vf1)(v25)), (*(*vf1)(unsafe.Add(v25, 64))) = v28, v29
+		v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v31, v32 := (*(*vf1)(v30)), (*(*vf1)(unsafe.Add(v30, 64)))
+		v33, v34 := sum3Re+v31, sum3Im+v32
+		(*(*vf1)(v30)), (*(*vf1)(unsafe.Add(v30, 64))) = v33, v34
+		src = unsafe.Add(src, 2)
+		w = unsafe.Add(w, 4)
+		base = unsafe.Add(base, 4)
 	}
 }
 

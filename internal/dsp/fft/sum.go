@@ -151,28 +151,44 @@ func (r *Row) NewProbe(step Turn) *Probe {
 // Sum returns the piece's part of the weighted sum of its spectrum, and its energy.
 func (p Piece) Sum(probe *Probe) (sum complex128, energy float64) { return probe.sum(p.Data, p.first) }
 
+// toneRun is how many real values a Tone has weights for.
+const toneRun = 2048
+
 // Tone weighs sample n by exp(2 pi i step n).
-type Tone struct{ wave }
+type Tone struct {
+	step Turn
+	// For real samples and for complex ones, these give the weights of a run's values in the sum's two parts.
+	weights [2]func() [2][]float32
+}
 
 // NewTone returns a Tone.
 func NewTone(step Turn) *Tone {
-	return &Tone{newWave(step, sumRun, func(i int) int { return i * Lanes })}
+	t := &Tone{step: step}
+	for i := range t.weights {
+		t.weights[i] = sync.OnceValue(func() [2][]float32 { return t.tabulate(i + 1) })
+	}
+	return t
+}
+
+// tabulate returns the weights for samples of so many values.
+func (t *Tone) tabulate(values int) [2][]float32 {
+	re, im := Aligned[float32](toneRun), Aligned[float32](toneRun)
+	for i, w, turn := 0, complex128(1), t.step.Phasor(); i < toneRun; i, w = i+values, w*turn {
+		re[i], im[i] = float32(real(w)), float32(imag(w))
+		if values == 2 {
+			re[i+1], im[i+1] = -im[i], re[i]
+		}
+	}
+	return [2][]float32{re, im}
 }
 
 // Sum returns the weighted sum of contiguous samples in a plain coding, and their energy.
 func (t *Tone) Sum(src []byte, c signal.Coding) (sum complex128, energy float64) {
-	size := int(c.Bytes(1))
-	panel := panels.Get().(*[leafVecs]Vec)
-	defer panels.Put(panel)
-	for at, n := 0, len(src)/size; at < n; {
-		rows, width := min(sumRun, (n-at)/Lanes), Lanes
-		if rows == 0 {
-			rows, width = 1, n-at
-		}
-		Load(panel[:rows], src[at*size:], c, Lanes, width)
-		part, power := t.sum(panel[:rows], at)
-		sum, energy = sum+part, energy+power
-		at += rows * width
+	weights, factor, turn := t.weights[c.Values()-1](), complex128(1), t.step.Times(toneRun/c.Values()).Phasor()
+	for run := range slices.Chunk(src, toneRun*c.Bits/8) {
+		re, power := Inner(weights[0], run, c)
+		im, _ := Inner(weights[1], run, c)
+		sum, energy, factor = sum+factor*complex(re, im), energy+power, factor*turn
 	}
 	return sum, energy
 }

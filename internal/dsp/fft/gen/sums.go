@@ -143,32 +143,39 @@ func (g gen) weighBlocks() {
 	})
 }
 
-// filterTaps emits: ring[(first+tap)%Taps] += the sum of p[i] * weights[i][tap]. It takes as
-// many taps at a time as the first 15 registers hold, since the compiler spills sums that are in the others.
+// filterTaps emits: ring[(first+tap)%Taps] += the sum of row i of src * weights[i][tap], for four taps. That is
+// as many as the first 15 registers hold, and the compiler spills sums that are in the others.
+// A row is a Vec, or in filterTapsInt8 16 complex samples.
 func (g gen) filterTaps() {
 	const taps = 8
 	sums := make([]emit.Cx, 4)
-	g.Kernel("filterTaps", "ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32", func() {
-		g.Block(fmt.Sprint("for tap := 0; tap < Taps; tap += ", len(sums)), func() {
-			g.Line("row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)")
+	kernel := func(name string, rowBytes int, load func() emit.Cx) {
+		g.Kernel(name, "ring *[Taps]Vec, first, tap int, src unsafe.Pointer, weights [][Taps][Lanes]float32", func() {
+			g.Line("w, base := unsafe.Add(address(weights), tap*half), unsafe.Pointer(ring)")
 			g.EachVector(func() {
 				for i := range sums {
 					sums[i] = g.total(fmt.Sprint("sum", i))
 				}
-				g.Block("for n, row, w := len(p), row, w; n > 0; n--", func() {
-					x := g.load("row")
+				g.Block("for n, row, w := len(weights), src, w; n > 0; n--", func() {
+					x := load()
 					for i, sum := range sums {
 						weight := g.floats("w", i*half)
 						g.set(sum, emit.Cx{Re: g.Op("MulAdd", weight, x.Re, sum.Re), Im: g.Op("MulAdd", weight, x.Im, sum.Im)})
 					}
-					g.Step(vecBytes, "row")
+					g.Step(rowBytes, "row")
 					g.Step(taps*half, "w")
 				})
 				for i, sum := range sums {
 					to := g.Let("unsafe.Add(base, (first+tap+%d)&(Taps-1)*VecBytes)", i)
 					g.store(to, g.Add(sum, g.load(to)))
 				}
-			}, "row", "w", "base")
+				g.Step(min(rowBytes, half)*g.Lanes/16, "src")
+			}, "w", "base")
 		})
+	}
+	kernel("filterTaps", vecBytes, func() emit.Cx { return g.load("row") })
+	kernel("filterTapsInt8", 32, func() emit.Cx {
+		parts := g.LoadInt8("row", 0, 2)
+		return emit.Cx{Re: parts[0], Im: parts[1]}
 	})
 }

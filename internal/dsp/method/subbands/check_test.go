@@ -100,7 +100,7 @@ func TestDecimationChecksItself(t *testing.T) {
 		}
 		first := c.decimations()[0]
 		s.filters[0] = fft.NewDecimator(int(first), func(i, tap int) float64 {
-			return 1.001 * float64(1-i%2*2) * kaiser(float64(i)/float64(first)+early-float64(tap))
+			return 1.001 * float64(1-i%2*2) * c.window(0)(float64(i)/float64(first)+early-float64(tap))
 		})
 		if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 0, 0).Data, 5); !errors.Is(err, errs.Corrupt) {
 			t.Errorf("a filter that is slightly off: got %v, want a failed check", err)

@@ -53,6 +53,30 @@ func kaiserGain(f float64) float64 {
 
 var kaiserArea = fft.Taps * math.Sinh(beta) / beta
 
+// spline is the cubic B-spline, which is the window of the first of two steps. The sliver is then within 1/64
+// of a cycle a sample, where aliases are (1/63)^4 at most, so it does as well as kaiser with half the taps.
+func spline(t float64) float64 {
+	outer, inner := max(0, 2-math.Abs(t)), max(0, 1-math.Abs(t))
+	return (outer*outer*outer - 4*inner*inner*inner) / 6
+}
+
+// splineGain is the transform of spline.
+func splineGain(f float64) float64 {
+	if f == 0 {
+		return 1
+	}
+	sinc := math.Sin(math.Pi*f) / (math.Pi * f)
+	return sinc * sinc * sinc * sinc
+}
+
+// window returns that of one of the decimations.
+func (c *cut) window(step int) func(t float64) float64 {
+	if step < len(c.decimations())-1 {
+		return spline
+	}
+	return kaiser
+}
+
 // decimations returns the factors by which samples are thinned in turn. A large
 // one is done in two steps, so that the window for the first stays in the level-1 cache.
 func (c *cut) decimations() []int64 {
@@ -66,7 +90,7 @@ func (c *cut) decimations() []int64 {
 // sliverGain returns the gain of those steps together.
 func (c *cut) sliverGain(f float64) float64 {
 	if steps := c.decimations(); len(steps) > 1 {
-		return kaiserGain(f) * kaiserGain(f/float64(steps[1]))
+		return kaiserGain(f) * splineGain(f/float64(steps[1]))
 	}
 	return kaiserGain(f)
 }
@@ -112,8 +136,9 @@ func (c *cut) newSliver() *sliver {
 	s := &sliver{cut: c, pairs: signal.Coding{Bits: c.coding.Bits, Complex: true}}
 	edge := 2 - c.recorded // in half cycles a sample
 	for step, factor := range c.decimations() {
+		window := c.window(step)
 		s.filters = append(s.filters, fft.NewDecimator(int(factor), func(i, tap int) float64 {
-			weight := kaiser(float64(i)/float64(factor) + early - float64(tap))
+			weight := window(float64(i)/float64(factor) + early - float64(tap))
 			if edge == 1 && step == 0 && i%2 == 1 { // alternating signs move it to zero frequency
 				return -weight
 			}
