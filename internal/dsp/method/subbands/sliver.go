@@ -207,16 +207,20 @@ func (c *cut) gathering(samples int64) float64 {
 	return max(1, share*math.Sqrt(float64(min(samples, fft.Taps*c.factor))))
 }
 
-// A decimate task reads a usual stored batch at once, so as to wait for a disk and a core only once.
-// It filters a little at a time, which is then still in cache for the check.
+// A decimate task reads a usual piece at once. It so waits for a core only once, and its reads fill the disks'
+// queues ahead of those of the splits, which are less urgent. It filters a little at a time, which is then still in cache for the check.
 const (
-	decimateRead = 8 << 20
+	decimateRead = 32 << 20
 	decimateStep = 512 << 10
 )
 
 // decimateSamples returns how many recorded samples a decimate task reads at a time.
 func (c *cut) decimateSamples() int64 {
-	return min(min(decimateRead, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
+	bytes := int64(decimateRead)
+	if !c.Input.Coding.IsPlain() || c.Zap != nil { // reading is then mostly arithmetic, whose results should stay in cache
+		bytes = decimateStep
+	}
+	return min(min(bytes, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
 }
 
 // decimateBytes returns the room for them, with a zero at each end.
