@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// More tasks in a transpose must gain this much. The gain is in overlapping
-	// the wire with arithmetic, and is not had where traffic takes the same cores.
+	// More tasks in a transpose, or more than ampleTasks for each core, must gain this much. The gain
+	// is in overlapping the wire with arithmetic, and is not had where traffic takes the same cores.
 	finerMargin = 0.05
+	ampleTasks  = 12
 	// usualTasks is the number for each core where the best is not searched for.
 	usualTasks = 4
 	// Larger tasks gain nothing, and make recovery and second attempts coarse.
@@ -83,10 +84,7 @@ func (s *Planner) tasksFor(nodes []int, perCore float64) int {
 // It returns the quickest cut, and also the one with the least work if that is clearly less, for a busy cluster.
 func (s *Planner) bestCuts(ctx context.Context, w way, plan layoutPlan, fallback cut) []candidate {
 	var tried []candidate
-	least, margin := math.Inf(1), 0.0
-	if w.method.AllToAll {
-		margin = finerMargin
-	}
+	least := math.Inf(1)
 	for perCore := 1.0; perCore <= 128 && ctx.Err() == nil; perCore *= 2 {
 		c := s.cut(w, s.tasksFor(plan.nodes, perCore))
 		// Memory or the method, not the number asked for, may set the cut.
@@ -100,7 +98,11 @@ func (s *Planner) bestCuts(ctx context.Context, w way, plan layoutPlan, fallback
 		}
 		tried, least = append(tried, candidate{priced: next, shape: c.shape}), min(least, next.Seconds)
 	}
-	if k := slices.IndexFunc(tried, func(c candidate) bool { return c.Seconds <= least*(1+margin) }); k >= 0 {
+	goodEnough := func(c candidate) bool {
+		ample := w.method.AllToAll || cut{stages: c.stages}.heaviest() >= s.tasksFor(plan.nodes, ampleTasks)
+		return c.Seconds <= least || ample && c.Seconds <= least*(1+finerMargin)
+	}
+	if k := slices.IndexFunc(tried, goodEnough); k >= 0 {
 		lean := slices.MinFunc(tried, func(a, b candidate) int { return cmp.Compare(a.work, b.work) })
 		if lean.work*(1+finerMargin) < tried[k].work {
 			return []candidate{tried[k], lean}
