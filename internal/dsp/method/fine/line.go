@@ -95,6 +95,22 @@ func newLine(length, spacing int) *line {
 	return l
 }
 
+// sections cuts the places into as many runs as there are lanes, and returns each in order of address.
+func (l *line) sections() []int {
+	length, sectionAt := len(l.places)/lanes, slices.Repeat([]int8{-1}, lineBytes(l.length)/rowBytes) // -1 is padding
+	for i, place := range l.places {
+		sectionAt[-place/rowBytes] = int8(i / length)
+	}
+	sorted, filled := make([]int, len(l.places)), make([]int, lanes)
+	for row, section := range sectionAt {
+		if section >= 0 {
+			sorted[int(section)*length+filled[section]] = -row * rowBytes
+			filled[section]++
+		}
+	}
+	return sorted
+}
+
 // radices returns the fewest radices that make n, and of those the most alike.
 func radices(n int) (best []int) {
 	switch {

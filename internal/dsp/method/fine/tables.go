@@ -22,7 +22,8 @@ type tables struct {
 	// These check the two transforms.
 	forwardCheck, inverseCheck transformCheck
 	// rows has the place of each row of a series' spectrum, twice over so that runs need not wrap.
-	rows []int
+	rows     []int
+	sections []int // of the forward line
 	// samples has the places of the two samples of each row of frames.
 	samples [][2]int
 	numbers []float64 // of the lanes, in the kernels' order
@@ -50,6 +51,7 @@ func newTables(g *grid, seed uint64) *tables {
 		}
 		t.forward = newLine(g.length(), 1)
 		t.rows = append(t.forward.places, t.forward.places...) //nolint:gocritic // The line keeps its own.
+		t.sections = t.forward.sections()
 		t.forwardCheck = t.newForwardCheck(proof.Rand(seed, -1))
 	})
 	group.Go(func() {

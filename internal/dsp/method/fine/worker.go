@@ -46,6 +46,7 @@ type worker struct {
 	// held names the block of a series that is in spectrum, and has the weighted sum of each polarisation.
 	held struct {
 		series, wait int
+		section      int // the last that was fetched
 		sums         [2]float64
 	}
 	terms  [5]float64
@@ -156,7 +157,7 @@ func (w *worker) transform(p *part, block int64) error {
 	if err := w.checkSpectrum(); err != nil {
 		return err
 	}
-	w.held.series, w.held.wait = p.series, p.wait
+	w.held.series, w.held.wait, w.held.section = p.series, p.wait, -1
 	for pol := range w.pols {
 		dst := w.spectrumOf(pol)
 		sum, err := w.source.load(address(dst), block, p.series, p.wait, pol)
@@ -252,11 +253,27 @@ func (w *worker) multiply(p *part, low, from, to int, kernel func(unsafe.Pointer
 	}
 	w.terms = [5]float64{p.terms[0], p.terms[1], p.terms[2], p.terms[3], float64(from - (p.from+p.to)/2)}
 	rows := w.rows[w.rowOf(from):][:(to-from)/lanes]
-	for pol := 0; pol < w.pols && len(w.spectrum) > largeBytes; pol++ {
-		fetchRows(w.spectrumOf(pol), rows)
-	}
+	w.fetch(rows, w.rowOf((from+to)/2))
 	kernel(address(w.bins[8*(from-low):8*(to-low)]), -binsBytes(w.frames), address(w.spectrum), -lineBytes(w.forward.length),
 		rows, address(p.shape[from-p.from:to-p.from]), address(w.numbers), &w.terms)
+}
+
+// fetch brings some rows of the spectrum into the cache, given the index of the middle one. They are scattered over
+// a section that their neighbours will use too. Memory gives that several times as fast if it is asked for in order.
+func (w *worker) fetch(rows []int, middle int) {
+	if len(w.spectrum) <= largeBytes {
+		return
+	}
+	if length := len(w.forward.places) / lanes; len(w.spectrum)/lanes <= largeBytes {
+		if middle/length == w.held.section {
+			return
+		}
+		w.held.section = middle / length
+		rows = w.sections[w.held.section*length:][:length]
+	}
+	for pol := range w.pols {
+		fetchRows(w.spectrumOf(pol), rows)
+	}
 }
 
 // product works out in float64 what a part gives a bin of its channel's first polarisation,
