@@ -70,11 +70,20 @@ func (t twice) Reads(task Task) []Read {
 
 func (t twice) Run(ctx context.Context, task Task, env Env) (Proof, error) {
 	task, twin := t.original(task)
+	if t.stages[task.Stage].Twins && task.Index%2 != twin { // by turns, since a node makes only one of the copies
+		ctx = context.WithValue(ctx, twinChecksKey{}, true)
+	}
 	if twin == 1 {
 		env = secondEnv{env, t}
 	}
 	return t.Program.Run(ctx, task, env)
 }
+
+type twinChecksKey struct{}
+
+// TwinChecks reports whether a task may leave the checks of its arithmetic to its twin. Its mistakes still show, since
+// the two copies of the rows must be equal. Invariant: it is true for only one of two twins.
+func TwinChecks(ctx context.Context) bool { return ctx.Value(twinChecksKey{}) != nil }
 
 // secondEnv turns a second twin's fetches to the second copy's tiles.
 type secondEnv struct {

@@ -17,6 +17,9 @@ type Sink interface {
 
 // Writer packs the rows of a box as they are made.
 type Writer struct {
+	// Compared says that the bytes will be compared with a twin's, so packing them once is enough.
+	Compared bool
+
 	sink    Sink
 	form    Form
 	row, at int64 // the samples in a row, and those of the present one that have been given
@@ -75,9 +78,10 @@ func (w *Writer) pack(samples []complex64) error {
 		return err
 	}
 	peaks, energies := w.form.packRun(room, samples)
-	w.form.packRun(w.again[:], samples)
-	if !bytes.Equal(room, w.again[:len(room)]) {
-		return failed("the same samples were packed in two ways")
+	if !w.Compared {
+		if w.form.packRun(w.again[:], samples); !bytes.Equal(room, w.again[:len(room)]) {
+			return failed("the same samples were packed in two ways")
+		}
 	}
 	if w.form == Default {
 		return nil

@@ -44,6 +44,11 @@ func (f *Filter) Dechirp(dst, src, work []fft.Vec, p bank.Phase) error {
 	return f.compare(before, f.view(dst), sums, p)
 }
 
+// DechirpUnchecked gives the same bytes as Dechirp, for a caller that has another way to check them.
+func (f *Filter) DechirpUnchecked(dst, src, work []fft.Vec, p bank.Phase) {
+	f.Convolver.Dechirp(dst, src, work, f.shape, p)
+}
+
 func (f *Filter) compare(before, after view, sums bank.Sums, p bank.Phase) error {
 	x := f.frequency
 	factor := complex(f.gain, 0) * bank.Phasor(p.Constant+p.Slope*x+p.Curve*x*x/(1+p.Skew*x))

@@ -47,11 +47,13 @@ func (r *reports) twin(t flow.Task) *worker.Report {
 }
 
 // add enters a task's report in place of any before. Twins that differ fail the self-check.
+// Nothing else checks one of the two (flow.TwinChecks).
 func (r *reports) add(report *worker.Report) error {
 	t := report.Task
 	slices.SortFunc(report.Stored, byBox)
 	r.tasks[t.Stage][t.Index] = report
 	same := func(a, b worker.Stored) bool { return byBox(a, b) == 0 && a.Piece.Sum == b.Piece.Sum }
+	//guard:twins-agree slices.EqualFunc(report.Stored, twin.Stored, same) => slices.EqualFunc(report.Stored, report.Stored, same)
 	if twin := r.twin(t); twin != nil && !slices.EqualFunc(report.Stored, twin.Stored, same) {
 		return errs.Corrupt.Errorf("the self-check failed: the two copies of task %d of stage %s differ", t.Index, r.stages[t.Stage].Name)
 	}

@@ -32,6 +32,7 @@ func reportsOf(t *testing.T, stage flow.Stage, all ...*worker.Report) *reports {
 	return r
 }
 
+//proves:twins-agree
 func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
 	r := reportsOf(t, flow.Stage{Tasks: 4, Twins: true}, storedOn(0, 0, 7, 0), storedOn(1, 1, 8, 2), storedOn(2, 0, 7, 1), storedOn(3, 1, 8, 2))
 	lone := r.takeLone()

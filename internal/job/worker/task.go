@@ -105,7 +105,9 @@ func (t *task) Stream(ctx context.Context, result int, box signal.Box, form pack
 		return nil, err
 	}
 	t.streams = append(t.streams, w)
-	return writer{form.NewWriter(w, box), func() error {
+	packer := form.NewWriter(w, box)
+	packer.Compared = t.run.stages[t.order.Task.Stage].Twins
+	return writer{packer, func() error {
 		t.finished = true
 		return t.store(ctx, result, box, size, w.Close)
 	}}, nil

@@ -88,6 +88,48 @@ func TestSelfCheckStopsWrongArithmetic(t *testing.T) {
 	}
 }
 
+// oneTask is a program in which one task runs otherwise.
+type oneTask struct {
+	flow.Program
+	victim flow.Task
+	other  flow.Program
+}
+
+func (p oneTask) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
+	if task == p.victim {
+		return p.other.Run(ctx, task, env)
+	}
+	return p.Program.Run(ctx, task, env)
+}
+
+// A mistake of one twin's shows when they are compared, and one that both make fails the check that one of them keeps.
+func TestOneOfTwoTwinsChecksAndTheOtherIsCompared(t *testing.T) {
+	p, in := smallJobOf(t, signal.ComplexInt8, recipe.Args{}, true)
+	alarmist, _ := smallJobOf(t, signal.ComplexInt8, recipe.Args{}, true)
+	tables := alarmist.tables()
+	tables.split = proof.NewSplit(tables.bank, signal.Int8, 1)
+	twice := flow.Twice(p)
+	fails := func(p flow.Program, cause string) bool {
+		_, err := flowtest.Run(p, []flowtest.Signal{in}, []signal.Meta{alarmist.Results[0].Meta}, flowtest.Tamper{})
+		return errors.Is(err, errs.Corrupt) && strings.Contains(err.Error(), cause)
+	}
+	for index := range 2 {
+		twins := func(stage int, other flow.Program) (first, second flow.Program) {
+			return oneTask{twice, flow.Task{Stage: stage, Index: index}, other}, oneTask{twice, flow.Task{Stage: stage, Index: twice.Stages()[stage].Twin(index)}, other}
+		}
+		if first, second := twins(splitStage, flow.Twice(alarmist)); fails(first, "their sub-bands") == fails(second, "their sub-bands") {
+			t.Errorf("both twins of split %d are checked, or neither", index)
+		}
+		first, second := twins(splitStage+1, faultyProgram{twice})
+		if index == 1 {
+			first, second = second, first
+		}
+		if !fails(first, "their sum") || !fails(second, "twins stored different bytes") {
+			t.Errorf("a mistake in a twin of join %d is not found as it should be", index)
+		}
+	}
+}
+
 func TestDecimationChecksItself(t *testing.T) {
 	const n = 1 << 16
 	for _, factor := range []int64{128, 8192} {

@@ -23,7 +23,8 @@ type joinTask struct {
 	rings   []*ring     // or else for each polarisation that goes together
 
 	joiner   *bank.Joiner
-	check    proof.Join
+	checks   bool // or else its twin does
+	check    bankCheck[[]complex64]
 	filtered [][]fft.Vec // by series: a batch of history, and then a round's frames
 	room     []fft.Vec   // a block, before it is filtered
 	extra    []fft.Vec   // a term of series 0
@@ -47,7 +48,10 @@ func (p *program) runJoin(ctx context.Context, part part, env flow.Env, out *out
 	}
 	// Working space is taken only now, so that tasks which are still fetching hold none.
 	b, edgeVecs := p.tables().bank, int(p.edgeBlock()/fft.Lanes)
-	t.joiner, t.check = b.NewJoiner(env.Scratch(b.JoinerBytes())), p.tables().join
+	t.joiner, t.check = b.NewJoiner(env.Scratch(b.JoinerBytes())), unchecked[[]complex64]{}
+	if t.checks = !flow.TwinChecks(ctx); t.checks {
+		t.check = new(p.tables().join)
+	}
 	t.filtered, t.room = scratchRows(env, p.series(), p.filteredVecs()), scratchVecs(env, edgeVecs+2*granuleVecs)
 	t.extra, t.edge, t.samples = scratchVecs(env, edgeVecs), scratch(env, p.edgeRoom()), scratch(env, batch*p.step)
 	for stream := part.stream; stream < part.stream+part.streams; stream += p.together() {
@@ -197,7 +201,9 @@ func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.
 				takeReal(block, s > 0)
 			}
 		}
-		if err := sub.filter.Dechirp(dst, block, block, sub.phase); err != nil {
+		if !t.checks {
+			sub.filter.DechirpUnchecked(dst, block, block, sub.phase)
+		} else if err := sub.filter.Dechirp(dst, block, block, sub.phase); err != nil {
 			return err
 		}
 		if t.check.Series(sub.series, dst[:vecs]); sub.series == 0 {

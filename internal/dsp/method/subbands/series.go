@@ -32,13 +32,17 @@ type source interface {
 type splitter struct {
 	*bank.Splitter
 	in    *input
-	check proof.Split
+	check bankCheck[[]byte]
 }
 
 func (p *program) newSplitter(ctx context.Context, env flow.Env, w window) (*splitter, error) {
 	in, err := p.read(ctx, env, w)
 	t := p.tables()
-	return &splitter{t.bank.NewSplitter(p.coding, env.Scratch(t.bank.SplitterBytes())), in, t.split}, err
+	s := &splitter{t.bank.NewSplitter(p.coding, env.Scratch(t.bank.SplitterBytes())), in, unchecked[[]byte]{}}
+	if p.checksSplits(ctx) {
+		s.check = new(t.split)
+	}
+	return s, err
 }
 
 // samples returns what the batch at a frame is made from, and enters them in the check.
@@ -67,6 +71,7 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 		sizes[pol] = p.series() * p.seriesBytes()
 	}
 	packed, unpacked := make([][]byte, p.series()), scratchVecs(env, granuleVecs)
+	checks := p.checksSplits(ctx)
 	for pol, tile := range env.Keep(sizes) {
 		for i := range int(p.splitFrames / granule) {
 			frame := w.from/p.step + int64(i)*granule
@@ -79,8 +84,10 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 			}
 			for series := range packed {
 				proof.Seal(sealed(series), splitStage, w.stream+pol, series, int(frame))
-				bank.Unpack(unpacked, packed[series])
-				s.check.Series(series, unpacked)
+				if checks {
+					bank.Unpack(unpacked, packed[series])
+					s.check.Series(series, unpacked)
+				}
 			}
 			if err := s.check.Settle(); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package subbands
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -217,7 +218,11 @@ func TestTinySignals(t *testing.T) {
 }
 
 func smallJob(t *testing.T, args recipe.Args, exchanged bool) (*program, flowtest.Signal) {
-	in := record(band(1<<16, 1, 2, signal.Complex64), 0, 0)
+	return smallJobOf(t, signal.Complex64, args, exchanged)
+}
+
+func smallJobOf(t *testing.T, c signal.Coding, args recipe.Args, exchanged bool) (*program, flowtest.Signal) {
+	in := record(band(1<<16, 1, 2, c), 0, 0)
 	args.DMs, args.Edges = []float64{100}, recipe.Wrap
 	shape := flow.Shape{Tasks: 3, TaskMemory: 1 << 30, Stored: [][]signal.Box{in.Boxes(1 << 15)}}
 	return force(t, resolve(t, args, in.Meta), shape, layout{1, 64, 512, exchanged, 0}), in
@@ -242,6 +247,22 @@ func TestSilenceIsFineAndNaNIsRefused(t *testing.T) {
 	if _, err := run(p, in, flowtest.Tamper{}); !errors.Is(err, errs.Invalid) {
 		t.Errorf("NaN: got %v, want an invalid input", err)
 	}
+	// A split that passed it on would have a join fail its check, and the job begin again.
+	kept := flowtest.Tamper{Kept: func(task flow.Task, _ [][]byte) {
+		if task.Stage == splitStage && task.Index%p.splits == 0 {
+			t.Errorf("split %d of the twins took a NaN", task.Index)
+		}
+	}}
+	_, _ = flowtest.Run(flow.Twice(splitsOnly{p}), []flowtest.Signal{in}, []signal.Meta{p.Results[0].Meta}, kept)
+}
+
+type splitsOnly struct{ flow.Program }
+
+func (p splitsOnly) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
+	if task.Stage != splitStage {
+		return nil, nil
+	}
+	return p.Program.Run(ctx, task, env)
 }
 
 func TestRefusalsGiveTheReason(t *testing.T) {
