@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 // lossy drops what is written while lost is set.
@@ -99,6 +100,7 @@ func TestCallsAtOnceShareAConnectionAndEndApart(t *testing.T) {
 	t.Parallel()
 	const calls = 300
 	nodes := rpctest.New(t, 2)
+	nodes[0].Among(func() timeouts.Table { return timeouts.Table{Tick: time.Minute} }) // or on a busy machine, calls that are slow to arrive are sent again
 	from, ended, release := make(chan string, calls), make(chan struct{}), make(chan struct{})
 	nodes[1].Mux.HandleFunc("POST /node/wait", func(_ http.ResponseWriter, r *http.Request) {
 		from <- r.RemoteAddr
