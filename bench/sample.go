@@ -113,6 +113,8 @@ func (s *Sample) compare(ctx context.Context, c *client.Client, result client.Si
 	tolerance := reference.Tolerance
 	if result.Kind.Detected() {
 		tolerance = reference.DetectedTolerance
+	} else if result.Made != nil {
+		tolerance = result.Made.Request.Tolerance()
 	}
 	for _, w := range some {
 		got, err := readFloats(ctx, c, result, w.box)

@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 // Case is a cluster, a signal, and the jobs on it. Its outcome depends on nothing else.
@@ -13,19 +15,26 @@ type Case struct {
 	Name        string
 	Seed        uint64
 	Nodes, Log2 int
+	Racks       int    // or 0 if none is named
 	Layout      string // see place
 	Load        string // what ails a tenth of the nodes: see afflict
+	Rough       bool   // see roughen
 
 	DM    float64
 	Edges string
 	Fold  bool
-	// Method, SecondCopy and Width force a plan.
-	Method, SecondCopy string
-	Width              int
+	// Method, SecondCopy, Placement and Width force a plan. With Rivals, the case is also run under each plan that bench grid forces.
+	Method, SecondCopy, Placement string
+	Width                         int
+	Rivals                        bool
 
 	// Each of the Users has a signal of their own, and runs Repeats jobs on it in a row.
 	Users, Repeats int
 	Caches         bool // may be filled
+	// Mixed has them share some signals instead, and draws each request.
+	Mixed bool
+	// Burst, unless 0, is the seconds between the times at which they all submit a job.
+	Burst float64
 	// CrashAt, unless 0, is when a node is killed, as a share of the time that the case otherwise takes.
 	CrashAt float64
 }
@@ -48,6 +57,18 @@ var suites = map[string]func(seed uint64, i int) Case{
 	"crowded": func(seed uint64, i int) Case {
 		c := draw(seed, i, 75)
 		c.Users, c.Repeats, c.Caches = 6, 2, true
+		return c
+	},
+	"forced": func(seed uint64, i int) Case {
+		c := draw(seed, i/16*24+[]int{0, 1, 4, 5}[i/4%4]*4+i%4, 75) // the loads that the planner is told of
+		c.Rivals = true
+		return c
+	},
+	"burst": func(seed uint64, i int) Case { return mixed(seed, i, 16, 3, 20) },
+	"full":  func(seed uint64, i int) Case { return mixed(seed, i, 32, 12, 0) },
+	"transposes": func(seed uint64, i int) Case {
+		c := draw(seed, i, 75)
+		c.Method = method.Transpose
 		return c
 	},
 	"measured": func(seed uint64, i int) Case {
@@ -78,6 +99,20 @@ func draw(seed uint64, i, mostNodes int) Case {
 	return c
 }
 
+// rivals returns the case under each plan that bench grid forces, but for those that move rows for later jobs.
+func (c Case) rivals() []Case {
+	c.Rivals, c.Placement = false, plan.Spread
+	all := slices.Repeat([]Case{c}, 8)
+	all[0].Placement = plan.Stay
+	all[1].Width, all[2].Width, all[3].Width = c.Nodes, c.Nodes/2, c.Nodes/4
+	all[4].Method, all[5].Method = method.Subbands, method.Transpose
+	all[6].SecondCopy, all[7].SecondCopy = plan.Sent, plan.Computed
+	if c.Fold {
+		return all[:6]
+	}
+	return all
+}
+
 // measured has jobs that were timed on 75 machines (journal/simulated-grid.md).
 var measured = []Case{
 	{Name: "long-packed", Log2: 30, DM: 497, Edges: "pad", Layout: "lopsided", Method: method.Subbands, SecondCopy: "sent"},
@@ -90,6 +125,10 @@ var measured = []Case{
 	{Name: "packed-fold", Log2: 33, DM: 71, Layout: "packed", Fold: true},
 	{Name: "disks-unseen", Log2: 33, DM: 71, Layout: "even", Load: "newdisk"},
 	{Name: "disks", Log2: 33, DM: 71, Layout: "even", Load: "disk"},
+	{Name: "racks", Log2: 33, DM: 71, Layout: "even", Racks: 5},
+	{Name: "racks-sent", Log2: 33, DM: 71, Layout: "even", Racks: 5, SecondCopy: "sent"},
+	{Name: "racks-hogs", Log2: 33, DM: 71, Layout: "even", Load: "unseen", Racks: 3},
+	{Name: "racks-packed", Log2: 33, DM: 71, Layout: "packed", Racks: 2},
 	{Name: "hogs", Log2: 33, DM: 71, Layout: "even", Load: "hog"},
 	{Name: "hogs-unseen", Log2: 33, DM: 71, Layout: "even", Load: "unseen"},
 }

@@ -7,20 +7,21 @@ import (
 	"slices"
 )
 
-// A resource is shared equally by the demands of its first lane. No demand gets more than one of its units.
+// A resource is shared equally by the demands of its first lane. No demand gets more than one of its units, and later lanes get those left over.
 type resource struct {
 	units, speed float64
-	byDeadline   bool             // or else it has one lane
-	lanes        []*lane          // the earliest due first; none is empty
-	at           float64          // when it was last brought up to date
-	next         entry[*resource] // when its first demand will be met
+	// It has a lane for each deadline, or one for arithmetic behind one for the rest, or else one for all.
+	byDeadline, bytesFirst bool
+	lanes                  []*lane        // the earliest due first; none is empty
+	at                     float64        // when it was last brought up to date
+	next                   entry[*demand] // when its next demand will be met
 }
 
 // lane has the demands that are due at one time.
 type lane struct {
-	due     float64
-	served  float64 // what each has had
-	demands queue[*demand]
+	due          float64
+	served, rate float64 // what each has had, and gets a second
+	demands      queue[*demand]
 }
 
 type demand struct {
@@ -42,6 +43,8 @@ func (r *resource) laneOf(a *activity) *lane {
 	var due float64
 	if r.byDeadline {
 		due = a.due
+	} else if r.bytesFirst && a.computing {
+		due = 1
 	}
 	i, found := slices.BinarySearchFunc(r.lanes, due, func(l *lane, due float64) int { return cmp.Compare(l.due, due) })
 	if !found {
@@ -52,16 +55,17 @@ func (r *resource) laneOf(a *activity) *lane {
 
 // An activity asks for some resources at once, and goes on when it has had them all.
 type activity struct {
-	due   float64
-	asked []*demand
-	waits int
-	then  func()
+	due       float64
+	computing bool
+	asked     []*demand
+	waits     int
+	then      func()
 }
 
 // clock runs the resources in simulated time.
 type clock struct {
 	now   float64
-	busy  queue[*resource]
+	busy  queue[*demand]
 	delay resource
 }
 
@@ -109,26 +113,32 @@ func (c *clock) slow(r *resource, by float64) { c.change(r, func() { r.speed /= 
 
 // change brings a resource up to date, alters it, and works out when its next demand is met.
 func (c *clock) change(r *resource, alter func()) {
-	rate := func() float64 { return r.speed * min(1, r.units/float64(len(r.lanes[0].demands))) }
-	if len(r.lanes) > 0 {
-		r.lanes[0].served += (c.now - r.at) * rate()
+	for _, l := range r.lanes {
+		l.served += (c.now - r.at) * l.rate
 	}
 	r.at = c.now
 	alter()
 	r.lanes = slices.DeleteFunc(r.lanes, func(l *lane) bool { return len(l.demands) == 0 })
 	c.busy.remove(&r.next)
-	if len(r.lanes) > 0 {
-		first := r.lanes[0]
-		c.busy.add(&r.next, r, c.now+max(0, first.demands[0].key-first.served)/rate())
+	var next *demand
+	units, soonest := r.units, math.Inf(1)
+	for _, l := range r.lanes {
+		demands := float64(len(l.demands))
+		l.rate, units = r.speed*min(1, units/demands), max(0, units-demands)
+		if seconds := max(0, l.demands[0].key-l.served) / l.rate; seconds < soonest {
+			next, soonest = l.demands[0].value, seconds
+		}
+	}
+	if next != nil {
+		c.busy.add(&r.next, next, c.now+soonest)
 	}
 }
 
 // step meets the next demand. There must be one.
 func (c *clock) step() {
-	r := c.busy[0].value
-	d := r.lanes[0].demands[0].value
-	c.now = r.next.key
-	c.change(r, func() { d.lane.demands.remove(&d.entry) })
+	d := c.busy[0].value
+	c.now = d.on.next.key
+	c.change(d.on, func() { d.lane.demands.remove(&d.entry) })
 	d.by.waits--
 	d.by.await(d.by.then)
 }

@@ -13,10 +13,11 @@ type copies struct {
 	underWay int
 }
 
-// add enters a finished task's rows. Twins that ran on one node need a copy elsewhere.
+// add enters a finished task's rows. Twins that ran on one node, or in one rack, need a copy elsewhere.
 func (c *copies) add(t flow.Task, nodes []int) {
 	c.nodes[t] = nodes
-	if st := &c.stages[t.Stage]; st.Twins && len(nodes) > 0 && slices.Equal(nodes, c.nodes[flow.Task{Stage: t.Stage, Index: st.Twin(t.Index)}]) {
+	together := func(a, b int) bool { return a == b || c.Racks > 0 && c.racks[a] == c.racks[b] }
+	if st := &c.stages[t.Stage]; st.Twins && len(nodes) > 0 && slices.EqualFunc(nodes, c.nodes[flow.Task{Stage: t.Stage, Index: st.Twin(t.Index)}], together) {
 		c.mend(t)
 	}
 }

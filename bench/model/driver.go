@@ -51,7 +51,7 @@ func newDriver(j *job) *driver {
 	}
 	counted := &j.result.Counted
 	d.schedule = schedule.New(schedule.Graph{
-		Stages: j.stages, Holders: expected, Advice: j.choice.Advice, Rows: j.rows, Crowding: j.choice.Crowding,
+		Stages: j.stages, Holders: expected, Racks: j.racks, Advice: j.choice.Advice, Rows: j.rows, Crowding: j.choice.Crowding,
 		Needs: func(t flow.Task) []flow.Need { counted.Lookups++; return j.program.Needs(t) },
 		Near:  func(t flow.Task) []int { counted.Lookups++; return j.near(t) },
 	})
@@ -193,11 +193,7 @@ func (d *driver) share(stage int) float64 {
 // lose acts on a node's crash.
 func (d *driver) lose(node int) {
 	d.post(func() {
-		for _, span := range d.timeline {
-			if span.Node == node && !span.Wasted {
-				d.result.Lost += d.share(span.Stage)
-			}
-		}
+		d.weighLoss(node)
 		for _, a := range d.schedule.Drop(node) {
 			d.retire(a, false)
 		}
@@ -205,6 +201,41 @@ func (d *driver) lose(node int) {
 			d.schedule.Redo(t)
 		}
 	})
+}
+
+// weighLoss sets the result's Lost, Feeding and Resending.
+func (d *driver) weighLoss(node int) {
+	lost, feeding := map[flow.Task]bool{}, map[flow.Task]bool{}
+	for _, span := range d.timeline {
+		if span.Node == node && !span.Wasted {
+			lost[flow.Task{Stage: span.Stage, Index: span.Task}] = true
+			d.result.Lost += d.share(span.Stage)
+		}
+	}
+	feeders := make([]float64, len(d.stages))
+	for t := range lost {
+		for _, need := range d.tileNeeds(t) {
+			for i := need.From; i < need.To && d.stages[need.Stage].Along; i++ {
+				if feeder := (flow.Task{Stage: need.Stage, Index: i}); !lost[feeder] && !feeding[feeder] {
+					feeding[feeder] = true
+					feeders[need.Stage]++
+				}
+			}
+		}
+	}
+	for stage, tasks := range feeders {
+		d.result.Feeding += tasks * d.share(stage)
+	}
+	seconds := make([]float64, d.Nodes)
+	for stage := range d.stages {
+		demands := demandsOf(d.job, stage)
+		for _, pair := range demands.pairs {
+			if at := slices.Index(pair[:], node); at >= 0 && !d.stages[stage].AtData {
+				seconds[pair[1-at]] += demands.rows[pair] / usual.Wire / d.machines[pair[1-at]].out.speed
+			}
+		}
+	}
+	d.result.Resending = slices.Max(seconds)
 }
 
 // avoids reports whether a node should not be asked for rows, or given copies of them.

@@ -21,6 +21,7 @@ type input struct {
 	pieces []plan.Piece
 	boxes  []signal.Box
 	uses   int
+	ring   []int // the order of the nodes in an even layout
 	cached map[cachedPiece]*fill
 }
 
@@ -34,9 +35,10 @@ type fill struct {
 
 // place lays a signal out in runs, as package placement does. An even one has each run's mirror on the next run's node.
 // The others have first copies on six nodes (hashed), three (packed and paired), or two in unequal shares (lopsided).
-func place(c *Case, name string, random *rand.Rand) *input {
+func place(c Case, name string, random *rand.Rand) *input {
 	in := &input{name: name, cached: map[cachedPiece]*fill{}}
 	pieces, ring := int(c.samples()/pieceSamples), random.Perm(c.Nodes)
+	in.ring = ring
 	few := ring[:min(3, c.Nodes/2)]
 	firsts := map[string][]int{"even": ring, "hashed": ring[:min(6, c.Nodes-1)], "packed": few, "paired": few, "lopsided": {ring[0], ring[1], ring[0]}}[c.Layout]
 	n := min(len(firsts), max(2, pieces/2))

@@ -22,6 +22,8 @@ const overhead = 0.023
 // job is a request, with the plan and program that the real planner and admitter give it.
 type job struct {
 	*world
+	Case      // with its own signal and request
+	user      string
 	input     *input
 	submitted float64
 	recipe    *recipe.Recipe
@@ -49,8 +51,8 @@ func (j *job) price() (err error) {
 	}
 	in := j.input
 	request := plan.Request{
-		Nodes: j.reports(), Pieces: in.pieces, Tables: j.recipe.TableBytes(), Seed: 1,
-		Method: j.Method, Width: j.Width, SecondCopy: j.SecondCopy,
+		Nodes: j.reports(), Pieces: in.pieces, Tables: j.recipe.TableBytes(), Seed: 1, Racks: j.racks,
+		Method: j.Method, Placement: j.Placement, Width: j.Width, SecondCopy: j.SecondCopy,
 		Uses: in.uses, Hot: in.uses > 0, Homes: in.homes, Fixed: true,
 		Stages: func(name string, shape flow.Shape) ([]flow.Stage, error) {
 			p, err := j.cut(name, shape)
@@ -60,7 +62,7 @@ func (j *job) price() (err error) {
 			return p.Stages(), nil
 		},
 		Graph: func(name string, shape flow.Shape) (schedule.Graph, error) {
-			trial := &job{world: j.world, input: in, recipe: j.recipe, choice: plan.Choice{Method: name, Shape: shape}}
+			trial := &job{world: j.world, Case: j.Case, input: in, recipe: j.recipe, choice: plan.Choice{Method: name, Shape: shape}}
 			if err := trial.build(); err != nil {
 				return schedule.Graph{}, err
 			}
@@ -80,7 +82,7 @@ func (j *job) price() (err error) {
 	}
 	plans.Input = in.name
 	plans.Trim()
-	j.admitted = admit.Job{ID: fmt.Sprint(in.name, "/", in.uses), User: in.name, Length: plans.Length(), Alternatives: plans}
+	j.admitted = admit.Job{ID: fmt.Sprint(in.name, "/", in.uses), User: j.user, Length: plans.Length(), Alternatives: plans}
 	return nil
 }
 

@@ -37,6 +37,7 @@ type machine struct {
 	hoggedLater        bool
 	down               bool
 	copiesSent         int
+	tunnel             float64 // see roughen
 }
 
 // newMachine draws a machine. Processors differ by about a tenth, and one in forty is much slower.
@@ -86,6 +87,9 @@ type charge func(r *resource, seconds float64)
 // link charges a machine for bytes that go one way through its link.
 func (c charge) link(m *machine, way *resource, bytes float64) {
 	c(way, bytes/usual.Wire)
+	if way == &m.out {
+		bytes *= 1 + m.tunnel
+	}
 	c(&m.cpu, bytes/usual.Handle)
 }
 

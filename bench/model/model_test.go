@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -17,7 +16,7 @@ import (
 // sample runs those of a suite's first cases that are quick to simulate.
 func sample(t *testing.T, suite string, count int) []Result {
 	t.Helper()
-	results, err := runSuite(suite, 1, count, false, func(c Case) bool { return c.Nodes <= 150 && int64(c.Users)<<c.Log2 <= 1<<31 })
+	results, err := runSuite(suite, 1, count, false, func(c *Case) bool { return c.Nodes <= 150 && int64(c.Users)<<c.Log2 <= 1<<31 })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,15 +45,19 @@ func hold(t *testing.T, results []Result, m measure, median, worst float64) {
 
 func TestNoFewNodesSetAJobsFinish(t *testing.T) {
 	results := sample(t, "alone", 96)
-	hold(t, results, overPrediction, 1.3, 4)
-	hold(t, results, overBound, 2.6, 10)
+	hold(t, results, overPrediction, 1.1, 3)
+	hold(t, results, overBound, 2.6, 8)
 }
 
+// The promise is that a crash costs the lost node's share of the work. So nothing is redone but its tasks and those that fed them.
+// The other nodes usually divide that, to within the tenth by which the ledger lets ends differ. At worst it falls to one.
 func TestACrashCostsAboutOneNodesShare(t *testing.T) {
+	const one = 1 + 1e-9
 	results := sample(t, "crashed", 48)
-	hold(t, results, redone, 1.01, 2)
-	// Where the last copy of the node's rows is behind a slow link, no schedule can make up for it.
-	hold(t, slices.DeleteFunc(results, func(r Result) bool { return r.Case.Load == "link" }), overOneShare, 1.25, 2)
+	hold(t, results, redone, one, 2)
+	hold(t, results, redoneFed, one, one)
+	hold(t, results, overOneShare, 1.1, math.Inf(1))
+	hold(t, results, overOneNode, one, one)
 }
 
 func TestLaterJobsOnAPackedSignalGainByItsCache(t *testing.T) {
@@ -144,4 +147,13 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// A node that has fallen behind must be relieved without having to send all its series.
+func TestUnevenMachinesLeaveNoLongTail(t *testing.T) {
+	var results []Result
+	for seed := range uint64(8) {
+		results = append(results, must(simulate(Case{Seed: seed, Nodes: 32, Log2: 31, DM: 290, Layout: "even", Rough: true, Users: 1, Repeats: 1}))...)
+	}
+	hold(t, results, overPrediction, 1.2, 1.4)
 }

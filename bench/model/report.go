@@ -23,10 +23,15 @@ type Result struct {
 	Seconds, Queued, Predicted, Bound float64
 	Tail                              float64 // see bench.Tail
 	Wire                              float64 // bytes a sample
+	Rival                             *Result `json:",omitempty"` // the best forced plan, if the case has Rivals
 
 	// With a crash, Unharmed is the job's seconds without it. Lost and Redone are the shares of
 	// its arithmetic that the node had done, and that were done again.
 	Unharmed, Lost, Redone float64
+	// Feeding is the share that made the series for the node's tasks, on other nodes. They may have been freed.
+	Feeding float64
+	// Resending is the longest that another holder's link takes for the rows of which it then has the only copy.
+	Resending float64
 
 	Thinking float64 // the seconds of a core that the driver's loop was charged
 	Counted  Counted
@@ -56,16 +61,21 @@ type measure struct {
 var (
 	overPrediction = measure{"time over prediction", func(r *Result) float64 { return r.Seconds / r.Predicted }}
 	overBound      = measure{"time over bound", func(r *Result) float64 { return r.Seconds / r.Bound }}
+	overRival      = measure{"time over the best forced plan's", func(r *Result) float64 { return onlyIf(r.Rival != nil, r.Seconds/cmp.Or(r.Rival, r).Seconds) }}
 	// overOneShare is 1 if a crash costs as much as never having had the node.
 	overOneShare = measure{"time over that with no crash, less one node", func(r *Result) float64 {
 		return onlyIf(r.Unharmed > 0 && r.Nodes > 1, r.Seconds/r.Unharmed*(1-1/float64(r.Nodes)))
 	}}
-	redone = measure{"work redone over the lost node's", func(r *Result) float64 { return onlyIf(r.Lost > 0, r.Redone/r.Lost) }}
+	// overOneNode is 1 if a single node makes up for the lost one. A node's share takes it as long as the job, unless the rows come more slowly.
+	overOneNode = measure{"time over that with the lost share done again by one node", func(r *Result) float64 {
+		return onlyIf(r.Unharmed > 0, r.Seconds/(r.Unharmed+max(r.Unharmed, r.Resending)))
+	}}
+	redone    = measure{"work redone over the lost node's", func(r *Result) float64 { return onlyIf(r.Lost > 0, r.Redone/r.Lost) }}
+	redoneFed = measure{"the same, with the tasks that fed it", func(r *Result) float64 { return onlyIf(r.Lost > 0, r.Redone/(r.Lost+r.Feeding)) }}
 
 	// ranked are the measures whose worst cases a report can list.
-	ranked = []measure{overPrediction, overBound, overOneShare, redone}
+	ranked = []measure{overPrediction, overBound, overRival, overOneShare, overOneNode, redone, redoneFed, {"seconds", func(r *Result) float64 { return r.Seconds }}}
 	others = []measure{
-		{"seconds", func(r *Result) float64 { return r.Seconds }},
 		{"seconds, quiet and even", func(r *Result) float64 { return onlyIf(r.quiet(), r.Seconds) }},
 		{"share after the median node, quiet and even", func(r *Result) float64 { return onlyIf(r.quiet(), r.Tail) }},
 		{"wire bytes a sample", func(r *Result) float64 { return onlyIf(r.Wire > 0, r.Wire) }},
@@ -100,7 +110,11 @@ func (m measure) worst(results []Result, n int) []Result {
 }
 
 func (r Result) String() string {
-	return fmt.Sprintf("%-42s %6.2f s, predicted %.2f, bound %.2f, wire %.1f: %s", r.Case.Name, r.Seconds, r.Predicted, r.Bound, r.Wire, r.Plan)
+	text := fmt.Sprintf("%-42s %6.2f s, predicted %.2f, bound %.2f, wire %.1f: %s", r.Case.Name, r.Seconds, r.Predicted, r.Bound, r.Wire, r.Plan)
+	if rival := r.Rival; rival != nil {
+		text += fmt.Sprintf("; forced %.2f s, predicted %.2f: %s", rival.Seconds, rival.Predicted, rival.Plan)
+	}
+	return text
 }
 
 // report prints each measure over all the results, and then some of the worst.

@@ -102,7 +102,9 @@ func (r *run) compute() {
 	m := r.machine()
 	r.wantCore(true)
 	m.cores.enter(r, func() {
+		r.computing = true
 		r.ask(&r.activity, &m.cpu, taskSeconds(&r.stages[r.Stage])*math.Exp(jitter*r.random.NormFloat64()-jitter*jitter/2))
+		r.computing = false
 		r.await(func() {
 			r.wantCore(false)
 			m.cores.leave(r)

@@ -1,38 +1,52 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// giveUp is the simulated time by which a case is taken to hang.
-const giveUp = 3000
+const (
+	// giveUp is the simulated time by which a case is taken to hang.
+	giveUp = 3000
+	// arrivalGap is the seconds between one user's first job and the next user's.
+	arrivalGap = 0.005
+)
 
 // world is a case as it runs.
 type world struct {
 	Case
 	clock
-	random    *rand.Rand
-	machines  []*machine
-	jobs      []*job // unfinished
-	transfers []*transfer
-	lag       admit.Lag
-	caches    *admit.Caches
-	hogsAt    float64 // when the late hogs start; set by the first job
-	results   []Result
-	err       error
+	random      *rand.Rand
+	mix         mix
+	machines    []*machine
+	racks       schedule.Racks
+	jobs        []*job // unfinished
+	transfers   []*transfer
+	lag         admit.Lag
+	caches      *admit.Caches
+	hogsAt      float64 // when the late hogs start; set by the first job
+	submissions int
+	results     []Result
+	err         error
 }
 
 // simulate returns the results of a case's jobs, in the order in which they ended.
 func simulate(c Case) ([]Result, error) {
 	w := newWorld(c)
-	if err := w.run(); err != nil || c.CrashAt == 0 {
+	err := w.run()
+	if err == nil && c.Rivals {
+		err = w.results[0].race(c.rivals())
+	}
+	if err != nil || c.CrashAt == 0 {
 		return w.results, err
 	}
 	unharmed := w.results[0].Seconds
@@ -45,11 +59,31 @@ func simulate(c Case) ([]Result, error) {
 	return w.results, nil
 }
 
+// race sets a result's Rival to the quickest of some cases.
+func (r *Result) race(rivals []Case) error {
+	for _, rival := range rivals {
+		results, err := simulate(rival)
+		if errors.Is(err, errs.Invalid) { // that method can't do the job
+			continue
+		} else if err != nil {
+			return err
+		}
+		if results[0].Timeline = nil; r.Rival == nil || results[0].Seconds < r.Rival.Seconds {
+			r.Rival = &results[0]
+		}
+	}
+	return nil
+}
+
 func newWorld(c Case) *world {
-	w := &world{Case: c, clock: newClock(), random: rand.New(rand.NewPCG(c.Seed, 1)), caches: admit.NewCaches(replica.CacheLasts)}
-	first := place(&c, "0", w.random)
+	w := &world{Case: c, clock: newClock(), racks: schedule.Racks{}, random: rand.New(rand.NewPCG(c.Seed, 1)), caches: admit.NewCaches(replica.CacheLasts)}
+	w.mix = mix{rand.New(rand.NewPCG(c.Seed, 2)), map[string]*input{}}
+	first := place(c, "0", w.random)
 	for node := range c.Nodes {
 		w.machines = append(w.machines, newMachine(node, w.random))
+	}
+	for k := 0; k < c.Nodes && c.Racks > 0; k++ {
+		w.racks[first.ring[k]] = fmt.Sprint(k % c.Racks)
 	}
 	// A tenth of the nodes are afflicted, and one of them holds rows.
 	afflicted := w.random.Perm(c.Nodes)[:max(1, (c.Nodes+5)/10)]
@@ -59,12 +93,17 @@ func newWorld(c Case) *world {
 	for _, node := range afflicted {
 		w.machines[node].afflict(c.Load)
 	}
+	if c.Rough {
+		w.roughen()
+	}
 	inputs := []*input{first}
 	for user := 1; user < c.Users; user++ {
-		inputs = append(inputs, place(&c, fmt.Sprint(user), w.random))
+		inputs = append(inputs, place(c, fmt.Sprint(user), w.random))
 	}
-	for _, in := range inputs {
-		w.submit(in)
+	for i, in := range inputs {
+		for burst := 0; burst == 0 || c.Burst > 0 && burst < c.Repeats; burst++ {
+			w.after(float64(burst)*c.Burst+float64(i)*arrivalGap, func() { w.submit(in.name, in) })
+		}
 	}
 	return w
 }
@@ -96,14 +135,17 @@ func (w *world) reports() (reports []load.Report) {
 	return reports
 }
 
-// submit prices a job on an input, and gives it to the admitter.
-func (w *world) submit(in *input) {
-	j := &job{world: w, input: in, submitted: w.now}
+// submit prices a user's next job, on their own input unless the case is Mixed, and gives it to the admitter.
+func (w *world) submit(user string, in *input) {
+	j := &job{world: w, Case: w.Case, user: user, input: in, submitted: w.now}
+	if w.submissions++; w.Mixed {
+		j.Case, j.input = w.mix.draw(w.Case)
+	}
 	if err := j.price(); err != nil {
 		w.err = err
 		return
 	}
-	in.uses++
+	j.input.uses++
 	now := epoch.Add(duration(w.now))
 	j.admitted.Due = admit.Deadline(&j.admitted, now.Add(-w.lag.Advance(now, w.queue())), w.queue())
 	w.jobs = append(w.jobs, j)
@@ -120,7 +162,8 @@ func (w *world) queue() (jobs []*admit.Job) {
 
 func (w *world) startJobs() {
 	cluster := admit.ClusterOf(w.reports())
-	cluster.Caches = w.caches
+	w.lag.Advance(epoch.Add(duration(w.now)), w.queue())
+	cluster.Caches, cluster.Surge = w.caches, w.lag.Surge()
 	started := admit.Start(w.queue(), cluster)
 	for _, j := range w.jobs {
 		if slices.Contains(started, &j.admitted) && w.err == nil {
@@ -149,8 +192,9 @@ func (w *world) startHogs(seconds float64) {
 func (w *world) end(j *job) {
 	w.results = append(w.results, j.result)
 	w.jobs = slices.DeleteFunc(w.jobs, func(other *job) bool { return other == j })
-	if w.startJobs(); j.input.uses < w.Repeats {
-		w.submit(j.input)
+	w.startJobs()
+	if w.Burst == 0 && w.Mixed && w.submissions < w.Users*w.Repeats || !w.Mixed && j.input.uses < w.Repeats {
+		w.submit(j.user, j.input)
 	}
 }
 

@@ -48,6 +48,8 @@ type Grant struct {
 	Cached []int `json:"cached,omitempty"`
 	// Crowding is the delay to other users, as it is priced, from a second's work on each of the nodes.
 	Crowding float64 `json:"crowding,omitempty"`
+	// Wait is the seconds of work that is due earlier on the nodes.
+	Wait float64 `json:"wait,omitempty"`
 	// Memory is reserved on each of the nodes, and Disk on all of them together.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`
@@ -58,6 +60,7 @@ type Cluster struct {
 	Memory map[int]int64 // each one's budget, whether used or not
 	Disk   int64         // free on all
 	Caches *Caches
+	Surge  float64 // see Lag
 }
 
 // ClusterOf reads the nodes' reports. Nodes on one machine may share a disk, so only the roomiest of them counts.

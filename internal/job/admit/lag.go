@@ -1,6 +1,12 @@
 package admit
 
-import "time"
+import (
+	"math"
+	"time"
+)
+
+// crowdMemory is about how long the usual number of users takes to follow the present one.
+const crowdMemory = 10 * time.Second
 
 // Lag keeps deadlines in reach when work falls due faster than it is done. Each user's jobs fall due at a DeadlineFactor-th of the
 // cluster's speed, so with more users than that, or on a slow cluster, all would come to be overdue, and no new job could pass any.
@@ -15,7 +21,12 @@ type Lag struct {
 	shown time.Time       // by the clock
 	at    time.Time       // the true time then
 	seen  map[string]bool // the IDs of the jobs then
+	// users is how many had jobs then, and usual is its moving mean.
+	users, usual float64
 }
+
+// Surge returns how many more users have jobs than have lately had.
+func (l *Lag) Surge() float64 { return max(0, l.users-l.usual) }
 
 // Advance runs the clock on to now, and returns how far behind it is. Call it whenever the jobs change.
 func (l *Lag) Advance(now time.Time, jobs []*Job) time.Duration {
@@ -35,6 +46,10 @@ func (l *Lag) Advance(now time.Time, jobs []*Job) time.Duration {
 				l.shown = l.shown.Add(duration(job.Length))
 			}
 		}
+	}
+	l.usual = l.users + (l.usual-l.users)*math.Exp(-max(0, now.Sub(l.at).Seconds())/crowdMemory.Seconds())
+	if l.users = float64(len(jobsOf)); l.at.IsZero() {
+		l.usual = l.users
 	}
 	if l.shown.Before(easy) {
 		l.shown = easy

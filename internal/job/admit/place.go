@@ -2,6 +2,7 @@ package admit
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -38,7 +39,8 @@ type view struct {
 	holders, others []*node
 	caches          [][]int // the sets of nodes that have the input cached
 	sending         float64 // the holders' mean
-	users, running  int     // those with other jobs, and the other jobs that have started
+	users           float64 // that its work would delay
+	running         int     // the other jobs that have started
 	disk, allDisk   int64   // that is free and not reserved, and that is free
 }
 
@@ -55,7 +57,7 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 			v.others = append(v.others, n)
 		}
 	}
-	users := map[string]bool{}
+	users := map[string]float64{} // how much each counts, even in a surge
 	for _, other := range jobs {
 		if other == job {
 			continue
@@ -66,10 +68,14 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		// A job that is due long after this one loses little by its work, and may be one of a flood.
 		soon := other.Due.Sub(job.Due).Seconds() <= DeadlineFactor*job.Length
 		if soon && (other.Grant == nil || len(other.Work) > 0) { // or else it only has to commit
-			users[other.User] = true
+			users[other.User] = max(users[other.User], overlap(job, other))
 		}
 	}
-	v.users = len(users)
+	// Users also stand for those who will come after them. In a surge fewer will, and a long job will soon have the cluster to itself.
+	for _, user := range slices.Sorted(maps.Keys(users)) {
+		v.users += users[user]
+	}
+	v.users = max(v.users, float64(len(users))-c.Surge)
 	for _, n := range v.holders {
 		v.sending += n.sending / float64(len(v.holders))
 	}
@@ -78,6 +84,14 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 	slices.SortFunc(v.holders, soonest)
 	slices.SortFunc(v.others, soonest)
 	return v
+}
+
+// overlap returns the part of a job's work that another must be there for. One that is due earlier is half done, on average.
+func overlap(job, other *Job) float64 {
+	if other.Due.After(job.Due) || other.Length >= 2*job.Length {
+		return 1
+	}
+	return other.Length / 2 / job.Length
 }
 
 // compareNodes puts first the node that would sooner end a usual share of a job, and of equals the less busy.
@@ -156,7 +170,7 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 
 // delay returns the price of some node-seconds of work, to the other users.
 func (v *view) delay(work float64) float64 {
-	return thrift * float64(v.users) * work / float64(max(1, len(v.nodes)))
+	return thrift * v.users * work / float64(max(1, len(v.nodes)))
 }
 
 // posting is a plan on some nodes.
@@ -231,7 +245,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 		g.Nodes = append(g.Nodes, n.id)
 	}
 	slices.Sort(g.Nodes)
-	g.Crowding = v.delay(float64(len(g.Nodes)))
+	g.Crowding, g.Wait = v.delay(float64(len(g.Nodes))), best.Wait
 	g.Memory, g.Disk = alt.Memory, alt.Disk
 	return g, prices
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -77,5 +78,36 @@ func TestAPlanIsNarrowedOnlyForJobsThatAreDueSoon(t *testing.T) {
 		if g, _ := Place(job, []*Job{other}, idle(4, 1)); len(g.Nodes) != want {
 			t.Errorf("beside a job that is due at %d, it takes %d nodes, not %d", due, len(g.Nodes), want)
 		}
+	}
+}
+
+func TestALongJobIsNotNarrowedForABurstOfShortOnes(t *testing.T) {
+	job := &Job{User: "ann", Length: 2, Due: epoch.Add(time.Hour), Alternatives: &plan.Alternatives{Plans: []plan.Alternative{
+		{Others: 16, Speed: 16, Seconds: 2, Work: 32},
+		{Others: 4, Speed: 4, Seconds: 6, Work: 24},
+	}}}
+	var short []*Job
+	for i := range 12 {
+		short = append(short, &Job{ID: fmt.Sprint(i), User: fmt.Sprint(i), Length: 0.2, Due: epoch})
+	}
+	for lasted, want := range map[time.Duration]int{time.Second: 16, time.Minute: 4} {
+		var lag Lag
+		lag.Advance(epoch, nil)
+		lag.Advance(epoch, short)
+		lag.Advance(epoch.Add(lasted), short)
+		c := idle(16, 1)
+		c.Surge = lag.Surge()
+		if g, _ := Place(job, short, c); len(g.Nodes) != want {
+			t.Errorf("in a crowd that has lasted %v, it takes %d nodes, not %d", lasted, len(g.Nodes), want)
+		}
+	}
+}
+
+func TestAGrantHasTheWaitForEarlierWork(t *testing.T) {
+	job := &Job{Due: epoch, Alternatives: &plan.Alternatives{Plans: []plan.Alternative{{Others: 2, Speed: 2, Seconds: 1, Work: 2}}}}
+	earlier := &Job{Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 2, 1: 4}}
+	later := &Job{Due: epoch.Add(time.Hour), Grant: &Grant{Nodes: []int{0}}, Work: map[int]float64{0: 50}}
+	if g, _ := Place(job, []*Job{earlier, later}, idle(2, 0)); g.Wait != 3 {
+		t.Errorf("it waits %g s", g.Wait)
 	}
 }

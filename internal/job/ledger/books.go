@@ -27,7 +27,7 @@ type books struct {
 	changed  []*account
 	// longest is the most that one task takes of a core. Work of that size does not divide among cores.
 	longest float64
-	// traffic is the processor time, in seconds of whole nodes, that goes on moving bytes.
+	// traffic is the processor time, in seconds of whole nodes, that goes on moving bytes and remaking tiles.
 	traffic float64
 	steps   int
 }
@@ -106,6 +106,9 @@ func (b *books) post(task int32, sign float64, choose bool) {
 		return
 	}
 	b.charge(on, times*(1+on.Stalled), &p.Own)
+	if b.Places[task].Freedom == Remakable {
+		b.traffic += times * p.Own.CPU / float64(on.Cores)
+	}
 	sources := b.sources.Of(b.Graph, int(task))
 	for k := range t.Rows {
 		rows := &t.Rows[k]

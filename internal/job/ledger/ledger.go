@@ -10,7 +10,7 @@
 // Solve is a pure function. Of its answer, for any State:
 //
 //  1. No Fixed task moves, and no task that had a node loses it.
-//  2. A task moves only to a node that Takes tasks, and never to its twin's.
+//  2. A task moves only to a node that Takes tasks, and never to its twin's Domain.
 //  3. Each move lowers the objective, and the steps are bounded by a multiple of the tasks.
 package ledger
 
@@ -83,7 +83,9 @@ func (g *Graph) Task(i int) *Task { return &g.tasks[i] }
 // Node is a node's part of a State.
 type Node struct {
 	ID, Cores int
-	Slow      Slowness
+	// Domain is the same for nodes that must not store both copies of a result.
+	Domain int
+	Slow   Slowness
 	// Stalled is how many more times over its own tasks take, for no known reason. It may still send as before.
 	Stalled float64
 	// Takes says that it may be given tasks, and Mirrors that it gets second copies.

@@ -97,7 +97,7 @@ func anyJob(seed uint64) ([]Task, *State) {
 	s, tasks := &State{Prices: []Prices{prices(spread() / 10), prices(0)}, Crowding: float64(r.IntN(3))}, make([]Task, 2*pairs)
 	for id := range ids {
 		if r.IntN(8) > 0 {
-			s.Nodes = append(s.Nodes, Node{ID: id, Cores: 1 + r.IntN(4), Slow: Slowness{spread(), spread(), spread()}, Takes: r.IntN(6) > 0, Stalled: float64(r.IntN(10) / 9 * 50)})
+			s.Nodes = append(s.Nodes, Node{ID: id, Domain: id / int(1+seed/2%2), Cores: 1 + r.IntN(4), Slow: Slowness{spread(), spread(), spread()}, Takes: r.IntN(6) > 0, Stalled: float64(r.IntN(10) / 9 * 50)})
 		}
 	}
 	for i := range tasks {
@@ -127,13 +127,19 @@ func TestASolutionKeepsItsPromises(t *testing.T) {
 			t.Fatalf("seed %d: Solve is not a pure function", seed)
 		}
 		takers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return !n.Takes })
+		domain := func(id int32) int {
+			if k := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.ID == int(id) }); k >= 0 {
+				return s.Nodes[k].Domain
+			}
+			return None
+		}
 		for i, was := range s.Places {
 			node, twin := out.Nodes[i], tasks[i].Twin
 			takes := slices.ContainsFunc(takers, func(n Node) bool { return n.ID == int(node) })
-			if node != was.Node && (was.Freedom == Fixed || !takes || twin != None && out.Nodes[twin] == node) {
+			if node != was.Node && (was.Freedom == Fixed || !takes || twin != None && domain(out.Nodes[twin]) == domain(node)) {
 				t.Fatalf("seed %d: task %d went from %+v to node %d", seed, i, was, node)
 			}
-			if was.Freedom == Idle && node == None && len(takers) > 1 {
+			if was.Freedom == Idle && node == None && len(takers) > 1 && takers[0].Domain != takers[len(takers)-1].Domain {
 				t.Fatalf("seed %d: task %d has no node", seed, i)
 			}
 		}

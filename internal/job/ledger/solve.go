@@ -10,6 +10,8 @@ const (
 	deadBand = 0.1
 	// trafficToll is how many more times the processor time of a move's traffic counts. It keeps a quiet job from chasing noise.
 	trafficToll = 6
+	// crowdToll is how many times a move's delay to other users counts. Among other jobs, a node seldom stays as slow as it seems.
+	crowdToll = 3
 	// stepsATask bounds the search. What one solve leaves undone, the next takes up.
 	stepsATask = 1000
 	// neighbours is how many tasks on each side of a list suggest nodes for it.
@@ -48,6 +50,8 @@ func Solve(g *Graph, state *State) *Solution {
 		}
 		// A second's work on a usual node raises the objective by the derivative of the eighth power.
 		s.toll = trafficToll * (1 + state.Crowding) * 8 * math.Pow(mean, 7)
+		// That is nothing beside the cost of a very late node. So the delay to other users is also set against the time that it gains.
+		s.toll += crowdToll * state.Crowding / float64(len(s.accounts)) * 8 * math.Pow(late.end(), 7)
 		if best := s.bestRelief(late, earliest); best.to != nil {
 			s.make(best)
 		} else {
@@ -67,7 +71,7 @@ func newSolver(g *Graph, state *State) *solver {
 
 func (s *solver) mayTake(a *account, task int32) bool {
 	twin := s.tasks[task].Twin
-	return a.Takes && (twin == None || s.on[twin] != a)
+	return a.Takes && (twin == None || s.on[twin] == nil || s.on[twin].Domain != a.Domain)
 }
 
 // placeOwnerless gives each idle task that has no node to the one that will end first.
@@ -76,16 +80,21 @@ func (s *solver) placeOwnerless() {
 		if s.on[i] != nil || s.Places[i].Freedom != Idle {
 			continue
 		}
-		var first *account
-		for _, a := range s.accounts {
-			if (first == nil || a.cost < first.cost) && s.mayTake(a, i) {
-				first = a
-			}
-		}
-		if s.steps += len(s.accounts) / 4; first != nil {
+		if first := s.firstTaker(i); first != nil {
 			s.make(transfer{tasks: []int32{i}, to: first})
 		}
 	}
+}
+
+// firstTaker returns the node that will end first of those that may take a task, or nil.
+func (s *solver) firstTaker(task int32) (first *account) {
+	for _, a := range s.accounts {
+		if (first == nil || a.cost < first.cost) && s.mayTake(a, task) {
+			first = a
+		}
+	}
+	s.steps += len(s.accounts) / 4
+	return first
 }
 
 // chooseSources has each idle task that reads from afar choose its copies again.
@@ -134,7 +143,7 @@ func (s *solver) bestRelief(late *account, earliest []*account) transfer {
 			continue
 		}
 		for _, tasks := range [][]int32{reversed(forwards), forwards} {
-			for _, to := range s.helpers(late, tasks[0], earliest) {
+			for _, to := range s.helpers(late, tasks, earliest) {
 				s.try(tasks, to, late, &best)
 			}
 		}
@@ -161,8 +170,8 @@ func reversed(tasks []int32) []int32 {
 	return tasks
 }
 
-// helpers returns the nodes to offer a late one's task to: the earliest, and those that have its rows or its neighbours.
-func (s *solver) helpers(late *account, task int32, earliest []*account) (helpers []*account) {
+// helpers returns the nodes to offer a late one's tasks to: the earliest, and those that have the first task's rows or neighbours.
+func (s *solver) helpers(late *account, tasks []int32, earliest []*account) (helpers []*account) {
 	add := func(a *account) {
 		if a != nil && a.Takes && a.cost < late.cost && !slices.Contains(helpers, a) {
 			helpers = append(helpers, a)
@@ -171,6 +180,12 @@ func (s *solver) helpers(late *account, task int32, earliest []*account) (helper
 	for _, a := range earliest {
 		add(a)
 	}
+	// The earliest may all be beside the twins.
+	k := slices.IndexFunc(tasks, func(i int32) bool { return s.tasks[i].Twin != None })
+	if k >= 0 && !slices.ContainsFunc(earliest, func(a *account) bool { return s.mayTake(a, tasks[k]) }) {
+		add(s.firstTaker(tasks[k]))
+	}
+	task := tasks[0]
 	for _, step := range []int32{-1, 1} {
 		for i := task; 0 <= i && int(i) < len(s.on) && (i-task)*step <= neighbours; i += step {
 			add(s.on[i])

@@ -60,7 +60,7 @@ func (s *Planner) solve(c *candidate) {
 	for _, i := range s.active {
 		workers = append(workers, choice.Worker(s.nodes[i].id, int(s.nodes[i].cores), false))
 	}
-	graph.Advice = choice.Advice
+	graph.Advice, graph.Racks = choice.Advice, s.request.Racks
 	ends, elapsed := schedule.Forecast(graph, workers), 0.0
 	for k := range c.predicted {
 		stage := &c.predicted[k].Predicted

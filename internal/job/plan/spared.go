@@ -1,5 +1,7 @@
 package plan
 
+import "slices"
+
 // Every job and lease waits for the few nodes that keep the catalog, and their duty
 // grows with the cluster. Where it is large for their cores, they are left to that.
 const (
@@ -20,14 +22,21 @@ func Spared(seats []int, nodes, cores int) []int {
 	return seats
 }
 
-// spare marks those nodes, unless a forced width needs them.
+// spare marks those nodes, and any that are not sound, unless the job can't do without them.
 func (c *cluster) spare(r Request) {
-	for _, id := range r.Spared {
-		if i, up := c.index[id]; up && r.Width <= len(c.nodes)-len(r.Spared) {
-			c.nodes[i].spared = true
+	var marked []int
+	for i := range r.Nodes {
+		if r.Nodes[i].Unsound || slices.Contains(r.Spared, r.Nodes[i].Node) {
+			marked = append(marked, i)
 		}
+	}
+	for _, i := range marked {
+		c.nodes[i].spared = max(2, r.Width) <= len(c.nodes)-len(marked)
 	}
 }
 
-// spares reports whether a job on some input keeps off a node.
-func (c *cluster) spares(i int, in *layout) bool { return c.nodes[i].spared && in.held[i] < muchHeld }
+// spares reports whether a job on some input keeps off a node. It never keeps off all of the holders.
+func (c *cluster) spares(i int, in *layout) bool {
+	idles := func(i int) bool { return c.nodes[i].spared && in.held[i] < muchHeld }
+	return idles(i) && slices.ContainsFunc(in.holders, func(holder int) bool { return !idles(holder) })
+}

@@ -26,3 +26,18 @@ func TestJobsKeepOffTheCatalogOfALargeCluster(t *testing.T) {
 		t.Errorf("a job on rows that only they hold stays on %v", c.Nodes)
 	}
 }
+
+func TestJobsKeepOffUnsoundNodesIfOthersWillDo(t *testing.T) {
+	r := job{33, 2, 8, false, even}.on(rentedMachines(40), "")
+	r.Nodes[7].Unsound = true
+	if c := choose(t, r); slices.Contains(c.Nodes, 7) || !slices.Equal(c.SlowDisks, []int{7}) {
+		t.Errorf("the job has %v, and sends no copies to %v", c.Nodes, c.SlowDisks)
+	}
+	r.Nodes, r.Placement = rentedMachines(100), Stay
+	for i := range 40 {
+		r.Nodes[i].Unsound = true
+	}
+	if c := choose(t, r); len(c.Nodes) != 40 {
+		t.Errorf("with no sound holder, the job stays on %v", c.Nodes)
+	}
+}

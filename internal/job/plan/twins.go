@@ -36,7 +36,7 @@ func (s *Planner) copyings(stages []flow.Stage) []bool {
 	// On one machine there is no wire to spare. Twins would also hide that, since
 	// the price of a socket is not learnt from jobs that use none.
 	last := stages[len(stages)-1]
-	if s.request.Placement == Naive || s.oneMachine || s.request.Racks || !last.Along && last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
+	if s.request.Placement == Naive || s.oneMachine || !s.request.Racks.Part(s.ids(s.order)) || !last.Along && last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
 		return []bool{false}
 	}
 	return []bool{false, true}

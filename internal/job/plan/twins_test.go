@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -35,17 +36,19 @@ func TestTheSecondCopyIsComputedOnlyWhereThatPays(t *testing.T) {
 	}
 }
 
-func TestTheSecondCopyIsSentWhereRacksAreNamedUnlessTheJobSaysOtherwise(t *testing.T) {
-	nodes := machines(16)
-	for i := range nodes {
-		nodes[i].Rates = load.Rates{Compute: 0.44, Handle: 4.4e8, Wire: 1.8e8, Read: 1e9, Write: 1e9}
-	}
+func TestTheSecondCopyIsComputedOnlyIfTwinsCanPartByRack(t *testing.T) {
 	for _, c := range []struct {
-		racks       bool
-		asked, want string
-	}{{false, "", Computed}, {true, "", Sent}, {true, Computed, Computed}} {
-		r := evenJob.on(nodes, Blocks)
-		r.Racks, r.SecondCopy = c.racks, c.asked
+		inFirstRack, width int
+		asked, want        string
+	}{{8, 0, "", Computed}, {12, 0, "", Sent}, {12, 0, Computed, Computed}, {8, 2, "", Sent}} {
+		r := evenJob.on(machines(16), Blocks)
+		r.Racks, r.SecondCopy, r.Width = map[int]string{}, c.asked, c.width
+		for i := range r.Nodes {
+			r.Nodes[i].Rates = load.Rates{Compute: 0.44, Handle: 4.4e8, Wire: 1.8e8, Read: 1e9, Write: 1e9}
+			if r.Racks[i] = fmt.Sprint(i < c.inFirstRack); c.width > 0 && i >= c.width { // so that a narrow job gets one rack
+				r.Nodes[i].CPU = 0.3
+			}
+		}
 		if _, e, err := best(r); err != nil || e.SecondCopy != c.want {
 			t.Errorf("%+v: got %v\n%s", c, err, e.Text())
 		}

@@ -83,7 +83,7 @@ func (s *Schedule) snapshot(l *lane) *Snapshot {
 		unsent[int(last.tasks[i].holder)] += float64(last.KeepBytes) / float64(last.Tasks)
 	}
 	for _, w := range s.order {
-		node := ledger.Node{ID: w.Node, Cores: w.Cores, Slow: w.believed, Stalled: w.stalled, Takes: w.takesTasks(), Mirrors: w.believed.Most() < slowFactor}
+		node := ledger.Node{ID: w.Node, Domain: w.domain, Cores: w.Cores, Slow: w.believed, Stalled: w.stalled, Takes: w.takesTasks(), Mirrors: w.believed.Most() < slowFactor}
 		node.Before.Add(unsent[w.Node], &last.advice.Prices.Send)
 		for i := range l.stages[0] {
 			st, tasks := &s.stages[i], float64(w.queues[i].idle)
@@ -93,7 +93,7 @@ func (s *Schedule) snapshot(l *lane) *Snapshot {
 		b.state.Nodes = append(b.state.Nodes, node)
 	}
 	for _, w := range s.bystanders {
-		b.state.Nodes = append(b.state.Nodes, ledger.Node{ID: w.Node, Cores: w.Cores, Slow: w.Slow})
+		b.state.Nodes = append(b.state.Nodes, ledger.Node{ID: w.Node, Cores: w.Cores, Slow: s.withAilments(w.Node, w.Slow)})
 	}
 	slices.SortFunc(b.state.Nodes, func(a, b ledger.Node) int { return a.ID - b.ID })
 	return b
@@ -121,7 +121,8 @@ func (s *Schedule) places(l *lane) []ledger.Place {
 		case task.running:
 			a := s.attempts[t][0]
 			// Cores take a node's attempts in turn, so only the oldest have got far.
-			places[entry] = ledger.Place{Node: int32(a.Node), Left: min(0.9, float32(slices.Index(a.worker.running, a)+1)/float32(a.worker.Cores+1))}
+			behind := float32(slices.Index(a.worker.running, a)+1) / float32(a.worker.Cores+1)
+			places[entry] = ledger.Place{Node: int32(a.Node), Left: min(0.9, behind)}
 		case s.mayRemake(t):
 			places[entry] = ledger.Place{Node: task.holder, Freedom: ledger.Remakable}
 		default:
@@ -132,10 +133,11 @@ func (s *Schedule) places(l *lane) []ledger.Place {
 }
 
 // mayRemake reports whether a finished task's tiles may be made again on another node. Its rows are a quarter of
-// their size, so that can cost a slow holder far less than sending them. It happens once at most, so that the job ends.
+// their size, so that can cost a late holder far less than sending them. It happens once at most, so that the job ends.
 func (s *Schedule) mayRemake(t flow.Task) bool {
 	task := s.task(t)
-	return s.stages[t.Stage].streamed && task.holder != Nobody && !task.remade && s.workers[int(task.holder)].believed.Most() >= scatter
+	st := &s.stages[t.Stage]
+	return st.streamed && st.KeepBytes >= st.ReadBytes && task.holder != Nobody && !task.remade
 }
 
 // Apply makes those of a solved snapshot's moves that are still possible.

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/ledger"
 )
 
 // hogged is a job whose splits run far ahead while its joins wait for the edge, and which has a slow node.
@@ -114,5 +117,92 @@ func TestOnlyALongStallMovesAStretch(t *testing.T) {
 	brief, long, crowded := moved(500*time.Millisecond, 0), moved(time.Minute, 0), moved(time.Minute, 30)
 	if quiet := moved(0, 0); quiet > 0 || brief > each/10 || long < each/4 || crowded >= long {
 		t.Errorf("%d joins moved with no stall, %d with a brief one, %d with a long one, and %d among other users", quiet, brief, long, crowded)
+	}
+}
+
+// A slow node has the shortest stretch, so it is the first to be idle while all wait for the edge.
+// If it took the stretch of one that had stalled for a moment, it would end long after the rest.
+func TestASlowNodeDoesNotTakeTheStretchOfOneThatStallsBriefly(t *testing.T) {
+	const nodes, each, slow, stalled = 20, 24, 7, 3
+	run := func(from, length time.Duration, speed float64) (took time.Duration, joins [nodes]int) {
+		graph := subbands(nodes, nodes*each, 4, true)
+		graph.Stages[1].Seconds = 1
+		s := simulate(t, graph, nodes)
+		s.speed[slow], s.workers[slow].Speed, s.workers[slow].Slow.CPU = 0.25, 0.25, 4
+		took = s.run(func() {
+			if s.speed[stalled] = 1; s.now >= from && s.now < from+length {
+				s.speed[stalled] = speed
+			}
+		})
+		for task, node := range s.ran {
+			if task.Stage == joinStage {
+				joins[node]++
+			}
+		}
+		return took, joins
+	}
+	quiet, usual := run(0, 0, 1)
+	for _, speed := range []float64{0.1, 0.001} {
+		for from := time.Duration(0); from < quiet/2; from += time.Second / 2 {
+			// A second's stall may cost a second, in which the slow node begins two joins.
+			if took, joins := run(from, time.Second, speed); joins[slow] > usual[slow]+2 || took > quiet+time.Second {
+				t.Errorf("a second at a speed of %g from %v: %v against %v, and the slow node ran %d joins against %d", speed, from, took, quiet, joins[slow], usual[slow])
+			}
+			if took, joins := run(from, time.Hour, speed); 3*joins[stalled] > 2*usual[stalled] || speed >= 0.1 && took > quiet*12/10 {
+				t.Errorf("a speed of %g for good from %v: %v against %v, and that node ran %d joins against %d", speed, from, took, quiet, joins[stalled], usual[stalled])
+			}
+		}
+	}
+}
+
+func TestFewOfAnExchangesTilesAreMadeBehindASlowLink(t *testing.T) {
+	const nodes, each, slow = 8, 16, 3
+	graph := transposes(nodes, each)
+	graph.Stages[0].Tiles, graph.Stages[1].KeepBytes = 1, nodes*each
+	graph.Advice = func(int) Advice { return advise(100*time.Millisecond, 50*time.Millisecond) }
+	ailing := map[int]ledger.Slowness{}
+	graph.Ailing = func(node int) ledger.Slowness { return ailing[node] }
+	s, made := simulate(t, graph, nodes), 0
+	s.run(func() {
+		if s.now == time.Second { // the planner knew nothing of it
+			ailing[slow] = ledger.Slowness{Link: 10}
+		}
+	})
+	for task, node := range s.ran {
+		if task.Stage == 1 && node == slow {
+			made++
+		}
+	}
+	if made > each*2/3 {
+		t.Errorf("it made %d tasks' tiles, where an even share is %d", made, each)
+	}
+}
+
+// Sending goes before arithmetic. So a node whose joins are raced sends their series, loses every race, and seems ever slower.
+func TestNoRaceCostsASlowNodeAsMuchAsItsTask(t *testing.T) {
+	const nodes, each, slow = 8, 40, 3
+	races := func(fetched int64) (races int) {
+		for from := 5 * time.Second; from < 7*time.Second; from += time.Second / 10 {
+			graph := subbands(nodes, nodes*each, 2, false)
+			graph.Stages[joinStage].FetchBytes *= fetched
+			s, seen := simulate(t, graph, nodes), map[*Attempt]bool{}
+			s.run(func() {
+				if s.now == from {
+					s.speed[slow] = 0.2
+				}
+				for _, a := range s.live {
+					holds := func(i int) bool { return s.told[a][flow.Task{Stage: splitStage, Index: i}] == slow }
+					if a.Spare && !seen[a] && holds(a.Index-1) && holds(a.Index) && holds(a.Index+1) && s.workers[slow].stalled == 0 {
+						races++
+					}
+					seen[a] = true
+				}
+			})
+		}
+		return races
+	}
+	// A join takes 100 ms, and each unit of its series 20 ms to send.
+	if cheap, dear := races(1), races(5); cheap == 0 || dear > 0 {
+		t.Errorf("%d joins were raced with few series from the node itself, and %d with many", cheap, dear)
 	}
 }

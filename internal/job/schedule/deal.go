@@ -104,6 +104,8 @@ func (s *Schedule) arrange(tasks []placed, nodes []*worker) []*worker {
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(w *worker) bool { return seated[w] })
+	// Twins lie half of the order apart, and so in different domains.
+	slices.SortStableFunc(nodes, func(a, b *worker) int { return a.domain - b.domain })
 	for place := range arranged {
 		if arranged[place] == nil {
 			arranged[place], nodes = nodes[0], nodes[1:]
@@ -161,8 +163,8 @@ func (s *Schedule) cut(tasks []placed, nodes []*worker, shares map[*worker]float
 			end += max(0, shares[nodes[i]]) * scale
 		}
 		w := nodes[i]
-		if next := nodes[(i+1)%len(nodes)]; s.hasTwin(w, t.Task) && !s.graph.Deal {
-			w = next
+		for k := 1; k < len(nodes) && s.hasTwin(w, t.Task) && !s.graph.Deal; k++ {
+			w = nodes[(i+k)%len(nodes)]
 		}
 		s.task(t.Task).owner, dealt = int32(w.Node), dealt+usual
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/ledger"
 )
 
@@ -14,6 +15,8 @@ const (
 	priorTasks = 2
 	// silent times as long as expected without a result shows that a node has all but stopped.
 	silent = 3
+	// Sending goes before arithmetic, and so excuses silence, up to this part of it.
+	mostExcused = 0.75
 )
 
 // meters time a node's processors and disks by what its tasks report. Unlike its pace, they leave out all
@@ -24,8 +27,10 @@ type meters struct {
 	believed ledger.Slowness
 	sending  float64
 	stalled  float64 // see ledger.Node
-	// handled is the usual core-seconds of moving bytes since lastResult.
-	handled    float64
+	// handled is the usual core-seconds of moving bytes that no result has yet been credited with.
+	handled float64
+	// served is the seconds of sending that it has been asked for since lastResult.
+	served     float64
 	lastResult time.Duration
 }
 
@@ -33,16 +38,16 @@ type meters struct {
 func (s *Schedule) meter(a *Attempt) {
 	w, st := a.worker, &s.stages[a.Stage]
 	p, since := &st.advice.Prices, s.now-w.lastResult
-	w.lastResult = s.now
-	if l := st.lane; a.OnCore == 0 || p.Core == 0 || l.graph != nil && l.graph.Task(int(s.task(a.Task).entry)).Empty {
+	w.lastResult, w.served = s.now, 0
+	if a.OnCore == 0 || p.Core == 0 || s.isEmpty(a.Task) {
 		return
 	}
-	read := s.creditTraffic(a)
 	// Bytes that moved while its tasks were on the cores slowed them, and do not show that the node is slow.
 	spent := a.OnCore.Seconds()
 	busy := min(1, spent/float64(w.Cores)/max(leastUsual, since.Seconds()))
-	earned := p.Core + min(busy*w.handled, spent)
-	w.handled = 0
+	share := w.handled / float64(1+len(w.running))
+	earned := p.Core + min(busy*share, spent)
+	w.handled -= share
 	st.metered++
 	st.scale += (spent/earned/w.Slow.CPU - st.scale) / float64(min(st.metered, 2*w.Slots*len(s.order)))
 
@@ -52,29 +57,40 @@ func (s *Schedule) meter(a *Attempt) {
 	}
 	w.cpu.spent += spent / st.scale
 	w.cpu.earn(earned, max(float64(w.Slots)*earned, left.CPU))
-	if usual := p.Own.Disk + read*p.Read.Disk; usual > 0 && a.OnDisk > 0 {
+	if usual := p.Own.Disk + a.read*p.Read.Disk; usual > 0 && a.OnDisk > 0 {
 		w.disk.spent += a.OnDisk.Seconds()
 		w.disk.earn(usual, max(float64(w.Slots)*usual, left.Disk))
 	}
 }
 
-// creditTraffic notes at both ends the handling of the bytes that an attempt moved. It returns those that it read from its own disks.
-func (s *Schedule) creditTraffic(a *Attempt) (read float64) {
+// isEmpty reports whether a task is known to have nothing to do.
+func (s *Schedule) isEmpty(t flow.Task) bool {
+	l := s.stages[t.Stage].lane
+	return l.graph != nil && l.graph.Task(int(s.task(t).entry)).Empty
+}
+
+// creditTraffic notes at both ends the bytes that a new attempt will move. They move even if it is beaten.
+func (s *Schedule) creditTraffic(a *Attempt) {
 	w, st := a.worker, &s.stages[a.Stage]
 	l, p := st.lane, &st.advice.Prices
+	if s.isEmpty(a.Task) {
+		return
+	}
 	w.handled += p.Own.CPU - p.Core + p.Copy.CPU*float64(len(s.order))
 	if l.solution == nil {
-		return float64(st.ReadBytes) / float64(st.Tasks)
+		a.read = float64(st.ReadBytes) / float64(st.Tasks)
+		return
 	}
 	carry := func(node int32, bytes float64) {
 		if from := s.workers[int(node)]; from != nil && from != w {
 			from.handled, w.handled = from.handled+bytes*p.Send.CPU, w.handled+bytes*p.Receive.CPU
+			from.served += bytes * max(p.Send.Out*from.believed.Link, p.Send.CPU)
 		}
 	}
 	entry := int(s.task(a.Task).entry)
 	for k, rows := range l.graph.Task(entry).Rows {
 		if slices.Contains(rows.Nodes[:], w.Node) {
-			read += rows.Bytes
+			a.read += rows.Bytes
 		} else {
 			carry(l.solution.Sources.Of(l.graph, entry)[k], rows.Bytes)
 		}
@@ -82,7 +98,6 @@ func (s *Schedule) creditTraffic(a *Attempt) (read float64) {
 	for _, tile := range l.graph.Task(entry).Tiles {
 		carry(s.task(l.tasks[tile.Task]).holder, float64(tile.Bytes))
 	}
-	return read
 }
 
 // judge sets each worker's believed slowness: what the planner expected, as corrected by its tasks.
@@ -110,8 +125,17 @@ func (s *Schedule) judge(l *lane) {
 		if silence := s.silence(w, l); silence > silent*max(slow.Most(), usualSilence) {
 			w.stalled = silence / usualSilence / slow.CPU
 		}
-		w.believed = slow
+		w.believed = s.withAilments(w.Node, slow)
 	}
+}
+
+// withAilments raises a node's slowness to that of its ailing parts. Nothing else shows a link that slows in mid-job.
+func (s *Schedule) withAilments(node int, slow ledger.Slowness) ledger.Slowness {
+	if s.graph.Ailing == nil {
+		return slow
+	}
+	ailing := s.graph.Ailing(node)
+	return ledger.Slowness{CPU: max(slow.CPU, ailing.CPU), Disk: max(slow.Disk, ailing.Disk), Link: max(slow.Link, ailing.Link)}
 }
 
 // silence returns how long a node has given no result, over the time of as many of a lane's longest tasks as it is running.
@@ -129,7 +153,8 @@ func (s *Schedule) silence(w *worker, l *lane) float64 {
 	for _, i := range l.stages {
 		usual = max(usual, s.stages[i].usual, s.stages[i].advice.Work.Seconds())
 	}
-	return (s.now - max(w.lastResult, w.running[0].Start)).Seconds() / (w.sharers() * usual)
+	seconds := (s.now - max(w.lastResult, w.running[0].Start)).Seconds()
+	return (seconds - min(w.served, mostExcused*seconds)) / (w.sharers() * usual)
 }
 
 // lowerMedian sorts some values and returns their median, or none if there are none.

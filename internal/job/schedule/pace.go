@@ -25,6 +25,8 @@ type pace struct {
 	unit   float64       // the usual seconds of its last finished task
 	// expected is its slowness beside the other nodes, by its own word.
 	expected float64
+	// last is its slowness at its last result, for use until a new stage has been timed.
+	last float64
 }
 
 // record says that a node was fully used for spent seconds, and finished what would take a usual node earned seconds.
@@ -81,6 +83,7 @@ func (s *Schedule) time(a *Attempt) {
 	st.usual += (max(s.cost(a), leastUsual) - st.usual) / float64(min(st.results, 2*w.Slots*len(s.order)))
 	w.unit = st.usual
 	w.recent.earn(st.usual, float64(w.Slots)*st.usual)
+	w.last = w.recent.spent / w.recent.earned
 }
 
 // slowness returns a node's recent time for a task over the usual one. It grows while results are overdue.
@@ -91,6 +94,9 @@ func (s *Schedule) slowness(w *worker) float64 {
 	if len(w.running) > 0 {
 		st := &s.stages[w.running[0].Stage]
 		if unit = st.usual; st.results == 0 {
+			if w.recent.earned > 0 {
+				expected = w.last
+			}
 			if st.advice.Work == 0 {
 				return expected
 			}

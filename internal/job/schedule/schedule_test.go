@@ -223,7 +223,7 @@ func TestALossCostsTheLostNodesShare(t *testing.T) {
 }
 
 func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		nodes := 2 + r.IntN(8)
 		graph := transposes(nodes, 1+r.IntN(4))
@@ -232,8 +232,14 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 			graph.Stages[0].AtData, graph.Advice = false, func(int) Advice { return advice }
 			graph.Near = func(t flow.Task) []int { return []int{t.Index % 2, 1 - t.Index%2}[:max(0, 2-t.Stage)] }
 		}
+		for i := range graph.Stages { // with Tiles, the ledger shares out the exchanges
+			graph.Stages[i].Tiles = int64(seed / 300)
+		}
 		if seed%3 == 2 {
 			graph = subbands(nodes, 4+r.IntN(40), r.IntN(12), r.IntN(2) == 0)
+		}
+		if seed >= 300 {
+			graph.Racks = Racks{0: "a", 1: "a", 2: "b", 3: "b", 4: "a"}
 		}
 		s := simulate(t, graph, nodes)
 		s.run(func() {

@@ -73,7 +73,7 @@ func (s *Schedule) startSpares(ahead bool) (started []*Attempt) {
 				continue
 			}
 			sending := s.sendingTimes(l.Task, w)
-			if !pays(running + s.transferTime(l.Task, w, sending)) {
+			if !pays(running+s.transferTime(l.Task, w, sending)) || !s.relieves(l.Attempt, sending[l.worker]) {
 				continue
 			}
 			for from, seconds := range sending {
@@ -116,8 +116,9 @@ func (s *Schedule) latest() (all []late) {
 			continue
 		}
 		for _, a := range w.running {
+			// A large stage is timed first. A small one might have no result but that of the slow node.
 			attempts := s.attempts[a.Task]
-			if a != attempts[0] || len(attempts) == maxAttempts || s.stages[a.Stage].results == 0 {
+			if a != attempts[0] || len(attempts) == maxAttempts || s.stages[a.Stage].results == 0 && 2*s.stages[a.Stage].Tasks > len(s.order) {
 				continue
 			}
 			remaining := s.remaining(a)
@@ -136,6 +137,13 @@ func (s *Schedule) latest() (all []late) {
 func (s *Schedule) remaining(a *Attempt) float64 {
 	w, cost := a.worker, s.cost(a)
 	return max(s.stages[a.Stage].usual*s.slowness(w)-cost, cost) * w.sharers()
+}
+
+// relieves reports whether racing an attempt would take clearly less of its node's time, in sending, than running it does.
+// If not, the race would slow the node's other tasks, and then those would be raced too.
+func (s *Schedule) relieves(a *Attempt, sending float64) bool {
+	w, own := a.worker, s.stages[a.Stage].prices().Own
+	return contention*sending <= (1+w.stalled)*max(own.CPU*w.believed.CPU, own.Disk*w.believed.Disk, own.Out*w.believed.Link)
 }
 
 // byteSeconds returns a node's time to send or receive a byte.

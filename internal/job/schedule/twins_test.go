@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -54,5 +55,29 @@ func TestATwinDoesNotWaitForTheOnlyOtherNode(t *testing.T) {
 	s.speed[1] = 1e-4
 	if took := s.run(func() {}); took > 5*time.Second {
 		t.Errorf("1.2 s of work took %v", took)
+	}
+}
+
+func TestTwinsPartByRackAndShareTheWork(t *testing.T) {
+	const nodes, each = 12, 20
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		graph := subbands(nodes, nodes*each, 4, true)
+		graph.Racks = Racks{}
+		for k, node := range random.Perm(nodes) {
+			graph.Racks[node] = fmt.Sprint(k % int(2+seed%3))
+		}
+		s := simulate(t, graph, nodes)
+		s.speed[random.IntN(nodes)] = 0.5
+		took, together := s.run(func() {}), 0
+		for i := range nodes * each {
+			if graph.Racks[s.ran[flow.Task{Stage: joinStage, Index: i}]] == graph.Racks[s.ran[flow.Task{Stage: joinStage, Index: i + nodes*each}]] {
+				together++
+			}
+		}
+		// Of two racks, the one with the slow node must still do half. Only spare attempts, at its three slots, may join their twins.
+		if limit := ideal(graph, nodes-1) * 115 / 100; took > limit || together > 3 {
+			t.Errorf("seed %d: %v against %v, with %d twins in one rack", seed, took, limit, together)
+		}
 	}
 }

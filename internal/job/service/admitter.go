@@ -228,7 +228,7 @@ func (s *Service) cluster() admit.Cluster { return admit.ClusterOf(s.Picture.Cac
 // cluster adds what only the admitter knows. The lock must be held while it is used.
 func (a *admitter) cluster() admit.Cluster {
 	c := a.Service.cluster()
-	c.Caches = a.mu.caches
+	c.Caches, c.Surge = a.mu.caches, a.mu.lag.Surge()
 	return c
 }
 

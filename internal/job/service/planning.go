@@ -22,7 +22,7 @@ import (
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem), Tables: problem.Recipe.TableBytes(),
+		SecondCopy: r.Request.SecondCopy, Racks: s.racks(), Pieces: pieces(problem), Tables: problem.Recipe.TableBytes(),
 		Homes: func(nodes []int) [][2]int { return homesOfPieces(problem, nodes) },
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
@@ -53,6 +53,17 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
 	return ask
+}
+
+// racks returns those that must not have both copies of a result.
+func (s *Service) racks() schedule.Racks {
+	roster, racks := s.Store.Files.Roster(), schedule.Racks{}
+	if roster.HasRacks() {
+		for node := range roster.Nodes {
+			racks[node] = roster.Nodes[node].Rack
+		}
+	}
+	return racks
 }
 
 // pieces lists what a job reads.
@@ -160,7 +171,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 // fit returns the plan that a grant names.
 func (r *record) fit(planner *plan.Planner, g *admit.Grant) (plan.Choice, error) {
 	choice, err := planner.Fit(r.Alternatives, g.Plan, g.Nodes, g.Cached)
-	choice.Crowding = g.Crowding
+	choice.Crowding, choice.Wait = g.Crowding, g.Wait
 	return choice, err
 }
 

@@ -160,7 +160,8 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem, reports func() 
 	r.GaveUpCheckpoint = r.GaveUpCheckpoint || r.Checkpoint != nil
 	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0
 	r.Drivers.Reached = 0
-	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
+	r.Plan, r.Method, r.Placement, r.Nodes = c, c.Method, c.Placement, len(c.Nodes)
+	r.PredictedSeconds = r.QueuedSeconds + c.Wait + c.Seconds
 	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {
 		if c.Shape.Passes != nil { // each section has its own twins, which are not counted
