@@ -20,6 +20,20 @@ func (c *Client) Info(ctx context.Context, name string) (SignalInfo, error) {
 	return call[SignalInfo](ctx, c, brief, get(named("/v1/signal", name)))
 }
 
+// Inspect is Info, but also has the nodes look for the version's files, and so gives Survives.
+func (c *Client) Inspect(ctx context.Context, name string) (SignalInfo, error) {
+	return call[SignalInfo](ctx, c, brief, get(named("/v1/signal", name)).with("survives", true))
+}
+
+// Remake submits the job that made a result again. The new version has the same name.
+func (c *Client) Remake(ctx context.Context, name string) (Job, error) {
+	r, err := call[JobRequest](ctx, c, brief, get(named("/v1/signal/request", name)))
+	if err != nil {
+		return Job{}, err
+	}
+	return c.Submit(ctx, r)
+}
+
 // List yields signals in order of name, looking at r.Limit of them at a time. It
 // ends after an error.
 func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, error] {

@@ -29,6 +29,16 @@ groups:
           summary: "Some rows have only one copy within reach."
           description: "A large rebuild takes hours. If the number does not fall, look for full disks."
 
+      - alert: ChirpDBThirdCopiesMissing
+        expr: |
+          max by (job) (chirpdb_third_copies_missing_bytes) > 0.01 * max by (job) (chirpdb_margin_bytes{margin="2"})
+          unless max by (job) (chirpdb_nodes{state="maintenance"}) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "Some manifests, or recordings that were placed by hand, would not survive two lost nodes."
+          description: "Third copies of rows go only on disks that are over a quarter free. Drop some signals, or add nodes."
+
       - alert: ChirpDBNodeDown
         expr: max by (job) (chirpdb_nodes{state="down"}) > 0
         for: 5m

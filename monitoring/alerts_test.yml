@@ -30,6 +30,17 @@ tests:
       - {expr: *firing, eval_time: 39m, exp_samples: []}
       - {expr: *firing, eval_time: 47m, exp_samples: [{labels: '{alertname="ChirpDBNodeDown"}', value: 1}, {labels: '{alertname="ChirpDBNodeNotScraped"}', value: 1}]}
 
+  - name: third copies that keep missing, but not the few on their way
+    interval: 1m
+    input_series:
+      - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1x800'}
+      - {series: 'chirpdb_survey_age_seconds{job="chirpdb",instance="a"}', values: '1x800'}
+      - {series: 'chirpdb_margin_bytes{job="chirpdb",instance="a",margin="2"}', values: '1000x800'}
+      - {series: 'chirpdb_third_copies_missing_bytes{job="chirpdb",instance="a"}', values: '1x400 50x400'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 700m, exp_samples: []}
+      - {expr: *firing, eval_time: 770m, exp_samples: [{labels: '{alertname="ChirpDBThirdCopiesMissing"}', value: 1}]}
+
   - name: maintenance hides no loss
     interval: 1m
     input_series:

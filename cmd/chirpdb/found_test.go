@@ -138,7 +138,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	s.run(true, "drop", "trashed")
 	others := s.files(false)
 	s.ingest("moved", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{0}}})
-	isOldManifest := func(name string) bool { return !slices.Contains(others, name) && name[len(name)-16] >= '8' }
+	isOldManifest := func(name string) bool { return copiesAmong(others, name) == 0 && name[len(name)-16] >= '8' }
 	doomed = append(doomed, slices.DeleteFunc(s.files(false), func(name string) bool { return !isOldManifest(name) })...)
 	piped, pipedData := recording(4, 1<<20)
 	broken := piped
@@ -165,7 +165,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	}
 	kept := s.read("grown@1")
 	s.eventually(func() error {
-		if slices.ContainsFunc(s.files(false), func(name string) bool { return slices.Contains(doomed, name) }) {
+		if slices.ContainsFunc(s.files(false), func(name string) bool { return copiesAmong(doomed, name) > 0 }) {
 			return errors.New("the dropped and moved versions' old files are still there")
 		}
 		return nil
@@ -239,7 +239,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	}
 	s.ingest("back.grown", 8, client.IngestOptions{Append: true})
 	after := slices.Concat(known, s.files(false), s.files(true))
-	if i := slices.IndexFunc(before, func(name string) bool { return !slices.Contains(after, name) }); i >= 0 {
+	if i := slices.IndexFunc(before, func(name string) bool { return !slices.Contains(after, name) && copiesAmong(s.files(true), name) < 2 }); i >= 0 {
 		t.Errorf("%s was deleted", before[i])
 	}
 
@@ -277,10 +277,10 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	firstData := s.read("x")
 	s.run(true, "catalog", "backup", "newer.gz")
 	s.loseEveryLog()
-	firstFiles := s.files(false) // a slow write may have left a third copy, which comes and goes
+	firstFiles := s.files(false) // lost+found keeps no third copy
 	s.acceptLoss("older.gz")
 	s.found()
-	if lost := s.files(true); !slices.Equal(lost, firstFiles) {
+	if lost := s.files(true); slices.ContainsFunc(slices.Concat(lost, firstFiles), func(name string) bool { return copiesAmong(lost, name) != 2 || copiesAmong(firstFiles, name) == 0 }) {
 		t.Fatalf("lost+found has %v, and not %v", lost, firstFiles)
 	}
 	earlier := s.files(false)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
 func init() {
@@ -19,7 +20,7 @@ func init() {
 		Short: "Describe a signal, and say where its rows are",
 		Args:  cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
-			info, err := c.Info(ctx, args[0])
+			info, err := c.Inspect(ctx, args[0])
 			if err != nil {
 				return err
 			}
@@ -77,9 +78,26 @@ func describe(w io.Writer, s client.SignalInfo) {
 	fmt.Fprintf(w, "rows\t%d, %s, checksum %s\n", s.Rows, sizeText(s.Bytes), s.Checksum)
 	fmt.Fprintf(w, "first copies\t%s\n", spreadText(s.Segments))
 	fmt.Fprintf(w, "second copies\t%s\n", spreadText(s.MirrorSegments))
+	if len(s.ThirdSegments) > 0 {
+		fmt.Fprintf(w, "third copies\t%s\n", spreadText(s.ThirdSegments))
+	}
+	if s.Survives != nil {
+		fmt.Fprintf(w, "survives\t%s\n", survivesText(s))
+	}
 	for _, key := range slices.Sorted(maps.Keys(s.Header)) {
 		// A recording's header may hold anything, a terminal's control codes too.
 		fmt.Fprintf(w, "header\t%q\n", key+"="+s.Header[key])
+	}
+}
+
+func survivesText(s client.SignalInfo) string {
+	switch n := *s.Survives; {
+	case n < 0:
+		return "-1: some rows are out of reach. If they are lost for good, " + api.Remedy(s.Ref(), s.Made != nil)
+	case n == 1:
+		return "1 more lost node"
+	default:
+		return fmt.Sprint(n, " more lost nodes")
 	}
 }
 

@@ -245,7 +245,7 @@ func TestEachAlertFiresAndClears(t *testing.T) {
 	p.quiet("CatalogNearlyFull")
 
 	s.Signal(2, syscall.SIGSTOP)
-	p.fire("NodeNotScraped", "NodeDown", "RowsAtRisk")
+	p.fire("NodeNotScraped", "NodeDown", "RowsAtRisk", "ThirdCopiesMissing")
 	s.Signal(1, syscall.SIGSTOP)
 	p.fire("CatalogDown", "SurveyMissing")
 	s.Signal(1, syscall.SIGCONT)

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -182,6 +185,9 @@ func (s clusterStatus) print(w io.Writer) {
 		} else {
 			fmt.Fprintf(w, "%s has %d rows with only one copy and %d with none within reach; they lack nodes %v.\n", name, r.SingleRows, r.UnavailableRows, r.Nodes)
 		}
+		if r.Result && r.UnavailableRows > 0 {
+			fmt.Fprintf(w, "If those are lost for good, %s.\n", api.Remedy(r.Ref, true))
+		}
 	}
 	for _, work := range s.Storage.Unfinished {
 		fmt.Fprintf(w, "Some rows that %s has saved have fewer than two copies within reach.\n", work)
@@ -195,6 +201,7 @@ func (s clusterStatus) print(w io.Writer) {
 	if s.Storage.Restricted > 0 {
 		fmt.Fprintf(w, "The upgrade could not tell who may read %d versions, and has restricted them: SELECT name, version, detail FROM events WHERE action = 'restrict'\n", s.Storage.Restricted)
 	}
+	describeMargins(w, s.Storage)
 	switch {
 	case s.Storage.Migration != nil:
 		fmt.Fprintf(w, "The cluster is being upgraded: %s.\n", s.Storage.Migration)
@@ -209,6 +216,19 @@ func (s clusterStatus) print(w io.Writer) {
 	}
 }
 
+func describeMargins(w io.Writer, h *api.StorageHealth) {
+	var parts []string
+	for _, margin := range slices.Sorted(maps.Keys(h.BytesByMargin)) {
+		parts = append(parts, fmt.Sprintf("%d for %s", margin, sizeText(h.BytesByMargin[margin])))
+	}
+	if len(parts) > 0 {
+		fmt.Fprintf(w, "Margin, in nodes that may yet be lost: %s.\n", strings.Join(parts, ", "))
+	}
+	if h.BytesShort > 0 {
+		fmt.Fprintf(w, "Third copies are yet to be made of %s. They need a disk that is over a quarter free.\n", sizeText(h.BytesShort))
+	}
+}
+
 // verdict fails unless every row is known to have a copy within reach.
 func (s clusterStatus) verdict() error {
 	if s.Storage == nil {
@@ -219,7 +239,7 @@ func (s clusterStatus) verdict() error {
 	}
 	for _, r := range s.Storage.AtRisk {
 		if r.UnavailableRows > 0 {
-			return errs.Unavailable.Errorf("some rows have no copy within reach, as in %s: bring back their nodes or disks, or else ingest the original again or see `chirpdb accept-loss`", r.Ref)
+			return errs.Unavailable.Errorf("some rows have no copy within reach, as in %s: bring back their nodes or disks, or else %s", r.Ref, api.Remedy(r.Ref, r.Result))
 		}
 	}
 	if s.Storage.MayBeUnavailable {

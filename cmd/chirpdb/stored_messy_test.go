@@ -176,6 +176,7 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 			t.Errorf("%s has checksum %s, but the disks give %+v and %v", s.Ref(), s.Checksum, check, err)
 		}
 	}
+	awaitThirdCopies(t, admin, m.dir)
 }
 
 func unpack(t *testing.T, archive, dir string) {

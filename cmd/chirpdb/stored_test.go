@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -23,6 +24,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 var store = flag.Bool("store", false, "add a cluster made by this release to "+storedDir)
@@ -110,6 +114,7 @@ func openStored(t *testing.T, archive string) {
 	want.expect(t, readContents(t, c.Client()))
 
 	expectEarlierReleasesShutOut(t, c.Cluster)
+	awaitThirdCopies(t, c.Client(), dir)
 
 	url, err := user.SQLURL(t.Context())
 	succeed(t, err)
@@ -152,6 +157,34 @@ func openStored(t *testing.T, archive string) {
 			t.Errorf("%s did not come back from its dump: %v", v.Signal.Ref(), err)
 		}
 	}
+}
+
+// awaitThirdCopies waits until a top page for each closed version is on three segments, and the recordings that were placed by hand survive two losses.
+func awaitThirdCopies(t *testing.T, c *client.Client, dir string) {
+	messyCluster{t: t}.await("the third copies", func() bool {
+		copies, lacking := map[segment.Name]int{}, 0
+		_ = filepath.WalkDir(dir, func(_ string, file fs.DirEntry, _ error) error { // files come and go
+			var name segment.Name
+			if name.UnmarshalText([]byte(file.Name())) == nil && name.Serial&version.TopBit != 0 && name.Origin == 0 && !version.IsNote(name) {
+				if copies[name]++; copies[name] == 3 {
+					lacking--
+				}
+			}
+			return nil
+		})
+		for s, err := range c.List(t.Context(), client.ListRequest{Versions: true}) {
+			if succeed(t, err); s.Open {
+				continue
+			}
+			if lacking++; placement.ByHand(&s) {
+				if info, err := c.Inspect(t.Context(), s.Ref().String()); err != nil || *info.Survives != 2 {
+					return false
+				}
+			}
+		}
+		health, err := c.Health(t.Context())
+		return err == nil && health.BytesShort == 0 && lacking <= 0
+	})
 }
 
 // expectEarlierReleasesShutOut looks for what releases up to 0.3.0 refuse: settings of a format above 2, and a segment with a marker, but not the one that they wrote.

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -139,6 +140,77 @@ func (s *stage) isClear() bool {
 	return s.verify("status shows two copies of every row", s.running, s.work.AllClear, func(nodes []int) bool { return len(nodes) < replica.Copies })
 }
 
+// survives asks how many losses a version survives, and checks that each of its files is on more machines than that. It returns -1 if there is no answer.
+func (s *stage) survives(ref client.Ref) int {
+	said, before := -1, s.holders(s.running())
+	if info, err := s.work.Inspect(ref); err == nil {
+		said = *info.Survives
+	}
+	for file, nodes := range s.holders(s.running()) {
+		if was, existed := before[file]; existed && strings.Contains(file, fmt.Sprint(" of ", ref, " (")) && max(len(was), len(nodes)) <= said {
+			s.log.Miss(history.Repaired, "%s is said to survive %d losses, and %s is only on nodes %v", ref, said, file, nodes)
+			break
+		}
+	}
+	return said
+}
+
+// closedVersions returns those that are listed.
+func (s *stage) closedVersions() (all []version.Record) {
+	for key, value := range s.catalogNow() {
+		var r version.Record
+		if strings.HasPrefix(key, version.RecordPrefix) && json.Unmarshal(value, &r) == nil && !r.Dropped && !r.Open {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// isAllByHand reports whether a version is known to have been placed by hand, along with all that it was appended to.
+func (s *stage) isAllByHand(r version.Record) bool {
+	var held version.Holding
+	if !placement.ByHand(&r.Signal) || json.Unmarshal(s.catalogNow()[fmt.Sprintf("table/holding/%016x/000000", r.Holding.Owner)], &held) != nil {
+		return false
+	}
+	return held.Parent == version.HoldingID{} || slices.ContainsFunc(s.closedVersions(), func(base version.Record) bool { return base.Holding == held.Parent && s.isAllByHand(base) })
+}
+
+// awaitMargins waits until every version survives as many losses as it should, and every top page is on three machines.
+func (s *stage) awaitMargins() {
+	s.work.Await(history.Repaired, func() error {
+		for _, r := range s.closedVersions() {
+			want := 1
+			if s.isAllByHand(r) {
+				want = 2
+			}
+			if got := s.survives(r.Ref()); got < want {
+				return fmt.Errorf("%s survives %d losses, and not %d", r.Ref(), got, want)
+			}
+			lacksPage := func(n int) bool { return !slices.Contains(s.files(n), r.Root.File.Copies[0].File.String()) }
+			if having := slices.DeleteFunc(s.running(), lacksPage); len(having) < 3 {
+				return fmt.Errorf("the manifest of %s is only on nodes %v", r.Ref(), having)
+			}
+		}
+		return nil
+	})
+}
+
+// loseTwo takes two of the three machines with a version's rows at one instant, as soon as it is said to survive that.
+// It returns them, and what starts them again.
+func (s *stage) loseTwo(ref client.Ref) (lost []int, up func()) {
+	s.work.Await(history.Repaired, func() error {
+		info, err := s.work.Inspect(ref)
+		if err != nil || *info.Survives < 2 || len(info.ThirdSegments) == 0 || s.survives(ref) < 2 {
+			return errors.Join(err, fmt.Errorf("%s does not survive two losses", ref))
+		}
+		lost = []int{info.ThirdSegments[0].Node, info.Segments[0].Node, info.MirrorSegments[0].Node}
+		spared := max(0, int(s.hash()%4)-1) // half the time, the third
+		lost = slices.Delete(lost, spared, spared+1)
+		return nil
+	})
+	return lost, s.down(true, lost...)
+}
+
 // awaitClear waits for that, whether or not every node is up.
 func (s *stage) awaitClear() {
 	s.work.Await(history.Repaired, func() error {
@@ -156,6 +228,9 @@ func (s *stage) watchStatus() (stop func()) {
 	watching.Go(func() {
 		for sleep.For(ctx, time.Second/3) {
 			s.isClear()
+			if all := s.closedVersions(); len(all) > 0 {
+				s.survives(all[0].Ref()) // any one
+			}
 		}
 	})
 	return func() { cancel(); watching.Wait() }

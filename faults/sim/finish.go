@@ -23,6 +23,7 @@ func (s *stage) finish(buffers int64) {
 	s.work.Await(history.Finishes, s.serving)
 	s.awaitRepair()
 	s.ExpectTwoCopies()
+	s.awaitMargins()
 	if s.catalogNow()[catalog.RestoredKey] != nil {
 		s.Administer("purging lost+found", func(c *client.Client) error { return c.PurgeFound(s.life) })
 	}

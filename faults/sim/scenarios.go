@@ -226,18 +226,14 @@ var scenarios = map[string]func(*stage){
 	"add-node": func(s *stage) {
 		s.stock()
 		s.begin()
-		_, err := s.dir.AddNode(hostOf(s.nodes()), 1, s.place)
-		s.must(errors.Join(err, s.dir.FinishAdding()))
-		s.addMachine()
+		s.addNode()
 		s.Ingest("open")
 		s.awaitRepair()
 	},
 	"rebalance": func(s *stage) {
 		s.stock()
 		s.Ingest("b")
-		_, err := s.dir.AddNode(hostOf(s.nodes()), 1, s.place)
-		s.must(errors.Join(err, s.dir.FinishAdding()))
-		s.addMachine()
+		s.addNode()
 		s.awaitRepair()
 		s.begin()
 		s.Administer("starting a rebalance", func(c *client.Client) error { _, err := c.StartRebalance(s.life); return err })
@@ -311,6 +307,34 @@ var scenarios = map[string]func(*stage){
 		s.begin()
 		s.wipeOnceClear(second)
 		s.remove(first)
+	},
+	"third-copies": func(s *stage) {
+		defer s.watchStatus()()
+		s.begin()
+		s.storePaired(2)
+		s.awaitMargins()
+	},
+	"two-disks-at-once": func(s *stage) {
+		s.storePaired(1)
+		lost, up := s.loseTwo(s.closedVersions()[0].Ref())
+		for _, n := range lost {
+			s.setDisk(n, segmenttest.NewDisk())
+		}
+		defer s.slowCopies()()
+		defer s.watchStatus()()
+		s.begin()
+		up()
+		s.awaitMargins()
+	},
+	"two-nodes-at-once": func(s *stage) { // which stay away until the others have made all three copies again
+		s.storePaired(1)
+		s.age()
+		_, up := s.loseTwo(s.closedVersions()[0].Ref())
+		defer s.slowCopies()()
+		defer s.watchStatus()()
+		s.begin()
+		s.awaitMargins()
+		up()
 	},
 	"split": func(s *stage) { // as two-losses, with a group that fits on no one disk
 		first, second := s.stockTooLarge()
@@ -483,7 +507,10 @@ func (s *stage) wipeOnceClear(n int) {
 // stockTooLarge stores only such a recording, and leaves each other disk room for most of it.
 func (s *stage) stockTooLarge() (first, second int) {
 	first, second = s.storePaired(8)
-	time.Sleep(10 * tick) // for the files from before its move to go
+	for n := range s.nodes() {
+		s.machines[n].capacity.Store(1)
+	}
+	time.Sleep(25 * tick) // for the files from before its move to go, and the third copies
 	size := min(bytesOn(s.disk(first)), bytesOn(s.disk(second)))
 	for n := range s.nodes() {
 		s.leaveRoom(n, size*3/4)
@@ -522,6 +549,12 @@ func (s *stage) storePaired(scans int) (first, second int) {
 		return err
 	})
 	return first, second
+}
+
+func (s *stage) addNode() {
+	_, err := s.dir.AddNode(hostOf(s.nodes()), 1, s.place)
+	s.must(errors.Join(err, s.dir.FinishAdding()))
+	s.addMachine()
 }
 
 // age lets pass what would be over ten minutes at the usual pace, since a new cluster takes more care than an old one.

@@ -89,7 +89,12 @@ func Enumerate(quiet Case, steps map[string]int, most int) (cases []Case) {
 }
 
 // nodes returns the size of a case's cluster, which is 4 for the first seeds, and then 5 or 6.
-func (c Case) nodes() int { return 4 + int(c.Seed/4%3) }
+func (c Case) nodes() int {
+	if c.Scenario == "two-nodes-at-once" {
+		return 6 // so that the catalog serves without them
+	}
+	return 4 + int(c.Seed/4%3)
+}
 
 // epoch is when a case begins. A bubble's clock starts in 2000, before the dates from which the product counts.
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -129,6 +129,11 @@ func (w *Workload) AwaitRepair() bool {
 	})
 }
 
+// Inspect asks once how many losses a version survives. It is not recorded.
+func (w *Workload) Inspect(ref client.Ref) (client.SignalInfo, error) {
+	return w.admin.Inspect(w.life, ref.String())
+}
+
 // AllClear reports whether the cluster's status says that every row has two copies.
 func (w *Workload) AllClear() bool {
 	health, err := w.admin.Health(w.life)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -157,6 +158,13 @@ type StorageHealth struct {
 	Unnoted []string `json:"unnoted,omitempty"`
 	// LostAndFound says that some files in lost+found may have fewer than two copies within reach.
 	LostAndFound bool `json:"lost_and_found,omitempty"`
+	// Margin is how many more nodes may now be lost, whichever they are, with no row lost. It is -1 if some may be out of reach already.
+	// Every new row has two copies at first, so it is never over 1.
+	Margin int `json:"margin"`
+	// BytesByMargin counts one copy of what is within reach, by how many more nodes it may lose. It may be some seconds old, or a minute for an open ingest.
+	BytesByMargin map[int]int64 `json:"bytes_by_margin,omitempty"`
+	// BytesShort is those of them that should have a third copy, and have none within reach.
+	BytesShort int64 `json:"bytes_without_third_copy"`
 	// Converting says that versions of an earlier release have yet to be converted.
 	Converting bool `json:"converting,omitempty"`
 	// Restricted counts the versions whose readers an upgrade has changed in the last 30 days. Each has an event.
@@ -174,6 +182,25 @@ func (h StorageHealth) Clear() bool {
 	return len(h.AtRisk)+len(h.Unfinished)+len(h.Unnoted)+len(h.Auditing) == 0 && !h.Partial && !h.Converting && !h.LostAndFound
 }
 
+// LeastMargin works out the Margin from the other fields.
+func (h StorageHealth) LeastMargin() int {
+	switch {
+	case h.MayBeUnavailable || slices.ContainsFunc(h.AtRisk, func(r AtRisk) bool { return r.UnavailableRows > 0 }):
+		return -1
+	case h.Clear() && h.Migration == nil:
+		return 1
+	}
+	return 0
+}
+
+// Remedy says what to do about a recording, or a result, some of whose rows are lost for good.
+func Remedy(ref signal.Ref, result bool) string {
+	if result {
+		return "make the result again with `chirpdb remake " + ref.String() + "`"
+	}
+	return "ingest the original again, or see `chirpdb accept-loss`"
+}
+
 // AtRisk counts a version's rows that lack copies.
 type AtRisk struct {
 	signal.Ref
@@ -181,6 +208,8 @@ type AtRisk struct {
 	UnavailableRows int64 `json:"rows_unavailable"`
 	Nodes           []int `json:"nodes"` // where the missing copies should be
 	InTrash         bool  `json:"in_trash,omitempty"`
+	// Result says that a job made the version, and so can make it again.
+	Result bool `json:"result,omitempty"`
 	// Unconverted says that the version is of an earlier release, and can't be read until it has been converted.
 	Unconverted bool `json:"unconverted,omitempty"`
 	// Problem is why it has not been.

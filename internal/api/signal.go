@@ -61,7 +61,12 @@ type SignalInfo struct {
 
 	Segments       []SegmentRows `json:"segments"`        // first copies
 	MirrorSegments []SegmentRows `json:"mirror_segments"` // second copies
-	GapSamples     int64         `json:"gap_samples"`     // in gaps, over all streams
+	// ThirdSegments is where the third copies of a recording that was placed by hand are, or are to be.
+	ThirdSegments []SegmentRows `json:"third_segments"`
+	// Survives is how many more nodes may now be lost, whichever they are, or -1 if some rows are out of reach. It is nil unless it was asked for.
+	Survives *int `json:"survives,omitempty"`
+
+	GapSamples int64 `json:"gap_samples"` // in gaps, over all streams
 	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends, with no sample in two.
 	// Later gaps are counted as they are stored, so if any overlap, a full listing may have another number.
 	Gaps     []signal.Gap `json:"gaps,omitempty"`

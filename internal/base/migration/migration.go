@@ -26,6 +26,7 @@ var Known = []string{
 	"split-groups",
 	"narrow-voltages",
 	"searches",
+	"further-copies",
 	"pages",
 }
 

@@ -30,6 +30,7 @@ const maxRequest = 1 << 20
 func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/signals", urgently(s.listSignals))
 	s.forUsers("GET /v1/signal", s.signalInfo)
+	s.forUsers("GET /v1/signal/request", s.signalRequest)
 	s.forUsers("DELETE /v1/signal", s.once(s.dropSignal))
 	s.forUsers("DELETE /v1/results", s.once(s.dropResults))
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))

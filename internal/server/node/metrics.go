@@ -19,6 +19,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 type metrics struct {
@@ -122,6 +124,11 @@ func (s *services) collectCluster(out emitter, v survey) {
 	out.gauge("rows_at_risk", "Rows with only one copy within reach.", float64(v.AtRisk.Rows))
 	out.gauge("versions_unavailable", "Versions with rows that have no copy within reach.", float64(v.Unavailable.Versions))
 	out.gauge("rows_unavailable", "Rows with no copy within reach.", float64(v.Unavailable.Rows))
+	out.gauge("margin", "How many more nodes may be lost with no row lost, or -1 if some are out of reach.", float64(v.Margin))
+	for margin := range replica.Copies + placement.FurtherHomes {
+		out.gauge("margin_bytes", "One copy of what is within reach, by how many more nodes it may lose.", float64(v.BytesByMargin[margin]), "margin", strconv.Itoa(margin))
+	}
+	out.gauge("third_copies_missing_bytes", "Manifests, and rows that were placed by hand, with no third copy within reach.", float64(v.BytesShort))
 	out.gauge("survey_partial", "1 if more rows may lack copies than were counted.", oneIf(v.Partial))
 	out.gauge("survey_may_be_unavailable", "1 if rows that were not counted may have no copy within reach.", oneIf(v.Unsure))
 	out.gauge("survey_age_seconds", "The age of the figures of the whole cluster.", v.Age)

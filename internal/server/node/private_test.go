@@ -60,6 +60,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/catalog": {monitors, "", ""},
 
 	"GET /v1/signals":            {users, "?versions=true", ""},
+	"GET /v1/signal/request":     {users, "?name=SIGNAL", ""},
 	"GET /v1/signal":             {users, "?name=SIGNAL", ""},
 	"DELETE /v1/results":         {users, "?label=none", ""},
 	"GET /v1/jobs":               {users, "", ""},
@@ -145,7 +146,7 @@ var statementAudiences = map[string]audience{
 }
 
 // unsuited matches what needs another kind of signal than the test has, and so can only be denied or invalid.
-var unsuited = regexp.MustCompile(`^(subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2)`)
+var unsuited = regexp.MustCompile(`^(subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
 
 // routesInSource returns the patterns that this package registers for users.
 func routesInSource() (patterns []string) {

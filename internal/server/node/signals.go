@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"math"
@@ -37,7 +38,40 @@ func (s *services) listSignals(c *call) (any, error) {
 	return page, err
 }
 
-func (s *services) signalInfo(c *call) (any, error) { return s.store.Info(c.ctx, c.query.Get("name")) }
+func (s *services) signalInfo(c *call) (any, error) {
+	inspect := c.flag("survives")
+	info, err := s.store.Info(c.ctx, c.query.Get("name"))
+	for ; cmp.Or(c.bad, err) == nil && inspect; info, err = s.store.Info(c.ctx, c.query.Get("name")) {
+		// If it is dropped meanwhile, a bare name then means an earlier version.
+		if margin, err := s.store.NewGauge().Survives(c.ctx, &info.Signal); !errors.Is(err, errs.NotFound) {
+			info.Survives = &margin
+			return info, err
+		}
+	}
+	return info, cmp.Or(c.bad, err)
+}
+
+// signalRequest returns the request that makes a result again. It reads none of the result's files, which may all be lost.
+func (s *services) signalRequest(c *call) (any, error) {
+	v, err := s.store.Resolve(c.ctx, c.query.Get("name"))
+	if err != nil {
+		return nil, err
+	} else if v.Made == nil {
+		return nil, errs.Invalid.Errorf("%s is a recording, which no job made: if rows are lost, %s", v.Ref(), api.Remedy(v.Ref(), false))
+	}
+	r := v.Made.Request
+	r.Args, r.Into, r.Key = v.Made.Args(), v.Name, ""
+	// Release 0.2.0 kept the request as it was sent.
+	if r.Input = v.Made.Input.String(); v.Made.Response.Name != "" {
+		r.Response = v.Made.Response.String()
+	}
+	if len(r.DMs) > max(1, v.Made.Result) {
+		r.DMs = r.DMs[max(0, v.Made.Result):][:1]
+	}
+	r.Width, r.Placement, r.SecondCopy = 0, "", "" // the cluster may since have changed
+	return r, nil
+}
+
 func (s *services) checkSignal(c *call) (any, error) {
 	snapshot, err := s.store.OpenFor(c.ctx, c.caller, c.query.Get("name"))
 	if err != nil {

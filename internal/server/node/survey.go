@@ -31,6 +31,9 @@ const (
 type survey struct {
 	Age                 float64
 	AtRisk, Unavailable tally
+	Margin              int
+	BytesByMargin       map[int]int64
+	BytesShort          int64
 	Partial, Unsure     bool
 	Queue               service.Queue
 	Catalog             catalog.Status
@@ -47,6 +50,7 @@ func (s *services) takeSurvey(ctx context.Context) (v survey, _ error) {
 		return v, err
 	}
 	v.Partial, v.Unsure = health.Partial || len(health.AtRisk) == 0 && !health.Clear(), health.MayBeUnavailable
+	v.Margin, v.BytesByMargin, v.BytesShort = health.Margin, health.BytesByMargin, health.BytesShort
 	for _, r := range health.AtRisk {
 		v.AtRisk.add(r.SingleRows)
 		v.Unavailable.add(r.UnavailableRows)

@@ -84,7 +84,27 @@ func versionsView() *view {
 		return string(s.Made.Request.Op)
 	})
 	maker := text("maker", func(s s) string { return s.Maker })
-	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, signalColumns().and(op).and(made...).and(observationColumns()...).and(maker), (*reader).versions)
+	type gauged struct {
+		api.Signal
+		survives int
+		gone     bool // since the statement began
+	}
+	described := within(signalColumns().and(op).and(made...).and(observationColumns()...).and(maker), func(g gauged) s { return g.Signal })
+	survives := integer("survives", func(g gauged) int { return g.survives }).unless(func(g gauged) bool { return g.gone })
+	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, described.and(survives), func(r *reader, request query.Request, each func(gauged) bool) error {
+		var failure error
+		gauge := r.Store.NewGauge()
+		err := r.versions(request, func(sig s) bool {
+			g := gauged{Signal: sig}
+			if request.Needs(len(described)) {
+				if g.survives, failure = gauge.Survives(r.live, &sig); errors.Is(failure, errs.NotFound) {
+					g.gone, failure = true, nil
+				}
+			}
+			return failure == nil && each(g)
+		})
+		return errors.Join(err, failure)
+	})
 }
 
 // skew says how evenly a signal's first copies are spread.

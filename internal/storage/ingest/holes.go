@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -55,7 +56,7 @@ func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error
 			if err := in.write(ctx, v, b); err != nil {
 				return err
 			}
-			v.Groups.Enter(b.pieces)
+			in.versions.Enter(v.Groups, b.pieces, placement.ByHand(&v.Signal))
 			whole[at].Pieces = b.pieces
 			return nil
 		})

@@ -109,7 +109,7 @@ func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key 
 	if err := in.write(ctx, v, b); err != nil {
 		return err
 	}
-	v.Groups.Enter(b.pieces)
+	in.versions.Enter(v.Groups, b.pieces, placement.ByHand(&v.Signal))
 	notes, err := s.NoteBatch(ctx, v, b.pieces)
 	if err != nil {
 		return err

@@ -21,7 +21,8 @@ import (
 // Bookings are in memory, and bind only other moves. They decide where and when files are copied, never whether they are safe.
 
 const (
-	bookPath = "/node/maintain/book"
+	bookPath    = "/node/maintain/book"
+	reclaimPath = "/node/maintain/reclaim"
 	// bookingPaces is how long a booking lasts while none of its files arrive.
 	bookingPaces = 150
 	// mostAsked bounds the sites that one try asks for room.
@@ -95,6 +96,9 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 	k.files.EmptyCaches(ctx) // for the next try, and for other groups
 	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
+	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(k.versions.View(k.files.Roster()).Unfit)) {
+		k.reclaim(ctx)
+	}
 	if to == nil {
 		return errNoRoom
 	}
@@ -232,4 +236,19 @@ func (k *Keeper) freeRoom(ctx context.Context) {
 	if len(k.files.Roster().Full) > 0 {
 		k.files.EmptyCaches(ctx)
 	}
+}
+
+// reclaim has every disk give back the room of its further copies of rows, for a repair or a drain that has found too little.
+func (k *Keeper) reclaim(ctx context.Context) {
+	if at := k.reclaimed.Load(); at == nil || time.Since(*at) > retryPaces*k.versions.Pace {
+		askAll[struct{}](ctx, k, reclaimPath, struct{}{}) // one that misses this is asked again
+	}
+}
+
+func (k *Keeper) reclaimHere(context.Context, struct{}) (none struct{}, _ error) {
+	k.reclaimed.Store(new(monotonic.Now()))
+	for _, seg := range k.files.Local() {
+		seg.Reclaim(bookingPaces * k.versions.Pace)
+	}
+	return none, nil
 }

@@ -146,7 +146,7 @@ func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped [
 			return errors.Join(err, surveys.Wait())
 		}
 		surveys.Go(func() error {
-			risk, _, err := j.riskOf(ctx, ref, math.MaxInt)
+			risk, _, err := j.riskOf(ctx, ref, math.MaxInt, j.versions.SurveyHomes)
 			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
 				return j.versions.Commit(ctx, nil, version.MarkHurt(ref))
 			}

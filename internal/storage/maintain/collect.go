@@ -207,13 +207,7 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	}
 	var unread error
 	if len(unknown) > 0 {
-		unread = k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
-			for _, c := range p.Copies {
-				if _, here := labels[c.File]; here {
-					labels[c.File] = labelOf(p, id).in(placement.FirstGroup(p))
-				}
-			}
-		})
+		unread = k.findLabels(ctx, o, labels)
 	}
 	changes := map[*segment.Segment]map[segment.Name]segment.Label{}
 	for _, f := range unknown {
@@ -241,7 +235,7 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 		}
 	}
 	for seg, labels := range changes {
-		seg.SetLabels(labels)
+		k.setLabels(seg, labels)
 	}
 	//guard:collect-forgotten forgotten
 	if forgotten && len(garbage) > 0 {
@@ -265,24 +259,47 @@ func setAside(ctx context.Context, files []held, o *version.Owner) (err error) {
 	return err
 }
 
+// findLabels fills in the labels of those of an owner's files that its holdings list.
+func (k *Keeper) findLabels(ctx context.Context, o *version.Owner, labels map[segment.Name]segment.Label) (unread error) {
+	return k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+		for _, c := range p.Copies {
+			if _, here := labels[c.File]; here {
+				labels[c.File] = labelOf(p, id).in(placement.FirstGroup(p)).With(need)
+			}
+		}
+	})
+}
+
 // eachFile visits the pieces and pages that an owner's holdings keep. It goes on past a page that can't be read, and returns the first such error.
-func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID)) (unread error) {
+func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID, segment.Need)) (unread error) {
 	groups, err := k.versions.GroupsSince(ctx, 0) // a page that has moved since is looked for again
 	if err != nil {
 		return err
 	}
 	open := k.versions.Opener(ctx, segment.Background, groups)
 	for _, h := range o.Holdings {
+		rows := segment.NoFurther // the need of those that were named no further home
+		if h.Open {
+			rows = segment.Undecided
+		}
 		openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
 			page, err := open(file)
 			if err != nil {
 				page, unread = &manifest.Page{}, cmp.Or(unread, fmt.Errorf("%s: %w", h.Ref, err))
+			} else if r, err := version.RecordIn(page); err == nil && placement.ByHand(&r.Signal) { // only a top page has one
+				rows = segment.FurtherIfRoom
 			}
 			return page, nil
 		}
-		for p := range o.Files(openOrSkip, h) { //nolint:errcheck // only opening a page can fail
+		for p, isPage := range o.Kept(openOrSkip, h) {
+			need := rows
+			if isPage {
+				need = segment.FurtherAlways
+			} else if len(p.Further) > 0 {
+				need = segment.FurtherIfRoom
+			}
 			//guard:label-of-result h.Keeper(p) => h.ID
-			visit(p, h.Keeper(p))
+			visit(p, h.Keeper(p), need)
 		}
 	}
 	return unread

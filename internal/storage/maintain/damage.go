@@ -63,13 +63,18 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 	o := owners[0]
 	var hurt []*version.Holding
 	var unmended []segment.Name
-	unread := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
-		for _, c := range groups.Locate(p).Copies {
+	unread := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+		var further []replica.Copy
+		if need.Further() {
+			further = groups.FurtherCopies(p)
+		}
+		homes := groups.Locate(p).Copies
+		for _, c := range slices.Concat(homes, further) {
 			if c.Node != k.versions.Node || !names[c.File] {
 				continue
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
-			if k.restore(ctx, c, p.Size, groups.Locate(p).Copies) != nil {
+			if k.restore(ctx, c, p.Size, homes, further) != nil && !slices.Contains(further, c) { // the homes offer those again
 				unmended = append(unmended, c.File)
 				hurt = append(hurt, o.Holdings[id])
 			}

@@ -38,6 +38,8 @@ type doubts struct {
 	unclaimed bool
 	// damaged is the owners of files that reads have found missing or rotten, and that have yet to be mended or marked.
 	damaged []uint64
+	// margins is only for showing, since it is up to a tick old.
+	margins margins
 }
 
 // presence is a node's answer to a roll call. It is newer than anything that the catalog says of the node.
@@ -47,10 +49,11 @@ type presence struct {
 	Removed   []int    `json:"removed,omitempty"`
 	Unclaimed bool     `json:"unclaimed,omitempty"`
 	Damaged   []uint64 `json:"damaged,omitempty"`
+	Margins   margins  `json:"margins"`
 }
 
 func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
-	p := presence{Boot: k.versions.Members.OwnBoot(), Removed: k.repairer.removedHomes()}
+	p := presence{Boot: k.versions.Members.OwnBoot(), Removed: k.repairer.removedHomes(), Margins: k.repairer.margins()}
 	for id, seg := range k.files.Local() {
 		if seg.Status().Failure != nil {
 			p.Failed = append(p.Failed, id)
@@ -89,6 +92,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 		}
 		d.failed, d.removed = slices.Concat(d.failed, n.Failed, present[node].Failed), append(d.removed, present[node].Removed...)
 		d.unclaimed = d.unclaimed || present[node].Unclaimed
+		d.margins.add(present[node].Margins)
 		d.damaged = append(d.damaged, present[node].Damaged...)
 		if !roster.IsLive(node) {
 			d.down = append(d.down, node)

@@ -59,7 +59,7 @@ func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
 	for ref, err := range k.hurt(ctx, d) {
 		var risk assessment
 		if purpose, _ := version.PurposeOf(ref); err == nil && purpose == "" {
-			risk, _, err = k.riskOf(ctx, ref, math.MaxInt)
+			risk, _, err = k.riskOf(ctx, ref, math.MaxInt, k.versions.SurveyHomes)
 		}
 		if err != nil {
 			return err

@@ -38,6 +38,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		return health, err
 	}
 	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
+	health.BytesByMargin, health.BytesShort = d.margins.Bytes, d.margins.Short
 	health.LostAndFound = unknown.pending() || d.unclaimed
 	hurt, _, err := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
 	if err != nil {
@@ -75,7 +76,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 			break
 		}
 		group.Go(func() error {
-			found, files, err := k.riskOf(ctx, sorted[i], maxFiles)
+			found, files, err := k.riskOf(ctx, sorted[i], maxFiles, k.versions.SurveyCopies)
 			risks[i] = found
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
@@ -153,14 +154,14 @@ func (a assessment) addTo(health *api.StorageHealth) {
 }
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk assessment, files int, _ error) {
+func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look surveyor) (risk assessment, files int, _ error) {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
 	} else if err != nil {
 		return risk, 0, err
 	}
-	risk.AtRisk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Nodes: []int{}}
+	risk.AtRisk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Result: v.Made != nil, Nodes: []int{}}
 	add := func(pieces []replica.Piece, found [][]replica.Condition) api.AtRisk {
 		some := replica.Assess(ref, pieces, found)
 		risk.Nodes = slices.Compact(slices.Sorted(slices.Values(append(risk.Nodes, some.Nodes...))))
@@ -180,7 +181,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk as
 	var underSingle int64 // the most rows under a page with one copy
 	var unsurveyed error
 	pages := func(c *manifest.Child) bool {
-		file, found, err := k.versions.SurveyHomes(ctx, v.Groups, []replica.Piece{c.File}, replica.ByName)
+		file, found, err := look(ctx, v.Groups, []replica.Piece{c.File}, replica.ByName)
 		if err != nil {
 			unsurveyed = err
 			return false
@@ -194,7 +195,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk as
 		}
 		return true
 	}
-	err = k.survey(ctx, v.Groups, v.All().Under(open, pages), replica.ByName, func(chunk surveyed) error {
+	err = look.all(ctx, v.Groups, v.All().Under(open, pages), replica.ByName, func(chunk surveyed) error {
 		some := add(chunk.pieces, chunk.found)
 		risk.SingleRows, risk.UnavailableRows = risk.SingleRows+some.SingleRows, risk.UnavailableRows+some.UnavailableRows
 		if files += len(chunk.pieces); files >= limit {

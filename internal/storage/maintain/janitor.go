@@ -216,7 +216,7 @@ func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p repli
 	if k.versions.Unfit(k.files.Roster(), home) {
 		return false
 	}
-	file := offered{labelOf(p, version.HoldingID{}), append(groups.Anywhere(p).Copies, links...), true}
+	file := offered{label: labelOf(p, version.HoldingID{}), Sources: append(groups.Anywhere(p).Copies, links...), Bare: true}
 	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

@@ -1,9 +1,9 @@
-// Package maintain keeps two copies of every committed file, and no others.
+// Package maintain keeps two copies of every committed file, a third of some, and no others.
 //
 // Each node labels its files with their placement groups as they are committed, and deletes the rest
 // (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
 // and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
-// A group that fits on no disk is split into some that do (booking).
+// A group that fits on no disk is split into some that do (booking). Pages, and rows that were placed by hand, also go to a further home (further).
 //
 // A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
 // segment and two other nodes have said that they have it. Those are the group's homes, unless it has nowhere to go (surplus).
@@ -22,6 +22,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -76,20 +77,25 @@ type Keeper struct {
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied *lru.Cache[replica.Copy, segment.Name]
 	// lostTops has what the top pages in lost+found were found to list.
-	lostTops *lru.Cache[segment.Name, rowsOf]
-	repairer repairer
-	examined sync.Map      // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
-	restored sync.Map      // of replica.Copy: the files that are being restored here
-	leaving  sync.Map      // of share: those that are deleting files
-	gifts    sync.Map      // of share to gift: those that a move has no more need of, or no room for
-	booked   sync.Map      // of replica.Store.DiskOf to *bookings
-	tidying  chan struct{} // full during a round
+	lostTops  *lru.Cache[segment.Name, rowsOf]
+	repairer  repairer
+	fillers   map[segment.Need]*filler
+	reclaimed atomic.Pointer[time.Time] // when the disks were last asked for the room of their further copies
+	examined  sync.Map                  // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
+	restored  sync.Map                  // of replica.Copy: the files that are being restored here
+	leaving   sync.Map                  // of share: those that are deleting files
+	gifts     sync.Map                  // of share to gift: those that a move has no more need of, or no room for
+	booked    sync.Map                  // of replica.Store.DiskOf to *bookings
+	tidying   chan struct{}             // full during a round
 }
 
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, tidying: make(chan struct{}, 1)}
-	k.repairer.Keeper = k
+	k.repairer.Keeper, k.fillers = k, map[segment.Need]*filler{}
+	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
+		k.fillers[need] = &filler{Keeper: k, need: need}
+	}
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
@@ -101,6 +107,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
+	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimHere))
 	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
 	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
@@ -145,6 +152,12 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack*slack, "collecting files", (&collector{Keeper: k}).step) })
+	for _, f := range k.fillers {
+		tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "making further copies", f.step) })
+	}
+	tasks.Go(func() {
+		k.repeat(ctx, s.Pace*slack, "finding the files that need further copies", (&decider{Keeper: k}).step)
+	})
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k}

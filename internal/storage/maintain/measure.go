@@ -45,7 +45,7 @@ func (k *Keeper) measureHere(ctx context.Context, _ struct{}) (c contents, _ err
 	}
 	c.Groups = map[string]int64{}
 	for sh, now := range k.shares(groups) {
-		if now.place.Homes.Has(k.site(sh.segment)) {
+		if now.place.Homes.And(now.place.Further).Has(k.site(sh.segment)) {
 			c.Groups[sh.group.String()] = now.digest.Bytes
 		} else if now.place.Next == nil && !k.repairer.stuck(sh) {
 			c.Leaving = true
@@ -121,6 +121,14 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 			}
 			w.Add(site, float64(bytes))
 			w.held.Add(m.From.At(slot), float64(replies[m.From.At(slot).Node].Groups[name]))
+		}
+		for _, site := range place.Further.All() {
+			has := replies[site.Node].Groups[name]
+			w.held.Add(site, float64(has))
+			if toHaveAll := g.Further.Len() > 0 && !roster.Tight[site.Segment]; (toHaveAll || 2*has > bytes) && !s.Unfit(roster, site) && !m.To.HasNode(site.Node) {
+				has, m.From, m.To = bytes, m.From.And(placement.SlotsOf(site)), m.To.And(placement.SlotsOf(site))
+			}
+			w.Add(site, float64(has))
 		}
 		if place.Next == nil {
 			w.staying = append(w.staying, m)

@@ -153,6 +153,7 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 
 // publish is the work of replace.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
+	w.ByHand = placement.ByHand(&next.Signal)
 	var from int64
 	if base != nil {
 		if err := w.Extend(ctx, base.Holding); err != nil {
@@ -223,14 +224,22 @@ type surveyed struct {
 	found          [][]replica.Condition
 }
 
-// survey goes through pieces a chunk at a time. It ends at the first error.
+// surveyor looks for the copies of a manifest's pieces: on their homes, or on the further homes too.
+type surveyor func(context.Context, *placement.Groups, []replica.Piece, replica.Depth) ([]replica.Piece, [][]replica.Condition, error)
+
+// survey looks for pieces on their homes.
 func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], d replica.Depth, each func(surveyed) error) error {
+	return surveyor(k.versions.SurveyHomes).all(ctx, groups, pieces, d, each)
+}
+
+// all goes through pieces a chunk at a time. It ends at the first error.
+func (look surveyor) all(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], d replica.Depth, each func(surveyed) error) error {
 	for listed, err := range manifest.Chunks(pieces, version.Chunk) {
 		if err != nil {
 			return err
 		}
 		chunk := surveyed{listed: listed}
-		if chunk.pieces, chunk.found, err = k.versions.SurveyHomes(ctx, groups, listed, d); err != nil {
+		if chunk.pieces, chunk.found, err = look(ctx, groups, listed, d); err != nil {
 			return err
 		}
 		if err := each(chunk); err != nil {

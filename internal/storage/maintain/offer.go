@@ -28,18 +28,28 @@ type offer struct {
 	Slot  int             `json:"slot"` // of To
 	// Digest, if it matches the segment's own, makes the files needless.
 	Digest *segment.Digest `json:"digest,omitempty"`
-	Files  []offered       `json:"files,omitempty"`
+	// Need, if it is one of further copies, says that the digest is of only such files.
+	Need  segment.Need `json:"need,omitempty"`
+	Files []offered    `json:"files,omitempty"`
+	// Further says that To is a further home.
+	Further bool `json:"further,omitempty"`
 }
 
 type offered struct {
 	label
 	Sources []replica.Copy `json:"sources"`
+	// Further are read only if the Sources fail, since they may not have been made.
+	Further []replica.Copy `json:"further,omitempty"`
 	// Bare leaves the labelling to the collector, since the holding is not known.
 	Bare bool `json:"bare,omitempty"`
 }
 
 type taken struct {
 	Same bool `json:"same,omitempty"`
+	// Bytes is those in the segment's own digest.
+	Bytes int64 `json:"bytes,omitempty"`
+	// Spare is as in segment.Status.
+	Spare int64 `json:"spare,omitempty"`
 	// Unreadable lists the files of which no source could be read.
 	Unreadable []int `json:"unreadable,omitempty"`
 }
@@ -69,7 +79,8 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	}
 	if o.Digest != nil {
 		sh := share{o.To.Segment, o.Group}
-		return taken{Same: k.digestOf(sh) == *o.Digest && k.allServe(sh, o.Slot)}, nil
+		own := k.digestOfNeed(sh, o.Need)
+		return taken{Same: own == *o.Digest && k.allServe(sh, o.Slot), Bytes: own.Bytes, Spare: seg.Spare()}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -77,7 +88,14 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	for i, f := range o.Files {
 		copying.Go(func() error {
 			to := replica.Copy{Site: o.To, File: f.nameIn(o.Slot)}
-			if failures[i] = k.restore(ctx, to, f.Size, f.Sources); failures[i] == nil && !f.Bare {
+			if o.Further && !seg.Has(to.File, f.Size) {
+				if f.Need != segment.FurtherAlways && seg.Spare() == 0 {
+					failures[i] = errs.Overloaded.Errorf("segment %d has no room to spare for further copies", seg.ID)
+					return nil
+				}
+				defer k.doubted.add(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
+			}
+			if failures[i] = k.restore(ctx, to, f.Size, f.Sources, f.Further); failures[i] == nil && !f.Bare {
 				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.in(o.Group)})
 			}
 			return nil
@@ -99,7 +117,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 func (k *Keeper) allServe(sh share, slot int) bool {
 	for entries := range k.batchesOf(sh) {
 		for _, e := range entries {
-			if l, _ := parseLabel(e.Label); e.Name != l.nameIn(slot) || k.files.Local()[sh.segment].IsRotten(e.Name) {
+			if isMisnamed(e, slot) || k.files.Local()[sh.segment].IsRotten(e.Name) {
 				return false
 			}
 		}
@@ -109,7 +127,7 @@ func (k *Keeper) allServe(sh share, slot int) bool {
 
 // restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once,
 // and under several names if versions have links to it. It is copied once.
-func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sources []replica.Copy) error {
+func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sources, further []replica.Copy) error {
 	first, done := replica.Copy{Site: to.Site, File: to.File.First()}, make(chan struct{})
 	for {
 		other, busy := k.restored.LoadOrStore(first, done)
@@ -148,7 +166,7 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sourc
 	err := k.files.Restore(ctx, segment.Background, p, to)
 	if errors.Is(err, replica.ErrNoCopy) {
 		// If the file is here but rotten, its good pages may be the only ones. A disk from before a link was made has the first name.
-		for _, c := range append(slices.Clip(sources), to) {
+		for _, c := range append(slices.Concat(sources, further), to) {
 			try(c)
 			try(replica.Copy{Site: c.Site, File: c.File.First()})
 		}
@@ -167,10 +185,10 @@ type outcome struct {
 }
 
 // spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
-func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Slots, slots []int, done func([]held) error) (result outcome, _ error) {
+func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to placement.Slots, slots []int, done func([]held) error) (result outcome, _ error) {
 	seg := k.files.Local()[sh.segment]
 	for entries := range k.batchesOf(sh) {
-		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, homes)
+		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, from)
 		if err != nil {
 			return result, err
 		}
@@ -213,7 +231,7 @@ func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Slots
 }
 
 // stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
-func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, homes placement.Slots) (files []held, offers []offered, holdings []*version.Holding, _ error) {
+func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []held, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
 	for i, e := range entries {
 		l, _ := parseLabel(e.Label)
@@ -227,10 +245,16 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 		}
 		l, _ := parseLabel(e.Label)
 		sources := []replica.Copy{{Site: k.site(seg.ID), File: e.Name}}
-		for slot, home := range homes.All() {
+		for slot, home := range from.Homes.All() {
 			sources = append(sources, replica.Copy{Site: home, File: l.nameIn(slot)})
 		}
-		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources}), append(holdings, found[ids[i]])
+		var spares []replica.Copy
+		for _, home := range from.Further.All() {
+			if l.Need.Further() {
+				spares = append(spares, replica.Copy{Site: home, File: l.nameIn(furtherSlot)})
+			}
+		}
+		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources, Further: spares}), append(holdings, found[ids[i]])
 	}
 	return files, offers, holdings, err
 }

@@ -194,10 +194,13 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 		}
 		moving = slices.DeleteFunc(moving, func(m placement.Move) bool {
 			place, _ := groups.Of(m.Group) // the parts of one that has split are left to the next round
-			if place.Homes == m.To {
+			homes, further := m.To.Cut(m.Group.First.Len())
+			if _, former := m.From.Cut(homes.Len()); place.Homes == homes && place.Further == further && r.isHandingOver(ctx, m, former) {
+				return false
+			} else if place.Homes == homes {
 				r.moved.Add(m.Copied())
 			}
-			return place.Next == nil || place.Homes == m.To
+			return place.Next == nil || place.Homes == homes
 		})
 		if err := r.steady(r.files.Roster()); err != nil {
 			return err
@@ -218,7 +221,7 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 		}
 		planned = slices.DeleteFunc(planned, func(m placement.Move) bool {
 			place, ok := groups.Of(m.Group)
-			if !ok || place.Next != nil || place.Homes != m.From {
+			if from, _ := m.From.Cut(place.Homes.Len()); !ok || place.Next != nil || place.Homes != from {
 				return true // a repair has moved or split it
 			}
 			busy := func(site replica.Site) bool { return queued[site] >= segmentBacklog }
@@ -226,8 +229,7 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 				return false
 			}
 			load(m)
-			place.Next = &m.To
-			places[m.Group], moving = place, append(moving, m)
+			places[m.Group], moving = place.SentTo(m.To), append(moving, m)
 			return true
 		})
 		if len(places) > 0 {
@@ -240,6 +242,14 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 		}
 	}
 	return nil
+}
+
+// isHandingOver reports whether a further home that a move leaves still has files, and is getting on with passing them on.
+func (r *rebalancer) isHandingOver(ctx context.Context, m placement.Move, former placement.Slots) bool {
+	return former.Any(func(site replica.Site) bool {
+		var reply []prospect
+		return !m.To.HasNode(site.Node) && r.peers.Call(ctx, site.Node, movablePath, []placement.Group{m.Group}, &reply) == nil && slices.Equal(reply, []prospect{{HasFiles: true}})
+	})
 }
 
 // callOffStuck returns moving without the moves that no home will finish: the group's files have all been deleted,

@@ -129,11 +129,11 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 		if !slices.ContainsFunc(booked, func(slot int) bool { return !place.Homes.Has(place.Next.At(slot)) }) {
 			return errNoRoom
 		}
-		_, err := k.spread(ctx, sh, place.Homes, *place.Next, booked, ignore)
+		_, err := k.spread(ctx, sh, place, *place.Next, booked, ignore)
 		return cmp.Or(err, errNoRoom)
 	}
 	k.gifts.Delete(sh)
-	result, err := k.spread(ctx, sh, place.Homes, *place.Next, slots, ignore)
+	result, err := k.spread(ctx, sh, place, *place.Next, slots, ignore)
 	switch {
 	case err != nil:
 		return err

@@ -109,7 +109,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
 		missed := place.Rev != 0 || place.Homes.Any(func(home replica.Site) bool { return late[home.Node] })
-		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest
+		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest && !place.Further.Has(r.site(sh.segment))
 		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
 		}
@@ -188,6 +188,13 @@ func (r *repairer) startDue(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// hasQueue reports whether some shares wait for a worker.
+func (r *repairer) hasQueue() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.queue) > 0
 }
 
 // nextDue takes the first share from the queue. If there is none, the worker that asked must end.
@@ -272,7 +279,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 	case placement.Rest, placement.Wait:
 		return errWaiting
 	case placement.Rehouse:
-		if goal, ok := s.ReplaceSites(place.Goal(), h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
+		if goal, ok := s.ReplaceSites(place, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
 			return moveTo(goal)
 		}
 		k.freeRoom(ctx)
@@ -283,10 +290,13 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		}
 		return cmp.Or(err, version.ErrRaced)
 	case placement.Compare, placement.HandOver:
-		if goal, ok := s.PartRacks(place.Homes, within); ok {
+		if goal, ok := s.PartRacks(place, within); ok {
 			return moveTo(goal)
 		} else if step == placement.Compare {
-			return k.compare(ctx, sh, place.Homes, digest)
+			if err := k.compare(ctx, sh, place, digest); err != nil {
+				return err
+			}
+			return k.shed(ctx, sh, place)
 		}
 	}
 	if err = k.handOver(ctx, sh); errors.Is(err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
@@ -298,7 +308,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 var errNoNode = errors.New("there is no node for another copy")
 
 // errHomesHaveAll is in the chain of the error of a share that can't move, but is not in doubt.
-var errHomesHaveAll = errors.New("both homes have the files")
+var errHomesHaveAll = errors.New("the homes have the files")
 
 // stay is the step of a share that should move, but has nowhere to go. It always fails. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
@@ -312,7 +322,7 @@ func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, dige
 	if homes.Any(k.versions.View(roster).Out) {
 		return errs.Unavailable.Errorf("%w", stuck)
 	}
-	if err := k.compare(ctx, sh, homes, digest); err != nil {
+	if err := k.compare(ctx, sh, place, digest); err != nil {
 		return fmt.Errorf("%w, and %w", stuck, err)
 	}
 	return errs.Unavailable.Errorf("%w, though %w", stuck, errHomesHaveAll)
@@ -344,37 +354,53 @@ func anySite(replica.Site) bool { return true }
 func ignore([]held) error { return nil }
 
 // compare gives a group's homes whatever they lack of a share's files.
-func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Slots, digest segment.Digest) error {
-	here := k.site(sh.segment)
+func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+	here, homes := k.site(sh.segment), place.Homes
+	digests := map[segment.Need]segment.Digest{}
+	if homes.Has(here) {
+		digests[segment.Undecided] = digest
+	} else if rows, pages := k.digestOfNeed(sh, segment.FurtherIfRoom), k.digestOfNeed(sh, segment.FurtherAlways); rows.Files+pages.Files == digest.Files {
+		digests[segment.FurtherIfRoom], digests[segment.FurtherAlways] = rows, pages
+		maps.DeleteFunc(digests, func(_ segment.Need, d segment.Digest) bool { return d.Files == 0 })
+	}
 	var differing []int
-	for slot, home := range homes.All() {
-		reply := taken{Same: home == here}
-		if !reply.Same && homes.Has(here) {
-			var err error
-			if reply, err = k.send(ctx, offer{Group: sh.group, To: home, Slot: slot, Digest: &digest}); err != nil {
+	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here }) {
+		same := len(digests) > 0
+		for need, digest := range digests {
+			reply, err := k.send(ctx, offer{Group: sh.group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
+			if err != nil {
 				return err
 			}
+			same = same && reply.Same
 		}
-		if !reply.Same {
+		if !same {
 			differing = append(differing, slot)
 		}
 	}
 	if len(differing) == 0 {
 		return nil
 	}
-	result, err := k.spread(ctx, sh, homes, homes, differing, ignore)
+	result, err := k.spread(ctx, sh, place, homes, differing, ignore)
 	return cmp.Or(err, result.err())
 }
 
-// handOver deletes a share that is on none of its group's homes, file by file as all say that they have them.
+// handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
 func (k *Keeper) handOver(ctx context.Context, sh share) error {
 	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
 		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
 			return version.ErrRaced
 		}
-		result, err := k.spread(ctx, sh, place.Homes, place.Homes, place.Homes.Where(anySite), discard)
-		return cmp.Or(err, result.err())
+		var unplaced error
+		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(anySite), func(files []held) error {
+			//guard:handover-further-filled k.passOn(ctx, sh, place, files) => error(nil)
+			if err := k.passOn(ctx, sh, place, files); err != nil {
+				unplaced, files = fmt.Errorf("%w, though %w", err, errHomesHaveAll), slices.DeleteFunc(files, needsFurther)
+			}
+			//guard:handover-keeps-further k.isFurtherCopy(f, place)
+			return discard(slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) }))
+		})
+		return cmp.Or(err, result.err(), unplaced)
 	})
 }
 
@@ -384,11 +410,27 @@ func isStray(place placement.Place, site replica.Site) bool {
 }
 
 // whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
+func (k *Keeper) whileLeaving(ctx context.Context, sh share, work deletion) error {
+	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+		//guard:handover-stray !isStray(place, k.site(sh.segment))
+		if !isStray(place, k.site(sh.segment)) {
+			return version.ErrRaced
+		}
+		return work(place, discard)
+	})
+}
+
+// deletion discards some files of a share, given the place of its group.
+type deletion func(place placement.Place, discard func([]held) error) error
+
+// whileDeleting runs a deletion.
 //
-// The group might be sent back here meanwhile, by a node that would count on these very files. So this
+// The group might be sent here meanwhile, by a node that would count on these very files. So this
 // segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
-func (k *Keeper) whileLeaving(ctx context.Context, sh share, work func(place placement.Place, discard func([]held) error) error) error {
-	k.leaving.Store(sh, true)
+func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) error {
+	if _, busy := k.leaving.LoadOrStore(sh, true); busy {
+		return errWaiting
+	}
 	defer k.leaving.Delete(sh)
 	entries, err := k.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
 	if err != nil {
@@ -401,10 +443,6 @@ func (k *Keeper) whileLeaving(ctx context.Context, sh share, work func(place pla
 	place, ok := groups.Of(sh.group)
 	if !ok {
 		return version.ErrSplit
-	}
-	//guard:handover-stray !isStray(place, k.site(sh.segment))
-	if !isStray(place, k.site(sh.segment)) {
-		return version.ErrRaced
 	}
 	return work(place, func(files []held) error { return k.discard(ctx, files, catalog.LastRestore(entries[1])) })
 }

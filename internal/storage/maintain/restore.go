@@ -56,7 +56,7 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 	}
 	o = again[0]
 	listed := map[segment.Name]bool{}
-	unread := s.eachFile(ctx, o, func(p replica.Piece, _ version.HoldingID) {
+	unread := s.eachFile(ctx, o, func(p replica.Piece, _ version.HoldingID, _ segment.Need) {
 		listed[p.Copies[0].File], listed[p.Copies[1].File] = true, true
 	})
 	if unread != nil && !s.lacksPage(ctx, o) {

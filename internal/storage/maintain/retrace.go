@@ -24,7 +24,7 @@ func (k *Keeper) retrace(ctx context.Context, sh share, restoredAt int64, patien
 	if err != nil || place.Rev >= restoredAt {
 		return err
 	}
-	if _, short := k.sizeOfGroup(ctx, sh, place.Homes, 0); !short && place.Homes.Has(k.site(sh.segment)) {
+	if _, short := k.sizeOfGroup(ctx, sh, place.Homes, 0); !short && (place.Homes.Has(k.site(sh.segment)) || place.Further.Has(k.site(sh.segment))) {
 		return nil
 	}
 	held, err := k.filesBySite(ctx, sh.group, place.Homes, patient)

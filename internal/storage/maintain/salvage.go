@@ -13,12 +13,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// AcceptLoss makes a new version of a recording, in which the pages that are lost in both copies
+// AcceptLoss makes a new version of a recording, in which the pages that are lost in every copy
 // are gaps. The old version stays as it is. If nothing is lost, it returns the latest version.
 func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
 	s := k.versions
@@ -38,9 +39,10 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 			return err
 		}
 		if made = old.Ref(); old.Ingest == nil || old.Version != h.Latest {
-			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again", old.Ref())
+			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again with `chirpdb remake`", old.Ref())
 		}
 		return k.rewriting(ctx, old, func(w *version.Mover) (err error) {
+			w.ByHand = placement.ByHand(&old.Signal)
 			// This node may have the page in memory, and can then write it again.
 			if lostPage, err = s.LostPage(ctx, old.All(), w.Groups); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,6 +18,8 @@ type sizeRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
 	Grain   int64           `json:"grain,omitempty"`
+	// Labelled asks that every committed file be counted.
+	Labelled bool `json:"labelled,omitempty"`
 }
 
 type shareSize struct {
@@ -25,13 +28,18 @@ type shareSize struct {
 }
 
 func (k *Keeper) askSize(ctx context.Context, site replica.Site, g placement.Group, grain int64) (size shareSize, err error) {
-	err = k.peers.Call(ctx, site.Node, sizePath, sizeRequest{site.Segment, g, grain}, &size)
+	err = k.peers.Call(ctx, site.Node, sizePath, sizeRequest{Segment: site.Segment, Group: g, Grain: grain}, &size)
 	return size, err
 }
 
-func (k *Keeper) sizeHere(_ context.Context, r sizeRequest) (shareSize, error) {
+func (k *Keeper) sizeHere(ctx context.Context, r sizeRequest) (shareSize, error) {
 	if k.files.Local()[r.Segment] == nil {
 		return shareSize{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+	}
+	if r.Labelled {
+		if ungrouped, err := k.labelAll(ctx); err != nil || len(ungrouped) > 0 {
+			return shareSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", k.versions.Node))
+		}
 	}
 	return k.sizeOf(share{r.Segment, r.Group}, r.Grain), nil
 }

@@ -29,7 +29,15 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	}
 	away := without(union(maintained, d.down), node)
 	starting := without(d.unproven(), away...)
+	var out exposure // each question adds to those before it, since a group's homes may be out for different reasons
 	refuse := func(q exposure, why string, args ...any) error {
+		if len(q.Nodes)+len(q.Segments) == 0 {
+			return nil
+		}
+		if q.Beside != nil {
+			out = exposure{Nodes: union(out.Nodes, q.Nodes), Segments: union(out.Segments, q.Segments), Beside: q.Beside}
+			q = out
+		}
 		ref, err := k.anyExposed(ctx, d, q)
 		if err != nil || ref == nil {
 			return err

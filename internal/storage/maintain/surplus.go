@@ -35,10 +35,11 @@ func (k *Keeper) dropSurplus(ctx context.Context, sh share) error {
 	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
 		witnesses := k.witnessesOf(ctx, sh, place)
 		for entries := range k.batchesOf(sh) {
-			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, place.Homes)
+			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, place)
 			if err != nil {
 				return err
 			}
+			files = slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) })
 			//guard:surplus-reread true
 			for _, reread := range []bool{false, true} { // so that no try reads the files that must stay
 				files = k.surplus(ctx, sh.group, place.Homes, witnesses, files, reread)

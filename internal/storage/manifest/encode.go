@@ -15,9 +15,11 @@ import (
 // Integers are varints, and hashes and names take 8 bytes. The segment adds the checksums.
 const magic = "CHPM\x02"
 
-// mirrored is the redundancy scheme of a piece with two whole copies. Each piece names its
-// scheme, so that a page can one day list others, and a reader refuses one that it doesn't know.
-const mirrored = 0
+// Each piece names its scheme of redundancy, so that a page can one day list others, and a reader refuses one that it doesn't know.
+const (
+	mirrored = 0 // two whole copies
+	widened  = 1 // those, and then the sites of further ones
+)
 
 // codec goes through a page's fields in one order, to write them or to read them.
 type codec struct {
@@ -79,7 +81,11 @@ func (c *codec) summary(s *Summary) {
 	for i := range list(c, &s.Shares, 7) {
 		share := &s.Shares[i]
 		c.slots(&share.Group.First, replica.Copies)
-		integers(c, &share.Group.Gen)
+		gen := int64(share.Group.Further.Len())<<32 | int64(share.Group.Gen) // which also counts the further homes
+		if integers(c, &gen); c.reading {
+			share.Group.Gen = uint32(gen)
+		}
+		c.slots(&share.Group.Further, int(uint8(gen>>32)))
 		integers(c, &share.Rows, &share.Bytes)
 	}
 	integers(c, &s.GapCount, &s.GapSamples, &s.LastFrom)
@@ -104,18 +110,26 @@ func (c *codec) slots(s *placement.Slots, n int) {
 
 func (c *codec) piece(p *replica.Piece) {
 	scheme, box := mirrored, &p.Box
+	if len(p.Further) > 0 {
+		scheme = widened
+	}
 	integers(c, &scheme, &box.Stream, &box.Streams, &p.Scan)
 	integers(c, &box.From, &box.To, &box.Stride, &box.Offset, &box.Run, &p.Size)
 	integers(c, &p.Gen)
 	c.word(&p.Sum)
 	if c.reading {
 		p.Copies = make([]replica.Copy, replica.Copies)
-		c.failed = c.failed || scheme != mirrored || box.Streams <= 0 || p.Size <= 0
+		c.failed = c.failed || scheme != mirrored && scheme != widened || box.Streams <= 0 || p.Size <= 0
 	}
 	for i := range p.Copies {
 		held := &p.Copies[i]
 		integers(c, &held.Segment, &held.Node)
 		c.file(&held.File)
+	}
+	if scheme == widened {
+		for i := range list(c, &p.Further, 2) {
+			integers(c, &p.Further[i].Segment, &p.Further[i].Node)
+		}
 	}
 	c.gaps(&p.Gaps)
 }

@@ -43,6 +43,9 @@ func randomPiece(random *rand.Rand, from int64) replica.Piece {
 		p.Copies = append(p.Copies, replica.Copy{Site: replica.Site{Segment: random.IntN(300), Node: random.IntN(75)}, File: name})
 		name.Serial += random.Uint64N(2)
 	}
+	if p.Sum%3 == 0 {
+		p.Further = []replica.Site{{Segment: int(p.Sum % 2), Node: 80}}
+	}
 	if random.IntN(5) == 0 {
 		p.Box.Stride, p.Box.Run, p.Box.Offset = 4, 2, -3
 		p.Gaps = []signal.Gap{{Streams: 1, From: -5, To: from + 1, Swept: true, Inherited: random.IntN(2) == 0}}

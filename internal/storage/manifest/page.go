@@ -76,7 +76,7 @@ func (p *Page) Totals() (t Totals) {
 
 // Memory returns about how many bytes the page takes when decoded.
 func (p *Page) Memory() int64 {
-	const copies = replica.Copies * int(unsafe.Sizeof(replica.Copy{}))
+	const copies = replica.Copies*int(unsafe.Sizeof(replica.Copy{})) + int(unsafe.Sizeof(replica.Site{}))
 	n := int(unsafe.Sizeof(*p)) + len(p.Note) + len(p.Children)*(int(unsafe.Sizeof(Child{}))+copies)
 	for i := range p.Pieces {
 		n += int(unsafe.Sizeof(p.Pieces[i])) + copies + len(p.Pieces[i].Gaps)*int(unsafe.Sizeof(signal.Gap{}))

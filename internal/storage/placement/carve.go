@@ -64,7 +64,8 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 		if aim == EvenDisks { // two copies move for each that has to, so other groups go first
 			fixed, _, _ := gather(func(confined bool, a Anchor) bool { return a.Paired && !confined && firstStays(confined, a) })
 			move(func(confined bool, a Anchor) bool { return a.Paired && !firstStays(confined, a) },
-				func(homes []Slots, sizes []int64) { s.ShedPaired(r, homes, sizes, fixed...) })
+				func(homes []Slots, sizes []int64) { s.shedPairsOf(r, homes, sizes, fixed) })
+			move(func(_ bool, a Anchor) bool { return a.Paired }, func(homes []Slots, sizes []int64) { s.Shed(r, homes, sizes, aim, replica.Copies) })
 		}
 	}
 	pass(NoOvershoot, false)

@@ -67,7 +67,7 @@ const (
 // Next returns the step for a site that has files of a group. compared says that nothing has put the homes in doubt since it last offered them those.
 //
 // Invariant: nothing is handed over by a home, during a move, or while any home is unfit or away. No move is
-// carried on to a site that is unwanted. A site rests only as a home of a group that is where it should be.
+// carried on to a site that is unwanted. A site rests only as a home, or a further one, of a group that is where it should be.
 func (h Housed) Next(here replica.Site, view View, compared bool) Step {
 	switch homes := h.Place.Homes; {
 	case len(h.Unwanted(view)) > 0:
@@ -76,7 +76,7 @@ func (h Housed) Next(here replica.Site, view View, compared bool) Step {
 		return Give
 	case homes.Any(view.Out) || view(here).Failed:
 		return Wait
-	case !homes.Has(here):
+	case !homes.Has(here) && !h.Place.Further.Has(here):
 		return HandOver
 	case !compared:
 		return Compare

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -24,6 +25,7 @@ func drawHoused(t *rapid.T) Housed {
 	g := Group{K: rapid.SampledFrom([]int{0, 0, 2, 4}).Draw(t, "k"), Gen: rapid.Uint32().Draw(t, "generation")}
 	g.First = drawSlots(t, g.Needs()+rapid.IntRange(1, 3).Draw(t, "m"))
 	h := Housed{g, Place{Homes: drawSlots(t, g.First.Len())}}
+	h.Group.Further, h.Place.Further = drawSlots(t, rapid.IntRange(0, 2).Draw(t, "named")), drawSlots(t, rapid.IntRange(0, 2).Draw(t, "further"))
 	if rapid.Bool().Draw(t, "moving") {
 		h.Place.Next = new(drawSlots(t, g.First.Len()))
 	}
@@ -67,11 +69,11 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 		unfillable := func(site replica.Site) bool { return !homes.Has(site) && (view(site).Full || view(site).Stopped) }
 		for _, here := range append(homes.Sites(), anySite.Draw(t, "here")) {
 			whole := settled && hasFullMargin(h, view) && !view(here).Failed
-			step := h.Next(here, view, compared)
+			step, belongs := h.Next(here, view, compared), homes.And(h.Place.Further).Has(here)
 			if seen[step] = true; !map[Step]bool{
-				Rest:     whole && homes.Has(here) && compared,
-				Compare:  whole && homes.Has(here) && !compared,
-				HandOver: whole && !homes.Has(here),
+				Rest:     whole && belongs && compared,
+				Compare:  whole && belongs && !compared,
+				HandOver: whole && !belongs,
 				Wait:     settled && !whole,
 				Give:     h.Place.Next != nil && !goal.Any(view.Unfit) && !goal.Any(unfillable),
 				Rehouse:  !settled,
@@ -126,4 +128,27 @@ func TestGroupsAndPlacesAreReadAsTheyWereWritten(t *testing.T) {
 	if got := (Group{First: pair, Gen: 5}).String() + string(text); got != `3.7-12.0-5{"homes":[{"segment":7,"node":3},{"segment":0,"node":12}]}` {
 		t.Errorf("a pair is stored as %s", got)
 	}
+}
+
+func TestFurtherHomesAreFitApartAndStay(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r, view := &replica.Roster{Tight: rapid.MapOf(rapid.IntRange(0, 2*drawnNodes), rapid.Bool()).Draw(t, "tight")}, drawView(t)
+		for range drawnNodes {
+			r.Nodes = append(r.Nodes, member.Node{Rack: rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "rack")})
+		}
+		r.Sites = rapid.SliceOfDistinct(anySite, rapid.ID).Draw(t, "active")
+		homes, has := drawSlots(t, 2), drawSlots(t, rapid.IntRange(0, 1).Draw(t, "further"))
+		got := Appoint(r, view, homes, has)
+		if again := Appoint(r, view, homes, got); again != got || got.Any(view.Unfit) || (Group{}).Margin(homes.And(got), func(replica.Site) bool { return false }) != 1+got.Len() {
+			t.Fatalf("it appoints %v, and then %v", got, again)
+		}
+		inRack := func(site replica.Site) bool {
+			return homes.Any(func(home replica.Site) bool { return r.SameRack(home.Node, site.Node) })
+		}
+		for _, site := range r.Sites {
+			if view(site) == (Fitness{}) && !homes.HasNode(site.Node) && (got.Len() < FurtherHomes || got.Any(inRack) && !inRack(site) && !r.Tight[site.Segment]) {
+				t.Fatalf("it appoints %v, and not %v", got, site)
+			}
+		}
+	})
 }

@@ -19,6 +19,8 @@ import (
 // They have one place, so a repair moves them all by changing one record, and no manifest changes.
 type Group struct {
 	First Slots
+	// Further is the further homes that were named for them then.
+	Further Slots `json:",omitzero"`
 	// K is how many of its slots a read needs, or 0 if each has a whole copy.
 	K int `json:",omitzero"`
 	// Gen counts the earlier groups of those sites, from a FirstGen. A group takes no new pieces once it has begun to move.
@@ -45,7 +47,7 @@ func (g Group) ConfinedTo(within []int) bool { return g.Gen-g.Gen%gensPerList ==
 
 // FirstGroup returns the whole group that a manifest's piece was written to.
 func FirstGroup(p replica.Piece) Group {
-	return Group{First: SitesOf(p.Copies), Gen: p.Gen}
+	return Group{First: SitesOf(p.Copies), Further: SlotsOf(p.Further...), Gen: p.Gen}
 }
 
 // Whole returns the group as it was before any split.
@@ -60,11 +62,14 @@ func (g Group) Needs() int { return max(1, g.K) }
 // Overlaps reports whether a piece could be in both groups, as when one has split from the other.
 func (g Group) Overlaps(o Group) bool { return g.Whole() == o.Whole() && g.Range.Overlaps(o.Range) }
 
-// String gives SITES-GEN, then any K after a colon, and then the bounds of any range.
+// String gives SITES-GEN, then any K after a colon, any further sites after a plus, and the bounds of any range.
 func (g Group) String() string {
 	text := fmt.Sprintf("%s-%d", g.First, g.Gen)
 	if g.K != 0 {
 		text += ":" + strconv.Itoa(g.K)
+	}
+	if g.Further.Len() > 0 {
+		text += "+" + g.Further.String()
 	}
 	if g.Range != (segment.Range{}) {
 		text += "/" + g.Range.From.String()
@@ -78,10 +83,14 @@ func (g Group) String() string {
 // ParseGroup reverses String.
 func ParseGroup(text string) (g Group, err error) {
 	fields, bounds := strings.SplitN(text, "/", 3), []*segment.Name{&g.Range.From, &g.Range.To}
-	name, k, coded := strings.Cut(fields[0], ":")
+	name, further, widened := strings.Cut(fields[0], "+")
+	name, k, coded := strings.Cut(name, ":")
 	end := max(0, strings.LastIndexByte(name, '-'))
 	if g.First, err = parseSlots(name[:end]); err == nil {
 		_, err = fmt.Sscanf(name[end:], "-%d", &g.Gen)
+	}
+	if widened && err == nil {
+		g.Further, err = parseSlots(further)
 	}
 	if coded && err == nil {
 		g.K, err = strconv.Atoi(k)
@@ -95,6 +104,8 @@ func ParseGroup(text string) (g Group, err error) {
 // Place is where a group is. The catalog has one only for a group that has begun to move, or has split.
 type Place struct {
 	Homes Slots `json:"homes"`
+	// Further is the homes that are given copies in the background, and so count only once they have shown them.
+	Further Slots `json:"further,omitzero"`
 	// Next is where the group is being copied to.
 	Next *Slots `json:"next,omitempty"`
 	// Former is where it was before Homes.
@@ -106,9 +117,31 @@ type Place struct {
 // Goal returns where the group will be once any move has ended.
 func (p Place) Goal() Slots { return *cmp.Or(p.Next, &p.Homes) }
 
+// SentTo returns the place once a Move to some sites has begun. Further homes change at once, and the old ones hand over their copies.
+func (p Place) SentTo(sites Slots) Place {
+	homes, further := sites.Cut(p.Homes.Len())
+	if homes != p.Homes {
+		p.Next = &homes
+	}
+	if further.Len() > 0 && further != p.Further {
+		p = p.WithFurther(further)
+	}
+	return p
+}
+
+// WithFurther returns the place with other further homes.
+func (p Place) WithFurther(further Slots) Place {
+	if p.Further.Len() > 0 { // so that a search for lost files knows that the group may have left some behind
+		p.Former = cmp.Or(p.Former, new(p.Homes))
+	}
+	p.Further = further
+	return p
+}
+
 // MovedTo returns the place once a move to some homes has ended.
 func (p Place) MovedTo(homes Slots) Place {
 	p.Homes, p.Next, p.Former = homes, nil, new(p.Homes)
+	p.Further = SlotsOf(slices.DeleteFunc(p.Further.Sites(), func(site replica.Site) bool { return homes.HasNode(site.Node) })...)
 	return p
 }
 
@@ -162,7 +195,7 @@ func (gs *Groups) Parts(whole Group) []Housed {
 	if parts := gs.moved[whole.First.At(0)][whole]; parts != nil {
 		return parts
 	}
-	return []Housed{{whole, Place{Homes: whole.First}}}
+	return []Housed{{whole, Place{Homes: whole.First, Further: whole.Further}}}
 }
 
 // part returns the part of a whole group whose range has a name.
@@ -216,15 +249,19 @@ func (gs *Groups) LocateAll(pieces []replica.Piece) []replica.Piece {
 	return located
 }
 
+// FurtherCopies returns the copies that a manifest's piece has on its group's further homes, if it needs them and they have been made.
+func (gs *Groups) FurtherCopies(p replica.Piece) []replica.Copy {
+	return gs.Find(p).Place.Further.furtherCopies(p)
+}
+
 // Anywhere is Locate, but also lists where copies may be that the homes have yet to be given.
 func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
 	place := gs.Find(p).Place
-	all := place.Homes.copies(p)
-	for _, slots := range []*Slots{place.Next, place.Former, new(FirstGroup(p).First)} {
-		for _, c := range cmp.Or(slots, &place.Homes).copies(p) {
-			if !slices.Contains(all, c) {
-				all = append(all, c)
-			}
+	var all []replica.Copy
+	for _, c := range slices.Concat(place.Homes.copies(p), place.Goal().copies(p), cmp.Or(place.Former, &place.Homes).copies(p), p.Copies,
+		place.Further.furtherCopies(p), SlotsOf(p.Further...).furtherCopies(p)) {
+		if !slices.Contains(all, c) {
+			all = append(all, c)
 		}
 	}
 	p.Copies = all

@@ -58,6 +58,28 @@ func (s *Usage) ShedPaired(r *replica.Roster, pairs []Slots, sizes []int64, fixe
 	return moved
 }
 
+// shedPairsOf is ShedPaired for slices that may have further homes. One whose node a pair takes gets a site that the pair has left.
+func (s *Usage) shedPairsOf(r *replica.Roster, homes []Slots, sizes []int64, fixed []Slots) {
+	pairs := make([]Slots, len(homes))
+	for i := range homes {
+		pairs[i], _ = homes[i].Cut(replica.Copies)
+	}
+	s.ShedPaired(r, pairs, sizes, fixed...)
+	for i, goal := range pairs {
+		was, further := homes[i].Cut(replica.Copies)
+		left := slices.DeleteFunc(was.Sites(), func(site replica.Site) bool { return goal.HasNode(site.Node) })
+		for _, site := range further.All() {
+			if goal.HasNode(site.Node) {
+				s.Add(site, -float64(sizes[i]))
+				site, left = left[0], left[1:]
+				s.Add(site, float64(sizes[i]))
+			}
+			goal = goal.And(SlotsOf(site))
+		}
+		homes[i] = goal
+	}
+}
+
 // remirror gives whole first segments other mirrors among some sites, where that helps. It returns how many pieces that moves.
 func (s *Usage) remirror(r *replica.Roster, sites []replica.Site, pairs []Slots, sizes []int64, fixed map[replica.Site]int) (moved int) {
 	apart, pieces := apartIn(r), map[replica.Site][]int{}

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// Move is a group, with its size, that is to go from some homes to others.
+// Move is a group, with its size, that is to go from some homes to others. Any further homes that have most of it come last.
 type Move struct {
 	Group    Group
 	Bytes    int64
@@ -32,8 +31,8 @@ func (m Move) Copied() (bytes int64) {
 type Anchor struct {
 	// Together says that it has first copies of a scan or a stream, and Paired that it has pieces with paired mirrors.
 	Together, Paired bool
-	// Stay is set for the primary, and for the other slots, if they can't move without those of another group.
-	Stay [2]bool
+	// Stay is set for the primary, and for the mirror, if they can't move without those of another group.
+	Stay [replica.Copies]bool
 }
 
 // Regroup brings the disks nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
@@ -47,7 +46,7 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 	}
 	all, widest := make([]candidate, len(groups)), 0
 	for i, g := range groups {
-		all[i] = candidate{g, xxh3.HashString(strings.Trim(fmt.Sprint(g.From.Nodes()), "[]"))}
+		all[i] = candidate{g, xxh3.HashString(fmt.Sprint(g.From.At(0).Node, g.From.At(1).Node))}
 		widest = max(widest, g.From.Len())
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
@@ -66,7 +65,7 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 			}
 			slot, size := int((g.bundle+pass)%uint64(g.To.Len())), float64(g.Bytes)
 			from, node := s.disks[g.To.At(slot)], s.byID[g.To.At(slot).Node]
-			if from == nil || from.fill(-size) < level || anchors[g.Group].Stay[min(slot, 1)] || slot == 0 && !g.Group.ConfinedTo(nil) {
+			if from == nil || from.fill(-size) < level || slot < replica.Copies && anchors[g.Group].Stay[slot] || slot == 0 && !g.Group.ConfinedTo(nil) {
 				continue
 			}
 			fits := func(p *nodeUsage) bool {

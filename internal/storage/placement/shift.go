@@ -50,7 +50,9 @@ func (s *Usage) Shed(r *replica.Roster, goals []Slots, sizes []int64, aim Aim, f
 	classes := map[class][]int{}
 	for i, size := range sizes {
 		c := class{sizeClass(size), goals[i].Len()}
-		classes[c] = append(classes[c], i)
+		if c.slots > from {
+			classes[c] = append(classes[c], i)
+		}
 	}
 	for _, c := range slices.SortedFunc(maps.Keys(classes), func(a, b class) int { return cmp.Or(b.size-a.size, b.slots-a.slots) }) {
 		var alike []Slots

@@ -86,6 +86,14 @@ func (s Slots) Without(slot int) Slots {
 	return Slots{s.packed[:slot*siteBytes] + s.packed[(slot+1)*siteBytes:]}
 }
 
+// And returns the slots, and then some others.
+func (s Slots) And(o Slots) Slots { return Slots{s.packed + o.packed} }
+
+// Cut returns the first n slots, and the rest.
+func (s Slots) Cut(n int) (first, rest Slots) {
+	return Slots{s.packed[:n*siteBytes]}, Slots{s.packed[n*siteBytes:]}
+}
+
 // Where returns the slots whose sites pass a test.
 func (s Slots) Where(test func(replica.Site) bool) (slots []int) {
 	for slot, site := range s.All() {
@@ -116,14 +124,24 @@ func (s Slots) HasNode(node int) bool {
 	return s.Any(func(site replica.Site) bool { return site.Node == node })
 }
 
-// admits reports whether a node would be apart from all the others, if it took one slot.
+// admits reports whether a node may take one slot. All the nodes must differ, the first two
+// be apart, and the node be near no more of the others than the one that it replaces.
 func (s Slots) admits(slot, node int, apart func(a, b int) bool) bool {
+	nearer := 0
 	for other, site := range s.All() {
-		if other != slot && !apart(node, site.Node) {
-			return false
+		if other == slot {
+			continue
+		}
+		if !apart(node, site.Node) {
+			if nearer++; node == site.Node || max(slot, other) < replica.Copies {
+				return false
+			}
+		}
+		if !apart(s.At(slot).Node, site.Node) {
+			nearer--
 		}
 	}
-	return true
+	return nearer <= 0
 }
 
 // compare keeps together the slots on the same nodes, over which a recording's run is dealt.
@@ -137,6 +155,14 @@ func (s Slots) copies(piece replica.Piece) []replica.Copy {
 	copies := make([]replica.Copy, s.Len())
 	for slot, site := range s.All() {
 		copies[slot] = replica.Copy{Site: site, File: piece.Copies[slot].File}
+	}
+	return copies
+}
+
+// furtherCopies returns a piece's files on some further homes. They have the name of its first copy.
+func (s Slots) furtherCopies(piece replica.Piece) (copies []replica.Copy) {
+	for _, site := range s.All() {
+		copies = append(copies, replica.Copy{Site: site, File: piece.Copies[0].File})
 	}
 	return copies
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Check reads both copies of every row from disk, on the nodes that hold them,
+// Check reads all copies of every row from disk, on the nodes that hold them,
 // and compares them with the checksums taken when they were first written.
 func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
 	snap, err := r.Open(ctx, ref)
@@ -32,7 +32,7 @@ func (snap *Snapshot) Check(ctx context.Context) (api.Check, error) {
 			return check, nil
 		}
 		if snap.follow(ctx, at, cmp.Or(err, replica.ErrNoCopy)) != nil { // they have not merely moved
-			return check, err
+			return check, snap.advise(err)
 		}
 	}
 }
@@ -54,7 +54,7 @@ func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) 
 		if err != nil {
 			return api.Check{}, fmt.Errorf("%s: %w", snap.Ref(), err)
 		}
-		pieces, found, err := snap.store.SurveyHomes(ctx, at.groups, listed, replica.ByReread)
+		pieces, found, err := snap.store.SurveyCopies(ctx, at.groups, listed, replica.ByReread)
 		if err != nil {
 			return api.Check{}, err
 		}

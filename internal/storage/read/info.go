@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 )
 
 // Info describes a version and its placement.
@@ -53,18 +53,22 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	if err != nil {
 		return api.SignalInfo{}, err
 	}
-	held := [replica.Copies]map[int]api.SegmentRows{{}, {}}
+	held := [3]map[int]api.SegmentRows{{}, {}, {}} // first, second and further copies
 	for _, share := range sum.Shares {
 		place, _ := tally.Groups.Of(share.Group) // it has counted by these groups
-		for slot, site := range place.Homes.All() {
-			role := min(slot, 1)
+		sites := place.Homes.Sites()
+		if share.Group.Further.Len() > 0 || placement.ByHand(&snap.Signal) {
+			sites = append(sites, place.Further.Sites()...)
+		}
+		for slot, site := range sites {
+			role := min(slot, 1) + min(slot/place.Homes.Len(), 1)
 			h := held[role][site.Segment]
 			held[role][site.Segment] = api.SegmentRows{Segment: site.Segment, Node: site.Node, Rows: h.Rows + share.Rows, Bytes: h.Bytes + share.Bytes}
 		}
 	}
 	return api.SignalInfo{
 		ID: snap.IDs[0], Sources: snap.IDs[1:],
-		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
+		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), ThirdSegments: inOrder(held[2]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
 		Gaps: first[:min(len(first), api.GapsInInfo)], GapCount: int(sum.GapCount) - len(tally.Listed) + len(first), GapSamples: sum.GapSamples,
 		KeepsWeights: snap.Kind == signal.Spectrum && snap.StoresWeights(),
 	}, nil

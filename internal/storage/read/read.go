@@ -35,17 +35,15 @@ func (snap *Snapshot) Read(ctx context.Context, box signal.Box, dst []byte) erro
 }
 
 func (snap *Snapshot) readFrom(ctx context.Context, at *layout, box signal.Box, dst []byte) error {
-	locate := at.groups.Locate
-	if at.doubted {
-		locate = at.groups.Anywhere
-	}
 	var found int64
 	for pieces, err := range manifest.Chunks(at.page.During(snap.store.Opener(ctx, snap.class, at.groups), box.From, box.To), version.Chunk) {
 		if err != nil {
 			return fmt.Errorf("%s: %w", snap.Ref(), err)
 		}
 		for i, p := range pieces {
-			pieces[i] = locate(p)
+			if pieces[i] = snap.locate(at, p); at.doubted {
+				pieces[i] = at.groups.Anywhere(p)
+			}
 		}
 		n, err := snap.store.Files.ReadBox(ctx, snap.class, snap.Ref(), snap.Coding, pieces, box, dst)
 		if found += n; err != nil {

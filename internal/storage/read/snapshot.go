@@ -178,13 +178,38 @@ func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) err
 	} else if err != nil {
 		return failure
 	}
-	sameGroups := !v.Groups.AnyMoved() || at.doubted && v.Groups.Epoch == at.groups.Epoch
+	sameGroups := !v.Groups.AnyMoved() && !snap.mayHaveFurther() || at.doubted && v.Groups.Epoch == at.groups.Epoch
 	if v.Holding == at.holding && sameGroups {
-		return failure
+		return snap.advise(failure)
 	}
 	_, page := v.Visible()
 	snap.current.Store(&layout{page, v.Groups, v.Holding, v.Holding == at.holding})
 	return nil
+}
+
+// advise has an error of reading a result say how to make that again, if some of it can't be read.
+func (snap *Snapshot) advise(err error) error {
+	if snap.Made == nil || !errors.Is(err, replica.ErrNoCopy) {
+		return err
+	}
+	if rows, ok := errors.AsType[*replica.RowsError](err); ok {
+		rows.Remedy = api.Remedy(snap.Ref(), true)
+		return rows
+	}
+	return fmt.Errorf("%w (if it is lost for good, %s)", err, api.Remedy(snap.Ref(), true))
+}
+
+// mayHaveFurther reports whether some of the version's rows may have further copies. Those of an append may be placed otherwise than its base's.
+func (snap *Snapshot) mayHaveFurther() bool {
+	return placement.ByHand(&snap.Signal) || snap.Ingest != nil && snap.Ingest.Base > 0
+}
+
+// locate returns a manifest's piece with the copies to read.
+func (snap *Snapshot) locate(at *layout, p replica.Piece) replica.Piece {
+	if len(p.Further) > 0 || placement.ByHand(&snap.Signal) {
+		return snap.store.InReach(at.groups, p)
+	}
+	return at.groups.Locate(p)
 }
 
 // within returns want, narrowed to the snapshot's samples: an ingest may have grown since.
@@ -220,7 +245,7 @@ func (snap *Snapshot) search(ctx context.Context, want func(manifest.Totals) boo
 				if p.Box.From > next && !release() {
 					return
 				}
-				next, held = p.Box.From, append(held, at.groups.Locate(p))
+				next, held = p.Box.From, append(held, snap.locate(at, p))
 			}
 			if failure == nil {
 				release()

@@ -40,14 +40,14 @@ func (snap *Snapshot) StoredFrom(ctx context.Context, from int64, each func(repl
 // ReadStored fills dst[i] with the bytes of piece i of some that StoredFrom gave.
 func (snap *Snapshot) ReadStored(ctx context.Context, pieces []replica.Piece, dst [][]byte) error {
 	const width = 16
-	groups, files := snap.current.Load().groups, snap.store.Files
+	at, files := snap.current.Load(), snap.store.Files
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(width)
 	for i, p := range pieces {
 		reads.Go(func() error {
-			err := files.FetchRows(ctx, snap.class, groups.Locate(p), p, dst[i])
-			if errors.Is(err, replica.ErrNoCopy) && groups.AnyMoved() {
-				err = files.FetchRows(ctx, snap.class, groups.Anywhere(p), p, dst[i])
+			err := files.FetchRows(ctx, snap.class, snap.locate(at, p), p, dst[i])
+			if errors.Is(err, replica.ErrNoCopy) && (at.groups.AnyMoved() || len(p.Further) > 0) {
+				err = files.FetchRows(ctx, snap.class, at.groups.Anywhere(p), p, dst[i])
 			}
 			if errors.Is(err, replica.ErrNoCopy) {
 				return replica.UnavailableRows(snap.Ref(), p, err)
@@ -57,5 +57,5 @@ func (snap *Snapshot) ReadStored(ctx context.Context, pieces []replica.Piece, ds
 			return err
 		})
 	}
-	return reads.Wait()
+	return snap.advise(reads.Wait())
 }

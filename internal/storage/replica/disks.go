@@ -49,6 +49,9 @@ const noticePrefix = "table/full/"
 // freePrefix and a segment's number hold its free bytes. Every node hears of each change, so one of under an eighth is not written.
 const freePrefix = noticePrefix + "free/"
 
+// tightPrefix and a segment's number are a key while its disk has no room to spare for further copies.
+const tightPrefix = noticePrefix + "tight/"
+
 // notice is why a working disk should be given fewer pieces.
 type notice string
 
@@ -163,6 +166,11 @@ func (s *Store) reportDisks(ctx context.Context) error {
 		free := status.Free / s.sharing[id]
 		if told, ok := roster.free[id]; status.Failure == nil && (!ok || max(free, told)-min(free, told) > max(free, told)/8) {
 			ops = append(ops, catalog.PutJSON(freePrefix+strconv.Itoa(id), free))
+		}
+		if tight := status.Spare == 0 && status.Failure == nil; tight && !roster.Tight[id] {
+			ops = append(ops, catalog.Put(tightPrefix+strconv.Itoa(id), nil))
+		} else if !tight && roster.Tight[id] {
+			ops = append(ops, catalog.Delete(tightPrefix+strconv.Itoa(id)))
 		}
 		key, now := noticePrefix+strconv.Itoa(id), noticeOf(status, s.hostsCatalog(id))
 		if now == roster.notice(id) {

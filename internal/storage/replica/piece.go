@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// Copies is how many different nodes hold each piece.
+// Copies is how many different nodes hold each piece when it is committed.
 const Copies = 2
 
 // Site is a segment and the node that hosts it.
@@ -39,6 +39,8 @@ type Piece struct {
 	// Gen is the generation of the placement group that the piece was written to. It is only carried here.
 	Gen    uint32 `json:"gen,omitempty"`
 	Copies []Copy `json:"copies"` // the first is the primary
+	// Further is the sites that are to be given more copies once it has been committed. Like Gen, it is only carried here.
+	Further []Site `json:"further,omitempty"`
 }
 
 // Blob describes plain bytes as a piece of one row.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
@@ -79,9 +80,24 @@ func (s *Store) ReadBox(ctx context.Context, class segment.Class, ref signal.Ref
 
 // UnavailableRows explains that a piece can't be read.
 func UnavailableRows(ref signal.Ref, p Piece, cause error) error {
-	return fmt.Errorf("samples %d to %d of streams %d to %d of %s are unavailable until one of their nodes or disks is back (if they are lost for good, ingest the original again, or see `chirpdb accept-loss`): %w",
-		p.Box.From, p.Box.To, p.Box.Stream, p.Box.Stream+p.Box.Streams-1, ref, cause)
+	return &RowsError{ref, p.Box, api.Remedy(ref, false), cause}
 }
+
+// RowsError says that some rows can't be read.
+type RowsError struct {
+	ref signal.Ref
+	box signal.Box
+	// Remedy is what to do if they are lost for good.
+	Remedy string
+	cause  error
+}
+
+func (e *RowsError) Error() string {
+	return fmt.Sprintf("samples %d to %d of streams %d to %d of %s are unavailable until one of their nodes or disks is back (if they are lost for good, %s): %v",
+		e.box.From, e.box.To, e.box.Stream, e.box.Stream+e.box.Streams-1, e.ref, e.Remedy, e.cause)
+}
+
+func (e *RowsError) Unwrap() error { return e.cause }
 
 // readPiece fills the part of dst that p holds.
 func (r *reading) readPiece(ctx context.Context, p *Piece) error {

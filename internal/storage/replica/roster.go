@@ -35,6 +35,7 @@ type Roster struct {
 	cutOff  map[int]time.Time // by node: since when this one has known
 	Failed  map[int]bool      // by segment
 	Full    map[int]bool
+	Tight   map[int]bool // those with no room to spare for further copies
 	notices map[int]notice
 	// Promised is the bytes that each segment keeps for the ingests under way.
 	Promised int64
@@ -59,7 +60,7 @@ func (s *Store) Roster() *Roster {
 		}
 	}
 	r := &Roster{spared: s.spared, membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}, free: map[int]int64{}}
-	r.cutOff = map[int]time.Time{}
+	r.cutOff, r.Tight = map[int]time.Time{}, map[int]bool{}
 	if following != nil {
 		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
@@ -72,6 +73,11 @@ func (s *Store) Roster() *Roster {
 				if since, _ := s.cutOffSeen.LoadOrStore(e.Same(), monotonic.Now()); s.members.Boot(node) == string(e.Value) {
 					r.cutOff[node] = since.(time.Time)
 				}
+				continue
+			}
+			if number, ok := strings.CutPrefix(e.Key, tightPrefix); ok {
+				segment, _ := strconv.Atoi(number) // WatchDisks wrote it
+				r.Tight[segment] = true
 				continue
 			}
 			if number, ok := strings.CutPrefix(e.Key, freePrefix); ok {

@@ -13,8 +13,42 @@ import (
 // set, and on a failed disk they find nothing.
 
 // Label is what the caller knows of a committed file. A file that loses its label is only labelled again.
-// Data begins with the name of its piece's first copy, as three little-endian numbers.
+// Data begins with the name of its piece's first copy, as three little-endian numbers. Any Need is the byte at needAt.
 type Label struct{ Group, Data string }
+
+// Need says whether a file is also to be on the further homes of its group.
+type Need uint8
+
+// The needs.
+const (
+	Undecided Need = iota
+	NoFurther
+	// FurtherIfRoom is for rows, whose further copies give way to all else, and FurtherAlways for the pages that list them.
+	FurtherIfRoom
+	FurtherAlways
+)
+
+// Further reports whether the file should have further copies.
+func (n Need) Further() bool { return n >= FurtherIfRoom }
+
+// needAt is the length of the Data of a label whose need is undecided.
+const needAt = 60
+
+// Need returns the file's.
+func (l Label) Need() Need {
+	if len(l.Data) > needAt {
+		return Need(l.Data[needAt])
+	}
+	return Undecided
+}
+
+// With returns the label with another need.
+func (l Label) With(n Need) Label {
+	if l.Data = l.Data[:min(len(l.Data), needAt)]; n != Undecided {
+		l.Data += string(rune(n))
+	}
+	return l
+}
 
 // Piece returns the name by which the file lies in a range of its group. It is the same for both copies, and for all links to them.
 func (l Label) Piece() Name {
@@ -42,36 +76,54 @@ type Digest struct {
 	Files int
 	Bytes int64
 	Room  int64
-	Hash  uint64 // the sum of the hashes of their labels' Data
+	Hash  uint64 // the sum of the hashes of their labels' Data, but for the needs, which each node decides in its own time
 }
 
 // with adds an entry, or with a sign of -1 takes it out.
 func (d Digest) with(e Entry, sign int) Digest {
-	return Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Room + int64(sign)*e.Room(), d.Hash + uint64(sign)*xxh3.HashString(e.Label.Data)}
+	return Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Room + int64(sign)*e.Room(), d.Hash + uint64(sign)*xxh3.HashString(e.Label.With(Undecided).Data)}
 }
 
 // totals sums up the rows of an index.
 type totals struct {
-	all        Digest
-	groups     map[string]Digest
-	ranges     map[string]map[Range]Digest // by group: those that have been asked for
-	unlabelled map[uint64]int              // files, by owner
+	all Digest
+	groupTotals
+	further               map[Need]groupTotals // the same, of only the files with a need of further copies
+	unlabelled, undecided map[uint64]int       // files, by owner
+}
+
+type groupTotals struct {
+	groups map[string]Digest
+	ranges map[string]map[Range]Digest // by group: those that have been asked for
 }
 
 func newTotals() totals {
-	return totals{groups: map[string]Digest{}, ranges: map[string]map[Range]Digest{}, unlabelled: map[uint64]int{}}
+	none := func() groupTotals { return groupTotals{map[string]Digest{}, map[string]map[Range]Digest{}} }
+	return totals{Digest{}, none(), map[Need]groupTotals{FurtherIfRoom: none(), FurtherAlways: none()}, map[uint64]int{}, map[uint64]int{}}
 }
 
 // count adds an entry, or with a sign of -1 takes it out.
 func (t *totals) count(e Entry, sign int) {
 	t.all.Files += sign
 	t.all.Bytes += int64(sign) * e.Size
-	if e.Label == (Label{}) {
-		if t.unlabelled[e.Name.Owner] += sign; t.unlabelled[e.Name.Owner] == 0 {
-			delete(t.unlabelled, e.Name.Owner)
+	tally := func(files map[uint64]int) {
+		if files[e.Name.Owner] += sign; files[e.Name.Owner] == 0 {
+			delete(files, e.Name.Owner)
 		}
+	}
+	if e.Label == (Label{}) {
+		tally(t.unlabelled)
 		return
 	}
+	if len(e.Label.Data) == needAt {
+		tally(t.undecided)
+	} else if further, ok := t.further[e.Label.Need()]; ok {
+		further.add(e, sign)
+	}
+	t.add(e, sign)
+}
+
+func (t groupTotals) add(e Entry, sign int) {
 	group := e.Label.Group
 	for names, d := range t.ranges[group] {
 		if names.Has(e.Label.Piece()) {
@@ -90,7 +142,7 @@ func (s *Segment) SetLabels(labels map[Name]Label) {
 		relabelled := false
 		for name, label := range labels {
 			err = s.change(db, name, func(e *Entry, known bool) bool {
-				relabelled = relabelled || e.Label != Label{} && e.Label != label
+				relabelled = relabelled || e.Label != Label{} && e.Label.With(Undecided) != label.With(Undecided)
 				e.Label = label
 				return known
 			})
@@ -111,16 +163,46 @@ func (s *Segment) Unlabelled() []uint64 {
 	return owners
 }
 
+// Undecided lists up to n of the owners who have a file in a group whose need is undecided.
+func (s *Segment) Undecided(n int) []uint64 {
+	owners, _ := withIndex(s, func(*database) (owners []uint64, _ error) {
+		for owner := range s.totals.undecided {
+			if owners = append(owners, owner); len(owners) == n {
+				break
+			}
+		}
+		return owners, nil
+	})
+	return owners
+}
+
+// of returns the totals of only the files with one need of further copies. With any other need it takes all.
+func (t *totals) of(need Need) groupTotals {
+	if further, ok := t.further[need]; ok {
+		return further
+	}
+	return t.groupTotals
+}
+
 // Groups returns the digest of each group that has files here.
-func (s *Segment) Groups() map[string]Digest {
-	groups, _ := withIndex(s, func(*database) (map[string]Digest, error) { return maps.Clone(s.totals.groups), nil })
+func (s *Segment) Groups() map[string]Digest { return s.FurtherGroups(Undecided) }
+
+// FurtherGroups is Groups for only the files with one need of further copies. With any other need it takes all.
+func (s *Segment) FurtherGroups(need Need) map[string]Digest {
+	groups, _ := withIndex(s, func(*database) (map[string]Digest, error) { return maps.Clone(s.totals.of(need).groups), nil })
 	return groups
 }
 
 // Digest returns that of a range of a group. The first call for a range since the mount goes through the group's files.
 func (s *Segment) Digest(group string, names Range) Digest {
+	return s.FurtherDigest(Undecided, group, names)
+}
+
+// FurtherDigest is Digest for only the files with one need of further copies. With any other need it takes all.
+func (s *Segment) FurtherDigest(need Need, group string, names Range) Digest {
 	digest, _ := withIndex(s, func(db *database) (Digest, error) {
-		whole, known := s.totals.groups[group], s.totals.ranges[group]
+		sums := s.totals.of(need)
+		whole, known := sums.groups[group], sums.ranges[group]
 		if names == (Range{}) || whole.Files == 0 {
 			return whole, nil
 		}
@@ -129,7 +211,7 @@ func (s *Segment) Digest(group string, names Range) Digest {
 			return d, nil
 		}
 		err := db.inGroup(group, Name{}, func(e Entry) bool {
-			if names.Has(e.Label.Piece()) {
+			if names.Has(e.Label.Piece()) && (!need.Further() || e.Label.Need() == need) {
 				d = d.with(e, 1)
 			}
 			return true
@@ -137,9 +219,9 @@ func (s *Segment) Digest(group string, names Range) Digest {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if known == nil {
-			s.totals.ranges[group] = map[Range]Digest{}
+			sums.ranges[group] = map[Range]Digest{}
 		}
-		s.totals.ranges[group][names] = d // after an error, all totals are made again
+		sums.ranges[group][names] = d // after an error, all totals are made again
 		return d, err
 	})
 	return digest

@@ -325,6 +325,10 @@ type Status struct {
 	Kept int64
 	// Reserved says that what room is left is kept for ingest and repair.
 	Reserved bool
+	// Spare is how many more bytes further copies of rows may take.
+	Spare int64
+	// Reclaiming says that they are to give back what they have.
+	Reclaiming bool
 	// Indexing says that the index is being compared with the disk, so Files and Bytes may be out of date.
 	Indexing bool
 	Failure  error
@@ -339,6 +343,9 @@ func (s *Segment) Status() Status {
 	status := Status{
 		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
 		Full: s.space.full || s.space.refused, Kept: s.space.kept, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
+	}
+	if status.Reclaiming = status.Reserved || status.Full || monotonic.Now().Before(s.space.reclaimedUntil); !status.Reclaiming {
+		status.Spare = s.space.spare
 	}
 	for _, d := range directories(s.disk)[1:] {
 		if s.failure == nil && !slices.Contains(s.older, d) {

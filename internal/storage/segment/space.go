@@ -3,8 +3,10 @@ package segment
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	maxCatalogReserve = 16 << 30
 	// A recording can't be made again, so jobs' results are refused first.
 	ingestShare = 20
+	// Further copies of rows leave this much to ingests, jobs and repairs.
+	furtherShare = 4
 )
 
 // space is what was last seen of a disk's room.
@@ -28,12 +32,14 @@ type space struct {
 	free           int64 // but for what is left to the catalog
 	kept           int64 // see Status.Kept
 	room           int64 // see Room
+	spare          int64 // see Status.Spare
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
-	refused  bool
-	catalog  bool // see HostCatalog
-	beside   int64
-	promised int64 // see Promise
+	refused        bool
+	catalog        bool // see HostCatalog
+	beside         int64
+	promised       int64     // see Promise
+	reclaimedUntil time.Time // see Reclaim
 }
 
 // HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
@@ -49,6 +55,15 @@ func (s *Segment) Promise(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.space.promised = bytes
+}
+
+// Reclaim asks, for a while, for the room that further copies of rows have taken.
+func (s *Segment) Reclaim(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if until := monotonic.Now().Add(d); until.After(s.space.reclaimedUntil) {
+		s.space.reclaimedUntil = until
+	}
 }
 
 // roomFor returns an error unless the segment can take a file.
@@ -67,7 +82,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	s.space.kept = min(free, forCatalog+reserve+capacity/ingestShare)
 	free -= forCatalog
 	room := free - reserve
-	s.space.room = max(0, room)
+	s.space.room, s.space.spare = max(0, room), max(0, room-capacity/furtherShare-min(s.space.promised, capacity/2))
 	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
 	if c != Essential && (s.space.full || size > room+reserve/2) {
 		return s.errFull()
@@ -87,6 +102,12 @@ func (s *Segment) Room() (int64, error) {
 		return 0, err
 	}
 	return s.space.room, err
+}
+
+// Spare returns Status.Spare as it is now.
+func (s *Segment) Spare() int64 {
+	_, _ = s.Room() // a failure shows in Status
+	return s.Status().Spare
 }
 
 // retryRefused has a disk that refused a write count as full until it takes one.

@@ -264,7 +264,7 @@ func TestAnAdoptionThatWasCutShortLeavesNothingToAdopt(t *testing.T) {
 // The restore forgets the first move, so the second goes to segments whose lost+found may have the same files.
 func TestAMoveThatIsRepeatedAfterARestoreLeavesNothingDependingOnLostAndFound(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
+	c := newCluster(t, 4).withTwoCopies()
 	c.paired("x", small(1)) // it is open, so lost+found takes links wherever its files are
 	c.chores()
 	backup := c.backup()

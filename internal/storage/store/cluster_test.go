@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type cluster struct {
 	routes  []atomic.Pointer[http.ServeMux]
 	halts   []func()
 
+	twoCopies bool // no disk has room to spare for further copies of rows
+
 	root      string       // of the segments' directories, which only a cache needs
 	scratches atomic.Int64 // the nameless files that are open
 }
@@ -111,6 +114,11 @@ func (c *cluster) boot(node int) {
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
 		Pace: testPace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
 	}})
+	for _, seg := range s.Files.Local() {
+		if c.twoCopies {
+			seg.Reclaim(time.Hour)
+		}
+	}
 	mux := http.NewServeMux()
 	s.Routes(mux)
 	clock.Routes(mux, wall)
@@ -343,7 +351,7 @@ func (c *cluster) reads(ref string, src *source) error {
 	return matches(c.ctx, snap, src, snap.Range(0, snap.Samples))
 }
 
-// settled returns an error unless all is safe and the disks hold nothing else.
+// settled returns an error unless all is safe and the disks hold nothing else, but for further copies.
 func (c *cluster) settled() error {
 	return errors.Join(c.settledButForNotes(), c.noNoteOutlivesItsIngest())
 }
@@ -351,7 +359,10 @@ func (c *cluster) settled() error {
 // settledButForNotes holds as soon as an ingest has closed, while its notes wait to be collected.
 func (c *cluster) settledButForNotes() error {
 	needed, err := c.safe()
-	if held := c.onDisk(); err == nil && !maps.Equal(needed, held) {
+	further, unread := c.furtherCopies()
+	held := c.onDisk()
+	maps.DeleteFunc(held, func(file replica.Copy, _ bool) bool { return further[file] && !needed[file] })
+	if err = cmp.Or(err, unread); err == nil && !maps.Equal(needed, held) {
 		err = fmt.Errorf("the disks hold %d files, and %d are needed", len(held), len(needed))
 	}
 	return err

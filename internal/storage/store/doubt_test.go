@@ -138,7 +138,7 @@ func TestHealthCountsVersionsThatCannotBeConverted(t *testing.T) {
 
 func TestRowsBehindAnEmptyDiskAreShownHoweverLongTheMaintenanceLasts(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
+	c := newCluster(t, 4).withTwoCopies()
 	c.paired("x", small(1))
 	c.run().awaitAudits()
 	c.maintain(1, time.Hour)
@@ -304,7 +304,7 @@ func TestARestoreBringsOnACensus(t *testing.T) {
 
 func TestTheAuditOfANodeThatIsCutOffWaitsForIt(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
+	c := newCluster(t, 4).withTwoCopies()
 	c.paired("x", small(1))
 	c.maintain(3, time.Hour) // so that nothing is rebuilt
 	c.wipe(3)

@@ -21,8 +21,9 @@ func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
 			state := c.run().rebalance()
 			held := make([]int, len(c.stores))
 			for _, p := range c.pieces("x") {
-				held[p.Copies[0].Node]++
-				held[p.Copies[1].Node]++
+				for _, node := range c.holdersOf(p) {
+					held[node]++
+				}
 			}
 			if d.Mirrors == api.Paired {
 				c.expectOneMirrorEach("x")
@@ -30,7 +31,7 @@ func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
 			if slices.Max(held)-slices.Min(held) > 1 {
 				t.Errorf("the nodes hold %v pieces, after %+v", held, state)
 			}
-			c.eventually(func() error { return errors.Join(c.reads("x", src), c.settled()) })
+			c.eventually(func() error { return errors.Join(c.reads("x", src), c.thrice()) })
 		})
 	}
 }
@@ -59,7 +60,7 @@ func TestARebalanceMovesNoWholeGroupThatWouldGiveASegmentTwoMirrors(t *testing.T
 func TestARebalanceKeepsAScanTogetherWhileOtherRowsCanMove(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)
-	c.ingestSmall("scan", 2, api.Distribution{Key: api.ByScan})
+	c.withTwoCopies().ingestSmall("scan", 2, api.Distribution{Key: api.ByScan})
 	c.ingestSmall("x", 16, api.Distribution{})
 	grow()
 	c.run().rebalance()

@@ -42,7 +42,7 @@ func TestNothingIsRebuiltUntilMaintenanceEnds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
 	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}})
-	c.eventually(c.settled) // a write that stalled leaves a spare file
+	c.eventually(c.thrice) // a write that stalled leaves a spare file
 	before := c.onDisk()
 	c.maintain(1, time.Hour)
 	c.stop(1)
@@ -56,7 +56,7 @@ func TestNothingIsRebuiltUntilMaintenanceEnds(t *testing.T) {
 
 func TestANodeCanBeSparedOnlyIfItsRowsHaveAnotherCopyWithinReach(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 5)
+	c := newCluster(t, 5).withTwoCopies()
 	s := c.stores[0]
 	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
 	copies := c.pieces("x")[0].Copies

@@ -201,8 +201,8 @@ func TestARebalanceWaitsForANodeAndOutlivesItsJanitor(t *testing.T) {
 	c.eventually(c.settled)
 	after := make([]int64, len(c.stores)) // bytes of samples, since parity is a larger part of a small file
 	for _, p := range slices.Concat(c.pieces("x"), c.pieces("packed")) {
-		for _, held := range p.Copies {
-			after[held.Node] += p.Size
+		for _, node := range c.holdersOf(p) {
+			after[node] += p.Size
 		}
 	}
 	if slices.Max(after)-slices.Min(after) > smallBatch {

@@ -31,6 +31,9 @@ func (c *cluster) place() (placement.Group, placement.Place) {
 	v, err := c.stores[0].Resolve(c.ctx, "x")
 	c.must(err)
 	for p, err := range v.All().All(c.stores[0].Opener(c.ctx, segment.Job, groups)) {
+		if g.Further.Len() == 0 {
+			g.Further = placement.SlotsOf(p.Further...)
+		}
 		if c.must(err); placement.FirstGroup(p) != g {
 			c.t.Fatalf("a piece of x is in group %s", placement.FirstGroup(p))
 		}

@@ -248,7 +248,7 @@ func TestARestoreSendsGroupsToWhereTheirFilesAre(t *testing.T) {
 	c, src := newCluster(t, 5), small(1)
 	c.open = func(id int) segment.Disk { return indexed{c.disks[id], dirs[id]} }
 	c.useLeaf(0)
-	c.paired("x", src)
+	c.withTwoCopies().paired("x", src)
 	c.chores()
 	backup := c.backup()
 	before, from := c.splitAt("x", 2)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -31,5 +30,5 @@ func TestAThirdCopyIsRemovedThoughItsDiskIsThenGivenTheSecond(t *testing.T) {
 	c.start(2)
 	c.chores()
 	c.must(errors.Join(second(c.safe()), c.reads("x", src)))
-	knownbug.Expect(t, "A write that stalls can leave a third copy", c.settled())
+	c.must(c.settled())
 }

@@ -53,7 +53,7 @@ func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
 	health, err := s.Keeper.Health(ctx)
 	health.AtRisk, health.Converting = append(health.AtRisk, unconverted...), len(unconverted) > 0
 	health.Partial = health.Partial || len(unconverted) == mostUnconverted
-	if err == nil {
+	if health.Margin = health.LeastMargin(); err == nil {
 		health.Restricted, err = s.upgrader.Restricted(ctx)
 	}
 	return health, err

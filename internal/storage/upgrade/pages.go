@@ -114,6 +114,7 @@ func (u *Upgrader) loadUnconverted(ctx context.Context, ref signal.Ref) (*versio
 
 func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) error {
 	w.UseReserve(ctx) // until it is converted, nothing can be read or dumped to make room
+	w.ByHand = placement.ByHand(&o.Signal)
 	// The unbroken batches of an open ingest go in its tree, and the rest in its tail.
 	inTree, folded, end := slices.Clip(o.listed), 0, o.Samples
 	for ; folded < len(o.batches) && o.batches[folded].Pieces[0].Box.From == end; folded++ {
@@ -156,7 +157,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 			if b.Pieces, err = u.adopt(ctx, w, o, b.Pieces); err != nil {
 				return err
 			}
-			w.Groups.Enter(b.Pieces)
+			u.versions.Enter(w.Groups, b.Pieces, w.ByHand)
 			v.Tail = append(v.Tail, b)
 		}
 		if err := u.saveTail(ctx, w, o, v.Tail); err != nil {

@@ -37,6 +37,8 @@ var table = []Migration{
 	{Name: "narrow-voltages"},
 	// An earlier build could not run a queued search, and would take a table of pulses for samples.
 	{Name: "searches"},
+	// An earlier build could not read the pages that name further homes, and would delete those copies. The files from before gain theirs in the background.
+	{Name: "further-copies"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -164,24 +164,47 @@ func (s *Store) View(r *replica.Roster) placement.View {
 }
 
 // PartRacks returns a group's homes with one moved out of another's rack, if any is in one and can be.
-func (s *Store) PartRacks(homes placement.Slots, within []int) (_ placement.Slots, ok bool) {
-	r := s.Files.Roster()
-	crowds := func(goal placement.Slots, slot int) bool {
-		return goal.Without(slot).Any(func(other replica.Site) bool { return !r.Apart(other.Node, goal.At(slot).Node) })
-	}
+func (s *Store) PartRacks(place placement.Place, within []int) (_ placement.Slots, ok bool) {
+	r, homes := s.Files.Roster(), place.Homes
 	for slot := homes.Len() - 1; slot > 0; slot-- {
-		if !crowds(homes, slot) {
+		if !crowds(r, homes, slot) {
 			continue
 		}
-		if parted, ok := s.ReplaceSites(homes, []int{slot}, replica.Target{Within: within}); ok && !crowds(parted, slot) && !s.Files.Maintained(r, parted.At(slot).Node) {
+		if parted, ok := s.ReplaceSites(place, []int{slot}, replica.Target{Within: within}); ok && !crowds(r, parted, slot) && !s.Files.Maintained(r, parted.At(slot).Node) {
 			return parted, true
 		}
 	}
 	return homes, false
 }
 
-// ReplaceSites returns goal with other sites, chosen by a target, in some slots. ok is false if there are too few nodes for that.
-func (s *Store) ReplaceSites(goal placement.Slots, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
+// crowds reports whether the site in one slot should be further from another.
+func crowds(r *replica.Roster, homes placement.Slots, slot int) bool {
+	return homes.Without(slot).Any(func(other replica.Site) bool { return !r.Apart(other.Node, homes.At(slot).Node) })
+}
+
+// ReplaceSites returns a group's goal with other sites, chosen by a target, in some slots. ok is false if there are too few nodes for that.
+// A further home takes a slot only if no other node will do as well, since the group then has a copy fewer.
+func (s *Store) ReplaceSites(place placement.Place, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
+	r, elsewhere := s.Files.Roster(), to
+	elsewhere.Not = slices.Concat(to.Not, slices.DeleteFunc(slices.Clone(r.Sites), func(site replica.Site) bool { return !place.Further.HasNode(site.Node) }))
+	goal, ok := s.chooseSites(place.Goal(), slots, elsewhere)
+	isListed := func(site replica.Site) bool { return len(to.Within) == 0 || slices.Contains(to.Within, site.Segment) }
+	flawed := func(goal placement.Slots) bool {
+		return slices.ContainsFunc(slots, func(slot int) bool { return crowds(r, goal, slot) || slot == 0 && !isListed(goal.At(0)) })
+	}
+	if place.Further.Len() == 0 || ok && !flawed(goal) {
+		return goal, ok
+	}
+	if last, further := slices.Max(slots), place.Further.At(0); last > 0 || !ok || isListed(further) {
+		to.Want[min(last, 1)] = &further
+	}
+	if promoted, found := s.chooseSites(place.Goal(), slots, to); found && (!ok || !flawed(promoted)) {
+		return promoted, true
+	}
+	return goal, ok
+}
+
+func (s *Store) chooseSites(goal placement.Slots, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
 	var kept []replica.Site
 	for slot, site := range goal.All() {
 		if !slices.Contains(slots, slot) {
@@ -203,7 +226,7 @@ func (s *Store) ReplaceSites(goal placement.Slots, slots []int, to replica.Targe
 func (s *Store) Resettle(ctx context.Context, h placement.Housed, within []int) error {
 	r, g, place := s.Files.Roster(), h.Group, h.Place
 	gone := place.Homes.Where(func(site replica.Site) bool { return s.Unfit(r, site) || !r.IsLive(site.Node) })
-	homes, ok := s.ReplaceSites(place.Homes, gone, replica.Target{Within: within})
+	homes, ok := s.ReplaceSites(placement.Place{Homes: place.Homes, Further: place.Further}, gone, replica.Target{Within: within})
 	if !ok {
 		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
 	}
@@ -226,7 +249,7 @@ func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.S
 	}
 	r := s.Files.Roster()
 	leaving := place.Goal().Where(func(site replica.Site) bool { return site == full || s.Unfit(r, site) })
-	goal, ok := s.ReplaceSites(place.Goal(), leaving, replica.Target{Within: within, Not: []replica.Site{full}})
+	goal, ok := s.ReplaceSites(place, leaving, replica.Target{Within: within, Not: []replica.Site{full}})
 	if !ok || goal == place.Goal() {
 		return nil
 	}

@@ -110,7 +110,7 @@ func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts [
 			}
 		}
 		defer func() { groups = nil }() // another try must look at the copies again
-		groups.Enter(parts)
+		s.Enter(groups, parts, placement.ByHand(&l.Record.Signal))
 		page := &manifest.Page{Pieces: parts} // as JSON, a result's gaps might not fit a transaction
 		//guard:load-piece-live catalog.Exists(LiveKey(l.Writer))
 		//guard:load-piece-epoch InEpoch(groups)

@@ -25,6 +25,8 @@ type Mover struct {
 	Groups *placement.Groups
 	// Copied counts the bytes of the new copies.
 	Copied int64
+	// ByHand says that the pieces which are added are to have further copies.
+	ByHand bool
 	// OldNames is for the holding that Publish makes.
 	OldNames string
 	// SameRows says that Publish replaces a version's record with one of the same rows, on the condition that it has not changed.
@@ -108,7 +110,7 @@ func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.P
 
 // Add lists pieces that the mover has just written or adopted.
 func (w *Mover) Add(pieces ...replica.Piece) error {
-	w.Groups.Enter(pieces)
+	w.store.Enter(w.Groups, pieces, w.ByHand)
 	return w.Builder.Add(pieces...)
 }
 

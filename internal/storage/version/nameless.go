@@ -132,7 +132,7 @@ func (s *Store) soundAgain(ctx context.Context, class segment.Class, owner uint6
 		if p.Copies[0].File == held[i].Copies[0].File {
 			pieces[i] = held[i]
 		} else {
-			groups.Enter(pieces[i : i+1])
+			s.Enter(groups, pieces[i:i+1], len(held[i].Further) > 0)
 		}
 	}
 	return pieces, nil

@@ -143,7 +143,7 @@ func (s *Store) writeNote(ctx context.Context, v *Version, page *manifest.Page) 
 		return nil, err
 	}
 	files := []replica.Piece{file}
-	v.Groups.Enter(files)
+	s.Enter(v.Groups, files, placement.ByHand(&v.Signal))
 	return files, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // Owner is what decides the fate of an owner's files, all as of one revision.
@@ -72,6 +73,22 @@ func (o *Owner) Files(open manifest.Opener, h *Holding) iter.Seq2[replica.Piece,
 	return func(yield func(replica.Piece, error) bool) {
 		for p, err := range pageOf(h.Tree, o.tail, o.notes...).Files(open, func(c *manifest.Child) bool { return own(c.File) }) {
 			if (err != nil || own(p)) && !yield(p, err) {
+				return
+			}
+		}
+	}
+}
+
+// Kept is Files for an opener that never fails. It says of each file whether it is a page.
+func (o *Owner) Kept(open manifest.Opener, h *Holding) iter.Seq2[replica.Piece, bool] {
+	return func(yield func(replica.Piece, bool) bool) {
+		var page segment.Name // the last to be entered, which is yielded next
+		enter := func(c *manifest.Child) bool {
+			page = c.File.Copies[0].File
+			return page.Owner == o.ID
+		}
+		for p := range pageOf(h.Tree, o.tail, o.notes...).Files(open, enter) { //nolint:errcheck // only opening a page can fail
+			if name := p.Copies[0].File; name.Owner == o.ID && !yield(p, name == page) {
 				return
 			}
 		}

@@ -60,9 +60,9 @@ func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placeme
 			return page, nil
 		}
 		data := make([]byte, file.Size)
-		err := s.Files.FetchRows(ctx, class, groups.Locate(file), file, data)
+		err := s.Files.FetchRows(ctx, class, s.InReach(groups, file), file, data)
 		if errors.Is(err, replica.ErrNoCopy) {
-			if now, unread := s.Groups(ctx); unread == nil && now.Moved(placement.FirstGroup(file)) {
+			if now, unread := s.Groups(ctx); unread == nil && (len(file.Further) > 0 || now.Moved(placement.FirstGroup(file))) {
 				err = s.Files.FetchRows(ctx, class, now.Anywhere(file), file, data)
 			}
 		}
@@ -101,12 +101,12 @@ func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint6
 			return file, err
 		}
 		files := []replica.Piece{file}
-		groups.Enter(files)
+		s.Enter(groups, files, true)
 		return files[0], nil
 	}}
 }
 
-// LostPage returns the copies of a page of a tree that is lost in both, even if this node still has it in memory, or else nil.
+// LostPage returns the copies of a page of a tree that is lost in all of them, even if this node still has it in memory, or else nil.
 func (s *Store) LostPage(ctx context.Context, tree *manifest.Page, groups *placement.Groups) ([]replica.Copy, error) {
 	for _, child := range tree.Children {
 		found, err := s.Files.Survey(ctx, []replica.Piece{groups.Anywhere(child.File)}, replica.ByReread, replica.EveryNode)

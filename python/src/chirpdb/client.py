@@ -81,15 +81,19 @@ class Client:
 
     def info(self, signal: str | Signal) -> dict[str, Any]:
         """Return what `chirpdb info --json` prints."""
+        return dict(self._cluster.call("GET", "/v1/signal", name=reference_to(signal), survives=True))
+
+    def _describe(self, signal: str | Signal) -> dict[str, Any]:
+        """Return `info` without "survives", for which the nodes would have to look for the files."""
         return dict(self._cluster.call("GET", "/v1/signal", name=reference_to(signal)))
 
     def __getitem__(self, name: str) -> Signal:
         """Open a signal for slicing."""
-        return Signal(self._cluster, self.info(name))
+        return Signal(self._cluster, self._describe(name))
 
     def __contains__(self, name: str) -> bool:
         try:
-            self.info(name)
+            self._describe(name)
         except errors.NotFound:
             return False
         return True
@@ -127,7 +131,7 @@ class Client:
         for tries_left in reversed(range(5)):
             # The request names the last version it means. Repeated, it then spares whatever has taken the name since.
             versions = self._versions(ref, trash=False) + (self._versions(ref, trash=True) if purge else [])
-            last = max(versions or [self.info(ref)], key=operator.itemgetter("version"))  # info says why there is none
+            last = max(versions or [self._describe(ref)], key=operator.itemgetter("version"))  # which says why not
             seen = None
             if isinstance(signal, Signal) and signal._listed and (signal._listed[1] or last["owner"] != signal.owner):
                 seen = signal._listed[0]
@@ -185,7 +189,7 @@ class Client:
         """
         if discard and gaps:
             raise errors.Invalid("give either discard or gaps")
-        info = self.info(signal)
+        info = self._describe(signal)
         if info["open"]:
             request = {"name": info["name"], "version": info["version"]}
             request |= {"prefix": True, "discard": True} if discard else {"saved": True}
@@ -353,7 +357,7 @@ class Client:
 
     def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:
         """Write a version bit for bit, to a path or a binary file. A new path appears whole or not at all."""
-        info = self.info(signal)
+        info = self._describe(signal)
         with reporter(f"dump {info['name']}", progress) as report:
             dump(self._cluster, info, file, report)
 
@@ -398,6 +402,10 @@ class Client:
         requests = [job_request(op, signal, dm, response, options) for signal in signals]
         with reporter(f"submit {op}", progress) as report:
             return submit_all(self._submit, requests, report)
+
+    def remake(self, result: str | Signal, *, progress: Progress = None) -> Job:
+        """Run the job that made a result again, for a new version, and wait for the commit."""
+        return self._submit(self._cluster.call("GET", "/v1/signal/request", name=reference_to(result))).wait(progress)
 
     def _submit(self, request: dict[str, Any]) -> Job:
         request["key"] = request.get("key") or _request_id()  # so that no retry or later call makes two jobs

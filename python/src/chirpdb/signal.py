@@ -70,6 +70,11 @@ class Signal:
         return f"{self.name}@{self.version}"
 
     @property
+    def survives(self) -> int:
+        """How many more nodes may now be lost, whichever they are, or -1 if some rows are out of reach."""
+        return int(self._cluster.call("GET", "/v1/signal", name=self.ref, survives=True)["survives"])
+
+    @property
     def frequencies_mhz(self) -> NDArray[np.float64]:
         """The centre of each channel."""
         nchan = self.shape[1]

@@ -1,0 +1,255 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A group's further homes are given their copies after the commit, so no writer waits for them or fails for lack of them.
+// They take only the files whose labels ask for it. So a group that was named none can gain one, without all its files gaining a copy.
+//
+// Invariant: nothing counts on a further copy that it has not just seen. The doubts, audits and moves are about the homes alone.
+
+// fillWidth is how many shares a filler works on at once.
+const fillWidth = 2
+
+// filler makes the further copies of this node's files that have one need. Pages have their own, and so never wait behind rows.
+// What it remembers only saves work.
+type filler struct {
+	*Keeper
+	need  segment.Need
+	fresh inbox[held] // the files that have been labelled since the last tick
+	// progress is as of the last tick.
+	progress atomic.Pointer[map[share]fillProgress]
+
+	ticks  int
+	states map[share]*fillState
+}
+
+// fillProgress is the bytes of a share that its further homes should have, and about how many they do.
+type fillProgress struct{ wanted, copied int64 }
+
+// circumstances is what must stay the same for further homes to keep the files that they have shown.
+type circumstances struct {
+	place, start int64 // the revisions of the group's place, and of the latest start of this node or of theirs
+	review       int
+	tight        bool // one has no room to spare, and so may delete rows
+}
+
+type fillState struct {
+	standing
+	fresh []segment.Entry
+	// shown says that the further homes had all but the fresh files, in some circumstances.
+	shown  bool
+	in     circumstances
+	copied int64 // bytes
+	due    int   // the tick of the next try
+}
+
+func (f *filler) step(ctx context.Context) error {
+	epochs, err := f.versions.Catalog.FollowShared(ctx, version.EpochKey)
+	if err != nil {
+		return err
+	}
+	groups, err := f.versions.GroupsSince(ctx, epochs.Get(version.PlacesKey).Rev)
+	if err != nil {
+		return err
+	}
+	return f.round(ctx, groups, func(node int) int64 { return epochs.Get(version.StartKey(node)).Rev })
+}
+
+// round appoints and fills the further homes of this node's shares. startOf gives the revision of a node's last start.
+func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf func(node int) int64) error {
+	f.look(groups, startOf)
+	defer f.publish()
+
+	began, view, places := monotonic.Now(), f.versions.View(f.files.Roster()), map[placement.Group]placement.Place{}
+	var filling errgroup.Group
+	filling.SetLimit(fillWidth)
+	for sh, state := range f.states {
+		place, here := state.place, f.site(sh.segment)
+		if place.Next != nil || place.Homes.Any(view.Unfit) || f.repairer.hasQueue() || time.Since(began) > labelPaces*f.versions.Pace {
+			continue // repairs come first, and a long round makes way for news
+		}
+		if place.Lead(here, view) && len(places) < movesTogether && (!state.shown && f.ticks >= state.due || place.Further.Any(view.Unfit)) {
+			if next := f.appointed(place, place.Further); next.Further != place.Further {
+				places[sh.group] = next
+				continue
+			}
+		}
+		if f.ticks >= state.due {
+			filling.Go(func() error { return f.tend(ctx, sh, state, view) })
+		}
+	}
+	err := filling.Wait()
+	if len(places) > 0 {
+		err = cmp.Or(err, f.versions.SetPlaces(ctx, places))
+	}
+	if errors.Is(err, version.ErrRaced) {
+		return nil // the next tick has the new places
+	}
+	return err
+}
+
+// look brings the states up to date. The files that were fresh at the last tick, and were not offered, put their shares in doubt.
+func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
+	f.ticks++
+	fresh := map[share][]segment.Entry{} // by whole groups
+	for _, file := range f.fresh.take(math.MaxInt) {
+		whole, _ := placement.ParseGroup(file.Label.Group) // the collector wrote it
+		fresh[share{file.seg.ID, whole}] = append(fresh[share{file.seg.ID, whole}], file.Entry)
+	}
+	states, roster := map[share]*fillState{}, f.files.Roster()
+	for sh, now := range f.sharesOfNeed(groups, f.need) {
+		in := circumstances{place: now.place.Rev, start: startOf(f.versions.Node), review: f.ticks / reviewPaces}
+		for _, site := range now.place.Further.All() {
+			in.start, in.tight = max(in.start, startOf(site.Node)), in.tight || f.need == segment.FurtherIfRoom && roster.Tight[site.Segment]
+		}
+		state := cmp.Or(f.states[sh], &fillState{})
+		if state.in != in {
+			state.due = 0
+		}
+		state.shown = state.shown && state.in == in && len(state.fresh) == 0 && !in.tight
+		state.fresh = slices.DeleteFunc(slices.Clone(fresh[share{sh.segment, sh.group.Whole()}]), func(e segment.Entry) bool { return !sh.group.Range.Has(e.Label.Piece()) })
+		state.standing, state.in, states[sh] = now, in, state
+	}
+	f.states = states
+}
+
+func (f *filler) publish() {
+	progress := make(map[share]fillProgress, len(f.states))
+	for sh, state := range f.states {
+		progress[sh] = fillProgress{state.digest.Bytes, min(state.copied, state.digest.Bytes)}
+	}
+	f.progress.Store(&progress)
+}
+
+// tend does what is due for one share. Whatever may have to be tried again waits for some ticks.
+func (f *filler) tend(ctx context.Context, sh share, state *fillState, view placement.View) (err error) {
+	switch place := state.place; {
+	case place.Further.Has(f.site(sh.segment)) && f.need == segment.FurtherIfRoom && f.files.Local()[sh.segment].Status().Reclaiming && !place.Homes.Any(view.Out):
+		err = f.handOver(ctx, sh)
+	case !place.Homes.Has(f.site(sh.segment)) || place.Further.Any(view.Out) || state.shown && len(state.fresh) == 0:
+		return nil
+	case place.Further.Len() == 0:
+		state.copied = 0
+	default:
+		err = f.fill(ctx, sh, state)
+		if state.shown, state.fresh = err == nil, nil; state.shown {
+			state.copied = state.digest.Bytes
+		}
+	}
+	if !state.shown || state.in.tight {
+		state.due = f.ticks + retryPaces
+	}
+	if errors.Is(err, errs.Overloaded) {
+		return f.seekRoom(ctx, sh, state.standing, view)
+	} else if err != nil && !errors.Is(err, replica.ErrNoCopy) {
+		state.due = f.ticks + waitPaces
+	}
+	return err
+}
+
+// fill offers a share's further homes the fresh files, or all unless they are known to have the others.
+func (f *filler) fill(ctx context.Context, sh share, state *fillState) error {
+	batches := slices.Chunk(state.fresh, offerFiles)
+	if !state.shown {
+		reply, err := f.askFurther(ctx, sh.group, state.place.Further, f.need, state.digest)
+		if state.copied = reply.Bytes; err != nil || reply.Same {
+			return err
+		} else if reply.Spare == 0 && f.need == segment.FurtherIfRoom {
+			return errs.Overloaded.Errorf("the further homes of group %s have no room to spare", sh.group)
+		}
+		batches = f.batchesOf(sh)
+	}
+	var unreadable error
+	for entries := range batches {
+		entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return e.Label.Need() != f.need })
+		if err := f.offerFurther(ctx, sh, state.place, entries); errors.Is(err, replica.ErrNoCopy) {
+			unreadable = err // which must not keep the others from their copies
+		} else if err != nil {
+			return err
+		}
+	}
+	return unreadable
+}
+
+// seekRoom gives a group other further homes, if some have twice the room that a share needs. With less it might go to and fro.
+func (f *filler) seekRoom(ctx context.Context, sh share, now standing, view placement.View) error {
+	next := f.appointed(now.place, placement.Slots{})
+	if next.Further == now.place.Further || next.Further.Len() == 0 || !now.place.Lead(f.site(sh.segment), view) {
+		return nil
+	}
+	reply, err := f.askFurther(ctx, sh.group, next.Further, f.need, now.digest)
+	if err != nil || reply.Spare < 2*f.digestOfNeed(sh, segment.FurtherIfRoom).Room {
+		return err
+	}
+	return f.versions.SetPlace(ctx, sh.group, next)
+}
+
+// appointed returns a place with the further homes that it should have, if it is to keep some where it can.
+func (k *Keeper) appointed(place placement.Place, keep placement.Slots) placement.Place {
+	roster := k.files.Roster()
+	return place.WithFurther(placement.Appoint(roster, k.versions.View(roster), place.Homes, keep))
+}
+
+// askFurther compares some sites' files of one need with a digest. It returns the least that any of them says.
+func (k *Keeper) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
+	for i, site := range sites.All() {
+		var reply taken
+		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: g, To: site, Slot: furtherSlot, Digest: &digest, Need: need}, &reply); err != nil {
+			return taken{}, err
+		} else if i == 0 {
+			least = reply
+		}
+		least = taken{Same: least.Same && reply.Same, Bytes: min(least.Bytes, reply.Bytes), Spare: min(least.Spare, reply.Spare)}
+	}
+	return least, nil
+}
+
+// offerFurther returns nil once a group's further homes have some of a share's files. The error is errs.Overloaded if one lacks room.
+func (k *Keeper) offerFurther(ctx context.Context, sh share, place placement.Place, entries []segment.Entry) error {
+	if len(entries) == 0 || place.Further.Len() == 0 {
+		return nil
+	}
+	_, offers, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, placement.Place{Homes: place.Homes})
+	if err != nil {
+		return err
+	}
+	for _, site := range place.Further.All() {
+		var reply taken
+		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: sh.group, To: site, Slot: furtherSlot, Files: offers, Further: true}, &reply); err != nil {
+			return err
+		} else if len(reply.Unreadable) > 0 {
+			return errs.Unavailable.Errorf("%d files of group %s could not be given further copies: %w", len(reply.Unreadable), sh.group, replica.ErrNoCopy)
+		}
+	}
+	return nil
+}
+
+// AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
+func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
+	_, _, failure := k.decideNeeds(ctx)
+	for need := range k.fillers {
+		groups, err := k.versions.Groups(ctx)
+		if err == nil {
+			err = (&filler{Keeper: k, need: need}).round(ctx, groups, func(int) int64 { return 0 })
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}

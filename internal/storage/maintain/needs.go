@@ -1,0 +1,82 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// decidedAtOnce is how many owners on each segment have their needs decided at one tick.
+const decidedAtOnce = 200
+
+// setLabels labels files, and has those that need further copies offered to their groups' further homes.
+func (k *Keeper) setLabels(seg *segment.Segment, labels map[segment.Name]segment.Label) {
+	seg.SetLabels(labels)
+	for name, l := range labels {
+		if f := k.fillers[l.Need()]; f != nil {
+			f.fresh.add(held{segment.Entry{Name: name, Label: l}, seg})
+		}
+	}
+}
+
+// decider completes the labels that don't say whether their files need further copies: those that were
+// written while a holding was open, or by an earlier release. It changes no file's group, and deletes nothing.
+type decider struct {
+	*Keeper
+	rest int // ticks, since what is left is open or can't be read
+}
+
+func (d *decider) step(ctx context.Context) error {
+	if d.rest--; d.rest > 0 {
+		return nil
+	}
+	some, left, err := d.decideNeeds(ctx)
+	if !some && left {
+		d.rest = retryPaces
+	}
+	return err
+}
+
+// decideNeeds reports whether it decided any, and whether there were any to decide.
+func (k *Keeper) decideNeeds(ctx context.Context) (some, left bool, failure error) {
+	var all []uint64
+	for _, seg := range k.files.Local() {
+		all = union(all, seg.Undecided(decidedAtOnce))
+	}
+	for ids := range slices.Chunk(all, ownersAtOnce) {
+		owners, err := k.versions.Owners(ctx, ids, false)
+		failure = cmp.Or(failure, err)
+		for _, o := range slices.DeleteFunc(owners, (*version.Owner).Open) {
+			decided, err := k.decideOwner(ctx, o)
+			some, failure = some || decided, cmp.Or(failure, err)
+		}
+	}
+	return some, len(all) > 0, failure
+}
+
+func (k *Keeper) decideOwner(ctx context.Context, o *version.Owner) (some bool, unread error) {
+	stored, labels := map[*segment.Segment]map[segment.Name]segment.Label{}, map[segment.Name]segment.Label{}
+	for _, seg := range k.files.Local() {
+		stored[seg] = map[segment.Name]segment.Label{}
+		for _, e := range seg.Entries(o.ID) {
+			stored[seg][e.Name] = e.Label
+		}
+		maps.Copy(labels, stored[seg])
+	}
+	unread = k.findLabels(ctx, o, labels)
+	for seg, was := range stored {
+		changes := maps.Clone(labels)
+		maps.DeleteFunc(changes, func(name segment.Name, l segment.Label) bool {
+			return l == was[name] || l.With(segment.Undecided) != was[name]
+		})
+		if len(changes) > 0 {
+			k.setLabels(seg, changes)
+			some = true
+		}
+	}
+	return some, unread
+}

@@ -1,0 +1,76 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A segment that changes its part in a group may be left with files that it should not have. This file has them deleted.
+
+func needsFurther(f held) bool { return f.Label.Need().Further() }
+
+// isFurtherCopy reports whether a file is to stay here as a further copy. Rows give way when their room is needed.
+func (k *Keeper) isFurtherCopy(f held, place placement.Place) bool {
+	need := f.Label.Need()
+	return place.Further.Has(k.site(f.seg.ID)) && !isMisnamed(f.Entry, furtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.seg.Status().Reclaiming)
+}
+
+// shed deletes the files that a further home should not have, or those that a home has under another slot's name as well as its own.
+func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) error {
+	seg, slot := k.files.Local()[sh.segment], slices.Index(place.Homes.Sites(), k.site(sh.segment))
+	for entries := range k.batchesOf(sh) {
+		var doubles []held
+		for _, e := range entries {
+			if slot < 0 && !k.isFurtherCopy(held{e, seg}, place) {
+				return k.handOver(ctx, sh)
+			} else if slot >= 0 && isMisnamed(e, slot) {
+				doubles = append(doubles, held{e, seg})
+			}
+		}
+		if len(doubles) == 0 {
+			continue
+		}
+		err := k.whileDeleting(ctx, sh, func(now placement.Place, discard func([]held) error) error {
+			//guard:double-same-place now.Rev != place.Rev
+			if now.Rev != place.Rev {
+				return version.ErrRaced
+			}
+			return discard(slices.DeleteFunc(doubles, func(f held) bool {
+				l, _ := parseLabel(f.Label)
+				//guard:double-has-own !seg.Has(l.nameIn(slot), l.Size)
+				return !seg.Has(l.nameIn(slot), l.Size)
+			}))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passOn gives a group's further homes those of a stray's files that they should have, so that its leaving costs no copy.
+// It succeeds too if the cluster has no node or no room for them.
+func (k *Keeper) passOn(ctx context.Context, sh share, place placement.Place, files []held) error {
+	var entries []segment.Entry
+	for _, f := range files {
+		if needsFurther(f) {
+			entries = append(entries, f.Entry)
+		}
+	}
+	if len(entries) == 0 || place.Further.Has(k.site(sh.segment)) {
+		return nil
+	}
+	if next := k.appointed(place, place.Further); next.Further != place.Further {
+		return errors.Join(k.versions.SetPlace(ctx, sh.group, next), version.ErrRaced)
+	}
+	if err := k.offerFurther(ctx, sh, place, entries); !errors.Is(err, errs.Overloaded) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,200 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// surveyedFirst is how many versions a Gauge surveys before it goes by the doubts, which take a call to every node.
+const surveyedFirst = 16
+
+// Gauge says how many losses versions survive. It serves one request, and one goroutine.
+type Gauge struct {
+	// MostSurveyed is the most pieces of a version that are looked for one by one.
+	MostSurveyed int64
+
+	keeper *Keeper
+	asked  int
+	// doubted and failed are the nodes and segments whose files can't be vouched for, and hurt the versions. hurt is nil until they have been read.
+	doubted, failed []int
+	hurt            map[signal.Ref]bool
+}
+
+// NewGauge returns a Gauge without asking any node.
+func (k *Keeper) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, keeper: k} }
+
+// Survives returns the least margin of a version's pages and rows, or -1 if some are out of reach.
+func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (margin int, _ error) {
+	if g.asked++; g.asked > surveyedFirst && !placement.ByHand(sig) {
+		if err := g.readDoubts(ctx); err != nil || len(g.doubted)+len(g.failed) == 0 && !g.hurt[sig.Ref()] {
+			return replica.LeastMargin, err
+		}
+	}
+	err := version.UntilSettled(ctx, func() error {
+		v, err := g.keeper.versions.Load(ctx, sig.Ref())
+		if err == nil {
+			margin, err = g.marginOf(ctx, v)
+		}
+		if err == nil && margin < replica.LeastMargin { // its files may have been given up for those of a move
+			if err = g.keeper.racedOr(ctx, v, errEnough); errors.Is(err, errEnough) {
+				return nil
+			}
+		}
+		return err
+	})
+	if errors.Is(err, version.ErrUnconverted) {
+		return -1, nil
+	}
+	return margin, err
+}
+
+func (g *Gauge) readDoubts(ctx context.Context) error {
+	if g.hurt != nil {
+		return nil
+	}
+	d, err := g.keeper.doubts(ctx)
+	if err != nil {
+		return err
+	}
+	hurt := map[signal.Ref]bool{}
+	for ref, err := range g.keeper.hurt(ctx, d) {
+		if hurt[ref] = true; err != nil {
+			return err
+		}
+	}
+	g.doubted, g.failed, g.hurt = union(d.down, d.removed, d.unproven()), d.failed, hurt
+	return nil
+}
+
+// marginOf looks for every file of a version. The rows of one with too many for that go by their groups, unless it is hurt.
+func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
+	s, least := g.keeper.versions, replica.LeastMargin
+	if placement.ByHand(&v.Signal) && v.All().Totals().Pieces > 0 {
+		least += placement.FurtherHomes
+	}
+	large := v.All().Totals().Pieces > g.MostSurveyed
+	if large {
+		if err := g.readDoubts(ctx); err != nil {
+			return 0, err
+		}
+		large = !g.hurt[v.Ref()]
+	}
+	open := s.Opener(ctx, segment.Interactive, v.Groups)
+	var leaves manifest.Page // the files of those that are not entered
+	enter := func(c *manifest.Child) bool {
+		if large && c.Level == 0 {
+			leaves.Pieces = append(leaves.Pieces, c.File)
+		}
+		return !large || c.Level != 0
+	}
+	count := func(chunk surveyed) error {
+		for i, p := range chunk.pieces {
+			least = min(least, p.Margin(chunk.found[i]))
+		}
+		return nil
+	}
+	err := surveyor(s.SurveyCopies).all(ctx, v.Groups, v.All().Files(open, enter), replica.ByName, count)
+	if err == nil && large {
+		var rows int
+		rows, err = g.marginOfGroups(ctx, v, open)
+		least = min(least, rows)
+		err = cmp.Or(err, surveyor(s.SurveyCopies).all(ctx, v.Groups, leaves.All(nil), replica.ByName, count))
+	}
+	if errors.Is(err, replica.ErrNoCopy) || errors.Is(err, errs.Corrupt) {
+		return -1, nil
+	}
+	return least, err
+}
+
+// marginOfGroups returns the least margin of the groups of a version's rows.
+func (g *Gauge) marginOfGroups(ctx context.Context, v *version.Version, open manifest.Opener) (int, error) {
+	tally, all := manifest.Tally{Groups: *v.Groups}, func(manifest.Totals) bool { return true }
+	if err := tally.AddPage(v.All(), open, all, all); err != nil {
+		return 0, err
+	}
+	inDoubt := func(site replica.Site) bool {
+		return slices.Contains(g.doubted, site.Node) || slices.Contains(g.failed, site.Segment)
+	}
+	least := replica.LeastMargin + placement.FurtherHomes
+	for _, sh := range tally.Finish(math.MaxInt64).Shares {
+		place, _ := v.Groups.Of(sh.Group) // it has counted by these groups
+		margin := sh.Group.Margin(place.Homes, inDoubt)
+		// Only in a group that began with further homes are all the files to be on them.
+		if sure := slices.DeleteFunc(place.Homes.Sites(), inDoubt); margin < least && len(sure) > 0 && sh.Group.Further.Len() > 0 && g.keeper.furtherHaveAll(ctx, sh.Group, sure[0], place.Further) {
+			margin = sh.Group.Margin(place.Homes.And(place.Further), inDoubt)
+		}
+		least = min(least, margin)
+	}
+	return least, nil
+}
+
+// furtherHaveAll reports whether a group's further homes show every file that one of its homes has.
+func (k *Keeper) furtherHaveAll(ctx context.Context, g placement.Group, home replica.Site, further placement.Slots) bool {
+	var size shareSize
+	if k.peers.Call(ctx, home.Node, sizePath, sizeRequest{Segment: home.Segment, Group: g, Labelled: true}, &size) != nil {
+		return false
+	}
+	reply, _ := k.askFurther(ctx, g, further, segment.Undecided, size.Digest) // one that does not answer shows nothing
+	return reply.Same
+}
+
+// margins is how safe the groups were at the last tick, in the bytes of one copy. Each is counted by the site that leads it.
+type margins struct {
+	Bytes map[int]int64 `json:"bytes,omitempty"` // by margin
+	// Short is those that should have further copies, and have none within reach.
+	Short int64 `json:"short,omitempty"`
+}
+
+func (m *margins) add(o margins) {
+	if m.Short += o.Short; m.Bytes == nil {
+		m.Bytes = map[int]int64{}
+	}
+	for margin, bytes := range o.Bytes {
+		if m.Bytes[margin] += bytes; m.Bytes[margin] == 0 {
+			delete(m.Bytes, margin)
+		}
+	}
+}
+
+// margins returns this node's part.
+func (r *repairer) margins() (all margins) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roster := r.files.Roster()
+	view := r.versions.View(roster)
+	for sh, state := range r.states {
+		place, here := state.place, r.site(sh.segment)
+		if !place.Lead(here, view) {
+			continue
+		}
+		var wanted, copied int64
+		for _, f := range r.fillers {
+			if progress := f.progress.Load(); progress != nil {
+				wanted, copied = wanted+(*progress)[sh].wanted, copied+(*progress)[sh].copied
+			}
+		}
+		if place.Further.Has(here) {
+			copied = wanted
+		} else if place.Further.Any(view.Out) {
+			copied = 0
+		}
+		if !slices.ContainsFunc(roster.Sites, func(site replica.Site) bool { return !place.Homes.HasNode(site.Node) }) {
+			wanted = 0 // the cluster has no further node
+		}
+		margin, copied := sh.group.Margin(place.Homes, view.Out), min(copied, state.digest.Bytes)
+		all.add(margins{map[int]int64{margin: state.digest.Bytes - copied, margin + placement.FurtherHomes: copied}, max(0, wanted-copied)})
+	}
+	return all
+}

@@ -1,0 +1,66 @@
+# Slots, margins and third copies
+
+## The problem
+
+A group was a pair, in 134 lines of 50 files, and each of status, maintenance and removal had its own test of whether both were out. Stripes need k+m homes.
+And two lost nodes could take a whole recording of which they had no sample, since they had its manifest: a script on 12 nodes showed that.
+
+## Slots
+
+`placement.Slots` is a list of sites that can be a map's key. Two pure functions decide, in `placement/decide.go`: `Margin`, and `Next` for a share's step.
+The margin's property test tries all 512 sets of lost nodes. Nothing stored changed, and the storage tests passed with only their types changed.
+
+| A list as | Verdict |
+|---|---|
+| A slice | A group is a key, and its name includes its first homes. |
+| An array of 16 with a count | Over 250 bytes in every key, for two sites. |
+| **A string, of 8 bytes a site** | One small allocation to name a piece's group. |
+
+Repairs used to be dealt to workers for good at each tick, so an urgent group waited behind all that had been dealt. They now share one queue, sorted by margin at every tick.
+
+## Third copies
+
+The writer **names** a further home in the manifest, and writes nothing there. A hash of the first two homes picks it, so there are no more groups than before.
+The collector's label says which files need one, and the homes offer those. Only this was built. The others were dropped on the reasoning given.
+
+| Option | Why not |
+|---|---|
+| Write three before acknowledging | Every commit would wait for a third disk, and need a third node. |
+| Widen a group by a move after each commit, as first proposed | A group with a record takes no new pieces. So every version would cost a record, a generation and two epochs, and each epoch makes the commits in flight look at their copies again. |
+| Widen once, and leave the group open | Still a record for each pair of disks, some 500,000 on 1,000 nodes, and every node follows that table. |
+| For old data, rewrite each version | Rewriting bred 25 bugs before groups could split. Backups from before would name pages that had gone. |
+| For old data, relabel the pages into groups of their own | A node that had yet to relabel would let a move end without them. |
+| For old data, widen whole groups | Nearly every old group has some page, so results would be tripled too. |
+
+So an old group gains a further home by one record, and only its files with a **need** go there. An old label has none, and each node works it out from the manifests.
+Digests leave the need out, or the homes would seem to differ until both had.
+
+**A further copy counts only when it has just been seen.** It lags the commit, so the invariant of the doubts can't cover it. That left audits, the census and the end of a move as they were.
+It also lets a disk delete third copies of rows with no commit, once both homes have shown theirs.
+
+## What was not obvious
+
+- Comparing a whole share at each new page would cost as much as the group is large. The collector hands on just the files that it has labelled.
+- Pages have a filler of their own. With one for both, a new manifest would wait for hours behind old rows.
+- Treating a further home as a stray, in the test for maintenance, would refuse to stop a whole rack. It now matters only if every home is out. So the questions had to add up, since one home may be down and the other failed.
+- A further home that is promoted has its files under the first slot's names. Deleting such doubles also closed a known issue, of a copy that a stalled write left.
+- The scenarios that split a group stopped splitting: the further home had every file, and was promoted. They now fill the disks first.
+- A `MarshalJSON` that added the margin to the health was promoted into the reply that embeds it, and dropped its nodes.
+- The script for the lost manifest killed every holder, which is now three nodes. It has to kill the two that were written first.
+
+## Costs and limits
+
+- Each commit's page costs two reads of the catalog, and some calls between nodes, afterwards. Each node reads its old manifests once after the upgrade.
+- A rebalance treats a further home as a last slot. On four nodes, where three have each piece, it may then move a piece of a scan that it would have left.
+- Third copies of one group go to one disk, and don't split. A disk may take two files past its quarter.
+- Admission counts the room of third copies as used until they are given back.
+- `survives` looks for up to 16,384 pieces by name. Beyond that it goes by groups, and leaves out the third copies of those from before this change.
+- Lost+found keeps two copies of what it adopts, manifests too.
+
+## What stripes need
+
+- `Group.K` is in names, `Margin`, `Next`, moves, bookings and the rebalancer. `FirstGroup` and the manifest have yet to carry it, and a summary codes two first homes.
+- `label.nameIn` must give each member's name and size, `stillHeld` offers a file's siblings as its sources, and `compare` expects equal digests. `Keeper.restore` is where to decode.
+- `Piece.Margin` takes k as 1. `doubts.blind` and the census go by `replica.LeastMargin`, which holds while results have two copies.
+- `Slots.admits` and `PartRacks` want the first two homes in different racks, and not at most m in one. `surplus.go` and `Retrace` take any slot's file for any other's.
+- A sealed version's pages need m+1 copies. Manifests, places and the filler take any number of further homes, but `Appoint` takes that number from a constant.
