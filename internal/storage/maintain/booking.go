@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -251,4 +252,17 @@ func (k *Keeper) reclaimHere(context.Context, struct{}) (none struct{}, _ error)
 		seg.Reclaim(bookingPaces * k.versions.Pace)
 	}
 	return none, nil
+}
+
+// isReclaiming reports whether a disk here is about to give back room, or has lately. A writer that finds the disks full then tries again.
+func (k *Keeper) isReclaiming(lately time.Duration) bool {
+	if progress := k.fillers[segment.FurtherIfRoom].progress.Load(); progress != nil {
+		for sh, p := range *progress {
+			if p.yields && k.files.Local()[sh.segment].Status().Reclaiming {
+				return true
+			}
+		}
+	}
+	at := k.gaveBack.Load()
+	return at != nil && time.Since(*at) < lately
 }

@@ -41,7 +41,11 @@ type filler struct {
 }
 
 // fillProgress is the bytes of a share that its further homes should have, and about how many they do.
-type fillProgress struct{ wanted, copied int64 }
+type fillProgress struct {
+	wanted, copied int64
+	// yields says that the share is itself a further copy, and that nothing is known to keep it from being deleted.
+	yields bool
+}
 
 // circumstances is what must stay the same for further homes to keep the files that they have shown.
 type circumstances struct {
@@ -57,6 +61,7 @@ type fillState struct {
 	shown  bool
 	in     circumstances
 	copied int64 // bytes
+	held   bool  // its last try at giving back its room failed
 	due    int   // the tick of the next try
 }
 
@@ -131,9 +136,11 @@ func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
 }
 
 func (f *filler) publish() {
-	progress := make(map[share]fillProgress, len(f.states))
+	progress, view := make(map[share]fillProgress, len(f.states)), f.versions.View(f.files.Roster())
 	for sh, state := range f.states {
-		progress[sh] = fillProgress{state.digest.Bytes, min(state.copied, state.digest.Bytes)}
+		here, h := f.site(sh.segment), placement.Housed{Group: sh.group, Place: state.place}
+		yields := h.Place.Further.Has(here) && !state.held && h.Next(here, view, true) == placement.Rest
+		progress[sh] = fillProgress{state.digest.Bytes, min(state.copied, state.digest.Bytes), yields}
 	}
 	f.progress.Store(&progress)
 }
@@ -142,7 +149,10 @@ func (f *filler) publish() {
 func (f *filler) tend(ctx context.Context, sh share, state *fillState, view placement.View) (err error) {
 	switch place := state.place; {
 	case place.Further.Has(f.site(sh.segment)) && f.need == segment.FurtherIfRoom && f.files.Local()[sh.segment].Status().Reclaiming && !place.Homes.Any(view.Out):
-		err = f.handOver(ctx, sh)
+		if err = f.handOver(ctx, sh); err == nil {
+			f.gaveBack.Store(new(monotonic.Now()))
+		}
+		state.held = err != nil
 	case !place.Homes.Has(f.site(sh.segment)) || place.Further.Any(view.Out) || state.shown && len(state.fresh) == 0:
 		return nil
 	case place.Further.Len() == 0:

@@ -81,6 +81,7 @@ type Keeper struct {
 	repairer  repairer
 	fillers   map[segment.Need]*filler
 	reclaimed atomic.Pointer[time.Time] // when the disks were last asked for the room of their further copies
+	gaveBack  atomic.Pointer[time.Time] // when one last gave some back
 	examined  sync.Map                  // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
 	restored  sync.Map                  // of replica.Copy: the files that are being restored here
 	leaving   sync.Map                  // of share: those that are deleting files
@@ -96,6 +97,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
 		k.fillers[need] = &filler{Keeper: k, need: need}
 	}
+	k.files.Reclaiming = k.isReclaiming
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)

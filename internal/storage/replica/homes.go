@@ -111,7 +111,7 @@ const emptiedPaces = 3
 const uncachedPaces = 15
 
 // EmptyCaches has every node that takes writes give up its cache. It reports whether room may yet come of that,
-// because one has lately done so, or has not answered.
+// because one has lately done so, or is giving back the room of its further copies, or has not answered.
 func (s *Store) EmptyCaches(ctx context.Context) (freeing bool) {
 	if at := s.uncached.Load(); at != nil && time.Since(*at) < uncachedPaces*s.pace {
 		return false
@@ -139,5 +139,6 @@ func (s *Store) EmptyCaches(ctx context.Context) (freeing bool) {
 }
 
 func (s *Store) emptyCacheHere(context.Context, struct{}) (lately bool, _ error) {
-	return time.Since(s.cache.empty()) < s.pace*time.Duration(emptiedPaces+s.catalog.Timeouts().Slack), nil
+	known := s.pace * time.Duration(emptiedPaces+s.catalog.Timeouts().Slack)
+	return time.Since(s.cache.empty()) < known || s.Reclaiming != nil && s.Reclaiming(known), nil
 }

@@ -102,6 +102,9 @@ type Store struct {
 	cache               cache
 	scratch             disk.Scratch
 
+	// Reclaiming, if set, reports whether this node is giving back the room of further copies, or has lately.
+	Reclaiming func(lately time.Duration) bool
+
 	damaged struct {
 		sync.Mutex
 		reports map[segment.Name]int

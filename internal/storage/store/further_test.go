@@ -470,3 +470,20 @@ func TestAVersionTooLargeToSurveyIsGaugedByItsGroups(t *testing.T) {
 	c.stop(1)
 	expect(0)
 }
+
+func TestAWriterIsNotRefusedWhileThirdCopiesGiveBackRoom(t *testing.T) {
+	t.Parallel()
+	c, full := newCluster(t, 4).withThree(), errs.Overloaded.Errorf("the disks are full")
+	c.run().awaitAudits()
+	g, _ := c.place()
+	resume := make(chan struct{})
+	c.whenOffered(1, g, func() { <-resume })
+	c.stores[2].Files.Local()[4].Reclaim(time.Hour)
+	refusedAs := func(kind errs.Kind) func() error {
+		return func() error { return errIf(!errors.Is(c.stores[0].Uncache(c.ctx, full), kind)) }
+	}
+	c.soon(refusedAs(errs.Unavailable))
+	close(resume)
+	c.soon(refusedAs(errs.Overloaded))
+	c.must(errIf(c.rowsOn(4) != 0))
+}

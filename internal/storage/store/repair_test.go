@@ -141,8 +141,11 @@ func TestFailedAndFullDisksAreSteppedAround(t *testing.T) {
 	for _, disk := range c.disks[2:] {
 		disk.Intercept(failing(syscall.ENOSPC, "write"))
 	}
-	c.refused(errs.Overloaded, second(c.stores[0].BeginIngest(c.ctx, ann, src.request("later", api.Distribution{}))))
-	c.refused(errs.Overloaded, src.put(c.ctx, c.stores[0], in, 0))
+	c.soon(func() error { // once the third copies have given back their room
+		begun, put := second(c.stores[0].BeginIngest(c.ctx, ann, src.request("later", api.Distribution{}))), src.put(c.ctx, c.stores[0], in, 0)
+		c.must(errIf(begun == nil || put == nil))
+		return errIf(!errors.Is(begun, errs.Overloaded) || !errors.Is(put, errs.Overloaded))
+	})
 	for _, disk := range c.disks {
 		disk.Intercept(nil)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // errUncaching has a client send its request again, as it would after any passing fault.
-var errUncaching = errs.Unavailable.Errorf("the disks are full, and cached copies are being deleted to make room: try again")
+var errUncaching = errs.Unavailable.Errorf("the disks are full, and cached or third copies are being deleted to make room: try again")
 
 func disksFull(outcome error) bool {
 	return errors.Is(outcome, errs.Overloaded) && !errors.Is(outcome, catalog.ErrFull)
