@@ -120,37 +120,8 @@ func (g gen) acrossParts(d design, frame int, parts []emit.Cx) {
 // turn emits the last step of a batch's transforms, and its inverse. Each row of p is a frame, to be
 // transformed across its lanes. Series i gets bin turnBins[i] of each frame.
 func (g gen) turn() {
-	f, radix := g.NewFlow(g.Lanes, false), min(4, g.Lanes)
-	groups := g.Lanes / radix
-	home := func(row int) func() emit.Address { return fixed(g.Row("p", row)) }
-	// Half of the rows wait in their own places. The compiler's spills would not be aligned.
-	waits := func(row int) bool { return row%groups < groups/2 }
-	for group := range groups {
-		rows := emit.Count(group, groups, radix)
-		for _, row := range rows {
-			f.Get(row, home(row))
-		}
-		f.AcrossLanes(rows)
-		for _, row := range rows {
-			if waits(row) {
-				f.Put(row, home(row))
-			}
-		}
-	}
-	var bins []int
-	for first := 0; first < g.Lanes; first += groups {
-		rows := emit.Count(first, 1, groups)
-		for _, row := range rows {
-			if waits(row) {
-				f.Get(row, home(row))
-			}
-		}
-		f.AcrossLanes(rows)
-		for _, row := range rows {
-			f.Put(row, func() emit.Address { return g.Vec(g.Let("unsafe.Add(series[%d], -back)", row), 0) })
-			bins = append(bins, f.Bin(row, 0))
-		}
-	}
+	f, bins := g.Square(func(row int) emit.Address { return g.Row("p", row) },
+		func(row int) emit.Address { return g.Vec(g.Let("unsafe.Add(series[%d], -back)", row), 0) })
 	g.Ints("turnBins", bins)
 	g.bothWays("scatter", "gather", "p unsafe.Pointer, series []unsafe.Pointer", func(inverse bool) {
 		g.Line("_ = series[%d]", g.Lanes-1)

@@ -142,3 +142,34 @@ func (f *Flow) exchangeRows(a, b, bit int) {
 		x.Im, y.Im = exchange(x.Im, y.Im, bit)
 	})
 }
+
+// Square returns the Flow that transforms each of Lanes rows across its lanes. Then result i has bin bins[i] of them
+// all, one in each lane. home and result give a row's addresses, before and after.
+func (e *Emitter) Square(home, result func(row int) Address) (f *Flow, bins []int) {
+	f, radix := e.NewFlow(e.Lanes, false), min(4, e.Lanes)
+	groups := e.Lanes / radix
+	at := func(place func(int) Address, row int) func() Address { return func() Address { return place(row) } }
+	for group := range groups {
+		rows := Count(group, groups, radix)
+		for _, row := range rows {
+			f.Get(row, at(home, row))
+		}
+		f.AcrossLanes(rows)
+		// The first group waits in its own places. The compiler's spills would not be aligned.
+		for i := 0; i < radix && group == 0 && groups > 1; i++ {
+			f.Put(rows[i], at(home, rows[i]))
+		}
+	}
+	for first := 0; first < e.Lanes; first += groups {
+		rows := Count(first, 1, groups)
+		if groups > 1 {
+			f.Get(first, at(home, first))
+		}
+		f.AcrossLanes(rows)
+		for _, row := range rows {
+			f.Put(row, at(result, row))
+			bins = append(bins, f.Bin(row, 0))
+		}
+	}
+	return f, bins
+}

@@ -177,7 +177,7 @@ func (g *grid) poolTiles() int {
 // workBytes bounds the memory of a task, apart from its sums.
 func (g *grid) workBytes() int64 {
 	pols := g.recipe.Input.NPol
-	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)) + planesBytes)
+	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)+squaresBytes(g.length()+2*g.frames)) + planesBytes)
 	if g.bands > 1 {
 		bytes += int64(g.poolTiles()*pols*tileBytes + g.ringBytes() + g.bands*5/2*tileBytes + 32<<10) // the last two bound the splitter's
 	}

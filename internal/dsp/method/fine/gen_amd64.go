@@ -32,6 +32,17 @@ func pass2(p, twiddles unsafe.Pointer, back, spans int) {
 	}
 }
 
+func lastPass2(p, w unsafe.Pointer, spans int) {
+	switch fft.Width() {
+	case 16:
+		lastPass2x16(p, w, spans)
+	case 8:
+		lastPass2x8(p, w, spans)
+	default:
+		lastPass2x1(p, w, spans)
+	}
+}
+
 func pass3(p, twiddles unsafe.Pointer, back, spans int) {
 	switch fft.Width() {
 	case 16:
@@ -40,6 +51,17 @@ func pass3(p, twiddles unsafe.Pointer, back, spans int) {
 		pass3x8(p, twiddles, back, spans)
 	default:
 		pass3x1(p, twiddles, back, spans)
+	}
+}
+
+func lastPass3(p, w unsafe.Pointer, spans int) {
+	switch fft.Width() {
+	case 16:
+		lastPass3x16(p, w, spans)
+	case 8:
+		lastPass3x8(p, w, spans)
+	default:
+		lastPass3x1(p, w, spans)
 	}
 }
 
@@ -54,6 +76,17 @@ func pass4(p, twiddles unsafe.Pointer, back, spans int) {
 	}
 }
 
+func lastPass4(p, w unsafe.Pointer, spans int) {
+	switch fft.Width() {
+	case 16:
+		lastPass4x16(p, w, spans)
+	case 8:
+		lastPass4x8(p, w, spans)
+	default:
+		lastPass4x1(p, w, spans)
+	}
+}
+
 func pass5(p, twiddles unsafe.Pointer, back, spans int) {
 	switch fft.Width() {
 	case 16:
@@ -62,6 +95,17 @@ func pass5(p, twiddles unsafe.Pointer, back, spans int) {
 		pass5x8(p, twiddles, back, spans)
 	default:
 		pass5x1(p, twiddles, back, spans)
+	}
+}
+
+func lastPass5(p, w unsafe.Pointer, spans int) {
+	switch fft.Width() {
+	case 16:
+		lastPass5x16(p, w, spans)
+	case 8:
+		lastPass5x8(p, w, spans)
+	default:
+		lastPass5x1(p, w, spans)
 	}
 }
 
@@ -76,6 +120,17 @@ func pass6(p, twiddles unsafe.Pointer, back, spans int) {
 	}
 }
 
+func lastPass6(p, w unsafe.Pointer, spans int) {
+	switch fft.Width() {
+	case 16:
+		lastPass6x16(p, w, spans)
+	case 8:
+		lastPass6x8(p, w, spans)
+	default:
+		lastPass6x1(p, w, spans)
+	}
+}
+
 func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 	switch fft.Width() {
 	case 16:
@@ -84,6 +139,17 @@ func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 		pass8x8(p, twiddles, back, spans)
 	default:
 		pass8x1(p, twiddles, back, spans)
+	}
+}
+
+func lastPass8(p, w unsafe.Pointer, spans int) {
+	switch fft.Width() {
+	case 16:
+		lastPass8x16(p, w, spans)
+	case 8:
+		lastPass8x8(p, w, spans)
+	default:
+		lastPass8x1(p, w, spans)
 	}
 }
 
@@ -131,14 +197,14 @@ func fromBins(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack int) 
 	}
 }
 
-func squares(p unsafe.Pointer, rows []int) {
+func squares(rows []unsafe.Pointer) {
 	switch fft.Width() {
 	case 16:
-		squaresx16(p, rows)
+		squaresx16(rows)
 	case 8:
-		squaresx8(p, rows)
+		squaresx8(rows)
 	default:
-		squaresx1(p, rows)
+		squaresx1(rows)
 	}
 }
 
@@ -259,6 +325,22 @@ func pass2x16(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass2x16(p, w unsafe.Pointer, spans int) {
+	v1, v2 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
+	for ; spans > 0; spans-- {
+		v3, v4, v5, v6 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192)))
+		v7, v8, v9, v10 := v3.Add(v5), v4.Add(v6), v3.Sub(v5), v4.Sub(v6)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v7, v8
+		v13, v14 := v10.Mul(v2), v2.Mul(v9)
+		v15, v16 := v9.MulAddEvenSubOdd(v1, v13), v10.MulAddOddSubEven(v1, v14)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v15, v16
+		p = unsafe.Add(p, 256)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
 func pass3x16(p, twiddles unsafe.Pointer, back, spans int) {
 	constants := constantsx16
 	for ; spans > 0; spans-- {
@@ -284,6 +366,31 @@ func pass3x16(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 256)
 		}
 		p = unsafe.Add(p, -2*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass3x16(p, w unsafe.Pointer, spans int) {
+	constants := constantsx16
+	v1, v2, v3, v4 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
+	for ; spans > 0; spans-- {
+		v5, v6, v7, v8, v9 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 256)))
+		v10, v11 := (*(*vf16)(unsafe.Add(p, 320))), v7.Add(v9)
+		v12, v13, v14, v15 := v8.Add(v10), v7.Sub(v9), v8.Sub(v10), v5.Add(v11)
+		v16, v17 := v6.Add(v12), *(*vf16)(unsafe.Add(constants, 0))
+		v18, v19, v20 := v11.MulAdd(v17, v5), v12.MulAdd(v17, v6), *(*vf16)(unsafe.Add(constants, 64))
+		v21, v22 := v13.Mul(v20), v14.Mul(v20)
+		v23, v24, v25, v26 := v18.Add(v22), v18.Sub(v22), v19.Sub(v21), v19.Add(v21)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v15, v16
+		v29, v30 := v25.Mul(v2), v2.Mul(v23)
+		v31, v32 := v23.MulAddEvenSubOdd(v1, v29), v25.MulAddOddSubEven(v1, v30)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v31, v32
+		v35, v36 := v26.Mul(v4), v4.Mul(v24)
+		v37, v38 := v24.MulAddEvenSubOdd(v3, v35), v26.MulAddOddSubEven(v3, v36)
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v37, v38
+		p = unsafe.Add(p, 384)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -316,6 +423,31 @@ func pass4x16(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 384)
 		}
 		p = unsafe.Add(p, -3*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass4x16(p, w unsafe.Pointer, spans int) {
+	v1, v2, v3, v4, v5 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192))), (*(*vf16)(unsafe.Add(w, 256)))
+	v6 := (*(*vf16)(unsafe.Add(w, 320)))
+	for ; spans > 0; spans-- {
+		v7, v8, v9, v10, v11 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 256)))
+		v12, v13, v14, v15 := (*(*vf16)(unsafe.Add(p, 320))), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))), v7.Add(v11)
+		v16, v17, v18, v19, v20, v21, v22 := v8.Add(v12), v7.Sub(v11), v8.Sub(v12), v9.Add(v13), v10.Add(v14), v9.Sub(v13), v10.Sub(v14)
+		v23, v24, v25, v26, v27, v28, v29, v30 := v15.Add(v19), v16.Add(v20), v15.Sub(v19), v16.Sub(v20), v17.Add(v22), v17.Sub(v22), v18.Sub(v21), v18.Add(v21)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v23, v24
+		v33, v34 := v29.Mul(v2), v2.Mul(v27)
+		v35, v36 := v27.MulAddEvenSubOdd(v1, v33), v29.MulAddOddSubEven(v1, v34)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v35, v36
+		v39, v40 := v26.Mul(v4), v4.Mul(v25)
+		v41, v42 := v25.MulAddEvenSubOdd(v3, v39), v26.MulAddOddSubEven(v3, v40)
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v41, v42
+		v45, v46 := v30.Mul(v6), v6.Mul(v28)
+		v47, v48 := v28.MulAddEvenSubOdd(v5, v45), v30.MulAddOddSubEven(v5, v46)
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v47, v48
+		p = unsafe.Add(p, 512)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -370,6 +502,46 @@ func pass5x16(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass5x16(p, w unsafe.Pointer, spans int) {
+	constants := constantsx16
+	v1, v2, v3, v4, v5 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192))), (*(*vf16)(unsafe.Add(w, 256)))
+	v6, v7, v8 := (*(*vf16)(unsafe.Add(w, 320))), (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
+	for ; spans > 0; spans-- {
+		v9, v10, v11, v12, v13 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 256)))
+		v14, v15, v16, v17 := (*(*vf16)(unsafe.Add(p, 320))), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))), (*(*vf16)(unsafe.Add(p, 512)))
+		v18, v19 := (*(*vf16)(unsafe.Add(p, 576))), v11.Add(v17)
+		v20, v21, v22, v23, v24, v25, v26 := v12.Add(v18), v11.Sub(v17), v12.Sub(v18), v13.Add(v15), v14.Add(v16), v13.Sub(v15), v14.Sub(v16)
+		v27, v28, v29, v30 := v19.Add(v23), v20.Add(v24), v19.Sub(v23), v20.Sub(v24)
+		v31, v32, v33 := v9.Add(v27), v10.Add(v28), *(*vf16)(unsafe.Add(constants, 128))
+		v34, v35, v36 := v27.MulAdd(v33, v9), v28.MulAdd(v33, v10), *(*vf16)(unsafe.Add(constants, 192))
+		v37, v38, v39 := v29.Add(vf16{}).MulAdd(v36, v34), v36.MulAdd(v30, v35), *(*vf16)(unsafe.Add(constants, 256))
+		v40, v41, v42, v43 := v29.MulAdd(v39, v34), v30.MulAdd(v39, v35), *(*vf16)(unsafe.Add(constants, 320)), *(*vf16)(unsafe.Add(constants, 384))
+		v44, v45 := v25.Mul(v43), v26.Mul(v43)
+		v46, v47 := v21.Add(vf16{}).MulAdd(v42, v44), v42.MulAdd(v22, v45)
+		v48, v49, v50, v51, v52 := v37.Add(v47), v37.Sub(v47), v38.Sub(v46), v38.Add(v46), *(*vf16)(unsafe.Add(constants, 448))
+		v53, v54 := v25.Mul(v52), v26.Mul(v52)
+		v55, v56 := v21.MulAdd(v43, v53), v22.MulAdd(v43, v54)
+		v57, v58, v59, v60 := v40.Add(v56), v40.Sub(v56), v41.Sub(v55), v41.Add(v55)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v31, v32
+		v63, v64 := v50.Mul(v2), v2.Mul(v48)
+		v65, v66 := v48.MulAddEvenSubOdd(v1, v63), v50.MulAddOddSubEven(v1, v64)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v65, v66
+		v69, v70 := v59.Mul(v4), v4.Mul(v57)
+		v71, v72 := v57.MulAddEvenSubOdd(v3, v69), v59.MulAddOddSubEven(v3, v70)
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v71, v72
+		v75, v76 := v60.Mul(v6), v6.Mul(v58)
+		v77, v78 := v58.MulAddEvenSubOdd(v5, v75), v60.MulAddOddSubEven(v5, v76)
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v77, v78
+		v81, v82 := v51.Mul(v8), v8.Mul(v49)
+		v83, v84 := v49.MulAddEvenSubOdd(v7, v81), v51.MulAddOddSubEven(v7, v82)
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v83, v84
+		p = unsafe.Add(p, 640)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
 func pass6x16(p, twiddles unsafe.Pointer, back, spans int) {
 	constants := constantsx16
 	for ; spans > 0; spans-- {
@@ -412,6 +584,46 @@ func pass6x16(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 640)
 		}
 		p = unsafe.Add(p, -5*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass6x16(p, w unsafe.Pointer, spans int) {
+	constants := constantsx16
+	v1, v2, v3, v4, v5 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192))), (*(*vf16)(unsafe.Add(w, 256)))
+	v6, v7, v8, v9 := (*(*vf16)(unsafe.Add(w, 320))), (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448))), (*(*vf16)(unsafe.Add(w, 512)))
+	v10 := (*(*vf16)(unsafe.Add(w, 576)))
+	for ; spans > 0; spans-- {
+		v11, v12, v13, v14, v15 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 256)))
+		v16, v17, v18, v19 := (*(*vf16)(unsafe.Add(p, 320))), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))), (*(*vf16)(unsafe.Add(p, 512)))
+		v20, v21, v22, v23 := (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))), v15.Add(v19)
+		v24, v25, v26, v27 := v16.Add(v20), v15.Sub(v19), v16.Sub(v20), v11.Add(v23)
+		v28, v29 := v12.Add(v24), *(*vf16)(unsafe.Add(constants, 0))
+		v30, v31, v32 := v23.MulAdd(v29, v11), v24.MulAdd(v29, v12), *(*vf16)(unsafe.Add(constants, 64))
+		v33, v34 := v25.Mul(v32), v26.Mul(v32)
+		v35, v36, v37, v38, v39, v40, v41, v42 := v30.Add(v34), v30.Sub(v34), v31.Sub(v33), v31.Add(v33), v21.Add(v13), v22.Add(v14), v21.Sub(v13), v22.Sub(v14)
+		v43, v44, v45, v46, v47, v48 := v17.Add(v39), v18.Add(v40), v39.MulAdd(v29, v17), v40.MulAdd(v29, v18), v41.Mul(v32), v42.Mul(v32)
+		v49, v50, v51, v52, v53, v54, v55, v56 := v45.Add(v48), v45.Sub(v48), v46.Sub(v47), v46.Add(v47), v27.Add(v43), v28.Add(v44), v27.Sub(v43), v28.Sub(v44)
+		v57, v58, v59, v60, v61, v62, v63, v64 := v35.Add(v49), v37.Add(v51), v35.Sub(v49), v37.Sub(v51), v36.Add(v50), v38.Add(v52), v36.Sub(v50), v38.Sub(v52)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v53, v54
+		v67, v68 := v60.Mul(v2), v2.Mul(v59)
+		v69, v70 := v59.MulAddEvenSubOdd(v1, v67), v60.MulAddOddSubEven(v1, v68)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v69, v70
+		v73, v74 := v62.Mul(v4), v4.Mul(v61)
+		v75, v76 := v61.MulAddEvenSubOdd(v3, v73), v62.MulAddOddSubEven(v3, v74)
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v75, v76
+		v79, v80 := v56.Mul(v6), v6.Mul(v55)
+		v81, v82 := v55.MulAddEvenSubOdd(v5, v79), v56.MulAddOddSubEven(v5, v80)
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v81, v82
+		v85, v86 := v58.Mul(v8), v8.Mul(v57)
+		v87, v88 := v57.MulAddEvenSubOdd(v7, v85), v58.MulAddOddSubEven(v7, v86)
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v87, v88
+		v91, v92 := v64.Mul(v10), v10.Mul(v63)
+		v93, v94 := v63.MulAddEvenSubOdd(v9, v91), v64.MulAddOddSubEven(v9, v92)
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v93, v94
+		p = unsafe.Add(p, 768)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -472,6 +684,56 @@ func pass8x16(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 896)
 		}
 		p = unsafe.Add(p, -7*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass8x16(p, w unsafe.Pointer, spans int) {
+	constants := constantsx16
+	v1, v2, v3, v4, v5 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64))), (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192))), (*(*vf16)(unsafe.Add(w, 256)))
+	v6, v7, v8, v9 := (*(*vf16)(unsafe.Add(w, 320))), (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448))), (*(*vf16)(unsafe.Add(w, 512)))
+	v10 := (*(*vf16)(unsafe.Add(w, 576)))
+	for ; spans > 0; spans-- {
+		v11, v12, v13, v14, v15 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 256)))
+		v16, v17, v18, v19 := (*(*vf16)(unsafe.Add(p, 320))), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))), (*(*vf16)(unsafe.Add(p, 512)))
+		v20, v21, v22, v23 := (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))), (*(*vf16)(unsafe.Add(p, 768)))
+		v24, v25, v26, v27, v28 := (*(*vf16)(unsafe.Add(p, 832))), (*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))), v11.Add(v19), v12.Add(v20)
+		v29, v30, v31, v32, v33, v34 := v11.Sub(v19), v12.Sub(v20), v15.Add(v23), v16.Add(v24), v15.Sub(v23), v16.Sub(v24)
+		v35, v36, v37, v38, v39, v40, v41, v42 := v27.Add(v31), v28.Add(v32), v27.Sub(v31), v28.Sub(v32), v29.Add(v34), v29.Sub(v34), v30.Sub(v33), v30.Add(v33)
+		v43, v44, v45, v46, v47, v48, v49, v50 := v13.Add(v21), v14.Add(v22), v13.Sub(v21), v14.Sub(v22), v17.Add(v25), v18.Add(v26), v17.Sub(v25), v18.Sub(v26)
+		v51, v52, v53, v54, v55, v56, v57, v58 := v43.Add(v47), v44.Add(v48), v43.Sub(v47), v44.Sub(v48), v45.Add(v50), v45.Sub(v50), v46.Sub(v49), v46.Add(v49)
+		v59, v60, v61, v62, v63, v64, v65 := v35.Add(v51), v36.Add(v52), v35.Sub(v51), v36.Sub(v52), v55.Add(v57), v57.Sub(v55), *(*vf16)(unsafe.Add(constants, 512))
+		v66, v67, v68 := v63.Add(vf16{}).MulAdd(v65, v39), v64.Add(vf16{}).MulAdd(v65, v41), *(*vf16)(unsafe.Add(constants, 576))
+		v69, v70, v71, v72, v73, v74, v75 := v63.MulAdd(v68, v39), v64.MulAdd(v68, v41), v37.Add(v54), v37.Sub(v54), v38.Sub(v53), v38.Add(v53), v56.Sub(v58)
+		v76, v77 := v58.Add(v56), v75.Add(vf16{}).MulAdd(v68, v40)
+		v78, v79, v80 := v68.MulAdd(v76, v42), v75.MulAdd(v65, v40), v76.MulAdd(v65, v42)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v59, v60
+		v83, v84 := v67.Mul(v2), v2.Mul(v66)
+		v85, v86 := v66.MulAddEvenSubOdd(v1, v83), v67.MulAddOddSubEven(v1, v84)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v85, v86
+		v89, v90 := v73.Mul(v4), v4.Mul(v71)
+		v91, v92 := v71.MulAddEvenSubOdd(v3, v89), v73.MulAddOddSubEven(v3, v90)
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v91, v92
+		v95, v96 := v78.Mul(v6), v6.Mul(v77)
+		v97, v98 := v77.MulAddEvenSubOdd(v5, v95), v78.MulAddOddSubEven(v5, v96)
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v97, v98
+		v101, v102 := v62.Mul(v8), v8.Mul(v61)
+		v103, v104 := v61.MulAddEvenSubOdd(v7, v101), v62.MulAddOddSubEven(v7, v102)
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v103, v104
+		v107, v108 := v70.Mul(v10), v10.Mul(v69)
+		v109, v110 := v69.MulAddEvenSubOdd(v9, v107), v70.MulAddOddSubEven(v9, v108)
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v109, v110
+		v111, v112 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
+		v113, v114 := v74.Mul(v112), v112.Mul(v72)
+		v115, v116 := v72.MulAddEvenSubOdd(v111, v113), v74.MulAddOddSubEven(v111, v114)
+		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v115, v116
+		v117, v118 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
+		v119, v120 := v80.Mul(v118), v118.Mul(v79)
+		v121, v122 := v79.MulAddEvenSubOdd(v117, v119), v80.MulAddOddSubEven(v117, v120)
+		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v121, v122
+		p = unsafe.Add(p, 1024)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -760,14 +1022,14 @@ var squareBinsx16 = []int{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}
 
 //go:norace
 //go:nocheckptr
-func squaresx16(p unsafe.Pointer, rows []int) {
+func squaresx16(rows []unsafe.Pointer) {
 	constants := constantsx16
 	for ; len(rows) >= 16; rows = rows[16:] {
-		square := (*[16]int)(rows)
-		v1 := unsafe.Add(p, -int(square[0]))
-		v2, v3, v4 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64))), unsafe.Add(p, -int(square[4]))
-		v5, v6, v7 := (*(*vf16)(v4)), (*(*vf16)(unsafe.Add(v4, 64))), unsafe.Add(p, -int(square[8]))
-		v8, v9, v10 := (*(*vf16)(v7)), (*(*vf16)(unsafe.Add(v7, 64))), unsafe.Add(p, -int(square[12]))
+		square := (*[16]unsafe.Pointer)(rows)
+		v1 := square[0]
+		v2, v3, v4 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64))), square[4]
+		v5, v6, v7 := (*(*vf16)(v4)), (*(*vf16)(unsafe.Add(v4, 64))), square[8]
+		v8, v9, v10 := (*(*vf16)(v7)), (*(*vf16)(unsafe.Add(v7, 64))), square[12]
 		v11, v12, v13 := (*(*vf16)(v10)), (*(*vf16)(unsafe.Add(v10, 64))), (*(*vu16)(unsafe.Add(constants, 1856)))
 		v14, v15 := v2.ConcatPermute(v8, v13), (*(*vu16)(unsafe.Add(constants, 1920)))
 		v16, v17 := v2.ConcatPermute(v8, v15), (*(*vu16)(unsafe.Add(constants, 1984)))
@@ -795,18 +1057,18 @@ func squaresx16(p unsafe.Pointer, rows []int) {
 		v71, v72, v73 := v55.MulAddEvenSubOdd(v67, v69), v56.MulAddOddSubEven(v67, v70), (*(*vf16)(unsafe.Add(constants, 3136)))
 		v74 := (*(*vf16)(unsafe.Add(constants, 3200)))
 		v75, v76 := v60.Mul(v74), v74.Mul(v58)
-		v77, v78, v79 := v58.MulAddEvenSubOdd(v73, v75), v60.MulAddOddSubEven(v73, v76), unsafe.Add(p, -int(square[0]))
+		v77, v78, v79 := v58.MulAddEvenSubOdd(v73, v75), v60.MulAddOddSubEven(v73, v76), square[0]
 		(*(*vf16)(v79)), (*(*vf16)(unsafe.Add(v79, 64))) = v53, v54
-		v80 := unsafe.Add(p, -int(square[4]))
+		v80 := square[4]
 		(*(*vf16)(v80)), (*(*vf16)(unsafe.Add(v80, 64))) = v65, v66
-		v81 := unsafe.Add(p, -int(square[8]))
+		v81 := square[8]
 		(*(*vf16)(v81)), (*(*vf16)(unsafe.Add(v81, 64))) = v71, v72
-		v82 := unsafe.Add(p, -int(square[12]))
+		v82 := square[12]
 		(*(*vf16)(v82)), (*(*vf16)(unsafe.Add(v82, 64))) = v77, v78
-		v83 := unsafe.Add(p, -int(square[1]))
-		v84, v85, v86 := (*(*vf16)(v83)), (*(*vf16)(unsafe.Add(v83, 64))), unsafe.Add(p, -int(square[5]))
-		v87, v88, v89 := (*(*vf16)(v86)), (*(*vf16)(unsafe.Add(v86, 64))), unsafe.Add(p, -int(square[9]))
-		v90, v91, v92 := (*(*vf16)(v89)), (*(*vf16)(unsafe.Add(v89, 64))), unsafe.Add(p, -int(square[13]))
+		v83 := square[1]
+		v84, v85, v86 := (*(*vf16)(v83)), (*(*vf16)(unsafe.Add(v83, 64))), square[5]
+		v87, v88, v89 := (*(*vf16)(v86)), (*(*vf16)(unsafe.Add(v86, 64))), square[9]
+		v90, v91, v92 := (*(*vf16)(v89)), (*(*vf16)(unsafe.Add(v89, 64))), square[13]
 		v93, v94, v95 := (*(*vf16)(v92)), (*(*vf16)(unsafe.Add(v92, 64))), (*(*vu16)(unsafe.Add(constants, 3264)))
 		v96, v97 := v84.ConcatPermute(v90, v95), (*(*vu16)(unsafe.Add(constants, 3328)))
 		v98, v99 := v84.ConcatPermute(v90, v97), (*(*vu16)(unsafe.Add(constants, 3392)))
@@ -834,160 +1096,148 @@ func squaresx16(p unsafe.Pointer, rows []int) {
 		v153, v154, v155 := v137.MulAddEvenSubOdd(v149, v151), v138.MulAddOddSubEven(v149, v152), (*(*vf16)(unsafe.Add(constants, 4544)))
 		v156 := (*(*vf16)(unsafe.Add(constants, 4608)))
 		v157, v158 := v142.Mul(v156), v156.Mul(v140)
-		v159, v160, v161 := v140.MulAddEvenSubOdd(v155, v157), v142.MulAddOddSubEven(v155, v158), unsafe.Add(p, -int(square[1]))
-		(*(*vf16)(v161)), (*(*vf16)(unsafe.Add(v161, 64))) = v135, v136
-		v162 := unsafe.Add(p, -int(square[5]))
-		(*(*vf16)(v162)), (*(*vf16)(unsafe.Add(v162, 64))) = v147, v148
-		v163 := unsafe.Add(p, -int(square[9]))
-		(*(*vf16)(v163)), (*(*vf16)(unsafe.Add(v163, 64))) = v153, v154
-		v164 := unsafe.Add(p, -int(square[13]))
-		(*(*vf16)(v164)), (*(*vf16)(unsafe.Add(v164, 64))) = v159, v160
-		v165 := unsafe.Add(p, -int(square[2]))
-		v166, v167, v168 := (*(*vf16)(v165)), (*(*vf16)(unsafe.Add(v165, 64))), unsafe.Add(p, -int(square[6]))
-		v169, v170, v171 := (*(*vf16)(v168)), (*(*vf16)(unsafe.Add(v168, 64))), unsafe.Add(p, -int(square[10]))
-		v172, v173, v174 := (*(*vf16)(v171)), (*(*vf16)(unsafe.Add(v171, 64))), unsafe.Add(p, -int(square[14]))
-		v175, v176, v177 := (*(*vf16)(v174)), (*(*vf16)(unsafe.Add(v174, 64))), (*(*vu16)(unsafe.Add(constants, 4672)))
-		v178, v179 := v166.ConcatPermute(v172, v177), (*(*vu16)(unsafe.Add(constants, 4736)))
-		v180, v181 := v166.ConcatPermute(v172, v179), (*(*vu16)(unsafe.Add(constants, 4800)))
-		v182, v183 := v167.ConcatPermute(v173, v181), (*(*vu16)(unsafe.Add(constants, 4864)))
-		v184, v185 := v167.ConcatPermute(v173, v183), (*(*vu16)(unsafe.Add(constants, 4928)))
-		v186, v187 := v169.ConcatPermute(v175, v185), (*(*vu16)(unsafe.Add(constants, 4992)))
-		v188, v189 := v169.ConcatPermute(v175, v187), (*(*vu16)(unsafe.Add(constants, 5056)))
-		v190, v191 := v170.ConcatPermute(v176, v189), (*(*vu16)(unsafe.Add(constants, 5120)))
-		v192, v193 := v170.ConcatPermute(v176, v191), (*(*vu16)(unsafe.Add(constants, 5184)))
-		v194, v195 := v178.ConcatPermute(v186, v193), (*(*vu16)(unsafe.Add(constants, 5248)))
-		v196, v197 := v178.ConcatPermute(v186, v195), (*(*vu16)(unsafe.Add(constants, 5312)))
-		v198, v199 := v182.ConcatPermute(v190, v197), (*(*vu16)(unsafe.Add(constants, 5376)))
-		v200, v201 := v182.ConcatPermute(v190, v199), (*(*vu16)(unsafe.Add(constants, 5440)))
-		v202, v203 := v180.ConcatPermute(v188, v201), (*(*vu16)(unsafe.Add(constants, 5504)))
-		v204, v205 := v180.ConcatPermute(v188, v203), (*(*vu16)(unsafe.Add(constants, 5568)))
-		v206, v207 := v184.ConcatPermute(v192, v205), (*(*vu16)(unsafe.Add(constants, 5632)))
-		v208, v209, v210, v211, v212, v213 := v184.ConcatPermute(v192, v207), v194.Add(v202), v198.Add(v206), v194.Sub(v202), v198.Sub(v206), v196.Add(v204)
-		v214, v215, v216, v217 := v200.Add(v208), v196.Sub(v204), v200.Sub(v208), v209.Add(v213)
-		v218, v219, v220, v221, v222, v223, v224 := v210.Add(v214), v209.Sub(v213), v210.Sub(v214), v211.Add(v216), v211.Sub(v216), v212.Sub(v215), v212.Add(v215)
-		v225, v226 := (*(*vf16)(unsafe.Add(constants, 5696))), (*(*vf16)(unsafe.Add(constants, 5760)))
-		v227, v228 := v223.Mul(v226), v226.Mul(v221)
-		v229, v230, v231 := v221.MulAddEvenSubOdd(v225, v227), v223.MulAddOddSubEven(v225, v228), (*(*vf16)(unsafe.Add(constants, 5824)))
-		v232 := (*(*vf16)(unsafe.Add(constants, 5888)))
-		v233, v234 := v220.Mul(v232), v232.Mul(v219)
-		v235, v236, v237 := v219.MulAddEvenSubOdd(v231, v233), v220.MulAddOddSubEven(v231, v234), (*(*vf16)(unsafe.Add(constants, 5952)))
-		v238 := (*(*vf16)(unsafe.Add(constants, 6016)))
-		v239, v240 := v224.Mul(v238), v238.Mul(v222)
-		v241, v242, v243 := v222.MulAddEvenSubOdd(v237, v239), v224.MulAddOddSubEven(v237, v240), unsafe.Add(p, -int(square[3]))
-		v244, v245, v246 := (*(*vf16)(v243)), (*(*vf16)(unsafe.Add(v243, 64))), unsafe.Add(p, -int(square[7]))
-		v247, v248, v249 := (*(*vf16)(v246)), (*(*vf16)(unsafe.Add(v246, 64))), unsafe.Add(p, -int(square[11]))
-		v250, v251, v252 := (*(*vf16)(v249)), (*(*vf16)(unsafe.Add(v249, 64))), unsafe.Add(p, -int(square[15]))
-		v253, v254, v255 := (*(*vf16)(v252)), (*(*vf16)(unsafe.Add(v252, 64))), (*(*vu16)(unsafe.Add(constants, 6080)))
-		v256, v257 := v244.ConcatPermute(v250, v255), (*(*vu16)(unsafe.Add(constants, 6144)))
-		v258, v259 := v244.ConcatPermute(v250, v257), (*(*vu16)(unsafe.Add(constants, 6208)))
-		v260, v261 := v245.ConcatPermute(v251, v259), (*(*vu16)(unsafe.Add(constants, 6272)))
-		v262, v263 := v245.ConcatPermute(v251, v261), (*(*vu16)(unsafe.Add(constants, 6336)))
-		v264, v265 := v247.ConcatPermute(v253, v263), (*(*vu16)(unsafe.Add(constants, 6400)))
-		v266, v267 := v247.ConcatPermute(v253, v265), (*(*vu16)(unsafe.Add(constants, 6464)))
-		v268, v269 := v248.ConcatPermute(v254, v267), (*(*vu16)(unsafe.Add(constants, 6528)))
-		v270, v271 := v248.ConcatPermute(v254, v269), (*(*vu16)(unsafe.Add(constants, 6592)))
-		v272, v273 := v256.ConcatPermute(v264, v271), (*(*vu16)(unsafe.Add(constants, 6656)))
-		v274, v275 := v256.ConcatPermute(v264, v273), (*(*vu16)(unsafe.Add(constants, 6720)))
-		v276, v277 := v260.ConcatPermute(v268, v275), (*(*vu16)(unsafe.Add(constants, 6784)))
-		v278, v279 := v260.ConcatPermute(v268, v277), (*(*vu16)(unsafe.Add(constants, 6848)))
-		v280, v281 := v258.ConcatPermute(v266, v279), (*(*vu16)(unsafe.Add(constants, 6912)))
-		v282, v283 := v258.ConcatPermute(v266, v281), (*(*vu16)(unsafe.Add(constants, 6976)))
-		v284, v285 := v262.ConcatPermute(v270, v283), (*(*vu16)(unsafe.Add(constants, 7040)))
-		v286, v287, v288, v289, v290, v291 := v262.ConcatPermute(v270, v285), v272.Add(v280), v276.Add(v284), v272.Sub(v280), v276.Sub(v284), v274.Add(v282)
-		v292, v293, v294, v295 := v278.Add(v286), v274.Sub(v282), v278.Sub(v286), v287.Add(v291)
-		v296, v297, v298, v299, v300, v301, v302 := v288.Add(v292), v287.Sub(v291), v288.Sub(v292), v289.Add(v294), v289.Sub(v294), v290.Sub(v293), v290.Add(v293)
-		v303, v304 := (*(*vf16)(unsafe.Add(constants, 7104))), (*(*vf16)(unsafe.Add(constants, 7168)))
-		v305, v306 := v301.Mul(v304), v304.Mul(v299)
-		v307, v308, v309 := v299.MulAddEvenSubOdd(v303, v305), v301.MulAddOddSubEven(v303, v306), (*(*vf16)(unsafe.Add(constants, 7232)))
-		v310 := (*(*vf16)(unsafe.Add(constants, 7296)))
-		v311, v312 := v298.Mul(v310), v310.Mul(v297)
-		v313, v314, v315 := v297.MulAddEvenSubOdd(v309, v311), v298.MulAddOddSubEven(v309, v312), (*(*vf16)(unsafe.Add(constants, 7360)))
-		v316 := (*(*vf16)(unsafe.Add(constants, 7424)))
-		v317, v318 := v302.Mul(v316), v316.Mul(v300)
-		v319, v320, v321 := v300.MulAddEvenSubOdd(v315, v317), v302.MulAddOddSubEven(v315, v318), unsafe.Add(p, -int(square[0]))
-		v322, v323, v324 := (*(*vf16)(v321)), (*(*vf16)(unsafe.Add(v321, 64))), unsafe.Add(p, -int(square[1]))
-		v325, v326, v327 := (*(*vf16)(v324)), (*(*vf16)(unsafe.Add(v324, 64))), v322.ToBits().InterleaveLoGrouped(v217.ToBits()).BitsToFloat32()
-		v328, v329 := v322.ToBits().InterleaveHiGrouped(v217.ToBits()).BitsToFloat32(), v323.ToBits().InterleaveLoGrouped(v218.ToBits()).BitsToFloat32()
-		v330, v331 := v323.ToBits().InterleaveHiGrouped(v218.ToBits()).BitsToFloat32(), v325.ToBits().InterleaveLoGrouped(v295.ToBits()).BitsToFloat32()
-		v332, v333 := v325.ToBits().InterleaveHiGrouped(v295.ToBits()).BitsToFloat32(), v326.ToBits().InterleaveLoGrouped(v296.ToBits()).BitsToFloat32()
-		v334, v335 := v326.ToBits().InterleaveHiGrouped(v296.ToBits()).BitsToFloat32(), v327.ToBits().InterleaveLoGrouped(v331.ToBits()).BitsToFloat32()
-		v336, v337 := v327.ToBits().InterleaveHiGrouped(v331.ToBits()).BitsToFloat32(), v329.ToBits().InterleaveLoGrouped(v333.ToBits()).BitsToFloat32()
-		v338, v339 := v329.ToBits().InterleaveHiGrouped(v333.ToBits()).BitsToFloat32(), v328.ToBits().InterleaveLoGrouped(v332.ToBits()).BitsToFloat32()
-		v340, v341 := v328.ToBits().InterleaveHiGrouped(v332.ToBits()).BitsToFloat32(), v330.ToBits().InterleaveLoGrouped(v334.ToBits()).BitsToFloat32()
-		v342, v343, v344, v345, v346 := v330.ToBits().InterleaveHiGrouped(v334.ToBits()).BitsToFloat32(), v335.Add(v339), v337.Add(v341), v335.Sub(v339), v337.Sub(v341)
-		v347, v348, v349, v350 := v336.Add(v340), v338.Add(v342), v336.Sub(v340), v338.Sub(v342)
-		v351, v352, v353, v354, v355, v356, v357 := v343.Add(v347), v344.Add(v348), v343.Sub(v347), v344.Sub(v348), v345.Add(v350), v345.Sub(v350), v346.Sub(v349)
-		v358, v359 := v346.Add(v349), unsafe.Add(p, -int(square[0]))
-		(*(*vf16)(v359)), (*(*vf16)(unsafe.Add(v359, 64))) = v351, v352
-		v360 := unsafe.Add(p, -int(square[1]))
-		(*(*vf16)(v360)), (*(*vf16)(unsafe.Add(v360, 64))) = v355, v357
-		v361 := unsafe.Add(p, -int(square[2]))
-		(*(*vf16)(v361)), (*(*vf16)(unsafe.Add(v361, 64))) = v353, v354
-		v362 := unsafe.Add(p, -int(square[3]))
-		(*(*vf16)(v362)), (*(*vf16)(unsafe.Add(v362, 64))) = v356, v358
-		v363 := unsafe.Add(p, -int(square[4]))
-		v364, v365, v366 := (*(*vf16)(v363)), (*(*vf16)(unsafe.Add(v363, 64))), unsafe.Add(p, -int(square[5]))
-		v367, v368, v369 := (*(*vf16)(v366)), (*(*vf16)(unsafe.Add(v366, 64))), v364.ToBits().InterleaveLoGrouped(v229.ToBits()).BitsToFloat32()
-		v370, v371 := v364.ToBits().InterleaveHiGrouped(v229.ToBits()).BitsToFloat32(), v365.ToBits().InterleaveLoGrouped(v230.ToBits()).BitsToFloat32()
-		v372, v373 := v365.ToBits().InterleaveHiGrouped(v230.ToBits()).BitsToFloat32(), v367.ToBits().InterleaveLoGrouped(v307.ToBits()).BitsToFloat32()
-		v374, v375 := v367.ToBits().InterleaveHiGrouped(v307.ToBits()).BitsToFloat32(), v368.ToBits().InterleaveLoGrouped(v308.ToBits()).BitsToFloat32()
-		v376, v377 := v368.ToBits().InterleaveHiGrouped(v308.ToBits()).BitsToFloat32(), v369.ToBits().InterleaveLoGrouped(v373.ToBits()).BitsToFloat32()
-		v378, v379 := v369.ToBits().InterleaveHiGrouped(v373.ToBits()).BitsToFloat32(), v371.ToBits().InterleaveLoGrouped(v375.ToBits()).BitsToFloat32()
-		v380, v381 := v371.ToBits().InterleaveHiGrouped(v375.ToBits()).BitsToFloat32(), v370.ToBits().InterleaveLoGrouped(v374.ToBits()).BitsToFloat32()
-		v382, v383 := v370.ToBits().InterleaveHiGrouped(v374.ToBits()).BitsToFloat32(), v372.ToBits().InterleaveLoGrouped(v376.ToBits()).BitsToFloat32()
-		v384, v385, v386, v387, v388 := v372.ToBits().InterleaveHiGrouped(v376.ToBits()).BitsToFloat32(), v377.Add(v381), v379.Add(v383), v377.Sub(v381), v379.Sub(v383)
-		v389, v390, v391, v392 := v378.Add(v382), v380.Add(v384), v378.Sub(v382), v380.Sub(v384)
-		v393, v394, v395, v396, v397, v398, v399 := v385.Add(v389), v386.Add(v390), v385.Sub(v389), v386.Sub(v390), v387.Add(v392), v387.Sub(v392), v388.Sub(v391)
-		v400, v401 := v388.Add(v391), unsafe.Add(p, -int(square[4]))
-		(*(*vf16)(v401)), (*(*vf16)(unsafe.Add(v401, 64))) = v393, v394
-		v402 := unsafe.Add(p, -int(square[5]))
-		(*(*vf16)(v402)), (*(*vf16)(unsafe.Add(v402, 64))) = v397, v399
-		v403 := unsafe.Add(p, -int(square[6]))
-		(*(*vf16)(v403)), (*(*vf16)(unsafe.Add(v403, 64))) = v395, v396
-		v404 := unsafe.Add(p, -int(square[7]))
-		(*(*vf16)(v404)), (*(*vf16)(unsafe.Add(v404, 64))) = v398, v400
-		v405 := unsafe.Add(p, -int(square[8]))
-		v406, v407, v408 := (*(*vf16)(v405)), (*(*vf16)(unsafe.Add(v405, 64))), unsafe.Add(p, -int(square[9]))
-		v409, v410, v411 := (*(*vf16)(v408)), (*(*vf16)(unsafe.Add(v408, 64))), v406.ToBits().InterleaveLoGrouped(v235.ToBits()).BitsToFloat32()
-		v412, v413 := v406.ToBits().InterleaveHiGrouped(v235.ToBits()).BitsToFloat32(), v407.ToBits().InterleaveLoGrouped(v236.ToBits()).BitsToFloat32()
-		v414, v415 := v407.ToBits().InterleaveHiGrouped(v236.ToBits()).BitsToFloat32(), v409.ToBits().InterleaveLoGrouped(v313.ToBits()).BitsToFloat32()
-		v416, v417 := v409.ToBits().InterleaveHiGrouped(v313.ToBits()).BitsToFloat32(), v410.ToBits().InterleaveLoGrouped(v314.ToBits()).BitsToFloat32()
-		v418, v419 := v410.ToBits().InterleaveHiGrouped(v314.ToBits()).BitsToFloat32(), v411.ToBits().InterleaveLoGrouped(v415.ToBits()).BitsToFloat32()
-		v420, v421 := v411.ToBits().InterleaveHiGrouped(v415.ToBits()).BitsToFloat32(), v413.ToBits().InterleaveLoGrouped(v417.ToBits()).BitsToFloat32()
-		v422, v423 := v413.ToBits().InterleaveHiGrouped(v417.ToBits()).BitsToFloat32(), v412.ToBits().InterleaveLoGrouped(v416.ToBits()).BitsToFloat32()
-		v424, v425 := v412.ToBits().InterleaveHiGrouped(v416.ToBits()).BitsToFloat32(), v414.ToBits().InterleaveLoGrouped(v418.ToBits()).BitsToFloat32()
-		v426, v427, v428, v429, v430 := v414.ToBits().InterleaveHiGrouped(v418.ToBits()).BitsToFloat32(), v419.Add(v423), v421.Add(v425), v419.Sub(v423), v421.Sub(v425)
-		v431, v432, v433, v434 := v420.Add(v424), v422.Add(v426), v420.Sub(v424), v422.Sub(v426)
-		v435, v436, v437, v438, v439, v440, v441 := v427.Add(v431), v428.Add(v432), v427.Sub(v431), v428.Sub(v432), v429.Add(v434), v429.Sub(v434), v430.Sub(v433)
-		v442, v443 := v430.Add(v433), unsafe.Add(p, -int(square[8]))
-		(*(*vf16)(v443)), (*(*vf16)(unsafe.Add(v443, 64))) = v435, v436
-		v444 := unsafe.Add(p, -int(square[9]))
-		(*(*vf16)(v444)), (*(*vf16)(unsafe.Add(v444, 64))) = v439, v441
-		v445 := unsafe.Add(p, -int(square[10]))
-		(*(*vf16)(v445)), (*(*vf16)(unsafe.Add(v445, 64))) = v437, v438
-		v446 := unsafe.Add(p, -int(square[11]))
-		(*(*vf16)(v446)), (*(*vf16)(unsafe.Add(v446, 64))) = v440, v442
-		v447 := unsafe.Add(p, -int(square[12]))
-		v448, v449, v450 := (*(*vf16)(v447)), (*(*vf16)(unsafe.Add(v447, 64))), unsafe.Add(p, -int(square[13]))
-		v451, v452, v453 := (*(*vf16)(v450)), (*(*vf16)(unsafe.Add(v450, 64))), v448.ToBits().InterleaveLoGrouped(v241.ToBits()).BitsToFloat32()
-		v454, v455 := v448.ToBits().InterleaveHiGrouped(v241.ToBits()).BitsToFloat32(), v449.ToBits().InterleaveLoGrouped(v242.ToBits()).BitsToFloat32()
-		v456, v457 := v449.ToBits().InterleaveHiGrouped(v242.ToBits()).BitsToFloat32(), v451.ToBits().InterleaveLoGrouped(v319.ToBits()).BitsToFloat32()
-		v458, v459 := v451.ToBits().InterleaveHiGrouped(v319.ToBits()).BitsToFloat32(), v452.ToBits().InterleaveLoGrouped(v320.ToBits()).BitsToFloat32()
-		v460, v461 := v452.ToBits().InterleaveHiGrouped(v320.ToBits()).BitsToFloat32(), v453.ToBits().InterleaveLoGrouped(v457.ToBits()).BitsToFloat32()
-		v462, v463 := v453.ToBits().InterleaveHiGrouped(v457.ToBits()).BitsToFloat32(), v455.ToBits().InterleaveLoGrouped(v459.ToBits()).BitsToFloat32()
-		v464, v465 := v455.ToBits().InterleaveHiGrouped(v459.ToBits()).BitsToFloat32(), v454.ToBits().InterleaveLoGrouped(v458.ToBits()).BitsToFloat32()
-		v466, v467 := v454.ToBits().InterleaveHiGrouped(v458.ToBits()).BitsToFloat32(), v456.ToBits().InterleaveLoGrouped(v460.ToBits()).BitsToFloat32()
-		v468, v469, v470, v471, v472 := v456.ToBits().InterleaveHiGrouped(v460.ToBits()).BitsToFloat32(), v461.Add(v465), v463.Add(v467), v461.Sub(v465), v463.Sub(v467)
-		v473, v474, v475, v476 := v462.Add(v466), v464.Add(v468), v462.Sub(v466), v464.Sub(v468)
-		v477, v478, v479, v480, v481, v482, v483 := v469.Add(v473), v470.Add(v474), v469.Sub(v473), v470.Sub(v474), v471.Add(v476), v471.Sub(v476), v472.Sub(v475)
-		v484, v485 := v472.Add(v475), unsafe.Add(p, -int(square[12]))
-		(*(*vf16)(v485)), (*(*vf16)(unsafe.Add(v485, 64))) = v477, v478
-		v486 := unsafe.Add(p, -int(square[13]))
-		(*(*vf16)(v486)), (*(*vf16)(unsafe.Add(v486, 64))) = v481, v483
-		v487 := unsafe.Add(p, -int(square[14]))
-		(*(*vf16)(v487)), (*(*vf16)(unsafe.Add(v487, 64))) = v479, v480
-		v488 := unsafe.Add(p, -int(square[15]))
-		(*(*vf16)(v488)), (*(*vf16)(unsafe.Add(v488, 64))) = v482, v484
+		v159, v160, v161 := v140.MulAddEvenSubOdd(v155, v157), v142.MulAddOddSubEven(v155, v158), square[2]
+		v162, v163, v164 := (*(*vf16)(v161)), (*(*vf16)(unsafe.Add(v161, 64))), square[6]
+		v165, v166, v167 := (*(*vf16)(v164)), (*(*vf16)(unsafe.Add(v164, 64))), square[10]
+		v168, v169, v170 := (*(*vf16)(v167)), (*(*vf16)(unsafe.Add(v167, 64))), square[14]
+		v171, v172, v173 := (*(*vf16)(v170)), (*(*vf16)(unsafe.Add(v170, 64))), (*(*vu16)(unsafe.Add(constants, 4672)))
+		v174, v175 := v162.ConcatPermute(v168, v173), (*(*vu16)(unsafe.Add(constants, 4736)))
+		v176, v177 := v162.ConcatPermute(v168, v175), (*(*vu16)(unsafe.Add(constants, 4800)))
+		v178, v179 := v163.ConcatPermute(v169, v177), (*(*vu16)(unsafe.Add(constants, 4864)))
+		v180, v181 := v163.ConcatPermute(v169, v179), (*(*vu16)(unsafe.Add(constants, 4928)))
+		v182, v183 := v165.ConcatPermute(v171, v181), (*(*vu16)(unsafe.Add(constants, 4992)))
+		v184, v185 := v165.ConcatPermute(v171, v183), (*(*vu16)(unsafe.Add(constants, 5056)))
+		v186, v187 := v166.ConcatPermute(v172, v185), (*(*vu16)(unsafe.Add(constants, 5120)))
+		v188, v189 := v166.ConcatPermute(v172, v187), (*(*vu16)(unsafe.Add(constants, 5184)))
+		v190, v191 := v174.ConcatPermute(v182, v189), (*(*vu16)(unsafe.Add(constants, 5248)))
+		v192, v193 := v174.ConcatPermute(v182, v191), (*(*vu16)(unsafe.Add(constants, 5312)))
+		v194, v195 := v178.ConcatPermute(v186, v193), (*(*vu16)(unsafe.Add(constants, 5376)))
+		v196, v197 := v178.ConcatPermute(v186, v195), (*(*vu16)(unsafe.Add(constants, 5440)))
+		v198, v199 := v176.ConcatPermute(v184, v197), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v200, v201 := v176.ConcatPermute(v184, v199), (*(*vu16)(unsafe.Add(constants, 5568)))
+		v202, v203 := v180.ConcatPermute(v188, v201), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v204, v205, v206, v207, v208, v209 := v180.ConcatPermute(v188, v203), v190.Add(v198), v194.Add(v202), v190.Sub(v198), v194.Sub(v202), v192.Add(v200)
+		v210, v211, v212, v213 := v196.Add(v204), v192.Sub(v200), v196.Sub(v204), v205.Add(v209)
+		v214, v215, v216, v217, v218, v219, v220 := v206.Add(v210), v205.Sub(v209), v206.Sub(v210), v207.Add(v212), v207.Sub(v212), v208.Sub(v211), v208.Add(v211)
+		v221, v222 := (*(*vf16)(unsafe.Add(constants, 5696))), (*(*vf16)(unsafe.Add(constants, 5760)))
+		v223, v224 := v219.Mul(v222), v222.Mul(v217)
+		v225, v226, v227 := v217.MulAddEvenSubOdd(v221, v223), v219.MulAddOddSubEven(v221, v224), (*(*vf16)(unsafe.Add(constants, 5824)))
+		v228 := (*(*vf16)(unsafe.Add(constants, 5888)))
+		v229, v230 := v216.Mul(v228), v228.Mul(v215)
+		v231, v232, v233 := v215.MulAddEvenSubOdd(v227, v229), v216.MulAddOddSubEven(v227, v230), (*(*vf16)(unsafe.Add(constants, 5952)))
+		v234 := (*(*vf16)(unsafe.Add(constants, 6016)))
+		v235, v236 := v220.Mul(v234), v234.Mul(v218)
+		v237, v238, v239 := v218.MulAddEvenSubOdd(v233, v235), v220.MulAddOddSubEven(v233, v236), square[3]
+		v240, v241, v242 := (*(*vf16)(v239)), (*(*vf16)(unsafe.Add(v239, 64))), square[7]
+		v243, v244, v245 := (*(*vf16)(v242)), (*(*vf16)(unsafe.Add(v242, 64))), square[11]
+		v246, v247, v248 := (*(*vf16)(v245)), (*(*vf16)(unsafe.Add(v245, 64))), square[15]
+		v249, v250, v251 := (*(*vf16)(v248)), (*(*vf16)(unsafe.Add(v248, 64))), (*(*vu16)(unsafe.Add(constants, 6080)))
+		v252, v253 := v240.ConcatPermute(v246, v251), (*(*vu16)(unsafe.Add(constants, 6144)))
+		v254, v255 := v240.ConcatPermute(v246, v253), (*(*vu16)(unsafe.Add(constants, 6208)))
+		v256, v257 := v241.ConcatPermute(v247, v255), (*(*vu16)(unsafe.Add(constants, 6272)))
+		v258, v259 := v241.ConcatPermute(v247, v257), (*(*vu16)(unsafe.Add(constants, 6336)))
+		v260, v261 := v243.ConcatPermute(v249, v259), (*(*vu16)(unsafe.Add(constants, 6400)))
+		v262, v263 := v243.ConcatPermute(v249, v261), (*(*vu16)(unsafe.Add(constants, 6464)))
+		v264, v265 := v244.ConcatPermute(v250, v263), (*(*vu16)(unsafe.Add(constants, 6528)))
+		v266, v267 := v244.ConcatPermute(v250, v265), (*(*vu16)(unsafe.Add(constants, 6592)))
+		v268, v269 := v252.ConcatPermute(v260, v267), (*(*vu16)(unsafe.Add(constants, 6656)))
+		v270, v271 := v252.ConcatPermute(v260, v269), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v272, v273 := v256.ConcatPermute(v264, v271), (*(*vu16)(unsafe.Add(constants, 6784)))
+		v274, v275 := v256.ConcatPermute(v264, v273), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v276, v277 := v254.ConcatPermute(v262, v275), (*(*vu16)(unsafe.Add(constants, 6912)))
+		v278, v279 := v254.ConcatPermute(v262, v277), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v280, v281 := v258.ConcatPermute(v266, v279), (*(*vu16)(unsafe.Add(constants, 7040)))
+		v282, v283, v284, v285, v286, v287 := v258.ConcatPermute(v266, v281), v268.Add(v276), v272.Add(v280), v268.Sub(v276), v272.Sub(v280), v270.Add(v278)
+		v288, v289, v290, v291 := v274.Add(v282), v270.Sub(v278), v274.Sub(v282), v283.Add(v287)
+		v292, v293, v294, v295, v296, v297, v298 := v284.Add(v288), v283.Sub(v287), v284.Sub(v288), v285.Add(v290), v285.Sub(v290), v286.Sub(v289), v286.Add(v289)
+		v299, v300 := (*(*vf16)(unsafe.Add(constants, 7104))), (*(*vf16)(unsafe.Add(constants, 7168)))
+		v301, v302 := v297.Mul(v300), v300.Mul(v295)
+		v303, v304, v305 := v295.MulAddEvenSubOdd(v299, v301), v297.MulAddOddSubEven(v299, v302), (*(*vf16)(unsafe.Add(constants, 7232)))
+		v306 := (*(*vf16)(unsafe.Add(constants, 7296)))
+		v307, v308 := v294.Mul(v306), v306.Mul(v293)
+		v309, v310, v311 := v293.MulAddEvenSubOdd(v305, v307), v294.MulAddOddSubEven(v305, v308), (*(*vf16)(unsafe.Add(constants, 7360)))
+		v312 := (*(*vf16)(unsafe.Add(constants, 7424)))
+		v313, v314 := v298.Mul(v312), v312.Mul(v296)
+		v315, v316, v317 := v296.MulAddEvenSubOdd(v311, v313), v298.MulAddOddSubEven(v311, v314), square[0]
+		v318, v319 := (*(*vf16)(v317)), (*(*vf16)(unsafe.Add(v317, 64)))
+		v320, v321 := v318.ToBits().InterleaveLoGrouped(v213.ToBits()).BitsToFloat32(), v318.ToBits().InterleaveHiGrouped(v213.ToBits()).BitsToFloat32()
+		v322, v323 := v319.ToBits().InterleaveLoGrouped(v214.ToBits()).BitsToFloat32(), v319.ToBits().InterleaveHiGrouped(v214.ToBits()).BitsToFloat32()
+		v324, v325 := v135.ToBits().InterleaveLoGrouped(v291.ToBits()).BitsToFloat32(), v135.ToBits().InterleaveHiGrouped(v291.ToBits()).BitsToFloat32()
+		v326, v327 := v136.ToBits().InterleaveLoGrouped(v292.ToBits()).BitsToFloat32(), v136.ToBits().InterleaveHiGrouped(v292.ToBits()).BitsToFloat32()
+		v328, v329 := v320.ToBits().InterleaveLoGrouped(v324.ToBits()).BitsToFloat32(), v320.ToBits().InterleaveHiGrouped(v324.ToBits()).BitsToFloat32()
+		v330, v331 := v322.ToBits().InterleaveLoGrouped(v326.ToBits()).BitsToFloat32(), v322.ToBits().InterleaveHiGrouped(v326.ToBits()).BitsToFloat32()
+		v332, v333 := v321.ToBits().InterleaveLoGrouped(v325.ToBits()).BitsToFloat32(), v321.ToBits().InterleaveHiGrouped(v325.ToBits()).BitsToFloat32()
+		v334, v335 := v323.ToBits().InterleaveLoGrouped(v327.ToBits()).BitsToFloat32(), v323.ToBits().InterleaveHiGrouped(v327.ToBits()).BitsToFloat32()
+		v336, v337, v338, v339, v340, v341, v342 := v328.Add(v332), v330.Add(v334), v328.Sub(v332), v330.Sub(v334), v329.Add(v333), v331.Add(v335), v329.Sub(v333)
+		v343, v344, v345, v346, v347 := v331.Sub(v335), v336.Add(v340), v337.Add(v341), v336.Sub(v340), v337.Sub(v341)
+		v348, v349, v350, v351, v352 := v338.Add(v343), v338.Sub(v343), v339.Sub(v342), v339.Add(v342), square[0]
+		(*(*vf16)(v352)), (*(*vf16)(unsafe.Add(v352, 64))) = v344, v345
+		v353 := square[1]
+		(*(*vf16)(v353)), (*(*vf16)(unsafe.Add(v353, 64))) = v348, v350
+		v354 := square[2]
+		(*(*vf16)(v354)), (*(*vf16)(unsafe.Add(v354, 64))) = v346, v347
+		v355 := square[3]
+		(*(*vf16)(v355)), (*(*vf16)(unsafe.Add(v355, 64))) = v349, v351
+		v356 := square[4]
+		v357, v358 := (*(*vf16)(v356)), (*(*vf16)(unsafe.Add(v356, 64)))
+		v359, v360 := v357.ToBits().InterleaveLoGrouped(v225.ToBits()).BitsToFloat32(), v357.ToBits().InterleaveHiGrouped(v225.ToBits()).BitsToFloat32()
+		v361, v362 := v358.ToBits().InterleaveLoGrouped(v226.ToBits()).BitsToFloat32(), v358.ToBits().InterleaveHiGrouped(v226.ToBits()).BitsToFloat32()
+		v363, v364 := v147.ToBits().InterleaveLoGrouped(v303.ToBits()).BitsToFloat32(), v147.ToBits().InterleaveHiGrouped(v303.ToBits()).BitsToFloat32()
+		v365, v366 := v148.ToBits().InterleaveLoGrouped(v304.ToBits()).BitsToFloat32(), v148.ToBits().InterleaveHiGrouped(v304.ToBits()).BitsToFloat32()
+		v367, v368 := v359.ToBits().InterleaveLoGrouped(v363.ToBits()).BitsToFloat32(), v359.ToBits().InterleaveHiGrouped(v363.ToBits()).BitsToFloat32()
+		v369, v370 := v361.ToBits().InterleaveLoGrouped(v365.ToBits()).BitsToFloat32(), v361.ToBits().InterleaveHiGrouped(v365.ToBits()).BitsToFloat32()
+		v371, v372 := v360.ToBits().InterleaveLoGrouped(v364.ToBits()).BitsToFloat32(), v360.ToBits().InterleaveHiGrouped(v364.ToBits()).BitsToFloat32()
+		v373, v374 := v362.ToBits().InterleaveLoGrouped(v366.ToBits()).BitsToFloat32(), v362.ToBits().InterleaveHiGrouped(v366.ToBits()).BitsToFloat32()
+		v375, v376, v377, v378, v379, v380, v381 := v367.Add(v371), v369.Add(v373), v367.Sub(v371), v369.Sub(v373), v368.Add(v372), v370.Add(v374), v368.Sub(v372)
+		v382, v383, v384, v385, v386 := v370.Sub(v374), v375.Add(v379), v376.Add(v380), v375.Sub(v379), v376.Sub(v380)
+		v387, v388, v389, v390, v391 := v377.Add(v382), v377.Sub(v382), v378.Sub(v381), v378.Add(v381), square[4]
+		(*(*vf16)(v391)), (*(*vf16)(unsafe.Add(v391, 64))) = v383, v384
+		v392 := square[5]
+		(*(*vf16)(v392)), (*(*vf16)(unsafe.Add(v392, 64))) = v387, v389
+		v393 := square[6]
+		(*(*vf16)(v393)), (*(*vf16)(unsafe.Add(v393, 64))) = v385, v386
+		v394 := square[7]
+		(*(*vf16)(v394)), (*(*vf16)(unsafe.Add(v394, 64))) = v388, v390
+		v395 := square[8]
+		v396, v397 := (*(*vf16)(v395)), (*(*vf16)(unsafe.Add(v395, 64)))
+		v398, v399 := v396.ToBits().InterleaveLoGrouped(v231.ToBits()).BitsToFloat32(), v396.ToBits().InterleaveHiGrouped(v231.ToBits()).BitsToFloat32()
+		v400, v401 := v397.ToBits().InterleaveLoGrouped(v232.ToBits()).BitsToFloat32(), v397.ToBits().InterleaveHiGrouped(v232.ToBits()).BitsToFloat32()
+		v402, v403 := v153.ToBits().InterleaveLoGrouped(v309.ToBits()).BitsToFloat32(), v153.ToBits().InterleaveHiGrouped(v309.ToBits()).BitsToFloat32()
+		v404, v405 := v154.ToBits().InterleaveLoGrouped(v310.ToBits()).BitsToFloat32(), v154.ToBits().InterleaveHiGrouped(v310.ToBits()).BitsToFloat32()
+		v406, v407 := v398.ToBits().InterleaveLoGrouped(v402.ToBits()).BitsToFloat32(), v398.ToBits().InterleaveHiGrouped(v402.ToBits()).BitsToFloat32()
+		v408, v409 := v400.ToBits().InterleaveLoGrouped(v404.ToBits()).BitsToFloat32(), v400.ToBits().InterleaveHiGrouped(v404.ToBits()).BitsToFloat32()
+		v410, v411 := v399.ToBits().InterleaveLoGrouped(v403.ToBits()).BitsToFloat32(), v399.ToBits().InterleaveHiGrouped(v403.ToBits()).BitsToFloat32()
+		v412, v413 := v401.ToBits().InterleaveLoGrouped(v405.ToBits()).BitsToFloat32(), v401.ToBits().InterleaveHiGrouped(v405.ToBits()).BitsToFloat32()
+		v414, v415, v416, v417, v418, v419, v420 := v406.Add(v410), v408.Add(v412), v406.Sub(v410), v408.Sub(v412), v407.Add(v411), v409.Add(v413), v407.Sub(v411)
+		v421, v422, v423, v424, v425 := v409.Sub(v413), v414.Add(v418), v415.Add(v419), v414.Sub(v418), v415.Sub(v419)
+		v426, v427, v428, v429, v430 := v416.Add(v421), v416.Sub(v421), v417.Sub(v420), v417.Add(v420), square[8]
+		(*(*vf16)(v430)), (*(*vf16)(unsafe.Add(v430, 64))) = v422, v423
+		v431 := square[9]
+		(*(*vf16)(v431)), (*(*vf16)(unsafe.Add(v431, 64))) = v426, v428
+		v432 := square[10]
+		(*(*vf16)(v432)), (*(*vf16)(unsafe.Add(v432, 64))) = v424, v425
+		v433 := square[11]
+		(*(*vf16)(v433)), (*(*vf16)(unsafe.Add(v433, 64))) = v427, v429
+		v434 := square[12]
+		v435, v436 := (*(*vf16)(v434)), (*(*vf16)(unsafe.Add(v434, 64)))
+		v437, v438 := v435.ToBits().InterleaveLoGrouped(v237.ToBits()).BitsToFloat32(), v435.ToBits().InterleaveHiGrouped(v237.ToBits()).BitsToFloat32()
+		v439, v440 := v436.ToBits().InterleaveLoGrouped(v238.ToBits()).BitsToFloat32(), v436.ToBits().InterleaveHiGrouped(v238.ToBits()).BitsToFloat32()
+		v441, v442 := v159.ToBits().InterleaveLoGrouped(v315.ToBits()).BitsToFloat32(), v159.ToBits().InterleaveHiGrouped(v315.ToBits()).BitsToFloat32()
+		v443, v444 := v160.ToBits().InterleaveLoGrouped(v316.ToBits()).BitsToFloat32(), v160.ToBits().InterleaveHiGrouped(v316.ToBits()).BitsToFloat32()
+		v445, v446 := v437.ToBits().InterleaveLoGrouped(v441.ToBits()).BitsToFloat32(), v437.ToBits().InterleaveHiGrouped(v441.ToBits()).BitsToFloat32()
+		v447, v448 := v439.ToBits().InterleaveLoGrouped(v443.ToBits()).BitsToFloat32(), v439.ToBits().InterleaveHiGrouped(v443.ToBits()).BitsToFloat32()
+		v449, v450 := v438.ToBits().InterleaveLoGrouped(v442.ToBits()).BitsToFloat32(), v438.ToBits().InterleaveHiGrouped(v442.ToBits()).BitsToFloat32()
+		v451, v452 := v440.ToBits().InterleaveLoGrouped(v444.ToBits()).BitsToFloat32(), v440.ToBits().InterleaveHiGrouped(v444.ToBits()).BitsToFloat32()
+		v453, v454, v455, v456, v457, v458, v459 := v445.Add(v449), v447.Add(v451), v445.Sub(v449), v447.Sub(v451), v446.Add(v450), v448.Add(v452), v446.Sub(v450)
+		v460, v461, v462, v463, v464 := v448.Sub(v452), v453.Add(v457), v454.Add(v458), v453.Sub(v457), v454.Sub(v458)
+		v465, v466, v467, v468, v469 := v455.Add(v460), v455.Sub(v460), v456.Sub(v459), v456.Add(v459), square[12]
+		(*(*vf16)(v469)), (*(*vf16)(unsafe.Add(v469, 64))) = v461, v462
+		v470 := square[13]
+		(*(*vf16)(v470)), (*(*vf16)(unsafe.Add(v470, 64))) = v465, v467
+		v471 := square[14]
+		(*(*vf16)(v471)), (*(*vf16)(unsafe.Add(v471, 64))) = v463, v464
+		v472 := square[15]
+		(*(*vf16)(v472)), (*(*vf16)(unsafe.Add(v472, 64))) = v466, v468
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1072,47 +1322,62 @@ func multiply1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	v10 := (*(*vd16)(unsafe.Add(lanes, 64)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v71, v70
-		v72 := x0.Add(v7)
+		v29, v30 := (*(*vu16)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 9152))
+		v36, v37 := phase.Add(v35), *(*vu16)(unsafe.Add(constants, 9216))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 9280))
+		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 9344))
+		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 9408))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 9472))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 9536))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 9600))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 9664))
+		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 9728))
+		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 9792))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 9856))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 9920))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
 		x0 = v72
-		v73 := x1.Add(v7)
-		x1 = v73
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf16)(v84)), (*(*vf16)(unsafe.Add(v84, 64)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v90, v89
 		dst = unsafe.Add(dst, 128)
 		gains = unsafe.Add(gains, 64)
 	}
@@ -1130,48 +1395,63 @@ func multiplyAdd1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 	v10 := (*(*vd16)(unsafe.Add(lanes, 64)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71, v72, v73 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69), (*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64)))
-		v74, v75 := v71.Add(v72), v70.Add(v73)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v74, v75
-		v76 := x0.Add(v7)
-		x0 = v76
-		v77 := x1.Add(v7)
-		x1 = v77
+		v29, v30 := (*(*vu16)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 9152))
+		v36, v37 := phase.Add(v35), *(*vu16)(unsafe.Add(constants, 9216))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 9280))
+		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 9344))
+		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 9408))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 9472))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 9536))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 9600))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 9664))
+		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 9728))
+		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 9792))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 9856))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 9920))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v72
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf16)(v84)), (*(*vf16)(unsafe.Add(v84, 64)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90, v91, v92 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88), (*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64)))
+		v93, v94 := v90.Add(v91), v89.Add(v92)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v93, v94
 		dst = unsafe.Add(dst, 128)
 		gains = unsafe.Add(gains, 64)
 	}
@@ -1213,52 +1493,67 @@ func multiply2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	v10 := (*(*vd16)(unsafe.Add(lanes, 64)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v71, v70
-		v72 := unsafe.Add(v65, -srcBack)
-		v73, v74 := (*(*vf16)(v72)), (*(*vf16)(unsafe.Add(v72, 64)))
-		v75, v76 := v74.Mul(v64), v64.Mul(v73)
-		v77, v78, v79 := v73.MulAddEvenSubOdd(v62, v75), v74.MulAddOddSubEven(v62, v76), unsafe.Add(dst, -dstBack)
-		(*(*vf16)(v79)), (*(*vf16)(unsafe.Add(v79, 64))) = v78, v77
-		v80 := x0.Add(v7)
-		x0 = v80
-		v81 := x1.Add(v7)
-		x1 = v81
+		v29, v30 := (*(*vu16)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 9152))
+		v36, v37 := phase.Add(v35), *(*vu16)(unsafe.Add(constants, 9216))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 9280))
+		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 9344))
+		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 9408))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 9472))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 9536))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 9600))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 9664))
+		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 9728))
+		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 9792))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 9856))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 9920))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v72
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf16)(v84)), (*(*vf16)(unsafe.Add(v84, 64)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v90, v89
+		v91 := unsafe.Add(v84, -srcBack)
+		v92, v93 := (*(*vf16)(v91)), (*(*vf16)(unsafe.Add(v91, 64)))
+		v94, v95 := v93.Mul(v66), v66.Mul(v92)
+		v96, v97, v98 := v92.MulAddEvenSubOdd(v64, v94), v93.MulAddOddSubEven(v64, v95), unsafe.Add(dst, -dstBack)
+		(*(*vf16)(v98)), (*(*vf16)(unsafe.Add(v98, 64))) = v97, v96
 		dst = unsafe.Add(dst, 128)
 		gains = unsafe.Add(gains, 64)
 	}
@@ -1276,55 +1571,70 @@ func multiplyAdd2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 	v10 := (*(*vd16)(unsafe.Add(lanes, 64)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71, v72, v73 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69), (*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64)))
-		v74, v75 := v71.Add(v72), v70.Add(v73)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v74, v75
-		v76 := unsafe.Add(v65, -srcBack)
-		v77, v78 := (*(*vf16)(v76)), (*(*vf16)(unsafe.Add(v76, 64)))
-		v79, v80 := v78.Mul(v64), v64.Mul(v77)
-		v81, v82, v83 := v77.MulAddEvenSubOdd(v62, v79), v78.MulAddOddSubEven(v62, v80), unsafe.Add(dst, -dstBack)
-		v84, v85 := (*(*vf16)(v83)), (*(*vf16)(unsafe.Add(v83, 64)))
-		v86, v87 := v82.Add(v84), v81.Add(v85)
-		(*(*vf16)(v83)), (*(*vf16)(unsafe.Add(v83, 64))) = v86, v87
-		v88 := x0.Add(v7)
-		x0 = v88
-		v89 := x1.Add(v7)
-		x1 = v89
+		v29, v30 := (*(*vu16)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 9152))
+		v36, v37 := phase.Add(v35), *(*vu16)(unsafe.Add(constants, 9216))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 9280))
+		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 9344))
+		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 9408))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 9472))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 9536))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 9600))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 9664))
+		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 9728))
+		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 9792))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 9856))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 9920))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v72
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf16)(v84)), (*(*vf16)(unsafe.Add(v84, 64)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90, v91, v92 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88), (*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64)))
+		v93, v94 := v90.Add(v91), v89.Add(v92)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v93, v94
+		v95 := unsafe.Add(v84, -srcBack)
+		v96, v97 := (*(*vf16)(v95)), (*(*vf16)(unsafe.Add(v95, 64)))
+		v98, v99 := v97.Mul(v66), v66.Mul(v96)
+		v100, v101, v102 := v96.MulAddEvenSubOdd(v64, v98), v97.MulAddOddSubEven(v64, v99), unsafe.Add(dst, -dstBack)
+		v103, v104 := (*(*vf16)(v102)), (*(*vf16)(unsafe.Add(v102, 64)))
+		v105, v106 := v101.Add(v103), v100.Add(v104)
+		(*(*vf16)(v102)), (*(*vf16)(unsafe.Add(v102, 64))) = v105, v106
 		dst = unsafe.Add(dst, 128)
 		gains = unsafe.Add(gains, 64)
 	}
@@ -1603,6 +1913,22 @@ func pass2x8(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass2x8(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96)))
+		v5, v6, v7, v8 := v1.Add(v3), v2.Add(v4), v1.Sub(v3), v2.Sub(v4)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v5, v6
+		v9, v10 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v11, v12 := v8.Mul(v10), v10.Mul(v7)
+		v13, v14 := v7.MulAddEvenSubOdd(v9, v11), v8.MulAddOddSubEven(v9, v12)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v13, v14
+		p = unsafe.Add(p, 128)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
 func pass3x8(p, twiddles unsafe.Pointer, back, spans int) {
 	constants := constantsx8
 	for ; spans > 0; spans-- {
@@ -1628,6 +1954,32 @@ func pass3x8(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 128)
 		}
 		p = unsafe.Add(p, -2*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass3x8(p, w unsafe.Pointer, spans int) {
+	constants := constantsx8
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v6, v7 := (*(*vf8)(unsafe.Add(p, 160))), v3.Add(v5)
+		v8, v9, v10, v11 := v4.Add(v6), v3.Sub(v5), v4.Sub(v6), v1.Add(v7)
+		v12, v13 := v2.Add(v8), *(*vf8)(unsafe.Add(constants, 0))
+		v14, v15, v16 := v7.MulAdd(v13, v1), v8.MulAdd(v13, v2), *(*vf8)(unsafe.Add(constants, 32))
+		v17, v18 := v9.Mul(v16), v10.Mul(v16)
+		v19, v20, v21, v22 := v14.Add(v18), v14.Sub(v18), v15.Sub(v17), v15.Add(v17)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v11, v12
+		v23, v24 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v25, v26 := v21.Mul(v24), v24.Mul(v19)
+		v27, v28 := v19.MulAddEvenSubOdd(v23, v25), v21.MulAddOddSubEven(v23, v26)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v27, v28
+		v29, v30 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v31, v32 := v22.Mul(v30), v30.Mul(v20)
+		v33, v34 := v20.MulAddEvenSubOdd(v29, v31), v22.MulAddOddSubEven(v29, v32)
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v33, v34
+		p = unsafe.Add(p, 192)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1660,6 +2012,32 @@ func pass4x8(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 192)
 		}
 		p = unsafe.Add(p, -3*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass4x8(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))), v1.Add(v5)
+		v10, v11, v12, v13, v14, v15, v16 := v2.Add(v6), v1.Sub(v5), v2.Sub(v6), v3.Add(v7), v4.Add(v8), v3.Sub(v7), v4.Sub(v8)
+		v17, v18, v19, v20, v21, v22, v23, v24 := v9.Add(v13), v10.Add(v14), v9.Sub(v13), v10.Sub(v14), v11.Add(v16), v11.Sub(v16), v12.Sub(v15), v12.Add(v15)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v17, v18
+		v25, v26 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v27, v28 := v23.Mul(v26), v26.Mul(v21)
+		v29, v30 := v21.MulAddEvenSubOdd(v25, v27), v23.MulAddOddSubEven(v25, v28)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v29, v30
+		v31, v32 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v33, v34 := v20.Mul(v32), v32.Mul(v19)
+		v35, v36 := v19.MulAddEvenSubOdd(v31, v33), v20.MulAddOddSubEven(v31, v34)
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v35, v36
+		v37, v38 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
+		v39, v40 := v24.Mul(v38), v38.Mul(v22)
+		v41, v42 := v22.MulAddEvenSubOdd(v37, v39), v24.MulAddOddSubEven(v37, v40)
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v41, v42
+		p = unsafe.Add(p, 256)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1714,6 +2092,48 @@ func pass5x8(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass5x8(p, w unsafe.Pointer, spans int) {
+	constants := constantsx8
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(p, 256)))
+		v10, v11 := (*(*vf8)(unsafe.Add(p, 288))), v3.Add(v9)
+		v12, v13, v14, v15, v16, v17, v18 := v4.Add(v10), v3.Sub(v9), v4.Sub(v10), v5.Add(v7), v6.Add(v8), v5.Sub(v7), v6.Sub(v8)
+		v19, v20, v21, v22 := v11.Add(v15), v12.Add(v16), v11.Sub(v15), v12.Sub(v16)
+		v23, v24, v25 := v1.Add(v19), v2.Add(v20), *(*vf8)(unsafe.Add(constants, 64))
+		v26, v27, v28 := v19.MulAdd(v25, v1), v20.MulAdd(v25, v2), *(*vf8)(unsafe.Add(constants, 96))
+		v29, v30, v31 := v21.MulAdd(v28, v26), v28.MulAdd(v22, v27), *(*vf8)(unsafe.Add(constants, 128))
+		v32, v33, v34, v35 := v21.MulAdd(v31, v26), v22.MulAdd(v31, v27), *(*vf8)(unsafe.Add(constants, 160)), *(*vf8)(unsafe.Add(constants, 192))
+		v36, v37 := v17.Mul(v35), v18.Mul(v35)
+		v38, v39 := v13.MulAdd(v34, v36), v34.MulAdd(v14, v37)
+		v40, v41, v42, v43, v44 := v29.Add(v39), v29.Sub(v39), v30.Sub(v38), v30.Add(v38), *(*vf8)(unsafe.Add(constants, 224))
+		v45, v46 := v17.Mul(v44), v18.Mul(v44)
+		v47, v48 := v13.MulAdd(v35, v45), v14.MulAdd(v35, v46)
+		v49, v50, v51, v52 := v32.Add(v48), v32.Sub(v48), v33.Sub(v47), v33.Add(v47)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v23, v24
+		v53, v54 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v55, v56 := v42.Mul(v54), v54.Mul(v40)
+		v57, v58 := v40.MulAddEvenSubOdd(v53, v55), v42.MulAddOddSubEven(v53, v56)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v57, v58
+		v59, v60 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v61, v62 := v51.Mul(v60), v60.Mul(v49)
+		v63, v64 := v49.MulAddEvenSubOdd(v59, v61), v51.MulAddOddSubEven(v59, v62)
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v63, v64
+		v65, v66 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
+		v67, v68 := v52.Mul(v66), v66.Mul(v50)
+		v69, v70 := v50.MulAddEvenSubOdd(v65, v67), v52.MulAddOddSubEven(v65, v68)
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v69, v70
+		v71, v72 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
+		v73, v74 := v43.Mul(v72), v72.Mul(v41)
+		v75, v76 := v41.MulAddEvenSubOdd(v71, v73), v43.MulAddOddSubEven(v71, v74)
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v75, v76
+		p = unsafe.Add(p, 320)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
 func pass6x8(p, twiddles unsafe.Pointer, back, spans int) {
 	constants := constantsx8
 	for ; spans > 0; spans-- {
@@ -1756,6 +2176,48 @@ func pass6x8(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 320)
 		}
 		p = unsafe.Add(p, -5*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass6x8(p, w unsafe.Pointer, spans int) {
+	constants := constantsx8
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(p, 256)))
+		v10, v11, v12, v13 := (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))), v5.Add(v9)
+		v14, v15, v16, v17 := v6.Add(v10), v5.Sub(v9), v6.Sub(v10), v1.Add(v13)
+		v18, v19 := v2.Add(v14), *(*vf8)(unsafe.Add(constants, 0))
+		v20, v21, v22 := v13.MulAdd(v19, v1), v14.MulAdd(v19, v2), *(*vf8)(unsafe.Add(constants, 32))
+		v23, v24 := v15.Mul(v22), v16.Mul(v22)
+		v25, v26, v27, v28, v29, v30, v31, v32 := v20.Add(v24), v20.Sub(v24), v21.Sub(v23), v21.Add(v23), v11.Add(v3), v12.Add(v4), v11.Sub(v3), v12.Sub(v4)
+		v33, v34, v35, v36, v37, v38 := v7.Add(v29), v8.Add(v30), v29.MulAdd(v19, v7), v30.MulAdd(v19, v8), v31.Mul(v22), v32.Mul(v22)
+		v39, v40, v41, v42, v43, v44, v45, v46 := v35.Add(v38), v35.Sub(v38), v36.Sub(v37), v36.Add(v37), v17.Add(v33), v18.Add(v34), v17.Sub(v33), v18.Sub(v34)
+		v47, v48, v49, v50, v51, v52, v53, v54 := v25.Add(v39), v27.Add(v41), v25.Sub(v39), v27.Sub(v41), v26.Add(v40), v28.Add(v42), v26.Sub(v40), v28.Sub(v42)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v43, v44
+		v55, v56 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v57, v58 := v50.Mul(v56), v56.Mul(v49)
+		v59, v60 := v49.MulAddEvenSubOdd(v55, v57), v50.MulAddOddSubEven(v55, v58)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v59, v60
+		v61, v62 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v63, v64 := v52.Mul(v62), v62.Mul(v51)
+		v65, v66 := v51.MulAddEvenSubOdd(v61, v63), v52.MulAddOddSubEven(v61, v64)
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v65, v66
+		v67, v68 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
+		v69, v70 := v46.Mul(v68), v68.Mul(v45)
+		v71, v72 := v45.MulAddEvenSubOdd(v67, v69), v46.MulAddOddSubEven(v67, v70)
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v71, v72
+		v73, v74 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
+		v75, v76 := v48.Mul(v74), v74.Mul(v47)
+		v77, v78 := v47.MulAddEvenSubOdd(v73, v75), v48.MulAddOddSubEven(v73, v76)
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v77, v78
+		v79, v80 := (*(*vf8)(unsafe.Add(w, 256))), (*(*vf8)(unsafe.Add(w, 288)))
+		v81, v82 := v54.Mul(v80), v80.Mul(v53)
+		v83, v84 := v53.MulAddEvenSubOdd(v79, v81), v54.MulAddOddSubEven(v79, v82)
+		(*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))) = v83, v84
+		p = unsafe.Add(p, 384)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1816,6 +2278,58 @@ func pass8x8(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 448)
 		}
 		p = unsafe.Add(p, -7*back)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass8x8(p, w unsafe.Pointer, spans int) {
+	constants := constantsx8
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(p, 256)))
+		v10, v11, v12, v13 := (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(p, 384)))
+		v14, v15, v16, v17, v18, v19 := (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))), v1.Add(v9), v2.Add(v10), v1.Sub(v9)
+		v20, v21, v22, v23, v24 := v2.Sub(v10), v5.Add(v13), v6.Add(v14), v5.Sub(v13), v6.Sub(v14)
+		v25, v26, v27, v28, v29, v30, v31, v32 := v17.Add(v21), v18.Add(v22), v17.Sub(v21), v18.Sub(v22), v19.Add(v24), v19.Sub(v24), v20.Sub(v23), v20.Add(v23)
+		v33, v34, v35, v36, v37, v38, v39, v40 := v3.Add(v11), v4.Add(v12), v3.Sub(v11), v4.Sub(v12), v7.Add(v15), v8.Add(v16), v7.Sub(v15), v8.Sub(v16)
+		v41, v42, v43, v44, v45, v46, v47, v48 := v33.Add(v37), v34.Add(v38), v33.Sub(v37), v34.Sub(v38), v35.Add(v40), v35.Sub(v40), v36.Sub(v39), v36.Add(v39)
+		v49, v50, v51, v52, v53, v54, v55 := v25.Add(v41), v26.Add(v42), v25.Sub(v41), v26.Sub(v42), v45.Add(v47), v47.Sub(v45), *(*vf8)(unsafe.Add(constants, 256))
+		v56, v57, v58 := v53.MulAdd(v55, v29), v54.MulAdd(v55, v31), *(*vf8)(unsafe.Add(constants, 288))
+		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
+		v66, v67 := v48.Add(v46), v65.MulAdd(v58, v30)
+		v68, v69, v70 := v58.MulAdd(v66, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v49, v50
+		v71, v72 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v73, v74 := v57.Mul(v72), v72.Mul(v56)
+		v75, v76 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v75, v76
+		v77, v78 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v79, v80 := v63.Mul(v78), v78.Mul(v61)
+		v81, v82 := v61.MulAddEvenSubOdd(v77, v79), v63.MulAddOddSubEven(v77, v80)
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v81, v82
+		v83, v84 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
+		v85, v86 := v68.Mul(v84), v84.Mul(v67)
+		v87, v88 := v67.MulAddEvenSubOdd(v83, v85), v68.MulAddOddSubEven(v83, v86)
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v87, v88
+		v89, v90 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
+		v91, v92 := v52.Mul(v90), v90.Mul(v51)
+		v93, v94 := v51.MulAddEvenSubOdd(v89, v91), v52.MulAddOddSubEven(v89, v92)
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v93, v94
+		v95, v96 := (*(*vf8)(unsafe.Add(w, 256))), (*(*vf8)(unsafe.Add(w, 288)))
+		v97, v98 := v60.Mul(v96), v96.Mul(v59)
+		v99, v100 := v59.MulAddEvenSubOdd(v95, v97), v60.MulAddOddSubEven(v95, v98)
+		(*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))) = v99, v100
+		v101, v102 := (*(*vf8)(unsafe.Add(w, 320))), (*(*vf8)(unsafe.Add(w, 352)))
+		v103, v104 := v64.Mul(v102), v102.Mul(v62)
+		v105, v106 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104)
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v105, v106
+		v107, v108 := (*(*vf8)(unsafe.Add(w, 384))), (*(*vf8)(unsafe.Add(w, 416)))
+		v109, v110 := v70.Mul(v108), v108.Mul(v69)
+		v111, v112 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110)
+		(*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))) = v111, v112
+		p = unsafe.Add(p, 512)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -2107,14 +2621,14 @@ var squareBinsx8 = []int{0, 4, 1, 5, 2, 6, 3, 7}
 
 //go:norace
 //go:nocheckptr
-func squaresx8(p unsafe.Pointer, rows []int) {
+func squaresx8(rows []unsafe.Pointer) {
 	constants := constantsx8
 	for ; len(rows) >= 8; rows = rows[8:] {
-		square := (*[8]int)(rows)
-		v1 := unsafe.Add(p, -int(square[0]))
-		v2, v3, v4 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32))), unsafe.Add(p, -int(square[2]))
-		v5, v6, v7 := (*(*vf8)(v4)), (*(*vf8)(unsafe.Add(v4, 32))), unsafe.Add(p, -int(square[4]))
-		v8, v9, v10 := (*(*vf8)(v7)), (*(*vf8)(unsafe.Add(v7, 32))), unsafe.Add(p, -int(square[6]))
+		square := (*[8]unsafe.Pointer)(rows)
+		v1 := square[0]
+		v2, v3, v4 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32))), square[2]
+		v5, v6, v7 := (*(*vf8)(v4)), (*(*vf8)(unsafe.Add(v4, 32))), square[4]
+		v8, v9, v10 := (*(*vf8)(v7)), (*(*vf8)(unsafe.Add(v7, 32))), square[6]
 		v11, v12, v13, v14 := (*(*vf8)(v10)), (*(*vf8)(unsafe.Add(v10, 32))), v2.ConcatPermute128Scalars(0, 2, v8), v2.ConcatPermute128Scalars(1, 3, v8)
 		v15, v16, v17 := v3.ConcatPermute128Scalars(0, 2, v9), v3.ConcatPermute128Scalars(1, 3, v9), v5.ConcatPermute128Scalars(0, 2, v11)
 		v18, v19, v20 := v5.ConcatPermute128Scalars(1, 3, v11), v6.ConcatPermute128Scalars(0, 2, v12), v6.ConcatPermute128Scalars(1, 3, v12)
@@ -2130,18 +2644,18 @@ func squaresx8(p unsafe.Pointer, rows []int) {
 		v53, v54 := v40.Mul(v52), v52.Mul(v39)
 		v55, v56, v57, v58 := v39.MulAddEvenSubOdd(v51, v53), v40.MulAddOddSubEven(v51, v54), (*(*vf8)(unsafe.Add(constants, 544))), (*(*vf8)(unsafe.Add(constants, 576)))
 		v59, v60 := v44.Mul(v58), v58.Mul(v42)
-		v61, v62, v63 := v42.MulAddEvenSubOdd(v57, v59), v44.MulAddOddSubEven(v57, v60), unsafe.Add(p, -int(square[0]))
+		v61, v62, v63 := v42.MulAddEvenSubOdd(v57, v59), v44.MulAddOddSubEven(v57, v60), square[0]
 		(*(*vf8)(v63)), (*(*vf8)(unsafe.Add(v63, 32))) = v37, v38
-		v64 := unsafe.Add(p, -int(square[2]))
+		v64 := square[2]
 		(*(*vf8)(v64)), (*(*vf8)(unsafe.Add(v64, 32))) = v49, v50
-		v65 := unsafe.Add(p, -int(square[4]))
+		v65 := square[4]
 		(*(*vf8)(v65)), (*(*vf8)(unsafe.Add(v65, 32))) = v55, v56
-		v66 := unsafe.Add(p, -int(square[6]))
+		v66 := square[6]
 		(*(*vf8)(v66)), (*(*vf8)(unsafe.Add(v66, 32))) = v61, v62
-		v67 := unsafe.Add(p, -int(square[1]))
-		v68, v69, v70 := (*(*vf8)(v67)), (*(*vf8)(unsafe.Add(v67, 32))), unsafe.Add(p, -int(square[3]))
-		v71, v72, v73 := (*(*vf8)(v70)), (*(*vf8)(unsafe.Add(v70, 32))), unsafe.Add(p, -int(square[5]))
-		v74, v75, v76 := (*(*vf8)(v73)), (*(*vf8)(unsafe.Add(v73, 32))), unsafe.Add(p, -int(square[7]))
+		v67 := square[1]
+		v68, v69, v70 := (*(*vf8)(v67)), (*(*vf8)(unsafe.Add(v67, 32))), square[3]
+		v71, v72, v73 := (*(*vf8)(v70)), (*(*vf8)(unsafe.Add(v70, 32))), square[5]
+		v74, v75, v76 := (*(*vf8)(v73)), (*(*vf8)(unsafe.Add(v73, 32))), square[7]
 		v77, v78, v79, v80 := (*(*vf8)(v76)), (*(*vf8)(unsafe.Add(v76, 32))), v68.ConcatPermute128Scalars(0, 2, v74), v68.ConcatPermute128Scalars(1, 3, v74)
 		v81, v82, v83 := v69.ConcatPermute128Scalars(0, 2, v75), v69.ConcatPermute128Scalars(1, 3, v75), v71.ConcatPermute128Scalars(0, 2, v77)
 		v84, v85, v86 := v71.ConcatPermute128Scalars(1, 3, v77), v72.ConcatPermute128Scalars(0, 2, v78), v72.ConcatPermute128Scalars(1, 3, v78)
@@ -2159,37 +2673,37 @@ func squaresx8(p unsafe.Pointer, rows []int) {
 		v121, v122, v123 := v105.MulAddEvenSubOdd(v117, v119), v106.MulAddOddSubEven(v117, v120), (*(*vf8)(unsafe.Add(constants, 736)))
 		v124 := (*(*vf8)(unsafe.Add(constants, 768)))
 		v125, v126 := v110.Mul(v124), v124.Mul(v108)
-		v127, v128, v129 := v108.MulAddEvenSubOdd(v123, v125), v110.MulAddOddSubEven(v123, v126), unsafe.Add(p, -int(square[0]))
+		v127, v128, v129 := v108.MulAddEvenSubOdd(v123, v125), v110.MulAddOddSubEven(v123, v126), square[0]
 		v130, v131 := (*(*vf8)(v129)), (*(*vf8)(unsafe.Add(v129, 32)))
 		v132, v133 := v130.ToBits().InterleaveLoGrouped(v103.ToBits()).BitsToFloat32(), v130.ToBits().InterleaveHiGrouped(v103.ToBits()).BitsToFloat32()
 		v134, v135 := v131.ToBits().InterleaveLoGrouped(v104.ToBits()).BitsToFloat32(), v131.ToBits().InterleaveHiGrouped(v104.ToBits()).BitsToFloat32()
-		v136, v137, v138, v139, v140 := v132.Add(v133), v134.Add(v135), v132.Sub(v133), v134.Sub(v135), unsafe.Add(p, -int(square[0]))
+		v136, v137, v138, v139, v140 := v132.Add(v133), v134.Add(v135), v132.Sub(v133), v134.Sub(v135), square[0]
 		(*(*vf8)(v140)), (*(*vf8)(unsafe.Add(v140, 32))) = v136, v137
-		v141 := unsafe.Add(p, -int(square[1]))
+		v141 := square[1]
 		(*(*vf8)(v141)), (*(*vf8)(unsafe.Add(v141, 32))) = v138, v139
-		v142 := unsafe.Add(p, -int(square[2]))
+		v142 := square[2]
 		v143, v144 := (*(*vf8)(v142)), (*(*vf8)(unsafe.Add(v142, 32)))
 		v145, v146 := v143.ToBits().InterleaveLoGrouped(v115.ToBits()).BitsToFloat32(), v143.ToBits().InterleaveHiGrouped(v115.ToBits()).BitsToFloat32()
 		v147, v148 := v144.ToBits().InterleaveLoGrouped(v116.ToBits()).BitsToFloat32(), v144.ToBits().InterleaveHiGrouped(v116.ToBits()).BitsToFloat32()
-		v149, v150, v151, v152, v153 := v145.Add(v146), v147.Add(v148), v145.Sub(v146), v147.Sub(v148), unsafe.Add(p, -int(square[2]))
+		v149, v150, v151, v152, v153 := v145.Add(v146), v147.Add(v148), v145.Sub(v146), v147.Sub(v148), square[2]
 		(*(*vf8)(v153)), (*(*vf8)(unsafe.Add(v153, 32))) = v149, v150
-		v154 := unsafe.Add(p, -int(square[3]))
+		v154 := square[3]
 		(*(*vf8)(v154)), (*(*vf8)(unsafe.Add(v154, 32))) = v151, v152
-		v155 := unsafe.Add(p, -int(square[4]))
+		v155 := square[4]
 		v156, v157 := (*(*vf8)(v155)), (*(*vf8)(unsafe.Add(v155, 32)))
 		v158, v159 := v156.ToBits().InterleaveLoGrouped(v121.ToBits()).BitsToFloat32(), v156.ToBits().InterleaveHiGrouped(v121.ToBits()).BitsToFloat32()
 		v160, v161 := v157.ToBits().InterleaveLoGrouped(v122.ToBits()).BitsToFloat32(), v157.ToBits().InterleaveHiGrouped(v122.ToBits()).BitsToFloat32()
-		v162, v163, v164, v165, v166 := v158.Add(v159), v160.Add(v161), v158.Sub(v159), v160.Sub(v161), unsafe.Add(p, -int(square[4]))
+		v162, v163, v164, v165, v166 := v158.Add(v159), v160.Add(v161), v158.Sub(v159), v160.Sub(v161), square[4]
 		(*(*vf8)(v166)), (*(*vf8)(unsafe.Add(v166, 32))) = v162, v163
-		v167 := unsafe.Add(p, -int(square[5]))
+		v167 := square[5]
 		(*(*vf8)(v167)), (*(*vf8)(unsafe.Add(v167, 32))) = v164, v165
-		v168 := unsafe.Add(p, -int(square[6]))
+		v168 := square[6]
 		v169, v170 := (*(*vf8)(v168)), (*(*vf8)(unsafe.Add(v168, 32)))
 		v171, v172 := v169.ToBits().InterleaveLoGrouped(v127.ToBits()).BitsToFloat32(), v169.ToBits().InterleaveHiGrouped(v127.ToBits()).BitsToFloat32()
 		v173, v174 := v170.ToBits().InterleaveLoGrouped(v128.ToBits()).BitsToFloat32(), v170.ToBits().InterleaveHiGrouped(v128.ToBits()).BitsToFloat32()
-		v175, v176, v177, v178, v179 := v171.Add(v172), v173.Add(v174), v171.Sub(v172), v173.Sub(v174), unsafe.Add(p, -int(square[6]))
+		v175, v176, v177, v178, v179 := v171.Add(v172), v173.Add(v174), v171.Sub(v172), v173.Sub(v174), square[6]
 		(*(*vf8)(v179)), (*(*vf8)(unsafe.Add(v179, 32))) = v175, v176
-		v180 := unsafe.Add(p, -int(square[7]))
+		v180 := square[7]
 		(*(*vf8)(v180)), (*(*vf8)(unsafe.Add(v180, 32))) = v177, v178
 	}
 	archsimd.ClearAVXUpperBits()
@@ -2254,47 +2768,62 @@ func multiply1x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack in
 	v10 := (*(*vd8)(unsafe.Add(lanes, 32)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu8)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
-		v32, v33 := v29.Mul(v31), *(*vu8)(unsafe.Add(constants, 864))
-		v34, v35 := v26.Add(v33), *(*vu8)(unsafe.Add(constants, 896))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf8)(unsafe.Add(constants, 928))
-		v41, v42 := v39.Mul(v40), *(*vf8)(unsafe.Add(constants, 960))
-		v43, v44 := v41.Add(v42), *(*vf8)(unsafe.Add(constants, 992))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf8)(unsafe.Add(constants, 1024))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf8)(unsafe.Add(constants, 1056))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf8)(unsafe.Add(constants, 1088))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf8)(unsafe.Add(constants, 1120))
-		v53, v54 := v39.Mul(v52), *(*vf8)(unsafe.Add(constants, 1152))
-		v55, v56 := v53.Add(v54), *(*vf8)(unsafe.Add(constants, 1184))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf8)(unsafe.Add(constants, 1216))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf8)(unsafe.Add(constants, 1248))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf8)(v65)), (*(*vf8)(unsafe.Add(v65, 32)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69)
-		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v71, v70
-		v72 := x0.Add(v7)
+		v29, v30 := (*(*vu8)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
+		v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 864))
+		v36, v37 := phase.Add(v35), *(*vu8)(unsafe.Add(constants, 896))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 928))
+		v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 960))
+		v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 992))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 1024))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 1056))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 1088))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 1120))
+		v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 1152))
+		v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 1184))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 1216))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 1248))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
 		x0 = v72
-		v73 := x1.Add(v7)
-		x1 = v73
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf8)(v84)), (*(*vf8)(unsafe.Add(v84, 32)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88)
+		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v90, v89
 		dst = unsafe.Add(dst, 64)
 		gains = unsafe.Add(gains, 32)
 	}
@@ -2312,48 +2841,63 @@ func multiplyAdd1x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 	v10 := (*(*vd8)(unsafe.Add(lanes, 32)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu8)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
-		v32, v33 := v29.Mul(v31), *(*vu8)(unsafe.Add(constants, 864))
-		v34, v35 := v26.Add(v33), *(*vu8)(unsafe.Add(constants, 896))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf8)(unsafe.Add(constants, 928))
-		v41, v42 := v39.Mul(v40), *(*vf8)(unsafe.Add(constants, 960))
-		v43, v44 := v41.Add(v42), *(*vf8)(unsafe.Add(constants, 992))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf8)(unsafe.Add(constants, 1024))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf8)(unsafe.Add(constants, 1056))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf8)(unsafe.Add(constants, 1088))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf8)(unsafe.Add(constants, 1120))
-		v53, v54 := v39.Mul(v52), *(*vf8)(unsafe.Add(constants, 1152))
-		v55, v56 := v53.Add(v54), *(*vf8)(unsafe.Add(constants, 1184))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf8)(unsafe.Add(constants, 1216))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf8)(unsafe.Add(constants, 1248))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf8)(v65)), (*(*vf8)(unsafe.Add(v65, 32)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71, v72, v73 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69), (*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32)))
-		v74, v75 := v71.Add(v72), v70.Add(v73)
-		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v74, v75
-		v76 := x0.Add(v7)
-		x0 = v76
-		v77 := x1.Add(v7)
-		x1 = v77
+		v29, v30 := (*(*vu8)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
+		v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 864))
+		v36, v37 := phase.Add(v35), *(*vu8)(unsafe.Add(constants, 896))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 928))
+		v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 960))
+		v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 992))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 1024))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 1056))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 1088))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 1120))
+		v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 1152))
+		v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 1184))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 1216))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 1248))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v72
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf8)(v84)), (*(*vf8)(unsafe.Add(v84, 32)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90, v91, v92 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88), (*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32)))
+		v93, v94 := v90.Add(v91), v89.Add(v92)
+		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v93, v94
 		dst = unsafe.Add(dst, 64)
 		gains = unsafe.Add(gains, 32)
 	}
@@ -2395,52 +2939,67 @@ func multiply2x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack in
 	v10 := (*(*vd8)(unsafe.Add(lanes, 32)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu8)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
-		v32, v33 := v29.Mul(v31), *(*vu8)(unsafe.Add(constants, 864))
-		v34, v35 := v26.Add(v33), *(*vu8)(unsafe.Add(constants, 896))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf8)(unsafe.Add(constants, 928))
-		v41, v42 := v39.Mul(v40), *(*vf8)(unsafe.Add(constants, 960))
-		v43, v44 := v41.Add(v42), *(*vf8)(unsafe.Add(constants, 992))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf8)(unsafe.Add(constants, 1024))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf8)(unsafe.Add(constants, 1056))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf8)(unsafe.Add(constants, 1088))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf8)(unsafe.Add(constants, 1120))
-		v53, v54 := v39.Mul(v52), *(*vf8)(unsafe.Add(constants, 1152))
-		v55, v56 := v53.Add(v54), *(*vf8)(unsafe.Add(constants, 1184))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf8)(unsafe.Add(constants, 1216))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf8)(unsafe.Add(constants, 1248))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf8)(v65)), (*(*vf8)(unsafe.Add(v65, 32)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69)
-		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v71, v70
-		v72 := unsafe.Add(v65, -srcBack)
-		v73, v74 := (*(*vf8)(v72)), (*(*vf8)(unsafe.Add(v72, 32)))
-		v75, v76 := v74.Mul(v64), v64.Mul(v73)
-		v77, v78, v79 := v73.MulAddEvenSubOdd(v62, v75), v74.MulAddOddSubEven(v62, v76), unsafe.Add(dst, -dstBack)
-		(*(*vf8)(v79)), (*(*vf8)(unsafe.Add(v79, 32))) = v78, v77
-		v80 := x0.Add(v7)
-		x0 = v80
-		v81 := x1.Add(v7)
-		x1 = v81
+		v29, v30 := (*(*vu8)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
+		v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 864))
+		v36, v37 := phase.Add(v35), *(*vu8)(unsafe.Add(constants, 896))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 928))
+		v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 960))
+		v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 992))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 1024))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 1056))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 1088))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 1120))
+		v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 1152))
+		v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 1184))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 1216))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 1248))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v72
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf8)(v84)), (*(*vf8)(unsafe.Add(v84, 32)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88)
+		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v90, v89
+		v91 := unsafe.Add(v84, -srcBack)
+		v92, v93 := (*(*vf8)(v91)), (*(*vf8)(unsafe.Add(v91, 32)))
+		v94, v95 := v93.Mul(v66), v66.Mul(v92)
+		v96, v97, v98 := v92.MulAddEvenSubOdd(v64, v94), v93.MulAddOddSubEven(v64, v95), unsafe.Add(dst, -dstBack)
+		(*(*vf8)(v98)), (*(*vf8)(unsafe.Add(v98, 32))) = v97, v96
 		dst = unsafe.Add(dst, 64)
 		gains = unsafe.Add(gains, 32)
 	}
@@ -2458,55 +3017,70 @@ func multiplyAdd2x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 	v10 := (*(*vd8)(unsafe.Add(lanes, 32)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25)
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
-		v26, v27 := v24.ToBits(), (*(*vu8)(gains))
-		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
-		v32, v33 := v29.Mul(v31), *(*vu8)(unsafe.Add(constants, 864))
-		v34, v35 := v26.Add(v33), *(*vu8)(unsafe.Add(constants, 896))
-		v36 := v34.And(v35)
-		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf8)(unsafe.Add(constants, 928))
-		v41, v42 := v39.Mul(v40), *(*vf8)(unsafe.Add(constants, 960))
-		v43, v44 := v41.Add(v42), *(*vf8)(unsafe.Add(constants, 992))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf8)(unsafe.Add(constants, 1024))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf8)(unsafe.Add(constants, 1056))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf8)(unsafe.Add(constants, 1088))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf8)(unsafe.Add(constants, 1120))
-		v53, v54 := v39.Mul(v52), *(*vf8)(unsafe.Add(constants, 1152))
-		v55, v56 := v53.Add(v54), *(*vf8)(unsafe.Add(constants, 1184))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf8)(unsafe.Add(constants, 1216))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf8)(unsafe.Add(constants, 1248))
-		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
-		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
-		v66, v67 := (*(*vf8)(v65)), (*(*vf8)(unsafe.Add(v65, 32)))
-		v68, v69 := v67.Mul(v64), v64.Mul(v66)
-		v70, v71, v72, v73 := v66.MulAddEvenSubOdd(v62, v68), v67.MulAddOddSubEven(v62, v69), (*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32)))
-		v74, v75 := v71.Add(v72), v70.Add(v73)
-		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v74, v75
-		v76 := unsafe.Add(v65, -srcBack)
-		v77, v78 := (*(*vf8)(v76)), (*(*vf8)(unsafe.Add(v76, 32)))
-		v79, v80 := v78.Mul(v64), v64.Mul(v77)
-		v81, v82, v83 := v77.MulAddEvenSubOdd(v62, v79), v78.MulAddOddSubEven(v62, v80), unsafe.Add(dst, -dstBack)
-		v84, v85 := (*(*vf8)(v83)), (*(*vf8)(unsafe.Add(v83, 32)))
-		v86, v87 := v82.Add(v84), v81.Add(v85)
-		(*(*vf8)(v83)), (*(*vf8)(unsafe.Add(v83, 32))) = v86, v87
-		v88 := x0.Add(v7)
-		x0 = v88
-		v89 := x1.Add(v7)
-		x1 = v89
+		v29, v30 := (*(*vu8)(gains)), phase.Add(phase)
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 832))
+		v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 864))
+		v36, v37 := phase.Add(v35), *(*vu8)(unsafe.Add(constants, 896))
+		v38 := v36.And(v37)
+		v39 := v38.Xor(v29)
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 928))
+		v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 960))
+		v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 992))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 1024))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 1056))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 1088))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 1120))
+		v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 1152))
+		v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 1184))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 1216))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 1248))
+		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
+		v66, v67 := v63.Mul(v65), x0.Mul(v4)
+		v68 := v67.Add(v6)
+		v69 := v3.Div(v68)
+		v70 := v69.MulAdd(x0, v2)
+		v71, v72 := v70.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v72
+		v73, v74 := v71.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v75 := v74.Add(v6)
+		v76 := v3.Div(v75)
+		v77 := v76.MulAdd(x1, v2)
+		v78, v79 := v77.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v79
+		v80 := v78.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v81 := v73.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v80)
+		v83 := v81.ToBits()
+		phase = v83
+		v84 := unsafe.Add(src, -row)
+		v85, v86 := (*(*vf8)(v84)), (*(*vf8)(unsafe.Add(v84, 32)))
+		v87, v88 := v86.Mul(v66), v66.Mul(v85)
+		v89, v90, v91, v92 := v85.MulAddEvenSubOdd(v64, v87), v86.MulAddOddSubEven(v64, v88), (*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32)))
+		v93, v94 := v90.Add(v91), v89.Add(v92)
+		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v93, v94
+		v95 := unsafe.Add(v84, -srcBack)
+		v96, v97 := (*(*vf8)(v95)), (*(*vf8)(unsafe.Add(v95, 32)))
+		v98, v99 := v97.Mul(v66), v66.Mul(v96)
+		v100, v101, v102 := v96.MulAddEvenSubOdd(v64, v98), v97.MulAddOddSubEven(v64, v99), unsafe.Add(dst, -dstBack)
+		v103, v104 := (*(*vf8)(v102)), (*(*vf8)(unsafe.Add(v102, 32)))
+		v105, v106 := v101.Add(v103), v100.Add(v104)
+		(*(*vf8)(v102)), (*(*vf8)(unsafe.Add(v102, 32))) = v105, v106
 		dst = unsafe.Add(dst, 64)
 		gains = unsafe.Add(gains, 32)
 	}

@@ -18,24 +18,48 @@ func pass2(p, twiddles unsafe.Pointer, back, spans int) {
 	pass2x4(p, twiddles, back, spans)
 }
 
+func lastPass2(p, w unsafe.Pointer, spans int) {
+	lastPass2x4(p, w, spans)
+}
+
 func pass3(p, twiddles unsafe.Pointer, back, spans int) {
 	pass3x4(p, twiddles, back, spans)
+}
+
+func lastPass3(p, w unsafe.Pointer, spans int) {
+	lastPass3x4(p, w, spans)
 }
 
 func pass4(p, twiddles unsafe.Pointer, back, spans int) {
 	pass4x4(p, twiddles, back, spans)
 }
 
+func lastPass4(p, w unsafe.Pointer, spans int) {
+	lastPass4x4(p, w, spans)
+}
+
 func pass5(p, twiddles unsafe.Pointer, back, spans int) {
 	pass5x4(p, twiddles, back, spans)
+}
+
+func lastPass5(p, w unsafe.Pointer, spans int) {
+	lastPass5x4(p, w, spans)
 }
 
 func pass6(p, twiddles unsafe.Pointer, back, spans int) {
 	pass6x4(p, twiddles, back, spans)
 }
 
+func lastPass6(p, w unsafe.Pointer, spans int) {
+	lastPass6x4(p, w, spans)
+}
+
 func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 	pass8x4(p, twiddles, back, spans)
+}
+
+func lastPass8(p, w unsafe.Pointer, spans int) {
+	lastPass8x4(p, w, spans)
 }
 
 func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
@@ -54,8 +78,8 @@ func fromBins(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack int) 
 	fromBinsx4(dst, w, back, src, srcBack)
 }
 
-func squares(p unsafe.Pointer, rows []int) {
-	squaresx4(p, rows)
+func squares(rows []unsafe.Pointer) {
+	squaresx4(rows)
 }
 
 func tileSums(sums, weights, pool unsafe.Pointer, tiles []int) {
@@ -119,6 +143,22 @@ func pass2x4(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass2x4(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48)))
+		v5, v6, v7, v8 := v1.Add(v3), v2.Add(v4), v1.Sub(v3), v2.Sub(v4)
+		(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v5, v6
+		v9, v10 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v11, v12 := v7.Mul(v9), v8.Mul(v10)
+		v13, v14 := v11.Sub(v12), v8.Mul(v9)
+		v15 := v7.MulAdd(v10, v14)
+		(*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))) = v13, v15
+		p = unsafe.Add(p, 64)
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func pass3x4(p, twiddles unsafe.Pointer, back, spans int) {
 	constants := constantsx4
 	for ; spans > 0; spans-- {
@@ -146,6 +186,33 @@ func pass3x4(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 64)
 		}
 		p = unsafe.Add(p, -2*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass3x4(p, w unsafe.Pointer, spans int) {
+	constants := constantsx4
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))), (*(*vf4)(unsafe.Add(p, 64)))
+		v6, v7 := (*(*vf4)(unsafe.Add(p, 80))), v3.Add(v5)
+		v8, v9, v10, v11 := v4.Add(v6), v3.Sub(v5), v4.Sub(v6), v1.Add(v7)
+		v12, v13 := v2.Add(v8), *(*vf4)(unsafe.Add(constants, 0))
+		v14, v15, v16 := v7.MulAdd(v13, v1), v8.MulAdd(v13, v2), *(*vf4)(unsafe.Add(constants, 16))
+		v17, v18 := v9.Mul(v16), v10.Mul(v16)
+		v19, v20, v21, v22 := v14.Add(v18), v14.Sub(v18), v15.Sub(v17), v15.Add(v17)
+		(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v11, v12
+		v23, v24 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v25, v26 := v19.Mul(v23), v21.Mul(v24)
+		v27, v28 := v25.Sub(v26), v21.Mul(v23)
+		v29 := v19.MulAdd(v24, v28)
+		(*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))) = v27, v29
+		v30, v31 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v32, v33 := v20.Mul(v30), v22.Mul(v31)
+		v34, v35 := v32.Sub(v33), v22.Mul(v30)
+		v36 := v20.MulAdd(v31, v35)
+		(*(*vf4)(unsafe.Add(p, 64))), (*(*vf4)(unsafe.Add(p, 80))) = v34, v36
+		p = unsafe.Add(p, 96)
 	}
 }
 
@@ -180,6 +247,34 @@ func pass4x4(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 96)
 		}
 		p = unsafe.Add(p, -3*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass4x4(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))), (*(*vf4)(unsafe.Add(p, 64)))
+		v6, v7, v8, v9 := (*(*vf4)(unsafe.Add(p, 80))), (*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))), v1.Add(v5)
+		v10, v11, v12, v13, v14, v15, v16 := v2.Add(v6), v1.Sub(v5), v2.Sub(v6), v3.Add(v7), v4.Add(v8), v3.Sub(v7), v4.Sub(v8)
+		v17, v18, v19, v20, v21, v22, v23, v24 := v9.Add(v13), v10.Add(v14), v9.Sub(v13), v10.Sub(v14), v11.Add(v16), v11.Sub(v16), v12.Sub(v15), v12.Add(v15)
+		(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v17, v18
+		v25, v26 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v27, v28 := v21.Mul(v25), v23.Mul(v26)
+		v29, v30 := v27.Sub(v28), v23.Mul(v25)
+		v31 := v21.MulAdd(v26, v30)
+		(*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))) = v29, v31
+		v32, v33 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v34, v35 := v19.Mul(v32), v20.Mul(v33)
+		v36, v37 := v34.Sub(v35), v20.Mul(v32)
+		v38 := v19.MulAdd(v33, v37)
+		(*(*vf4)(unsafe.Add(p, 64))), (*(*vf4)(unsafe.Add(p, 80))) = v36, v38
+		v39, v40 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
+		v41, v42 := v22.Mul(v39), v24.Mul(v40)
+		v43, v44 := v41.Sub(v42), v24.Mul(v39)
+		v45 := v22.MulAdd(v40, v44)
+		(*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))) = v43, v45
+		p = unsafe.Add(p, 128)
 	}
 }
 
@@ -236,6 +331,51 @@ func pass5x4(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass5x4(p, w unsafe.Pointer, spans int) {
+	constants := constantsx4
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))), (*(*vf4)(unsafe.Add(p, 64)))
+		v6, v7, v8, v9 := (*(*vf4)(unsafe.Add(p, 80))), (*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))), (*(*vf4)(unsafe.Add(p, 128)))
+		v10, v11 := (*(*vf4)(unsafe.Add(p, 144))), v3.Add(v9)
+		v12, v13, v14, v15, v16, v17, v18 := v4.Add(v10), v3.Sub(v9), v4.Sub(v10), v5.Add(v7), v6.Add(v8), v5.Sub(v7), v6.Sub(v8)
+		v19, v20, v21, v22 := v11.Add(v15), v12.Add(v16), v11.Sub(v15), v12.Sub(v16)
+		v23, v24, v25 := v1.Add(v19), v2.Add(v20), *(*vf4)(unsafe.Add(constants, 32))
+		v26, v27, v28 := v19.MulAdd(v25, v1), v20.MulAdd(v25, v2), *(*vf4)(unsafe.Add(constants, 48))
+		v29, v30, v31 := v21.MulAdd(v28, v26), v22.MulAdd(v28, v27), *(*vf4)(unsafe.Add(constants, 64))
+		v32, v33, v34, v35 := v21.MulAdd(v31, v26), v22.MulAdd(v31, v27), *(*vf4)(unsafe.Add(constants, 80)), *(*vf4)(unsafe.Add(constants, 96))
+		v36, v37 := v17.Mul(v35), v18.Mul(v35)
+		v38, v39 := v13.MulAdd(v34, v36), v14.MulAdd(v34, v37)
+		v40, v41, v42, v43, v44 := v29.Add(v39), v29.Sub(v39), v30.Sub(v38), v30.Add(v38), *(*vf4)(unsafe.Add(constants, 112))
+		v45, v46 := v17.Mul(v44), v18.Mul(v44)
+		v47, v48 := v13.MulAdd(v35, v45), v14.MulAdd(v35, v46)
+		v49, v50, v51, v52 := v32.Add(v48), v32.Sub(v48), v33.Sub(v47), v33.Add(v47)
+		(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v23, v24
+		v53, v54 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v55, v56 := v40.Mul(v53), v42.Mul(v54)
+		v57, v58 := v55.Sub(v56), v42.Mul(v53)
+		v59 := v40.MulAdd(v54, v58)
+		(*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))) = v57, v59
+		v60, v61 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v62, v63 := v49.Mul(v60), v51.Mul(v61)
+		v64, v65 := v62.Sub(v63), v51.Mul(v60)
+		v66 := v49.MulAdd(v61, v65)
+		(*(*vf4)(unsafe.Add(p, 64))), (*(*vf4)(unsafe.Add(p, 80))) = v64, v66
+		v67, v68 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
+		v69, v70 := v50.Mul(v67), v52.Mul(v68)
+		v71, v72 := v69.Sub(v70), v52.Mul(v67)
+		v73 := v50.MulAdd(v68, v72)
+		(*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))) = v71, v73
+		v74, v75 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
+		v76, v77 := v41.Mul(v74), v43.Mul(v75)
+		v78, v79 := v76.Sub(v77), v43.Mul(v74)
+		v80 := v41.MulAdd(v75, v79)
+		(*(*vf4)(unsafe.Add(p, 128))), (*(*vf4)(unsafe.Add(p, 144))) = v78, v80
+		p = unsafe.Add(p, 160)
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func pass6x4(p, twiddles unsafe.Pointer, back, spans int) {
 	constants := constantsx4
 	for ; spans > 0; spans-- {
@@ -283,6 +423,52 @@ func pass6x4(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 160)
 		}
 		p = unsafe.Add(p, -5*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass6x4(p, w unsafe.Pointer, spans int) {
+	constants := constantsx4
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))), (*(*vf4)(unsafe.Add(p, 64)))
+		v6, v7, v8, v9 := (*(*vf4)(unsafe.Add(p, 80))), (*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))), (*(*vf4)(unsafe.Add(p, 128)))
+		v10, v11, v12, v13 := (*(*vf4)(unsafe.Add(p, 144))), (*(*vf4)(unsafe.Add(p, 160))), (*(*vf4)(unsafe.Add(p, 176))), v5.Add(v9)
+		v14, v15, v16, v17 := v6.Add(v10), v5.Sub(v9), v6.Sub(v10), v1.Add(v13)
+		v18, v19 := v2.Add(v14), *(*vf4)(unsafe.Add(constants, 0))
+		v20, v21, v22 := v13.MulAdd(v19, v1), v14.MulAdd(v19, v2), *(*vf4)(unsafe.Add(constants, 16))
+		v23, v24 := v15.Mul(v22), v16.Mul(v22)
+		v25, v26, v27, v28, v29, v30, v31, v32 := v20.Add(v24), v20.Sub(v24), v21.Sub(v23), v21.Add(v23), v11.Add(v3), v12.Add(v4), v11.Sub(v3), v12.Sub(v4)
+		v33, v34, v35, v36, v37, v38 := v7.Add(v29), v8.Add(v30), v29.MulAdd(v19, v7), v30.MulAdd(v19, v8), v31.Mul(v22), v32.Mul(v22)
+		v39, v40, v41, v42, v43, v44, v45, v46 := v35.Add(v38), v35.Sub(v38), v36.Sub(v37), v36.Add(v37), v17.Add(v33), v18.Add(v34), v17.Sub(v33), v18.Sub(v34)
+		v47, v48, v49, v50, v51, v52, v53, v54 := v25.Add(v39), v27.Add(v41), v25.Sub(v39), v27.Sub(v41), v26.Add(v40), v28.Add(v42), v26.Sub(v40), v28.Sub(v42)
+		(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v43, v44
+		v55, v56 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v57, v58 := v49.Mul(v55), v50.Mul(v56)
+		v59, v60 := v57.Sub(v58), v50.Mul(v55)
+		v61 := v49.MulAdd(v56, v60)
+		(*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))) = v59, v61
+		v62, v63 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v64, v65 := v51.Mul(v62), v52.Mul(v63)
+		v66, v67 := v64.Sub(v65), v52.Mul(v62)
+		v68 := v51.MulAdd(v63, v67)
+		(*(*vf4)(unsafe.Add(p, 64))), (*(*vf4)(unsafe.Add(p, 80))) = v66, v68
+		v69, v70 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
+		v71, v72 := v45.Mul(v69), v46.Mul(v70)
+		v73, v74 := v71.Sub(v72), v46.Mul(v69)
+		v75 := v45.MulAdd(v70, v74)
+		(*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))) = v73, v75
+		v76, v77 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
+		v78, v79 := v47.Mul(v76), v48.Mul(v77)
+		v80, v81 := v78.Sub(v79), v48.Mul(v76)
+		v82 := v47.MulAdd(v77, v81)
+		(*(*vf4)(unsafe.Add(p, 128))), (*(*vf4)(unsafe.Add(p, 144))) = v80, v82
+		v83, v84 := (*(*vf4)(unsafe.Add(w, 128))), (*(*vf4)(unsafe.Add(w, 144)))
+		v85, v86 := v53.Mul(v83), v54.Mul(v84)
+		v87, v88 := v85.Sub(v86), v54.Mul(v83)
+		v89 := v53.MulAdd(v84, v88)
+		(*(*vf4)(unsafe.Add(p, 160))), (*(*vf4)(unsafe.Add(p, 176))) = v87, v89
+		p = unsafe.Add(p, 192)
 	}
 }
 
@@ -349,6 +535,64 @@ func pass8x4(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 224)
 		}
 		p = unsafe.Add(p, -7*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass8x4(p, w unsafe.Pointer, spans int) {
+	constants := constantsx4
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))), (*(*vf4)(unsafe.Add(p, 64)))
+		v6, v7, v8, v9 := (*(*vf4)(unsafe.Add(p, 80))), (*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))), (*(*vf4)(unsafe.Add(p, 128)))
+		v10, v11, v12, v13 := (*(*vf4)(unsafe.Add(p, 144))), (*(*vf4)(unsafe.Add(p, 160))), (*(*vf4)(unsafe.Add(p, 176))), (*(*vf4)(unsafe.Add(p, 192)))
+		v14, v15, v16, v17, v18, v19 := (*(*vf4)(unsafe.Add(p, 208))), (*(*vf4)(unsafe.Add(p, 224))), (*(*vf4)(unsafe.Add(p, 240))), v1.Add(v9), v2.Add(v10), v1.Sub(v9)
+		v20, v21, v22, v23, v24 := v2.Sub(v10), v5.Add(v13), v6.Add(v14), v5.Sub(v13), v6.Sub(v14)
+		v25, v26, v27, v28, v29, v30, v31, v32 := v17.Add(v21), v18.Add(v22), v17.Sub(v21), v18.Sub(v22), v19.Add(v24), v19.Sub(v24), v20.Sub(v23), v20.Add(v23)
+		v33, v34, v35, v36, v37, v38, v39, v40 := v3.Add(v11), v4.Add(v12), v3.Sub(v11), v4.Sub(v12), v7.Add(v15), v8.Add(v16), v7.Sub(v15), v8.Sub(v16)
+		v41, v42, v43, v44, v45, v46, v47, v48 := v33.Add(v37), v34.Add(v38), v33.Sub(v37), v34.Sub(v38), v35.Add(v40), v35.Sub(v40), v36.Sub(v39), v36.Add(v39)
+		v49, v50, v51, v52, v53, v54, v55 := v25.Add(v41), v26.Add(v42), v25.Sub(v41), v26.Sub(v42), v45.Add(v47), v47.Sub(v45), *(*vf4)(unsafe.Add(constants, 128))
+		v56, v57, v58 := v53.MulAdd(v55, v29), v54.MulAdd(v55, v31), *(*vf4)(unsafe.Add(constants, 144))
+		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
+		v66, v67 := v48.Add(v46), v65.MulAdd(v58, v30)
+		v68, v69, v70 := v66.MulAdd(v58, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32)
+		(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v49, v50
+		v71, v72 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v73, v74 := v56.Mul(v71), v57.Mul(v72)
+		v75, v76 := v73.Sub(v74), v57.Mul(v71)
+		v77 := v56.MulAdd(v72, v76)
+		(*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))) = v75, v77
+		v78, v79 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v80, v81 := v61.Mul(v78), v63.Mul(v79)
+		v82, v83 := v80.Sub(v81), v63.Mul(v78)
+		v84 := v61.MulAdd(v79, v83)
+		(*(*vf4)(unsafe.Add(p, 64))), (*(*vf4)(unsafe.Add(p, 80))) = v82, v84
+		v85, v86 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
+		v87, v88 := v67.Mul(v85), v68.Mul(v86)
+		v89, v90 := v87.Sub(v88), v68.Mul(v85)
+		v91 := v67.MulAdd(v86, v90)
+		(*(*vf4)(unsafe.Add(p, 96))), (*(*vf4)(unsafe.Add(p, 112))) = v89, v91
+		v92, v93 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
+		v94, v95 := v51.Mul(v92), v52.Mul(v93)
+		v96, v97 := v94.Sub(v95), v52.Mul(v92)
+		v98 := v51.MulAdd(v93, v97)
+		(*(*vf4)(unsafe.Add(p, 128))), (*(*vf4)(unsafe.Add(p, 144))) = v96, v98
+		v99, v100 := (*(*vf4)(unsafe.Add(w, 128))), (*(*vf4)(unsafe.Add(w, 144)))
+		v101, v102 := v59.Mul(v99), v60.Mul(v100)
+		v103, v104 := v101.Sub(v102), v60.Mul(v99)
+		v105 := v59.MulAdd(v100, v104)
+		(*(*vf4)(unsafe.Add(p, 160))), (*(*vf4)(unsafe.Add(p, 176))) = v103, v105
+		v106, v107 := (*(*vf4)(unsafe.Add(w, 160))), (*(*vf4)(unsafe.Add(w, 176)))
+		v108, v109 := v62.Mul(v106), v64.Mul(v107)
+		v110, v111 := v108.Sub(v109), v64.Mul(v106)
+		v112 := v62.MulAdd(v107, v111)
+		(*(*vf4)(unsafe.Add(p, 192))), (*(*vf4)(unsafe.Add(p, 208))) = v110, v112
+		v113, v114 := (*(*vf4)(unsafe.Add(w, 192))), (*(*vf4)(unsafe.Add(w, 208)))
+		v115, v116 := v69.Mul(v113), v70.Mul(v114)
+		v117, v118 := v115.Sub(v116), v70.Mul(v113)
+		v119 := v69.MulAdd(v114, v118)
+		(*(*vf4)(unsafe.Add(p, 224))), (*(*vf4)(unsafe.Add(p, 240))) = v117, v119
+		p = unsafe.Add(p, 256)
 	}
 }
 
@@ -655,13 +899,13 @@ var squareBinsx4 = []int{0, 1, 2, 3}
 
 //go:norace
 //go:nocheckptr
-func squaresx4(p unsafe.Pointer, rows []int) {
+func squaresx4(rows []unsafe.Pointer) {
 	for ; len(rows) >= 4; rows = rows[4:] {
-		square := (*[4]int)(rows)
-		v1 := unsafe.Add(p, -int(square[0]))
-		v2, v3, v4 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16))), unsafe.Add(p, -int(square[1]))
-		v5, v6, v7 := (*(*vf4)(v4)), (*(*vf4)(unsafe.Add(v4, 16))), unsafe.Add(p, -int(square[2]))
-		v8, v9, v10 := (*(*vf4)(v7)), (*(*vf4)(unsafe.Add(v7, 16))), unsafe.Add(p, -int(square[3]))
+		square := (*[4]unsafe.Pointer)(rows)
+		v1 := square[0]
+		v2, v3, v4 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16))), square[1]
+		v5, v6, v7 := (*(*vf4)(v4)), (*(*vf4)(unsafe.Add(v4, 16))), square[2]
+		v8, v9, v10 := (*(*vf4)(v7)), (*(*vf4)(unsafe.Add(v7, 16))), square[3]
 		v11, v12, v13 := (*(*vf4)(v10)), (*(*vf4)(unsafe.Add(v10, 16))), v2.ToBits().InterleaveLo(v8.ToBits()).BitsToFloat32()
 		v14, v15 := v2.ToBits().InterleaveHi(v8.ToBits()).BitsToFloat32(), v3.ToBits().InterleaveLo(v9.ToBits()).BitsToFloat32()
 		v16, v17 := v3.ToBits().InterleaveHi(v9.ToBits()).BitsToFloat32(), v5.ToBits().InterleaveLo(v11.ToBits()).BitsToFloat32()
@@ -672,14 +916,13 @@ func squaresx4(p unsafe.Pointer, rows []int) {
 		v26, v27 := v14.ToBits().InterleaveHi(v18.ToBits()).BitsToFloat32(), v16.ToBits().InterleaveLo(v20.ToBits()).BitsToFloat32()
 		v28, v29, v30, v31, v32, v33 := v16.ToBits().InterleaveHi(v20.ToBits()).BitsToFloat32(), v21.Add(v25), v23.Add(v27), v21.Sub(v25), v23.Sub(v27), v22.Add(v26)
 		v34, v35, v36, v37 := v24.Add(v28), v22.Sub(v26), v24.Sub(v28), v29.Add(v33)
-		v38, v39, v40, v41, v42, v43, v44 := v30.Add(v34), v29.Sub(v33), v30.Sub(v34), v31.Add(v36), v31.Sub(v36), v32.Sub(v35), v32.Add(v35)
-		v45 := unsafe.Add(p, -int(square[0]))
+		v38, v39, v40, v41, v42, v43, v44, v45 := v30.Add(v34), v29.Sub(v33), v30.Sub(v34), v31.Add(v36), v31.Sub(v36), v32.Sub(v35), v32.Add(v35), square[0]
 		(*(*vf4)(v45)), (*(*vf4)(unsafe.Add(v45, 16))) = v37, v38
-		v46 := unsafe.Add(p, -int(square[1]))
+		v46 := square[1]
 		(*(*vf4)(v46)), (*(*vf4)(unsafe.Add(v46, 16))) = v41, v43
-		v47 := unsafe.Add(p, -int(square[2]))
+		v47 := square[2]
 		(*(*vf4)(v47)), (*(*vf4)(unsafe.Add(v47, 16))) = v39, v40
-		v48 := unsafe.Add(p, -int(square[3]))
+		v48 := square[3]
 		(*(*vf4)(v48)), (*(*vf4)(unsafe.Add(v48, 16))) = v42, v44
 	}
 }
@@ -750,48 +993,63 @@ func multiply1x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack in
 	v10 := (*(*vd4)(unsafe.Add(lanes, 16)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ToBits().ConcatEven(v25.ToBits()).BitsToFloat32()
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ToBits().ConcatEven(v23.ToBits()).BitsToFloat32()
-		v26, v27 := v24.ToBits(), (*(*vu4)(gains))
-		v28 := v26.Add(v26)
-		v29, v30 := v28.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
-		v31, v32 := v29.Mul(v30), *(*vu4)(unsafe.Add(constants, 208))
-		v33, v34 := v26.Add(v32), *(*vu4)(unsafe.Add(constants, 224))
-		v35 := v33.And(v34)
-		v36 := v35.Xor(v27)
-		v37, v38, v39 := v36.BitsToFloat32(), v31.Mul(v31), *(*vf4)(unsafe.Add(constants, 240))
-		v40, v41 := v38.Mul(v39), *(*vf4)(unsafe.Add(constants, 256))
-		v42, v43 := v40.Add(v41), *(*vf4)(unsafe.Add(constants, 272))
-		v44, v45 := v42.MulAdd(v38, v43), *(*vf4)(unsafe.Add(constants, 288))
-		v46, v47 := v44.MulAdd(v38, v45), *(*vf4)(unsafe.Add(constants, 304))
-		v48, v49 := v46.MulAdd(v38, v47), *(*vf4)(unsafe.Add(constants, 320))
-		v50, v51 := v48.MulAdd(v38, v49), *(*vf4)(unsafe.Add(constants, 336))
-		v52, v53 := v38.Mul(v51), *(*vf4)(unsafe.Add(constants, 352))
-		v54, v55 := v52.Add(v53), *(*vf4)(unsafe.Add(constants, 368))
-		v56, v57 := v54.MulAdd(v38, v55), *(*vf4)(unsafe.Add(constants, 384))
-		v58, v59 := v56.MulAdd(v38, v57), *(*vf4)(unsafe.Add(constants, 400))
-		v60, v61, v62 := v58.MulAdd(v38, v59), v50.Mul(v37), v31.Mul(v37)
-		v63, v64 := v60.Mul(v62), unsafe.Add(src, -row)
-		v65, v66 := (*(*vf4)(v64)), (*(*vf4)(unsafe.Add(v64, 16)))
-		v67, v68 := v65.Mul(v61), v66.Mul(v63)
-		v69, v70 := v67.Sub(v68), v66.Mul(v61)
-		v71 := v65.MulAdd(v63, v70)
-		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v71, v69
-		v72 := x0.Add(v7)
-		x0 = v72
-		v73 := x1.Add(v7)
-		x1 = v73
+		v29, v30 := (*(*vu4)(gains)), phase.Add(phase)
+		v31, v32 := v30.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
+		v33, v34 := v31.Mul(v32), *(*vu4)(unsafe.Add(constants, 208))
+		v35, v36 := phase.Add(v34), *(*vu4)(unsafe.Add(constants, 224))
+		v37 := v35.And(v36)
+		v38 := v37.Xor(v29)
+		v39, v40, v41 := v38.BitsToFloat32(), v33.Mul(v33), *(*vf4)(unsafe.Add(constants, 240))
+		v42, v43 := v40.Mul(v41), *(*vf4)(unsafe.Add(constants, 256))
+		v44, v45 := v42.Add(v43), *(*vf4)(unsafe.Add(constants, 272))
+		v46, v47 := v44.MulAdd(v40, v45), *(*vf4)(unsafe.Add(constants, 288))
+		v48, v49 := v46.MulAdd(v40, v47), *(*vf4)(unsafe.Add(constants, 304))
+		v50, v51 := v48.MulAdd(v40, v49), *(*vf4)(unsafe.Add(constants, 320))
+		v52, v53 := v50.MulAdd(v40, v51), *(*vf4)(unsafe.Add(constants, 336))
+		v54, v55 := v40.Mul(v53), *(*vf4)(unsafe.Add(constants, 352))
+		v56, v57 := v54.Add(v55), *(*vf4)(unsafe.Add(constants, 368))
+		v58, v59 := v56.MulAdd(v40, v57), *(*vf4)(unsafe.Add(constants, 384))
+		v60, v61 := v58.MulAdd(v40, v59), *(*vf4)(unsafe.Add(constants, 400))
+		v62, v63, v64 := v60.MulAdd(v40, v61), v52.Mul(v39), v33.Mul(v39)
+		v65, v66 := v62.Mul(v64), x0.Mul(v4)
+		v67 := v66.Add(v6)
+		v68 := v3.Div(v67)
+		v69 := v68.MulAdd(x0, v2)
+		v70, v71 := v69.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v71
+		v72, v73 := v70.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v74 := v73.Add(v6)
+		v75 := v3.Div(v74)
+		v76 := v75.MulAdd(x1, v2)
+		v77, v78 := v76.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v78
+		v79 := v77.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v80 := v72.ToBits().ConcatEven(v79.ToBits()).BitsToFloat32()
+		v82 := v80.ToBits()
+		phase = v82
+		v83 := unsafe.Add(src, -row)
+		v84, v85 := (*(*vf4)(v83)), (*(*vf4)(unsafe.Add(v83, 16)))
+		v86, v87 := v84.Mul(v63), v85.Mul(v65)
+		v88, v89 := v86.Sub(v87), v85.Mul(v63)
+		v90 := v84.MulAdd(v65, v89)
+		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v90, v88
 		dst = unsafe.Add(dst, 32)
 		gains = unsafe.Add(gains, 16)
 	}
@@ -808,49 +1066,64 @@ func multiplyAdd1x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 	v10 := (*(*vd4)(unsafe.Add(lanes, 16)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ToBits().ConcatEven(v25.ToBits()).BitsToFloat32()
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ToBits().ConcatEven(v23.ToBits()).BitsToFloat32()
-		v26, v27 := v24.ToBits(), (*(*vu4)(gains))
-		v28 := v26.Add(v26)
-		v29, v30 := v28.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
-		v31, v32 := v29.Mul(v30), *(*vu4)(unsafe.Add(constants, 208))
-		v33, v34 := v26.Add(v32), *(*vu4)(unsafe.Add(constants, 224))
-		v35 := v33.And(v34)
-		v36 := v35.Xor(v27)
-		v37, v38, v39 := v36.BitsToFloat32(), v31.Mul(v31), *(*vf4)(unsafe.Add(constants, 240))
-		v40, v41 := v38.Mul(v39), *(*vf4)(unsafe.Add(constants, 256))
-		v42, v43 := v40.Add(v41), *(*vf4)(unsafe.Add(constants, 272))
-		v44, v45 := v42.MulAdd(v38, v43), *(*vf4)(unsafe.Add(constants, 288))
-		v46, v47 := v44.MulAdd(v38, v45), *(*vf4)(unsafe.Add(constants, 304))
-		v48, v49 := v46.MulAdd(v38, v47), *(*vf4)(unsafe.Add(constants, 320))
-		v50, v51 := v48.MulAdd(v38, v49), *(*vf4)(unsafe.Add(constants, 336))
-		v52, v53 := v38.Mul(v51), *(*vf4)(unsafe.Add(constants, 352))
-		v54, v55 := v52.Add(v53), *(*vf4)(unsafe.Add(constants, 368))
-		v56, v57 := v54.MulAdd(v38, v55), *(*vf4)(unsafe.Add(constants, 384))
-		v58, v59 := v56.MulAdd(v38, v57), *(*vf4)(unsafe.Add(constants, 400))
-		v60, v61, v62 := v58.MulAdd(v38, v59), v50.Mul(v37), v31.Mul(v37)
-		v63, v64 := v60.Mul(v62), unsafe.Add(src, -row)
-		v65, v66 := (*(*vf4)(v64)), (*(*vf4)(unsafe.Add(v64, 16)))
-		v67, v68 := v65.Mul(v61), v66.Mul(v63)
-		v69, v70 := v67.Sub(v68), v66.Mul(v61)
-		v71, v72, v73 := v65.MulAdd(v63, v70), (*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16)))
-		v74, v75 := v71.Add(v72), v69.Add(v73)
-		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v74, v75
-		v76 := x0.Add(v7)
-		x0 = v76
-		v77 := x1.Add(v7)
-		x1 = v77
+		v29, v30 := (*(*vu4)(gains)), phase.Add(phase)
+		v31, v32 := v30.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
+		v33, v34 := v31.Mul(v32), *(*vu4)(unsafe.Add(constants, 208))
+		v35, v36 := phase.Add(v34), *(*vu4)(unsafe.Add(constants, 224))
+		v37 := v35.And(v36)
+		v38 := v37.Xor(v29)
+		v39, v40, v41 := v38.BitsToFloat32(), v33.Mul(v33), *(*vf4)(unsafe.Add(constants, 240))
+		v42, v43 := v40.Mul(v41), *(*vf4)(unsafe.Add(constants, 256))
+		v44, v45 := v42.Add(v43), *(*vf4)(unsafe.Add(constants, 272))
+		v46, v47 := v44.MulAdd(v40, v45), *(*vf4)(unsafe.Add(constants, 288))
+		v48, v49 := v46.MulAdd(v40, v47), *(*vf4)(unsafe.Add(constants, 304))
+		v50, v51 := v48.MulAdd(v40, v49), *(*vf4)(unsafe.Add(constants, 320))
+		v52, v53 := v50.MulAdd(v40, v51), *(*vf4)(unsafe.Add(constants, 336))
+		v54, v55 := v40.Mul(v53), *(*vf4)(unsafe.Add(constants, 352))
+		v56, v57 := v54.Add(v55), *(*vf4)(unsafe.Add(constants, 368))
+		v58, v59 := v56.MulAdd(v40, v57), *(*vf4)(unsafe.Add(constants, 384))
+		v60, v61 := v58.MulAdd(v40, v59), *(*vf4)(unsafe.Add(constants, 400))
+		v62, v63, v64 := v60.MulAdd(v40, v61), v52.Mul(v39), v33.Mul(v39)
+		v65, v66 := v62.Mul(v64), x0.Mul(v4)
+		v67 := v66.Add(v6)
+		v68 := v3.Div(v67)
+		v69 := v68.MulAdd(x0, v2)
+		v70, v71 := v69.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v71
+		v72, v73 := v70.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v74 := v73.Add(v6)
+		v75 := v3.Div(v74)
+		v76 := v75.MulAdd(x1, v2)
+		v77, v78 := v76.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v78
+		v79 := v77.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v80 := v72.ToBits().ConcatEven(v79.ToBits()).BitsToFloat32()
+		v82 := v80.ToBits()
+		phase = v82
+		v83 := unsafe.Add(src, -row)
+		v84, v85 := (*(*vf4)(v83)), (*(*vf4)(unsafe.Add(v83, 16)))
+		v86, v87 := v84.Mul(v63), v85.Mul(v65)
+		v88, v89 := v86.Sub(v87), v85.Mul(v63)
+		v90, v91, v92 := v84.MulAdd(v65, v89), (*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16)))
+		v93, v94 := v90.Add(v91), v88.Add(v92)
+		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v93, v94
 		dst = unsafe.Add(dst, 32)
 		gains = unsafe.Add(gains, 16)
 	}
@@ -890,54 +1163,69 @@ func multiply2x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack in
 	v10 := (*(*vd4)(unsafe.Add(lanes, 16)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ToBits().ConcatEven(v25.ToBits()).BitsToFloat32()
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ToBits().ConcatEven(v23.ToBits()).BitsToFloat32()
-		v26, v27 := v24.ToBits(), (*(*vu4)(gains))
-		v28 := v26.Add(v26)
-		v29, v30 := v28.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
-		v31, v32 := v29.Mul(v30), *(*vu4)(unsafe.Add(constants, 208))
-		v33, v34 := v26.Add(v32), *(*vu4)(unsafe.Add(constants, 224))
-		v35 := v33.And(v34)
-		v36 := v35.Xor(v27)
-		v37, v38, v39 := v36.BitsToFloat32(), v31.Mul(v31), *(*vf4)(unsafe.Add(constants, 240))
-		v40, v41 := v38.Mul(v39), *(*vf4)(unsafe.Add(constants, 256))
-		v42, v43 := v40.Add(v41), *(*vf4)(unsafe.Add(constants, 272))
-		v44, v45 := v42.MulAdd(v38, v43), *(*vf4)(unsafe.Add(constants, 288))
-		v46, v47 := v44.MulAdd(v38, v45), *(*vf4)(unsafe.Add(constants, 304))
-		v48, v49 := v46.MulAdd(v38, v47), *(*vf4)(unsafe.Add(constants, 320))
-		v50, v51 := v48.MulAdd(v38, v49), *(*vf4)(unsafe.Add(constants, 336))
-		v52, v53 := v38.Mul(v51), *(*vf4)(unsafe.Add(constants, 352))
-		v54, v55 := v52.Add(v53), *(*vf4)(unsafe.Add(constants, 368))
-		v56, v57 := v54.MulAdd(v38, v55), *(*vf4)(unsafe.Add(constants, 384))
-		v58, v59 := v56.MulAdd(v38, v57), *(*vf4)(unsafe.Add(constants, 400))
-		v60, v61, v62 := v58.MulAdd(v38, v59), v50.Mul(v37), v31.Mul(v37)
-		v63, v64 := v60.Mul(v62), unsafe.Add(src, -row)
-		v65, v66 := (*(*vf4)(v64)), (*(*vf4)(unsafe.Add(v64, 16)))
-		v67, v68 := v65.Mul(v61), v66.Mul(v63)
-		v69, v70 := v67.Sub(v68), v66.Mul(v61)
-		v71 := v65.MulAdd(v63, v70)
-		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v71, v69
-		v72 := unsafe.Add(v64, -srcBack)
-		v73, v74 := (*(*vf4)(v72)), (*(*vf4)(unsafe.Add(v72, 16)))
-		v75, v76 := v73.Mul(v61), v74.Mul(v63)
-		v77, v78 := v75.Sub(v76), v74.Mul(v61)
-		v79, v80 := v73.MulAdd(v63, v78), unsafe.Add(dst, -dstBack)
-		(*(*vf4)(v80)), (*(*vf4)(unsafe.Add(v80, 16))) = v79, v77
-		v81 := x0.Add(v7)
-		x0 = v81
-		v82 := x1.Add(v7)
-		x1 = v82
+		v29, v30 := (*(*vu4)(gains)), phase.Add(phase)
+		v31, v32 := v30.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
+		v33, v34 := v31.Mul(v32), *(*vu4)(unsafe.Add(constants, 208))
+		v35, v36 := phase.Add(v34), *(*vu4)(unsafe.Add(constants, 224))
+		v37 := v35.And(v36)
+		v38 := v37.Xor(v29)
+		v39, v40, v41 := v38.BitsToFloat32(), v33.Mul(v33), *(*vf4)(unsafe.Add(constants, 240))
+		v42, v43 := v40.Mul(v41), *(*vf4)(unsafe.Add(constants, 256))
+		v44, v45 := v42.Add(v43), *(*vf4)(unsafe.Add(constants, 272))
+		v46, v47 := v44.MulAdd(v40, v45), *(*vf4)(unsafe.Add(constants, 288))
+		v48, v49 := v46.MulAdd(v40, v47), *(*vf4)(unsafe.Add(constants, 304))
+		v50, v51 := v48.MulAdd(v40, v49), *(*vf4)(unsafe.Add(constants, 320))
+		v52, v53 := v50.MulAdd(v40, v51), *(*vf4)(unsafe.Add(constants, 336))
+		v54, v55 := v40.Mul(v53), *(*vf4)(unsafe.Add(constants, 352))
+		v56, v57 := v54.Add(v55), *(*vf4)(unsafe.Add(constants, 368))
+		v58, v59 := v56.MulAdd(v40, v57), *(*vf4)(unsafe.Add(constants, 384))
+		v60, v61 := v58.MulAdd(v40, v59), *(*vf4)(unsafe.Add(constants, 400))
+		v62, v63, v64 := v60.MulAdd(v40, v61), v52.Mul(v39), v33.Mul(v39)
+		v65, v66 := v62.Mul(v64), x0.Mul(v4)
+		v67 := v66.Add(v6)
+		v68 := v3.Div(v67)
+		v69 := v68.MulAdd(x0, v2)
+		v70, v71 := v69.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v71
+		v72, v73 := v70.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v74 := v73.Add(v6)
+		v75 := v3.Div(v74)
+		v76 := v75.MulAdd(x1, v2)
+		v77, v78 := v76.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v78
+		v79 := v77.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v80 := v72.ToBits().ConcatEven(v79.ToBits()).BitsToFloat32()
+		v82 := v80.ToBits()
+		phase = v82
+		v83 := unsafe.Add(src, -row)
+		v84, v85 := (*(*vf4)(v83)), (*(*vf4)(unsafe.Add(v83, 16)))
+		v86, v87 := v84.Mul(v63), v85.Mul(v65)
+		v88, v89 := v86.Sub(v87), v85.Mul(v63)
+		v90 := v84.MulAdd(v65, v89)
+		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v90, v88
+		v91 := unsafe.Add(v83, -srcBack)
+		v92, v93 := (*(*vf4)(v91)), (*(*vf4)(unsafe.Add(v91, 16)))
+		v94, v95 := v92.Mul(v63), v93.Mul(v65)
+		v96, v97 := v94.Sub(v95), v93.Mul(v63)
+		v98, v99 := v92.MulAdd(v65, v97), unsafe.Add(dst, -dstBack)
+		(*(*vf4)(v99)), (*(*vf4)(unsafe.Add(v99, 16))) = v98, v96
 		dst = unsafe.Add(dst, 32)
 		gains = unsafe.Add(gains, 16)
 	}
@@ -954,57 +1242,72 @@ func multiplyAdd2x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 	v10 := (*(*vd4)(unsafe.Add(lanes, 16)))
 	v11 := v10.Add(v5)
 	x1 := v11
+	v12 := x0.Mul(v4)
+	v13 := v12.Add(v6)
+	v14 := v3.Div(v13)
+	v15 := v14.MulAdd(x0, v2)
+	v16, v17 := v15.MulAdd(x0, v1), x0.Add(v7)
+	x0 = v17
+	v18, v19 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+	v20 := v19.Add(v6)
+	v21 := v3.Div(v20)
+	v22 := v21.MulAdd(x1, v2)
+	v23, v24 := v22.MulAdd(x1, v1), x1.Add(v7)
+	x1 = v24
+	v25 := v23.ToBits().ReshapeToUint32s().BitsToFloat32()
+	v26 := v18.ToBits().ConcatEven(v25.ToBits()).BitsToFloat32()
+	v28 := v26.ToBits()
+	phase := v28
 	for _, row := range rows {
-		v12 := x0.Mul(v4)
-		v13 := v12.Add(v6)
-		v14 := v3.Div(v13)
-		v15 := v14.MulAdd(x0, v2)
-		v16 := v15.MulAdd(x0, v1)
-		v17, v18 := v16.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
-		v19 := v18.Add(v6)
-		v20 := v3.Div(v19)
-		v21 := v20.MulAdd(x1, v2)
-		v22 := v21.MulAdd(x1, v1)
-		v23 := v22.ToBits().ReshapeToUint32s().BitsToFloat32()
-		v24 := v17.ToBits().ConcatEven(v23.ToBits()).BitsToFloat32()
-		v26, v27 := v24.ToBits(), (*(*vu4)(gains))
-		v28 := v26.Add(v26)
-		v29, v30 := v28.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
-		v31, v32 := v29.Mul(v30), *(*vu4)(unsafe.Add(constants, 208))
-		v33, v34 := v26.Add(v32), *(*vu4)(unsafe.Add(constants, 224))
-		v35 := v33.And(v34)
-		v36 := v35.Xor(v27)
-		v37, v38, v39 := v36.BitsToFloat32(), v31.Mul(v31), *(*vf4)(unsafe.Add(constants, 240))
-		v40, v41 := v38.Mul(v39), *(*vf4)(unsafe.Add(constants, 256))
-		v42, v43 := v40.Add(v41), *(*vf4)(unsafe.Add(constants, 272))
-		v44, v45 := v42.MulAdd(v38, v43), *(*vf4)(unsafe.Add(constants, 288))
-		v46, v47 := v44.MulAdd(v38, v45), *(*vf4)(unsafe.Add(constants, 304))
-		v48, v49 := v46.MulAdd(v38, v47), *(*vf4)(unsafe.Add(constants, 320))
-		v50, v51 := v48.MulAdd(v38, v49), *(*vf4)(unsafe.Add(constants, 336))
-		v52, v53 := v38.Mul(v51), *(*vf4)(unsafe.Add(constants, 352))
-		v54, v55 := v52.Add(v53), *(*vf4)(unsafe.Add(constants, 368))
-		v56, v57 := v54.MulAdd(v38, v55), *(*vf4)(unsafe.Add(constants, 384))
-		v58, v59 := v56.MulAdd(v38, v57), *(*vf4)(unsafe.Add(constants, 400))
-		v60, v61, v62 := v58.MulAdd(v38, v59), v50.Mul(v37), v31.Mul(v37)
-		v63, v64 := v60.Mul(v62), unsafe.Add(src, -row)
-		v65, v66 := (*(*vf4)(v64)), (*(*vf4)(unsafe.Add(v64, 16)))
-		v67, v68 := v65.Mul(v61), v66.Mul(v63)
-		v69, v70 := v67.Sub(v68), v66.Mul(v61)
-		v71, v72, v73 := v65.MulAdd(v63, v70), (*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16)))
-		v74, v75 := v71.Add(v72), v69.Add(v73)
-		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v74, v75
-		v76 := unsafe.Add(v64, -srcBack)
-		v77, v78 := (*(*vf4)(v76)), (*(*vf4)(unsafe.Add(v76, 16)))
-		v79, v80 := v77.Mul(v61), v78.Mul(v63)
-		v81, v82 := v79.Sub(v80), v78.Mul(v61)
-		v83, v84 := v77.MulAdd(v63, v82), unsafe.Add(dst, -dstBack)
-		v85, v86 := (*(*vf4)(v84)), (*(*vf4)(unsafe.Add(v84, 16)))
-		v87, v88 := v83.Add(v85), v81.Add(v86)
-		(*(*vf4)(v84)), (*(*vf4)(unsafe.Add(v84, 16))) = v87, v88
-		v89 := x0.Add(v7)
-		x0 = v89
-		v90 := x1.Add(v7)
-		x1 = v90
+		v29, v30 := (*(*vu4)(gains)), phase.Add(phase)
+		v31, v32 := v30.BitsToInt32().ConvertToFloat32(), *(*vf4)(unsafe.Add(constants, 192))
+		v33, v34 := v31.Mul(v32), *(*vu4)(unsafe.Add(constants, 208))
+		v35, v36 := phase.Add(v34), *(*vu4)(unsafe.Add(constants, 224))
+		v37 := v35.And(v36)
+		v38 := v37.Xor(v29)
+		v39, v40, v41 := v38.BitsToFloat32(), v33.Mul(v33), *(*vf4)(unsafe.Add(constants, 240))
+		v42, v43 := v40.Mul(v41), *(*vf4)(unsafe.Add(constants, 256))
+		v44, v45 := v42.Add(v43), *(*vf4)(unsafe.Add(constants, 272))
+		v46, v47 := v44.MulAdd(v40, v45), *(*vf4)(unsafe.Add(constants, 288))
+		v48, v49 := v46.MulAdd(v40, v47), *(*vf4)(unsafe.Add(constants, 304))
+		v50, v51 := v48.MulAdd(v40, v49), *(*vf4)(unsafe.Add(constants, 320))
+		v52, v53 := v50.MulAdd(v40, v51), *(*vf4)(unsafe.Add(constants, 336))
+		v54, v55 := v40.Mul(v53), *(*vf4)(unsafe.Add(constants, 352))
+		v56, v57 := v54.Add(v55), *(*vf4)(unsafe.Add(constants, 368))
+		v58, v59 := v56.MulAdd(v40, v57), *(*vf4)(unsafe.Add(constants, 384))
+		v60, v61 := v58.MulAdd(v40, v59), *(*vf4)(unsafe.Add(constants, 400))
+		v62, v63, v64 := v60.MulAdd(v40, v61), v52.Mul(v39), v33.Mul(v39)
+		v65, v66 := v62.Mul(v64), x0.Mul(v4)
+		v67 := v66.Add(v6)
+		v68 := v3.Div(v67)
+		v69 := v68.MulAdd(x0, v2)
+		v70, v71 := v69.MulAdd(x0, v1), x0.Add(v7)
+		x0 = v71
+		v72, v73 := v70.ToBits().ReshapeToUint32s().BitsToFloat32(), x1.Mul(v4)
+		v74 := v73.Add(v6)
+		v75 := v3.Div(v74)
+		v76 := v75.MulAdd(x1, v2)
+		v77, v78 := v76.MulAdd(x1, v1), x1.Add(v7)
+		x1 = v78
+		v79 := v77.ToBits().ReshapeToUint32s().BitsToFloat32()
+		v80 := v72.ToBits().ConcatEven(v79.ToBits()).BitsToFloat32()
+		v82 := v80.ToBits()
+		phase = v82
+		v83 := unsafe.Add(src, -row)
+		v84, v85 := (*(*vf4)(v83)), (*(*vf4)(unsafe.Add(v83, 16)))
+		v86, v87 := v84.Mul(v63), v85.Mul(v65)
+		v88, v89 := v86.Sub(v87), v85.Mul(v63)
+		v90, v91, v92 := v84.MulAdd(v65, v89), (*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16)))
+		v93, v94 := v90.Add(v91), v88.Add(v92)
+		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v93, v94
+		v95 := unsafe.Add(v83, -srcBack)
+		v96, v97 := (*(*vf4)(v95)), (*(*vf4)(unsafe.Add(v95, 16)))
+		v98, v99 := v96.Mul(v63), v97.Mul(v65)
+		v100, v101 := v98.Sub(v99), v97.Mul(v63)
+		v102, v103 := v96.MulAdd(v65, v101), unsafe.Add(dst, -dstBack)
+		v104, v105 := (*(*vf4)(v103)), (*(*vf4)(unsafe.Add(v103, 16)))
+		v106, v107 := v102.Add(v104), v100.Add(v105)
+		(*(*vf4)(v103)), (*(*vf4)(unsafe.Add(v103, 16))) = v106, v107
 		dst = unsafe.Add(dst, 32)
 		gains = unsafe.Add(gains, 16)
 	}

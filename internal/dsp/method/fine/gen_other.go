@@ -16,24 +16,48 @@ func pass2(p, twiddles unsafe.Pointer, back, spans int) {
 	pass2x1(p, twiddles, back, spans)
 }
 
+func lastPass2(p, w unsafe.Pointer, spans int) {
+	lastPass2x1(p, w, spans)
+}
+
 func pass3(p, twiddles unsafe.Pointer, back, spans int) {
 	pass3x1(p, twiddles, back, spans)
+}
+
+func lastPass3(p, w unsafe.Pointer, spans int) {
+	lastPass3x1(p, w, spans)
 }
 
 func pass4(p, twiddles unsafe.Pointer, back, spans int) {
 	pass4x1(p, twiddles, back, spans)
 }
 
+func lastPass4(p, w unsafe.Pointer, spans int) {
+	lastPass4x1(p, w, spans)
+}
+
 func pass5(p, twiddles unsafe.Pointer, back, spans int) {
 	pass5x1(p, twiddles, back, spans)
+}
+
+func lastPass5(p, w unsafe.Pointer, spans int) {
+	lastPass5x1(p, w, spans)
 }
 
 func pass6(p, twiddles unsafe.Pointer, back, spans int) {
 	pass6x1(p, twiddles, back, spans)
 }
 
+func lastPass6(p, w unsafe.Pointer, spans int) {
+	lastPass6x1(p, w, spans)
+}
+
 func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 	pass8x1(p, twiddles, back, spans)
+}
+
+func lastPass8(p, w unsafe.Pointer, spans int) {
+	lastPass8x1(p, w, spans)
 }
 
 func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
@@ -52,8 +76,8 @@ func fromBins(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack int) 
 	fromBinsx1(dst, w, back, src, srcBack)
 }
 
-func squares(p unsafe.Pointer, rows []int) {
-	squaresx1(p, rows)
+func squares(rows []unsafe.Pointer) {
+	squaresx1(rows)
 }
 
 func tileSums(sums, weights, pool unsafe.Pointer, tiles []int) {

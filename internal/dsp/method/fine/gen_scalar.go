@@ -39,6 +39,22 @@ func pass2x1(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass2x1(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12)))
+		v5, v6, v7, v8 := v1+v3, v2+v4, v1-v3, v2-v4
+		(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v5, v6
+		v9, v10 := (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4)))
+		v11, v12 := v7*v9, v8*v10
+		v13, v14 := v11-v12, v8*v9
+		v15 := v7*v10 + v14
+		(*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))) = v13, v15
+		p = unsafe.Add(p, 16)
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func pass3x1(p, twiddles unsafe.Pointer, back, spans int) {
 	for ; spans > 0; spans-- {
 		for w, end := twiddles, unsafe.Add(p, -back); p != end; {
@@ -65,6 +81,32 @@ func pass3x1(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 16)
 		}
 		p = unsafe.Add(p, -2*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass3x1(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))), (*(*vf1)(unsafe.Add(p, 16)))
+		v6, v7 := (*(*vf1)(unsafe.Add(p, 20))), v3+v5
+		v8, v9, v10, v11 := v4+v6, v3-v5, v4-v6, v1+v7
+		v12, v13 := v2+v8, vf1(-0.5)
+		v14, v15, v16 := v7*v13+v1, v8*v13+v2, vf1(0.8660254)
+		v17, v18 := v9*v16, v10*v16
+		v19, v20, v21, v22 := v14+v18, v14-v18, v15-v17, v15+v17
+		(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v11, v12
+		v23, v24 := (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4)))
+		v25, v26 := v19*v23, v21*v24
+		v27, v28 := v25-v26, v21*v23
+		v29 := v19*v24 + v28
+		(*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))) = v27, v29
+		v30, v31 := (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12)))
+		v32, v33 := v20*v30, v22*v31
+		v34, v35 := v32-v33, v22*v30
+		v36 := v20*v31 + v35
+		(*(*vf1)(unsafe.Add(p, 16))), (*(*vf1)(unsafe.Add(p, 20))) = v34, v36
+		p = unsafe.Add(p, 24)
 	}
 }
 
@@ -99,6 +141,34 @@ func pass4x1(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 24)
 		}
 		p = unsafe.Add(p, -3*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass4x1(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))), (*(*vf1)(unsafe.Add(p, 16)))
+		v6, v7, v8, v9 := (*(*vf1)(unsafe.Add(p, 20))), (*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))), v1+v5
+		v10, v11, v12, v13, v14, v15, v16 := v2+v6, v1-v5, v2-v6, v3+v7, v4+v8, v3-v7, v4-v8
+		v17, v18, v19, v20, v21, v22, v23, v24 := v9+v13, v10+v14, v9-v13, v10-v14, v11+v16, v11-v16, v12-v15, v12+v15
+		(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v17, v18
+		v25, v26 := (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4)))
+		v27, v28 := v21*v25, v23*v26
+		v29, v30 := v27-v28, v23*v25
+		v31 := v21*v26 + v30
+		(*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))) = v29, v31
+		v32, v33 := (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12)))
+		v34, v35 := v19*v32, v20*v33
+		v36, v37 := v34-v35, v20*v32
+		v38 := v19*v33 + v37
+		(*(*vf1)(unsafe.Add(p, 16))), (*(*vf1)(unsafe.Add(p, 20))) = v36, v38
+		v39, v40 := (*(*vf1)(unsafe.Add(w, 16))), (*(*vf1)(unsafe.Add(w, 20)))
+		v41, v42 := v22*v39, v24*v40
+		v43, v44 := v41-v42, v24*v39
+		v45 := v22*v40 + v44
+		(*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))) = v43, v45
+		p = unsafe.Add(p, 32)
 	}
 }
 
@@ -154,6 +224,50 @@ func pass5x1(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
+func lastPass5x1(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))), (*(*vf1)(unsafe.Add(p, 16)))
+		v6, v7, v8, v9 := (*(*vf1)(unsafe.Add(p, 20))), (*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))), (*(*vf1)(unsafe.Add(p, 32)))
+		v10, v11 := (*(*vf1)(unsafe.Add(p, 36))), v3+v9
+		v12, v13, v14, v15, v16, v17, v18 := v4+v10, v3-v9, v4-v10, v5+v7, v6+v8, v5-v7, v6-v8
+		v19, v20, v21, v22 := v11+v15, v12+v16, v11-v15, v12-v16
+		v23, v24, v25 := v1+v19, v2+v20, vf1(-0.25)
+		v26, v27, v28 := v19*v25+v1, v20*v25+v2, vf1(0.559017)
+		v29, v30, v31 := v21*v28+v26, v22*v28+v27, vf1(-0.559017)
+		v32, v33, v34, v35 := v21*v31+v26, v22*v31+v27, vf1(0.95105654), vf1(0.58778524)
+		v36, v37 := v17*v35, v18*v35
+		v38, v39 := v13*v34+v36, v14*v34+v37
+		v40, v41, v42, v43, v44 := v29+v39, v29-v39, v30-v38, v30+v38, vf1(-0.95105654)
+		v45, v46 := v17*v44, v18*v44
+		v47, v48 := v13*v35+v45, v14*v35+v46
+		v49, v50, v51, v52 := v32+v48, v32-v48, v33-v47, v33+v47
+		(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v23, v24
+		v53, v54 := (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4)))
+		v55, v56 := v40*v53, v42*v54
+		v57, v58 := v55-v56, v42*v53
+		v59 := v40*v54 + v58
+		(*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))) = v57, v59
+		v60, v61 := (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12)))
+		v62, v63 := v49*v60, v51*v61
+		v64, v65 := v62-v63, v51*v60
+		v66 := v49*v61 + v65
+		(*(*vf1)(unsafe.Add(p, 16))), (*(*vf1)(unsafe.Add(p, 20))) = v64, v66
+		v67, v68 := (*(*vf1)(unsafe.Add(w, 16))), (*(*vf1)(unsafe.Add(w, 20)))
+		v69, v70 := v50*v67, v52*v68
+		v71, v72 := v69-v70, v52*v67
+		v73 := v50*v68 + v72
+		(*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))) = v71, v73
+		v74, v75 := (*(*vf1)(unsafe.Add(w, 24))), (*(*vf1)(unsafe.Add(w, 28)))
+		v76, v77 := v41*v74, v43*v75
+		v78, v79 := v76-v77, v43*v74
+		v80 := v41*v75 + v79
+		(*(*vf1)(unsafe.Add(p, 32))), (*(*vf1)(unsafe.Add(p, 36))) = v78, v80
+		p = unsafe.Add(p, 40)
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func pass6x1(p, twiddles unsafe.Pointer, back, spans int) {
 	for ; spans > 0; spans-- {
 		for w, end := twiddles, unsafe.Add(p, -back); p != end; {
@@ -200,6 +314,51 @@ func pass6x1(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 40)
 		}
 		p = unsafe.Add(p, -5*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass6x1(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))), (*(*vf1)(unsafe.Add(p, 16)))
+		v6, v7, v8, v9 := (*(*vf1)(unsafe.Add(p, 20))), (*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))), (*(*vf1)(unsafe.Add(p, 32)))
+		v10, v11, v12, v13 := (*(*vf1)(unsafe.Add(p, 36))), (*(*vf1)(unsafe.Add(p, 40))), (*(*vf1)(unsafe.Add(p, 44))), v5+v9
+		v14, v15, v16, v17 := v6+v10, v5-v9, v6-v10, v1+v13
+		v18, v19 := v2+v14, vf1(-0.5)
+		v20, v21, v22 := v13*v19+v1, v14*v19+v2, vf1(0.8660254)
+		v23, v24 := v15*v22, v16*v22
+		v25, v26, v27, v28, v29, v30, v31, v32 := v20+v24, v20-v24, v21-v23, v21+v23, v11+v3, v12+v4, v11-v3, v12-v4
+		v33, v34, v35, v36, v37, v38 := v7+v29, v8+v30, v29*v19+v7, v30*v19+v8, v31*v22, v32*v22
+		v39, v40, v41, v42, v43, v44, v45, v46 := v35+v38, v35-v38, v36-v37, v36+v37, v17+v33, v18+v34, v17-v33, v18-v34
+		v47, v48, v49, v50, v51, v52, v53, v54 := v25+v39, v27+v41, v25-v39, v27-v41, v26+v40, v28+v42, v26-v40, v28-v42
+		(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v43, v44
+		v55, v56 := (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4)))
+		v57, v58 := v49*v55, v50*v56
+		v59, v60 := v57-v58, v50*v55
+		v61 := v49*v56 + v60
+		(*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))) = v59, v61
+		v62, v63 := (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12)))
+		v64, v65 := v51*v62, v52*v63
+		v66, v67 := v64-v65, v52*v62
+		v68 := v51*v63 + v67
+		(*(*vf1)(unsafe.Add(p, 16))), (*(*vf1)(unsafe.Add(p, 20))) = v66, v68
+		v69, v70 := (*(*vf1)(unsafe.Add(w, 16))), (*(*vf1)(unsafe.Add(w, 20)))
+		v71, v72 := v45*v69, v46*v70
+		v73, v74 := v71-v72, v46*v69
+		v75 := v45*v70 + v74
+		(*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))) = v73, v75
+		v76, v77 := (*(*vf1)(unsafe.Add(w, 24))), (*(*vf1)(unsafe.Add(w, 28)))
+		v78, v79 := v47*v76, v48*v77
+		v80, v81 := v78-v79, v48*v76
+		v82 := v47*v77 + v81
+		(*(*vf1)(unsafe.Add(p, 32))), (*(*vf1)(unsafe.Add(p, 36))) = v80, v82
+		v83, v84 := (*(*vf1)(unsafe.Add(w, 32))), (*(*vf1)(unsafe.Add(w, 36)))
+		v85, v86 := v53*v83, v54*v84
+		v87, v88 := v85-v86, v54*v83
+		v89 := v53*v84 + v88
+		(*(*vf1)(unsafe.Add(p, 40))), (*(*vf1)(unsafe.Add(p, 44))) = v87, v89
+		p = unsafe.Add(p, 48)
 	}
 }
 
@@ -264,6 +423,62 @@ func pass8x1(p, twiddles unsafe.Pointer, back, spans int) {
 			w = unsafe.Add(w, 56)
 		}
 		p = unsafe.Add(p, -7*back)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func lastPass8x1(p, w unsafe.Pointer, spans int) {
+	for ; spans > 0; spans-- {
+		v1, v2, v3, v4, v5 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))), (*(*vf1)(unsafe.Add(p, 16)))
+		v6, v7, v8, v9 := (*(*vf1)(unsafe.Add(p, 20))), (*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))), (*(*vf1)(unsafe.Add(p, 32)))
+		v10, v11, v12, v13 := (*(*vf1)(unsafe.Add(p, 36))), (*(*vf1)(unsafe.Add(p, 40))), (*(*vf1)(unsafe.Add(p, 44))), (*(*vf1)(unsafe.Add(p, 48)))
+		v14, v15, v16, v17, v18, v19, v20 := (*(*vf1)(unsafe.Add(p, 52))), (*(*vf1)(unsafe.Add(p, 56))), (*(*vf1)(unsafe.Add(p, 60))), v1+v9, v2+v10, v1-v9, v2-v10
+		v21, v22, v23, v24 := v5+v13, v6+v14, v5-v13, v6-v14
+		v25, v26, v27, v28, v29, v30, v31, v32, v33, v34 := v17+v21, v18+v22, v17-v21, v18-v22, v19+v24, v19-v24, v20-v23, v20+v23, v3+v11, v4+v12
+		v35, v36, v37, v38, v39, v40 := v3-v11, v4-v12, v7+v15, v8+v16, v7-v15, v8-v16
+		v41, v42, v43, v44, v45, v46, v47, v48 := v33+v37, v34+v38, v33-v37, v34-v38, v35+v40, v35-v40, v36-v39, v36+v39
+		v49, v50, v51, v52, v53, v54, v55 := v25+v41, v26+v42, v25-v41, v26-v42, v45+v47, v47-v45, vf1(0.70710677)
+		v56, v57, v58 := v53*v55+v29, v54*v55+v31, vf1(-0.70710677)
+		v59, v60, v61, v62, v63, v64, v65, v66 := v53*v58+v29, v54*v58+v31, v27+v44, v27-v44, v28-v43, v28+v43, v46-v48, v48+v46
+		v67, v68, v69, v70 := v65*v58+v30, v66*v58+v32, v65*v55+v30, v66*v55+v32
+		(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v49, v50
+		v71, v72 := (*(*vf1)(w)), (*(*vf1)(unsafe.Add(w, 4)))
+		v73, v74 := v56*v71, v57*v72
+		v75, v76 := v73-v74, v57*v71
+		v77 := v56*v72 + v76
+		(*(*vf1)(unsafe.Add(p, 8))), (*(*vf1)(unsafe.Add(p, 12))) = v75, v77
+		v78, v79 := (*(*vf1)(unsafe.Add(w, 8))), (*(*vf1)(unsafe.Add(w, 12)))
+		v80, v81 := v61*v78, v63*v79
+		v82, v83 := v80-v81, v63*v78
+		v84 := v61*v79 + v83
+		(*(*vf1)(unsafe.Add(p, 16))), (*(*vf1)(unsafe.Add(p, 20))) = v82, v84
+		v85, v86 := (*(*vf1)(unsafe.Add(w, 16))), (*(*vf1)(unsafe.Add(w, 20)))
+		v87, v88 := v67*v85, v68*v86
+		v89, v90 := v87-v88, v68*v85
+		v91 := v67*v86 + v90
+		(*(*vf1)(unsafe.Add(p, 24))), (*(*vf1)(unsafe.Add(p, 28))) = v89, v91
+		v92, v93 := (*(*vf1)(unsafe.Add(w, 24))), (*(*vf1)(unsafe.Add(w, 28)))
+		v94, v95 := v51*v92, v52*v93
+		v96, v97 := v94-v95, v52*v92
+		v98 := v51*v93 + v97
+		(*(*vf1)(unsafe.Add(p, 32))), (*(*vf1)(unsafe.Add(p, 36))) = v96, v98
+		v99, v100 := (*(*vf1)(unsafe.Add(w, 32))), (*(*vf1)(unsafe.Add(w, 36)))
+		v101, v102 := v59*v99, v60*v100
+		v103, v104 := v101-v102, v60*v99
+		v105 := v59*v100 + v104
+		(*(*vf1)(unsafe.Add(p, 40))), (*(*vf1)(unsafe.Add(p, 44))) = v103, v105
+		v106, v107 := (*(*vf1)(unsafe.Add(w, 40))), (*(*vf1)(unsafe.Add(w, 44)))
+		v108, v109 := v62*v106, v64*v107
+		v110, v111 := v108-v109, v64*v106
+		v112 := v62*v107 + v111
+		(*(*vf1)(unsafe.Add(p, 48))), (*(*vf1)(unsafe.Add(p, 52))) = v110, v112
+		v113, v114 := (*(*vf1)(unsafe.Add(w, 48))), (*(*vf1)(unsafe.Add(w, 52)))
+		v115, v116 := v69*v113, v70*v114
+		v117, v118 := v115-v116, v70*v113
+		v119 := v69*v114 + v118
+		(*(*vf1)(unsafe.Add(p, 56))), (*(*vf1)(unsafe.Add(p, 60))) = v117, v119
+		p = unsafe.Add(p, 64)
 	}
 }
 
@@ -521,11 +736,11 @@ var squareBinsx1 = []int{0}
 
 //go:norace
 //go:nocheckptr
-func squaresx1(p unsafe.Pointer, rows []int) {
+func squaresx1(rows []unsafe.Pointer) {
 	for ; len(rows) >= 1; rows = rows[1:] {
-		square := (*[1]int)(rows)
-		v1 := unsafe.Add(p, -int(square[0]))
-		v2, v3, v4 := (*(*vf1)(v1)), (*(*vf1)(unsafe.Add(v1, 4))), unsafe.Add(p, -int(square[0]))
+		square := (*[1]unsafe.Pointer)(rows)
+		v1 := square[0]
+		v2, v3, v4 := (*(*vf1)(v1)), (*(*vf1)(unsafe.Add(v1, 4))), square[0]
 		(*(*vf1)(v4)), (*(*vf1)(unsafe.Add(v4, 4))) = v2, v3
 	}
 }
@@ -683,39 +898,47 @@ func multiply1x1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack in
 	v8 := (*(*vd1)(lanes))
 	v9 := v8 + v5
 	x0 := v9
+	v10 := x0 * v4
+	v11 := v10 + v6
+	v12 := v3 / v11
+	v13 := v12*x0 + v2
+	v14, v15 := v13*x0+v1, x0+v7
+	x0 = v15
+	v16 := vu1(v14.ToBits())
+	phase := v16
 	for _, row := range rows {
-		v10 := x0 * v4
-		v11 := v10 + v6
-		v12 := v3 / v11
-		v13 := v12*x0 + v2
-		v14 := v13*x0 + v1
-		v15, v16 := vu1(v14.ToBits()), (*(*vu1)(gains))
-		v17 := v15 + v15
-		v18, v20 := v17.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
-		v21, v22 := v18*v20, *(*vu1)(unsafe.Add(constants, 4))
-		v23, v24 := v15+v22, *(*vu1)(unsafe.Add(constants, 8))
-		v25 := v23 & v24
-		v26 := v25 ^ v16
-		v27, v28, v29 := v26.BitsToFloat32(), v21*v21, vf1(-2.3606073e-05)
-		v30, v31 := v28*v29, vf1(0.0009171655)
-		v32, v33 := v30+v31, vf1(-0.020862188)
-		v34, v35 := v32*v28+v33, vf1(0.25366914)
-		v36, v37 := v34*v28+v35, vf1(-1.2337005)
-		v38, v39 := v36*v28+v37, vf1(1)
-		v40, v41 := v38*v28+v39, vf1(0.00015036031)
-		v42, v43 := v28*v41, vf1(-0.0046710796)
-		v44, v45 := v42+v43, vf1(0.07968748)
-		v46, v47 := v44*v28+v45, vf1(-0.645963)
-		v48, v49 := v46*v28+v47, vf1(1.5707963)
-		v50, v51, v52 := v48*v28+v49, v40*v27, v21*v27
-		v53, v54 := v50*v52, unsafe.Add(src, -row)
-		v55, v56 := (*(*vf1)(v54)), (*(*vf1)(unsafe.Add(v54, 4)))
-		v57, v58 := v55*v51, v56*v53
-		v59, v60 := v57-v58, v56*v51
-		v61 := v55*v53 + v60
-		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v61, v59
-		v62 := x0 + v7
-		x0 = v62
+		v17, v18 := (*(*vu1)(gains)), phase+phase
+		v19, v21 := v18.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
+		v22, v23 := v19*v21, *(*vu1)(unsafe.Add(constants, 4))
+		v24, v25 := phase+v23, *(*vu1)(unsafe.Add(constants, 8))
+		v26 := v24 & v25
+		v27 := v26 ^ v17
+		v28, v29, v30 := v27.BitsToFloat32(), v22*v22, vf1(-2.3606073e-05)
+		v31, v32 := v29*v30, vf1(0.0009171655)
+		v33, v34 := v31+v32, vf1(-0.020862188)
+		v35, v36 := v33*v29+v34, vf1(0.25366914)
+		v37, v38 := v35*v29+v36, vf1(-1.2337005)
+		v39, v40 := v37*v29+v38, vf1(1)
+		v41, v42 := v39*v29+v40, vf1(0.00015036031)
+		v43, v44 := v29*v42, vf1(-0.0046710796)
+		v45, v46 := v43+v44, vf1(0.07968748)
+		v47, v48 := v45*v29+v46, vf1(-0.645963)
+		v49, v50 := v47*v29+v48, vf1(1.5707963)
+		v51, v52, v53 := v49*v29+v50, v41*v28, v22*v28
+		v54, v55 := v51*v53, x0*v4
+		v56 := v55 + v6
+		v57 := v3 / v56
+		v58 := v57*x0 + v2
+		v59, v60 := v58*x0+v1, x0+v7
+		x0 = v60
+		v61 := vu1(v59.ToBits())
+		phase = v61
+		v62 := unsafe.Add(src, -row)
+		v63, v64 := (*(*vf1)(v62)), (*(*vf1)(unsafe.Add(v62, 4)))
+		v65, v66 := v63*v52, v64*v54
+		v67, v68 := v65-v66, v64*v52
+		v69 := v63*v54 + v68
+		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v69, v67
 		dst = unsafe.Add(dst, 8)
 		gains = unsafe.Add(gains, 4)
 	}
@@ -729,40 +952,48 @@ func multiplyAdd1x1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 	v8 := (*(*vd1)(lanes))
 	v9 := v8 + v5
 	x0 := v9
+	v10 := x0 * v4
+	v11 := v10 + v6
+	v12 := v3 / v11
+	v13 := v12*x0 + v2
+	v14, v15 := v13*x0+v1, x0+v7
+	x0 = v15
+	v16 := vu1(v14.ToBits())
+	phase := v16
 	for _, row := range rows {
-		v10 := x0 * v4
-		v11 := v10 + v6
-		v12 := v3 / v11
-		v13 := v12*x0 + v2
-		v14 := v13*x0 + v1
-		v15, v16 := vu1(v14.ToBits()), (*(*vu1)(gains))
-		v17 := v15 + v15
-		v18, v20 := v17.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
-		v21, v22 := v18*v20, *(*vu1)(unsafe.Add(constants, 4))
-		v23, v24 := v15+v22, *(*vu1)(unsafe.Add(constants, 8))
-		v25 := v23 & v24
-		v26 := v25 ^ v16
-		v27, v28, v29 := v26.BitsToFloat32(), v21*v21, vf1(-2.3606073e-05)
-		v30, v31 := v28*v29, vf1(0.0009171655)
-		v32, v33 := v30+v31, vf1(-0.020862188)
-		v34, v35 := v32*v28+v33, vf1(0.25366914)
-		v36, v37 := v34*v28+v35, vf1(-1.2337005)
-		v38, v39 := v36*v28+v37, vf1(1)
-		v40, v41 := v38*v28+v39, vf1(0.00015036031)
-		v42, v43 := v28*v41, vf1(-0.0046710796)
-		v44, v45 := v42+v43, vf1(0.07968748)
-		v46, v47 := v44*v28+v45, vf1(-0.645963)
-		v48, v49 := v46*v28+v47, vf1(1.5707963)
-		v50, v51, v52 := v48*v28+v49, v40*v27, v21*v27
-		v53, v54 := v50*v52, unsafe.Add(src, -row)
-		v55, v56 := (*(*vf1)(v54)), (*(*vf1)(unsafe.Add(v54, 4)))
-		v57, v58 := v55*v51, v56*v53
-		v59, v60 := v57-v58, v56*v51
-		v61, v62, v63 := v55*v53+v60, (*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4)))
-		v64, v65 := v61+v62, v59+v63
-		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v64, v65
-		v66 := x0 + v7
-		x0 = v66
+		v17, v18 := (*(*vu1)(gains)), phase+phase
+		v19, v21 := v18.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
+		v22, v23 := v19*v21, *(*vu1)(unsafe.Add(constants, 4))
+		v24, v25 := phase+v23, *(*vu1)(unsafe.Add(constants, 8))
+		v26 := v24 & v25
+		v27 := v26 ^ v17
+		v28, v29, v30 := v27.BitsToFloat32(), v22*v22, vf1(-2.3606073e-05)
+		v31, v32 := v29*v30, vf1(0.0009171655)
+		v33, v34 := v31+v32, vf1(-0.020862188)
+		v35, v36 := v33*v29+v34, vf1(0.25366914)
+		v37, v38 := v35*v29+v36, vf1(-1.2337005)
+		v39, v40 := v37*v29+v38, vf1(1)
+		v41, v42 := v39*v29+v40, vf1(0.00015036031)
+		v43, v44 := v29*v42, vf1(-0.0046710796)
+		v45, v46 := v43+v44, vf1(0.07968748)
+		v47, v48 := v45*v29+v46, vf1(-0.645963)
+		v49, v50 := v47*v29+v48, vf1(1.5707963)
+		v51, v52, v53 := v49*v29+v50, v41*v28, v22*v28
+		v54, v55 := v51*v53, x0*v4
+		v56 := v55 + v6
+		v57 := v3 / v56
+		v58 := v57*x0 + v2
+		v59, v60 := v58*x0+v1, x0+v7
+		x0 = v60
+		v61 := vu1(v59.ToBits())
+		phase = v61
+		v62 := unsafe.Add(src, -row)
+		v63, v64 := (*(*vf1)(v62)), (*(*vf1)(unsafe.Add(v62, 4)))
+		v65, v66 := v63*v52, v64*v54
+		v67, v68 := v65-v66, v64*v52
+		v69, v70, v71 := v63*v54+v68, (*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4)))
+		v72, v73 := v69+v70, v67+v71
+		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v72, v73
 		dst = unsafe.Add(dst, 8)
 		gains = unsafe.Add(gains, 4)
 	}
@@ -799,45 +1030,53 @@ func multiply2x1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack in
 	v8 := (*(*vd1)(lanes))
 	v9 := v8 + v5
 	x0 := v9
+	v10 := x0 * v4
+	v11 := v10 + v6
+	v12 := v3 / v11
+	v13 := v12*x0 + v2
+	v14, v15 := v13*x0+v1, x0+v7
+	x0 = v15
+	v16 := vu1(v14.ToBits())
+	phase := v16
 	for _, row := range rows {
-		v10 := x0 * v4
-		v11 := v10 + v6
-		v12 := v3 / v11
-		v13 := v12*x0 + v2
-		v14 := v13*x0 + v1
-		v15, v16 := vu1(v14.ToBits()), (*(*vu1)(gains))
-		v17 := v15 + v15
-		v18, v20 := v17.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
-		v21, v22 := v18*v20, *(*vu1)(unsafe.Add(constants, 4))
-		v23, v24 := v15+v22, *(*vu1)(unsafe.Add(constants, 8))
-		v25 := v23 & v24
-		v26 := v25 ^ v16
-		v27, v28, v29 := v26.BitsToFloat32(), v21*v21, vf1(-2.3606073e-05)
-		v30, v31 := v28*v29, vf1(0.0009171655)
-		v32, v33 := v30+v31, vf1(-0.020862188)
-		v34, v35 := v32*v28+v33, vf1(0.25366914)
-		v36, v37 := v34*v28+v35, vf1(-1.2337005)
-		v38, v39 := v36*v28+v37, vf1(1)
-		v40, v41 := v38*v28+v39, vf1(0.00015036031)
-		v42, v43 := v28*v41, vf1(-0.0046710796)
-		v44, v45 := v42+v43, vf1(0.07968748)
-		v46, v47 := v44*v28+v45, vf1(-0.645963)
-		v48, v49 := v46*v28+v47, vf1(1.5707963)
-		v50, v51, v52 := v48*v28+v49, v40*v27, v21*v27
-		v53, v54 := v50*v52, unsafe.Add(src, -row)
-		v55, v56 := (*(*vf1)(v54)), (*(*vf1)(unsafe.Add(v54, 4)))
-		v57, v58 := v55*v51, v56*v53
-		v59, v60 := v57-v58, v56*v51
-		v61 := v55*v53 + v60
-		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v61, v59
-		v62 := unsafe.Add(v54, -srcBack)
+		v17, v18 := (*(*vu1)(gains)), phase+phase
+		v19, v21 := v18.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
+		v22, v23 := v19*v21, *(*vu1)(unsafe.Add(constants, 4))
+		v24, v25 := phase+v23, *(*vu1)(unsafe.Add(constants, 8))
+		v26 := v24 & v25
+		v27 := v26 ^ v17
+		v28, v29, v30 := v27.BitsToFloat32(), v22*v22, vf1(-2.3606073e-05)
+		v31, v32 := v29*v30, vf1(0.0009171655)
+		v33, v34 := v31+v32, vf1(-0.020862188)
+		v35, v36 := v33*v29+v34, vf1(0.25366914)
+		v37, v38 := v35*v29+v36, vf1(-1.2337005)
+		v39, v40 := v37*v29+v38, vf1(1)
+		v41, v42 := v39*v29+v40, vf1(0.00015036031)
+		v43, v44 := v29*v42, vf1(-0.0046710796)
+		v45, v46 := v43+v44, vf1(0.07968748)
+		v47, v48 := v45*v29+v46, vf1(-0.645963)
+		v49, v50 := v47*v29+v48, vf1(1.5707963)
+		v51, v52, v53 := v49*v29+v50, v41*v28, v22*v28
+		v54, v55 := v51*v53, x0*v4
+		v56 := v55 + v6
+		v57 := v3 / v56
+		v58 := v57*x0 + v2
+		v59, v60 := v58*x0+v1, x0+v7
+		x0 = v60
+		v61 := vu1(v59.ToBits())
+		phase = v61
+		v62 := unsafe.Add(src, -row)
 		v63, v64 := (*(*vf1)(v62)), (*(*vf1)(unsafe.Add(v62, 4)))
-		v65, v66 := v63*v51, v64*v53
-		v67, v68 := v65-v66, v64*v51
-		v69, v70 := v63*v53+v68, unsafe.Add(dst, -dstBack)
-		(*(*vf1)(v70)), (*(*vf1)(unsafe.Add(v70, 4))) = v69, v67
-		v71 := x0 + v7
-		x0 = v71
+		v65, v66 := v63*v52, v64*v54
+		v67, v68 := v65-v66, v64*v52
+		v69 := v63*v54 + v68
+		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v69, v67
+		v70 := unsafe.Add(v62, -srcBack)
+		v71, v72 := (*(*vf1)(v70)), (*(*vf1)(unsafe.Add(v70, 4)))
+		v73, v74 := v71*v52, v72*v54
+		v75, v76 := v73-v74, v72*v52
+		v77, v78 := v71*v54+v76, unsafe.Add(dst, -dstBack)
+		(*(*vf1)(v78)), (*(*vf1)(unsafe.Add(v78, 4))) = v77, v75
 		dst = unsafe.Add(dst, 8)
 		gains = unsafe.Add(gains, 4)
 	}
@@ -851,48 +1090,56 @@ func multiplyAdd2x1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 	v8 := (*(*vd1)(lanes))
 	v9 := v8 + v5
 	x0 := v9
+	v10 := x0 * v4
+	v11 := v10 + v6
+	v12 := v3 / v11
+	v13 := v12*x0 + v2
+	v14, v15 := v13*x0+v1, x0+v7
+	x0 = v15
+	v16 := vu1(v14.ToBits())
+	phase := v16
 	for _, row := range rows {
-		v10 := x0 * v4
-		v11 := v10 + v6
-		v12 := v3 / v11
-		v13 := v12*x0 + v2
-		v14 := v13*x0 + v1
-		v15, v16 := vu1(v14.ToBits()), (*(*vu1)(gains))
-		v17 := v15 + v15
-		v18, v20 := v17.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
-		v21, v22 := v18*v20, *(*vu1)(unsafe.Add(constants, 4))
-		v23, v24 := v15+v22, *(*vu1)(unsafe.Add(constants, 8))
-		v25 := v23 & v24
-		v26 := v25 ^ v16
-		v27, v28, v29 := v26.BitsToFloat32(), v21*v21, vf1(-2.3606073e-05)
-		v30, v31 := v28*v29, vf1(0.0009171655)
-		v32, v33 := v30+v31, vf1(-0.020862188)
-		v34, v35 := v32*v28+v33, vf1(0.25366914)
-		v36, v37 := v34*v28+v35, vf1(-1.2337005)
-		v38, v39 := v36*v28+v37, vf1(1)
-		v40, v41 := v38*v28+v39, vf1(0.00015036031)
-		v42, v43 := v28*v41, vf1(-0.0046710796)
-		v44, v45 := v42+v43, vf1(0.07968748)
-		v46, v47 := v44*v28+v45, vf1(-0.645963)
-		v48, v49 := v46*v28+v47, vf1(1.5707963)
-		v50, v51, v52 := v48*v28+v49, v40*v27, v21*v27
-		v53, v54 := v50*v52, unsafe.Add(src, -row)
-		v55, v56 := (*(*vf1)(v54)), (*(*vf1)(unsafe.Add(v54, 4)))
-		v57, v58 := v55*v51, v56*v53
-		v59, v60 := v57-v58, v56*v51
-		v61, v62, v63 := v55*v53+v60, (*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4)))
-		v64, v65 := v61+v62, v59+v63
-		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v64, v65
-		v66 := unsafe.Add(v54, -srcBack)
-		v67, v68 := (*(*vf1)(v66)), (*(*vf1)(unsafe.Add(v66, 4)))
-		v69, v70 := v67*v51, v68*v53
-		v71, v72 := v69-v70, v68*v51
-		v73, v74 := v67*v53+v72, unsafe.Add(dst, -dstBack)
+		v17, v18 := (*(*vu1)(gains)), phase+phase
+		v19, v21 := v18.BitsToInt32().ConvertToFloat32(), *(*vf1)(unsafe.Add(constants, 0))
+		v22, v23 := v19*v21, *(*vu1)(unsafe.Add(constants, 4))
+		v24, v25 := phase+v23, *(*vu1)(unsafe.Add(constants, 8))
+		v26 := v24 & v25
+		v27 := v26 ^ v17
+		v28, v29, v30 := v27.BitsToFloat32(), v22*v22, vf1(-2.3606073e-05)
+		v31, v32 := v29*v30, vf1(0.0009171655)
+		v33, v34 := v31+v32, vf1(-0.020862188)
+		v35, v36 := v33*v29+v34, vf1(0.25366914)
+		v37, v38 := v35*v29+v36, vf1(-1.2337005)
+		v39, v40 := v37*v29+v38, vf1(1)
+		v41, v42 := v39*v29+v40, vf1(0.00015036031)
+		v43, v44 := v29*v42, vf1(-0.0046710796)
+		v45, v46 := v43+v44, vf1(0.07968748)
+		v47, v48 := v45*v29+v46, vf1(-0.645963)
+		v49, v50 := v47*v29+v48, vf1(1.5707963)
+		v51, v52, v53 := v49*v29+v50, v41*v28, v22*v28
+		v54, v55 := v51*v53, x0*v4
+		v56 := v55 + v6
+		v57 := v3 / v56
+		v58 := v57*x0 + v2
+		v59, v60 := v58*x0+v1, x0+v7
+		x0 = v60
+		v61 := vu1(v59.ToBits())
+		phase = v61
+		v62 := unsafe.Add(src, -row)
+		v63, v64 := (*(*vf1)(v62)), (*(*vf1)(unsafe.Add(v62, 4)))
+		v65, v66 := v63*v52, v64*v54
+		v67, v68 := v65-v66, v64*v52
+		v69, v70, v71 := v63*v54+v68, (*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4)))
+		v72, v73 := v69+v70, v67+v71
+		(*(*vf1)(dst)), (*(*vf1)(unsafe.Add(dst, 4))) = v72, v73
+		v74 := unsafe.Add(v62, -srcBack)
 		v75, v76 := (*(*vf1)(v74)), (*(*vf1)(unsafe.Add(v74, 4)))
-		v77, v78 := v73+v75, v71+v76
-		(*(*vf1)(v74)), (*(*vf1)(unsafe.Add(v74, 4))) = v77, v78
-		v79 := x0 + v7
-		x0 = v79
+		v77, v78 := v75*v52, v76*v54
+		v79, v80 := v77-v78, v76*v52
+		v81, v82 := v75*v54+v80, unsafe.Add(dst, -dstBack)
+		v83, v84 := (*(*vf1)(v82)), (*(*vf1)(unsafe.Add(v82, 4)))
+		v85, v86 := v81+v83, v79+v84
+		(*(*vf1)(v82)), (*(*vf1)(unsafe.Add(v82, 4))) = v85, v86
 		dst = unsafe.Add(dst, 8)
 		gains = unsafe.Add(gains, 4)
 	}

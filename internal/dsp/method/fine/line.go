@@ -29,6 +29,8 @@ const (
 
 var passes = [...]func(p, twiddles unsafe.Pointer, back, spans int){2: pass2, 3: pass3, 4: pass4, 5: pass5, 6: pass6, 8: pass8}
 
+var lastPasses = [...]func(p, twiddles unsafe.Pointer, spans int){2: lastPass2, 3: lastPass3, 4: lastPass4, 5: lastPass5, 6: lastPass6, 8: lastPass8}
+
 func address[T any](s []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(s)) }
 
 // A line is a plan for forward transforms of one length, by decimation in frequency.
@@ -161,8 +163,22 @@ func (l *line) begin(dst unsafe.Pointer, src []byte, c signal.Coding) {
 	kernel(dst, l.first, -l.pitch, address(src[:c.Bytes(int64(l.length))]), -int(c.Bytes(int64(l.length/firstRadix))), l.length/lanes/firstRadix)
 }
 
-// finish does all but the first pass.
-func (l *line) finish(p unsafe.Pointer) {
+// squaresBytes returns the room that squaresAt needs.
+func squaresBytes(length int) int { return 8 * length / lanes }
+
+// squaresAt lists the addresses of the squares' rows in a buffer, which the caller must keep alive. Adding
+// their places to its start as it goes would take a sixth of the kernel's instructions.
+func (l *line) squaresAt(p unsafe.Pointer, room []byte) []unsafe.Pointer {
+	rows := signal.As[uint64](room)
+	for i, place := range l.squares {
+		rows[i] = uint64(uintptr(unsafe.Add(p, -place))) // the collector must not see what room held before
+	}
+	return unsafe.Slice((*unsafe.Pointer)(address(rows)), len(l.squares))
+}
+
+// finish does all but the first pass, in the buffer for which squaresAt gave rows. The first of those is its start.
+func (l *line) finish(rows []unsafe.Pointer) {
+	p := rows[0]
 	if l.pitch == l.length { // it has no padding
 		split(l.levels, p, firstRadix)
 	} else {
@@ -170,13 +186,17 @@ func (l *line) finish(p unsafe.Pointer) {
 			split(l.levels, unsafe.Add(p, k*l.pitch), 1)
 		}
 	}
-	squares(p, l.squares)
+	squares(rows)
 }
 
 // split works depth first, so that each span stays in the smallest cache that it fits.
 func split(levels []level, p unsafe.Pointer, spans int) {
 	for i := range levels {
 		l := &levels[i]
+		if l.bytes == rowBytes {
+			lastPasses[l.radix](p, l.twiddles, spans)
+			return
+		}
 		passes[l.radix](p, l.twiddles, -l.bytes, spans)
 		if spans *= l.radix; spans*l.bytes > cachedBytes {
 			for k := range spans {

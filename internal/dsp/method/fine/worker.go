@@ -43,6 +43,8 @@ type worker struct {
 	spectrum, bins, voltages []byte
 	planes                   detect.Planes
 
+	spectrumRows, voltageRows [2][]unsafe.Pointer // from squaresAt
+
 	// held names the block of a series that is in spectrum, and has the weighted sum of each polarisation.
 	held struct {
 		series, wait int
@@ -62,7 +64,11 @@ func newWorker(p *program, task flow.Task, sums *detect.Sums, env flow.Env) *wor
 		planes:   detect.Planes{Products: p.Products, Values: signal.As[float32](env.Scratch(planesBytes))},
 	}
 	w.firstFine, w.endFine = p.Fines(p.Share(task))
-	// Its padding counts in its energy.
+	for pol := range pols {
+		w.spectrumRows[pol] = t.forward.squaresAt(address(w.spectrumOf(pol)), env.Scratch(squaresBytes(t.forward.length)))
+		w.voltageRows[pol] = t.inverse.squaresAt(address(w.voltages[pol*lineBytes(t.inverse.length):]), env.Scratch(squaresBytes(t.inverse.length)))
+	}
+	// The spectrum's padding counts in its energy.
 	for pitch, end := t.forward.pitch, t.forward.pitch; end <= len(w.spectrum); end += pitch {
 		clear(w.spectrum[end-pitch+t.forward.length : end])
 	}
@@ -166,7 +172,7 @@ func (w *worker) transform(p *part, block int64) error {
 		}
 		w.held.sums[pol] = sum
 		w.show("first pass", dst)
-		w.forward.finish(address(dst))
+		w.forward.finish(w.spectrumRows[pol])
 	}
 	w.show("spectrum", w.spectrum)
 	return nil
@@ -292,7 +298,7 @@ func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error
 		bins := w.bins[pol*binsBytes(w.frames):][:8*w.frames*5/4]
 		before[pol], energies[pol] = w.inverseCheck.weigh(bins, signal.Float32)
 		w.show("bins", bins)
-		w.invert(address(w.voltages[pol*lineBytes(w.inverse.length):]), address(bins))
+		w.invert(w.voltageRows[pol], address(bins))
 	}
 	w.show("voltages", w.voltages)
 	var power float64

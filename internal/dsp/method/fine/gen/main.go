@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/emit"
@@ -18,6 +19,7 @@ func main() {
 		g := gen{e}
 		for _, radix := range []int{2, 3, 4, 5, 6, 8} {
 			g.pass(radix)
+			g.lastPass(radix)
 		}
 		g.fromSamples("fromInt8", 2*g.Lanes, func(p string) emit.Cx {
 			parts := g.LoadInt8(p, 0, 2)
@@ -40,11 +42,6 @@ func main() {
 type gen struct{ *emit.Emitter }
 
 func (g gen) rowBytes() int { return 2 * g.Bytes() }
-
-// at returns the row that is some negated bytes after p.
-func (g gen) at(p, back string, args ...any) emit.Address {
-	return g.Row(g.Let("unsafe.Add(%s, -int(%s))", p, fmt.Sprintf(back, args...)), 0)
-}
 
 // butterfly emits a step of decimation in frequency. It has a row of w for each output but the first.
 func (g gen) butterfly(x []emit.Cx, leg func(int) string) {
@@ -70,6 +67,29 @@ func (g gen) pass(radix int) {
 				g.Step((radix-1)*g.rowBytes(), "w")
 			})
 			g.Step(fmt.Sprintf("-%d*back", radix-1), "p")
+		})
+	})
+}
+
+// lastPass is pass for spans that are one butterfly each. It keeps the twiddles in registers, if there are enough.
+func (g gen) lastPass(radix int) {
+	g.Kernel(fmt.Sprint("lastPass", radix), "p, w unsafe.Pointer, spans int", func() {
+		twiddles := make([]emit.Cx, radix)
+		for k := 1; k < min(radix, 14-radix) && g.Lanes == 16; k++ {
+			twiddles[k] = g.Load(g.Row("w", k-1))
+		}
+		g.Block("for ; spans > 0; spans--", func() {
+			x := make([]emit.Cx, radix)
+			for k := range x {
+				x[k] = g.Load(g.Row("p", k))
+			}
+			for k, y := range g.DFT(x) {
+				if k > 0 {
+					y = g.TimesFactor(y, cmp.Or(twiddles[k], g.Load(g.Row("w", k-1))))
+				}
+				g.Store(g.Row("p", k), y)
+			}
+			g.Step(radix*g.rowBytes(), "p")
 		})
 	})
 }
@@ -134,41 +154,12 @@ func (g gen) fromBins() {
 // squares emits a transform's last step. It takes as many rows at a time as there are lanes, and
 // transforms each across its lanes. Then the i-th has bin squareBins[i] of them all, one in each lane.
 func (g gen) squares() {
-	f, radix := g.NewFlow(g.Lanes, false), min(4, g.Lanes)
-	groups := g.Lanes / radix
-	home := func(row int) func() emit.Address {
-		return func() emit.Address { return g.at("p", "square[%d]", row) }
-	}
-	// Half of the rows wait in their own places. The compiler's spills would not be aligned.
-	eachWaiting := func(rows []int, move func(int, func() emit.Address)) {
-		for _, row := range rows {
-			if row%groups < groups/2 {
-				move(row, home(row))
-			}
-		}
-	}
-	for group := range groups {
-		rows := emit.Count(group, groups, radix)
-		for _, row := range rows {
-			f.Get(row, home(row))
-		}
-		f.AcrossLanes(rows)
-		eachWaiting(rows, f.Put)
-	}
-	var bins []int
-	for first := 0; first < g.Lanes; first += groups {
-		rows := emit.Count(first, 1, groups)
-		eachWaiting(rows, f.Get)
-		f.AcrossLanes(rows)
-		for _, row := range rows {
-			f.Put(row, home(row))
-			bins = append(bins, f.Bin(row, 0))
-		}
-	}
+	home := func(row int) emit.Address { return g.Row(g.Let("square[%d]", row), 0) }
+	f, bins := g.Square(home, home)
 	g.Ints("squareBins", bins)
-	g.Kernel("squares", "p unsafe.Pointer, rows []int", func() {
+	g.Kernel("squares", "rows []unsafe.Pointer", func() {
 		g.Block(fmt.Sprintf("for ; len(rows) >= %d; rows = rows[%[1]d:]", g.Lanes), func() {
-			g.Line("square := (*[%d]int)(rows)", g.Lanes)
+			g.Line("square := (*[%d]unsafe.Pointer)(rows)", g.Lanes)
 			f.Emit(false)
 		})
 	})
@@ -210,12 +201,19 @@ func (g gen) multiply(pols int, add bool) {
 		for h := range halves {
 			g.Line("x%d := %s", h, g.Op("Add", g.Let("%s", emit.Mem("Vd", "lanes", h*g.Bytes())), c[4]))
 		}
-		g.Block("for _, row := range rows", func() {
-			phase := g.LowWords(func(h int) string {
+		nextPhase := func() string {
+			return g.LowWords(func(h int) string {
 				x := fmt.Sprint("x", h)
-				return g.Horner(x, c[0], c[1], g.Op("Div", c[2], g.Op("Add", g.Op("Mul", x, c[3]), one)))
+				turns := g.Horner(x, c[0], c[1], g.Op("Div", c[2], g.Op("Add", g.Op("Mul", x, c[3]), one)))
+				g.Line("%s = %s", x, g.Op("Add", x, step))
+				return turns
 			})
-			w := g.Phasor(phase, g.Let("%s", emit.Mem("Vu", "gains", 0)), true)
+		}
+		// Each phase is made a row ahead, since the processor can't overlap chains as long as the whole.
+		g.Line("phase := %s", nextPhase())
+		g.Block("for _, row := range rows", func() {
+			w := g.Phasor("phase", g.Let("%s", emit.Mem("Vu", "gains", 0)), true)
+			g.Line("phase = %s", nextPhase())
 			from, to := g.Legs(g.Let("unsafe.Add(src, -row)"), "srcBack"), g.Legs("dst", "dstBack")
 			for pol := range pols {
 				y := g.TimesFactor(g.Load(g.Row(from(pol), 0)), w).Swapped()
@@ -223,9 +221,6 @@ func (g gen) multiply(pols int, add bool) {
 					y = g.Add(y, g.Load(g.Row(to(pol), 0)))
 				}
 				g.Store(g.Row(to(pol), 0), y)
-			}
-			for h := range halves {
-				g.Line("x%d = %s", h, g.Op("Add", fmt.Sprint("x", h), step))
 			}
 			g.Step(g.rowBytes(), "dst")
 			g.Step(g.Bytes(), "gains")
