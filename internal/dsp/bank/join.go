@@ -34,9 +34,7 @@ func (b *Bank) NewJoiner(scratch []byte) *Joiner {
 // batch before. To begin, give that batch with a nil dst.
 func (j *Joiner) Join(dst []complex64, src [][]fft.Vec, frame int) {
 	j.locate(src, frame)
-	for _, series := range src { // in order of address, which the processor can follow
-		Fetch(address(series[frame/fft.Lanes:]), batchBytes)
-	}
+	fetchEach(src, frame)
 	j.transform(history, true, func(p unsafe.Pointer, slot int) { gather(p, j.slots[slot:]) })
 	partBytes := partRows * rowBytes
 	for c := range j.columns {

@@ -70,9 +70,7 @@ func (s *Splitter) foldColumns(src []byte) {
 func (s *Splitter) Split(dst [][]fft.Vec, frame int, src []byte) {
 	s.foldColumns(src)
 	s.locate(dst, frame)
-	for _, p := range s.slots {
-		Claim(p, batchBytes)
-	}
+	fetchEach(dst, frame)
 	if s.real == 1 {
 		s.finishReal(dst, frame)
 		return
@@ -112,7 +110,9 @@ func (s *Splitter) SplitPacked(dst [][]byte, batch int, src []byte) {
 	s.foldColumns(src)
 	for i, series := range front(dst, s.Bands) {
 		s.packed[i] = address(front(series[batch*PackedBytes:], PackedBytes))
-		Claim(s.packed[i], PackedBytes)
+	}
+	for _, p := range s.packed {
+		claimPacked(p)
 	}
 	var run [fft.Lanes]fft.BlockPair
 	if s.real == 1 {

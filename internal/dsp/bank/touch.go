@@ -3,10 +3,13 @@ package bank
 import (
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
 
 // Go has no prefetch instruction, and the kernels are too long for the processor to have more than a
 // few of their misses in flight. So memory is fetched beforehand, by loops that do nothing else.
+// The fewer instructions lie between their accesses, the more are in flight.
 
 const lineBytes = 64
 
@@ -15,33 +18,59 @@ const lineBytes = 64
 //go:norace
 //go:nocheckptr
 func Fetch(p unsafe.Pointer, bytes int) {
-	i := int(-uintptr(p) % 4)
-	for ; i+8*lineBytes <= bytes; i += 8 * lineBytes {
-		at := unsafe.Add(p, i)
-		FetchLine(at)
-		FetchLine(unsafe.Add(at, lineBytes))
-		FetchLine(unsafe.Add(at, 2*lineBytes))
-		FetchLine(unsafe.Add(at, 3*lineBytes))
-		FetchLine(unsafe.Add(at, 4*lineBytes))
-		FetchLine(unsafe.Add(at, 5*lineBytes))
-		FetchLine(unsafe.Add(at, 6*lineBytes))
-		FetchLine(unsafe.Add(at, 7*lineBytes))
+	skip := int(-uintptr(p) % 4)
+	for p, bytes = unsafe.Add(p, skip), bytes-skip; bytes > batchBytes; p, bytes = unsafe.Add(p, batchBytes), bytes-batchBytes {
+		fetchBatch(p)
 	}
-	for ; i+4 <= bytes; i += lineBytes {
+	for i := 0; i+4 <= bytes; i += lineBytes {
 		FetchLine(unsafe.Add(p, i))
 	}
+}
+
+// FetchBatches is Fetch for n batches at each of some places, which are minus their offsets from p.
+//
+//go:norace
+//go:nocheckptr
+func FetchBatches(p unsafe.Pointer, places []int, n int) {
+	for _, place := range places {
+		at := unsafe.Add(p, -place)
+		fetchBatch(at)
+		for range n - 1 {
+			at = unsafe.Add(at, batchBytes)
+			fetchBatch(at)
+		}
+	}
+}
+
+// fetchEach is Fetch for the batch at a frame of each series.
+//
+//go:norace
+//go:nocheckptr
+func fetchEach(series [][]fft.Vec, frame int) {
+	back := frame / fft.Lanes * -fft.VecBytes
+	for _, s := range series { // in order of address, which the processor can follow
+		fetchBatch(unsafe.Add(address(s), -back))
+	}
+}
+
+func fetchBatch(p unsafe.Pointer) {
+	lines := (*[batchBytes / lineBytes][lineBytes / 4]uint32)(p)
+	atomic.LoadUint32(&lines[0][0])
+	atomic.LoadUint32(&lines[1][0])
+	atomic.LoadUint32(&lines[2][0])
+	atomic.LoadUint32(&lines[3][0])
+	atomic.LoadUint32(&lines[4][0])
+	atomic.LoadUint32(&lines[5][0])
+	atomic.LoadUint32(&lines[6][0])
+	atomic.LoadUint32(&lines[7][0])
 }
 
 // FetchLine reads from an address that is a multiple of 4. The compiler keeps an atomic
 // load whose value nothing uses. Adding up the values, to keep plain loads, fills the processor's queues.
 func FetchLine(p unsafe.Pointer) { atomic.LoadUint32((*uint32)(p)) }
 
-// Claim is Fetch for bytes that are about to be overwritten. Stores keep more misses in flight than loads.
-//
-//go:norace
-//go:nocheckptr
-func Claim(p unsafe.Pointer, bytes int) {
-	for i := 0; i < bytes; i += lineBytes {
-		*(*byte)(unsafe.Add(p, i)) = 0
-	}
+// claimPacked is fetchBatch for a packed batch that is about to be overwritten.
+func claimPacked(p unsafe.Pointer) {
+	b := (*[PackedBytes]byte)(p)
+	b[0], b[lineBytes], b[2*lineBytes], b[3*lineBytes], b[4*lineBytes], b[5*lineBytes], b[6*lineBytes] = 0, 0, 0, 0, 0, 0, 0
 }

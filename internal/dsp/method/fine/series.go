@@ -191,10 +191,8 @@ func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) 
 		}
 	}
 	pool := address(s.pool[pol*tileBytes:])
-	for i := 0; i < len(s.legs) && pol == 0; i++ { // the polarisations lie side by side, and come sooner together
-		for _, tile := range &s.legs[i] {
-			bank.Fetch(unsafe.Add(pool, -tile), len(s.input.buffers)*tileBytes)
-		}
+	if pol == 0 { // the polarisations lie side by side, and come sooner together
+		bank.FetchBatches(pool, unsafe.Slice(&s.legs[0][0], firstRadix*len(s.legs)), len(s.input.buffers))
 	}
 	s.show("waiting", s.pool[pol*tileBytes-s.legs[0][0]:][:tileBytes])
 	fromTiles(dst, s.forward.first, -s.forward.pitch, pool, s.legs)
