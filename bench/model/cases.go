@@ -130,5 +130,6 @@ var measured = []Case{
 	{Name: "racks-hogs", Log2: 33, DM: 71, Layout: "even", Load: "unseen", Racks: 3},
 	{Name: "racks-packed", Log2: 33, DM: 71, Layout: "packed", Racks: 2},
 	{Name: "hogs", Log2: 33, DM: 71, Layout: "even", Load: "hog"},
+	{Name: "hogs-fold", Log2: 33, DM: 71, Layout: "even", Load: "hog", Fold: true},
 	{Name: "hogs-unseen", Log2: 33, DM: 71, Layout: "even", Load: "unseen"},
 }

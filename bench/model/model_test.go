@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"gonum.org/v1/gonum/optimize/convex/lp"
 
 	"github.com/kestrel-ridge/chirpdb/bench"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // sample runs those of a suite's first cases that are quick to simulate.
@@ -156,4 +158,23 @@ func TestUnevenMachinesLeaveNoLongTail(t *testing.T) {
 		results = append(results, must(simulate(Case{Seed: seed, Nodes: 32, Log2: 31, DM: 290, Layout: "even", Rough: true, Users: 1, Repeats: 1}))...)
 	}
 	hold(t, results, overPrediction, 1.2, 1.4)
+}
+
+func TestThePlannersChoiceIsAboutAsQuickAsAnyForcedPlan(t *testing.T) {
+	for _, c := range []Case{
+		{Name: "a padded fold", Nodes: 16, Log2: 31, DM: 3000, Edges: "pad", Layout: "paired", Fold: true},
+		{Name: "a sweep of a quarter", Nodes: 75, Log2: 30, DM: 497, Edges: "pad", Layout: "lopsided"},
+	} {
+		c.Users, c.Repeats, c.Rivals = 1, 1, true
+		hold(t, must(simulate(c)), overRival, 1.2, 1.2)
+	}
+}
+
+func TestSlowLinksDoNotMisleadThePlanner(t *testing.T) {
+	results := must(runSuite("forced", 1, 160, false, func(c *Case) bool { return c.Load == "link" && c.Log2 <= 29 && c.Nodes >= 32 }))
+	var broken error
+	if worst := overRival.worst(results, 1)[0]; overRival.of(&worst) > 1.2 {
+		broken = fmt.Errorf("%v", worst)
+	}
+	knownbug.Expect(t, "Beside slow nodes, a forced plan can beat the planner's", broken)
 }

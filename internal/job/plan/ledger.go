@@ -17,6 +17,8 @@ const (
 	mostSolved = 1 << 15
 	// leastSolved is its least seconds. Solving shorter ones would take a busy cluster more time than it saves.
 	leastSolved = 1
+	// But one of leastWork node-seconds is solved if it depends on a node that is plainlySlow times slower than usual.
+	leastWork, plainlySlow = 0.5, 2
 )
 
 // solveFinalists has the ledger price the quickest plan, and again for as long as that puts another ahead.
@@ -44,12 +46,16 @@ func (s *Planner) solve(c *candidate) {
 	for _, st := range c.stages {
 		tasks += st.Tasks
 	}
-	if s.request.Graph == nil || tasks > mostSolved || c.Seconds < leastSolved || c.method.AllToAll || len(c.nodes) < 2 || c.placement != Stay && c.placement != Spread {
+	if s.request.Graph == nil || tasks > mostSolved || c.Seconds < leastSolved && c.work < leastWork || c.method.AllToAll || len(c.nodes) < 2 || c.placement != Stay && c.placement != Spread {
 		return
 	}
 	s.price(c.layoutPlan)
 	choice := Choice{Nodes: s.ids(c.nodes), Stages: c.predicted, Shares: s.shares(&c.layoutPlan), Slowness: s.slowness()}
-	if len(choice.Slowness) == 0 && s.input.evenOn(c.nodes) {
+	slowest := 0.0
+	for _, slow := range choice.Slowness {
+		slowest = max(slowest, slow.Most())
+	}
+	if len(choice.Slowness) == 0 && s.input.evenOn(c.nodes) || c.Seconds < leastSolved && slowest < plainlySlow {
 		return
 	}
 	graph, err := s.request.Graph(c.method.Name, c.shape)

@@ -22,6 +22,9 @@ const (
 	// secondAttempt bounds the wait for a slow node's last task, in typical
 	// tasks: by then another node has done it again.
 	secondAttempt = 2
+
+	// speedScatter is the standard deviation of the logarithms of like cores' speeds, over a few tasks.
+	speedScatter = 0.25
 )
 
 // layoutPlan is one way to run some stages.

@@ -39,7 +39,7 @@ func (s *Schedule) deal(l *lane) {
 			if near := s.near(t); len(near) > 0 {
 				w := near[0]
 				if !s.graph.Deal {
-					w = slices.MinFunc(near, func(a, b *worker) int { return cmp.Compare(dealt[a], dealt[b]) })
+					w = slices.MinFunc(near, func(a, b *worker) int { return cmp.Or(s.compareReaders(i, a, b), cmp.Compare(dealt[a], dealt[b])) })
 				}
 				task.owner, dealt[w] = int32(w.Node), dealt[w]+s.slowness(w)
 			} else if s.graph.Deal && len(takers) > 0 {
@@ -54,6 +54,15 @@ func (s *Schedule) deal(l *lane) {
 			s.cut(rest, s.arrange(rest, takers), shares)
 		}
 	}
+}
+
+// compareReaders puts last a holder that is known to be plainly slower than the other, for a short stage that all the rest wait for.
+func (s *Schedule) compareReaders(stage int, a, b *worker) int {
+	x, y := max(a.believed.CPU, a.believed.Disk), max(b.believed.CPU, b.believed.Disk)
+	if !s.shrinksRows(stage) || max(x, y) <= slowFactor*min(x, y) {
+		return 0
+	}
+	return cmp.Compare(x, y)
 }
 
 // near returns the workers that could run a task without moving its rows.

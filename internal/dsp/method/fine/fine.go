@@ -57,7 +57,8 @@ func newProgram(c cut, shape flow.Shape) *program {
 	p.tables = sync.OnceValue(func() *tables { return newTables(&p.grid, p.seed) })
 	p.stages = slices.Clone(p.Collector.Stages())
 	first, in := &p.stages[0], c.recipe.Input
-	samples := int64(min(c.readSamples(), float64(c.stretches*c.shares)*float64(c.recipe.Length))) * c.valuesEach()
+	recorded := min(1, float64(in.Samples)/float64(c.recipe.Length*c.valuesEach())) // the rest is padding
+	samples := int64(recorded*min(c.readSamples(), float64(c.stretches*c.shares)*float64(c.recipe.Length))) * c.valuesEach()
 	first.ReadBytes = in.Coding.Bytes(samples) * int64(in.Streams()*fft.CeilDiv(len(c.recipe.Results), c.results))
 	first.Seconds += c.seconds()
 	first.Memory += c.workBytes() + c.groupBytes()
