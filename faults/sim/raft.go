@@ -183,6 +183,21 @@ func (m *member) State() recovery.MemberState {
 
 func (m *member) Withdraw(trust.Withdrawn) {} // the node's identity is the member's too
 
+func (m *member) HandOver(to []int) {
+	m.raft.mu.Lock()
+	defer m.raft.mu.Unlock()
+	g := m.group
+	if g == nil || g.leader != m {
+		return
+	}
+	for _, replica := range g.Replicas {
+		if heir := g.running[replica.ID]; heir != nil && heir.led != nil && !replica.Learner && slices.Contains(to, replica.Node()) {
+			g.leader, g.elected = heir, time.Now()
+			return
+		}
+	}
+}
+
 func (m *member) Done() <-chan struct{} { return m.done }
 
 func (m *member) Stop() {

@@ -21,16 +21,17 @@ type Component string
 
 // The components of a node.
 const (
-	OfNode Component = "node" // its process
-	OfLink Component = "link"
-	OfDisk Component = "disk"
+	OfNode    Component = "node" // its process
+	OfLink    Component = "link"
+	OfDisk    Component = "disk"
+	OfCatalog Component = "catalog" // its member's log, on whichever disk
 )
 
 // Verdict says that a part of a node is not sound, and why.
 type Verdict struct {
 	Node int       `json:"node"`
 	Part Component `json:"part"`
-	// Segment is the one on the disk, or -1 if the part is no disk.
+	// Segment is the one on the disk, or -1 if the part is no segment's disk.
 	Segment int       `json:"segment"`
 	State   Condition `json:"state"`
 	// Factor is at least how many times as long as its peers a slow part takes.
@@ -47,6 +48,8 @@ func (v Verdict) String() string {
 	case OfNode:
 	case OfLink:
 		part += "'s link"
+	case OfCatalog:
+		part = "the catalog's disk on " + part
 	case OfDisk:
 		part = fmt.Sprintf("the disk of segment %d on %s", v.Segment, part)
 	}

@@ -70,6 +70,7 @@ type child struct {
 	origin  atomic.Pointer[trust.Origin] // set just before hasLog
 	guard   *guard
 	copying transfers
+	syncs   syncTimes
 	// These are set once the member has its port.
 	server atomic.Pointer[etcdserver.EtcdServer]
 	port   net.Listener
@@ -152,6 +153,9 @@ func (c *child) obey(stdin *json.Decoder) {
 		if o.Open {
 			close(c.opened)
 		}
+		if server := c.server.Load(); server != nil && o.HandOver != nil {
+			go handOver(server, o.HandOver)
+		}
 		if o.Stop {
 			if server := c.server.Load(); server != nil {
 				_ = c.port.Close()                           // the next member needs it, even if this process cannot end
@@ -177,6 +181,7 @@ func (c *child) keepReporting() {
 		}
 		if now != last || time.Since(said) > c.Timeouts.Election/2 {
 			last, said = now, monotonic.Now()
+			now.Sync = c.syncs.best(said)
 			say(now)
 		}
 		if !now.HasLog {
@@ -212,6 +217,7 @@ func (c *child) start(dir string) (*etcdserver.EtcdServer, error) {
 	if err := secureCalls(s, c.conns.secure); err != nil {
 		return nil, err
 	}
+	timeSyncs(s, &c.syncs)
 	s.Start()
 	return s, nil
 }

@@ -56,12 +56,14 @@ type Spec struct {
 // order is a later line on the process's standard input.
 type order struct {
 	Withdraw   trust.Withdrawn
+	HandOver   []int
 	Open, Stop bool
 }
 
 // report is a line on the process's standard output. There is one at each change, and at least one in each election timeout.
 type report struct {
 	HasLeader, Learner, Copying, HasLog bool
+	Sync                                time.Duration
 	// Applied is set once, by a founder.
 	Applied *recovery.Roster
 }
@@ -168,6 +170,7 @@ func (p *Process) note(r report) bool {
 	if r.Copying {
 		p.mu.state.Copied = monotonic.Now()
 	}
+	p.mu.state.Sync = r.Sync
 	was := p.mu.state
 	p.mu.state.Learner, p.mu.state.HasLog = r.Learner, r.HasLog
 	if r.HasLeader {
@@ -214,6 +217,9 @@ func (p *Process) Open() { p.send(order{Open: true}) }
 
 // Withdraw has the member refuse these certificates, and hang up on them.
 func (p *Process) Withdraw(w trust.Withdrawn) { p.send(order{Withdraw: w}) }
+
+// HandOver has the member, if it leads, pass that on to one of some nodes.
+func (p *Process) HandOver(to []int) { p.send(order{HandOver: to}) }
 
 // Done is closed when the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }

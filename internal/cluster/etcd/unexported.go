@@ -9,12 +9,13 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 )
 
-// This file has all that reaches into etcd and bbolt, where they have no hook for something that safety needs.
+// This file has all that reaches into etcd and bbolt, where they have no hook for what is needed.
 
 // field returns the address of an unexported field, given a name for each level of nesting. It panics if
 // another version of the library has renamed or retyped that, and so does every test that starts a member.
@@ -36,6 +37,12 @@ func replaceStore(s *etcdserver.EtcdServer, store mvcc.WatchableKV) {
 func replaceLeaseTimer(s *etcdserver.EtcdServer) {
 	lessor := field[lease.Lessor](s, "lessor")
 	*lessor = &leaseTimer{Lessor: *lessor, server: s}
+}
+
+// timeSyncs has a server that has yet to start note how long its log takes.
+func timeSyncs(s *etcdserver.EtcdServer, times *syncTimes) {
+	log := field[storage.Storage](s, "r", "storage")
+	*log = timedLog{*log, times}
 }
 
 // raftNode returns a server's Raft, which unlike the server takes proposals that are bound to a term.

@@ -16,6 +16,8 @@ const (
 	leastProbe = 4 * time.Millisecond
 	// leastDiskOp is more than a sound hard disk takes to seek, and to move a mebibyte.
 	leastDiskOp = 25 * time.Millisecond
+	// LeastSync is what a sync of the catalog's log must take for users to notice. A small job waits for several.
+	LeastSync = 15 * time.Millisecond
 	// busyRoundTrips is how many of a busy node's round trips a probe may spend in queues.
 	busyRoundTrips = 10
 )
@@ -173,6 +175,11 @@ func (h Neighbourhood) link(node int) finding {
 		quick = quick && f.quick
 	}
 	return finding{quick: quick}
+}
+
+// catalog finds a member whose log is slow beside those of the other members.
+func (h Neighbourhood) catalog(node int) finding {
+	return compare("each sync", h[node].Syncs.Own, h[node].Syncs.Peers, LeastSync)
 }
 
 // disk finds a disk that was slow in each of its last rounds, beside the disks of the other nodes.

@@ -29,9 +29,10 @@ const (
 	Flapping = api.Flapping
 	Down     = api.Down
 
-	OfNode = api.OfNode
-	OfLink = api.OfLink
-	OfDisk = api.OfDisk
+	OfNode    = api.OfNode
+	OfLink    = api.OfLink
+	OfDisk    = api.OfDisk
+	OfCatalog = api.OfCatalog
 )
 
 // NoSegment is the Segment of a part that is no disk.
@@ -83,7 +84,7 @@ func NewPicture(nodes []Standing) *Picture {
 		for _, v := range n.Verdicts {
 			if v.Part == OfDisk {
 				worsen(p.disks, v.Segment, v.State)
-			} else {
+			} else if v.Part != OfCatalog {
 				worsen(p.nodes, id, v.State)
 			}
 		}

@@ -25,8 +25,16 @@ type Report struct {
 	Load
 	// Disks has, by segment, the time for each operation in its last rounds. See checkup.Disk.
 	Disks map[int][]time.Duration `json:"disks,omitempty"`
+	Syncs Syncs                   `json:"syncs,omitzero"`
 	// Seen has what it has seen of the nodes that it watches.
 	Seen map[int]Sighting `json:"seen,omitempty"`
+}
+
+// Syncs is how long the catalog's members have lately taken to sync their logs, with any wait for the disk. It is zero on a node that has none.
+type Syncs struct {
+	Own time.Duration `json:"own"`
+	// Peers may be left out if Own is within half of LeastSync.
+	Peers []time.Duration `json:"peers,omitempty"`
 }
 
 // Load is how hard a node is working. It tells a busy part from a slow one.

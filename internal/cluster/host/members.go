@@ -18,6 +18,7 @@ type Members interface {
 type Process interface {
 	recovery.Member
 	Withdraw(trust.Withdrawn)
+	HandOver(to []int)
 	Done() <-chan struct{}
 }
 

@@ -46,6 +46,8 @@ func (r *Report) heed(picture *health.Picture) {
 		case health.OfNode:
 		case health.OfLink:
 			share = &r.Network
+		case health.OfCatalog:
+			continue // no task waits for it
 		case health.OfDisk:
 			share = &r.Disk
 		}

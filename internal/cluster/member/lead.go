@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
@@ -19,8 +21,8 @@ const (
 	homesFrom = 2 * recovery.MaxSeats
 	noHome    = -1
 
-	// A node gives up a duty once it has been cut off for cutOffLimit. For holdOff after that it takes the duty from nobody, and
-	// takes a vacancy only after the others have had cutOffLimit to. Someone must lead even if every node is cut off.
+	// A node gives up a duty once it has been cut off for cutOffLimit. For holdOff after that, or after losing one whose home it is, and while it is not sound,
+	// it takes the duty from nobody, and takes a vacancy only after the others have had cutOffLimit to. Someone must lead even if no node is fit to.
 	cutOffLimit = 3 * time.Second
 	holdOff     = 30 * time.Second
 )
@@ -28,7 +30,7 @@ const (
 // duties lists the names that have homes.
 var duties = []string{"admission", "catalog", "table"}
 
-// Lead is Hold for a duty that any node can do. The name has a home node, which takes it over whenever it is up.
+// Lead is Hold for a duty that any node can do. The name has a home node, which takes it over whenever it is sound.
 // Otherwise the first node to start would have every duty, and probably the catalog's leader as well.
 func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Context, fence catalog.Cond)) {
 	v.compete(ctx, name, func() int { return homeOf(name, v.Nodes()) }, work)
@@ -55,32 +57,73 @@ func (v *View) Hold(ctx context.Context, name string, work func(ctx context.Cont
 
 func (v *View) compete(ctx context.Context, name string, home func() int, work func(context.Context, catalog.Cond)) {
 	key := leadPrefix + name
-	var gaveWay time.Time
+	var failedAt time.Time
+	bid := func(held catalog.Entry) (time.Duration, bool) {
+		c := contest{self: v.self, home: home(), holder: v.self, nodes: len(v.Nodes()), health: v.Health(), isDuty: slices.Contains(duties, name)}
+		c.failedLately = time.Since(failedAt) < holdOff || !failedAt.IsZero() && v.cutOff()
+		if held.Decode(&c.holder) != nil || v.Node(v.self).State == Removed {
+			return 0, false
+		}
+		return c.bid()
+	}
 	for ctx.Err() == nil {
 		changed, nodesChanged := v.follower.Changed(), v.Changed()
-		home, wait := home(), time.Duration(0)
-		var again <-chan time.Time
-		if time.Since(gaveWay) < holdOff || !gaveWay.IsZero() && v.cutOff() {
-			home, wait, again = noHome, cutOffLimit, time.After(holdOff)
-		}
-		if !v.mayTake(v.follower.Get(key), home) {
+		wait, ok := bid(v.follower.Get(key))
+		if !ok {
 			select {
 			case <-changed:
 			case <-nodesChanged:
-			case <-again:
+			case <-time.After(holdOff):
 			case <-ctx.Done():
 			}
 			continue
 		}
-		sleep.For(ctx, wait+time.Duration(v.rank(max(0, home)))*stagger)
-		if held := v.follower.Get(key); v.mayTake(held, home) {
-			if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil && v.serve(ctx, claim, work) {
+		sleep.For(ctx, wait)
+		held := v.follower.Get(key)
+		if _, ok := bid(held); !ok {
+			continue
+		}
+		if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil {
+			switch why := v.serve(ctx, claim, work); {
+			case errors.Is(why, errCutOff):
 				slog.Warn("this node reaches few of the others, and has given up a duty", "duty", name)
-				gaveWay = monotonic.Now()
+				failedAt = monotonic.Now()
+			case errors.Is(why, errLost) && home() == v.self:
+				failedAt = monotonic.Now()
 			}
-			sleep.For(ctx, retryAfter)
+		}
+		sleep.For(ctx, retryAfter)
+	}
+}
+
+// contest is what one node knows of the competition for a name.
+type contest struct {
+	self, home, nodes int
+	// holder is self if the name is free, or is in this node's name without its knowing: left by an earlier process, or by a claim whose outcome was unknown.
+	holder               int
+	health               *health.Picture
+	isDuty, failedLately bool
+}
+
+// bid reports whether the node should claim the name, and how long it first leaves that to others.
+//
+// Invariants: every node bids for a vacancy, the sound ones first. Only a sound node takes a name from another, and only the home takes it from a sound one.
+func (c contest) bid() (wait time.Duration, ok bool) {
+	sound := func(node int) bool { return c.health.Node(node) == health.Sound }
+	for id := max(0, c.home); id != c.self; id = (id + 1) % max(c.nodes, c.self+1) {
+		if sound(id) {
+			wait += stagger
 		}
 	}
+	if c.failedLately || c.marked(c.self) {
+		return cutOffLimit + wait, c.holder == c.self
+	}
+	return wait, c.holder == c.self || sound(c.self) && (c.home == c.self || c.isDuty && c.marked(c.holder))
+}
+
+// marked reports whether there is a verdict against a node's process or link. One that only seems down may have joined since this view was made.
+func (c contest) marked(node int) bool {
+	return c.health.Node(node) != health.Sound && c.health.Verdicts(node) != nil
 }
 
 // Leader returns the node that was last seen to have a name.
@@ -88,23 +131,6 @@ func (v *View) Leader(name string) (node int, ok bool) {
 	held := v.follower.Get(leadPrefix + name)
 	ok = held.Rev != 0 && held.Decode(&node) == nil
 	return node, ok
-}
-
-// mayTake reports whether this node is a name's home, or the name is free, or in this node's
-// name without its knowing: left by an earlier process, or by a claim whose outcome was unknown.
-func (v *View) mayTake(held catalog.Entry, home int) bool {
-	holder := v.self
-	return held.Decode(&holder) == nil && (holder == v.self || home == v.self) && v.Node(v.self).State != Removed
-}
-
-// rank counts the live nodes that claim a vacancy before this one, going round from the first.
-func (v *View) rank(first int) (rank int) {
-	for id, nodes := first, max(len(v.Nodes()), v.self+1); id != v.self; id = (id + 1) % nodes {
-		if v.Live(id) {
-			rank++
-		}
-	}
-	return rank
 }
 
 // GiveWayWhenCutOff has this node give up its duties while it suspects most of the other live nodes. A duty is held
@@ -137,24 +163,30 @@ func (v *View) awaitCutOff(ctx context.Context) bool {
 	return false
 }
 
-// serve does the work of a claim, and reports whether it gave way.
-func (v *View) serve(ctx context.Context, claim *catalog.Claim, work func(context.Context, catalog.Cond)) bool {
+// The reasons for which a node's work on a name is ended.
+var errLost, errCutOff = errors.New("its claim was lost"), errors.New("it was cut off")
+
+// serve does the work of a claim, and returns why that ended.
+func (v *View) serve(ctx context.Context, claim *catalog.Claim, work func(context.Context, catalog.Cond)) error {
 	term, end := context.WithCancel(ctx)
-	defer end()
+	why := make(chan error, 3) // the first counts
 	go func() {
 		defer end()
 		v.awaitLoss(term, claim)
+		why <- errLost
 	}()
-	gaveWay := make(chan bool, 1)
 	go func() {
-		defer end()
-		gaveWay <- v.awaitCutOff(term)
+		if v.awaitCutOff(term) {
+			why <- errCutOff
+			end()
+		}
 	}()
 	work(term, claim.Fence)
+	why <- nil
 	end()
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	_, _ = v.catalog.Commit(ctx, []catalog.Cond{claim.Fence}, catalog.Delete(claim.Fence.Key)) // or it goes with the node
-	return <-gaveWay
+	return <-why
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
@@ -31,5 +32,34 @@ func TestDutiesLeaveTheFirstNodeForHomesOfTheirOwn(t *testing.T) {
 			t.Errorf("%s went from node %d to %d, and the others to %v", name, former, home, homes)
 		}
 		homes[home] = name
+	}
+}
+
+func TestADutyLeavesASlowHomeAndDoesNotBounceBack(t *testing.T) {
+	t.Parallel()
+	const home = recovery.MaxSeats
+	c, began := membertest.New(t, 12, 1), make(chan int, 100)
+	lead := func(node int) {
+		c.Views[node].Lead(t.Context(), "admission", func(ctx context.Context, _ catalog.Cond) {
+			began <- node
+			<-ctx.Done()
+		})
+	}
+	mark := func(node int, verdicts ...health.Verdict) {
+		if err := c.Views[0].SetHealth(t.Context(), node, verdicts); err != nil {
+			t.Fatal(err)
+		}
+	}
+	go lead(home)
+	<-began
+	go lead(0)
+	go lead(1)
+	slow := health.Verdict{Part: health.OfLink, State: health.Slow}
+	mark(home, slow)
+	standIn := <-began
+	mark(home)
+	mark(standIn, slow)
+	if next := <-began; standIn+next != 1 {
+		t.Errorf("the duty went from its home to node %d, and then to node %d", standIn, next)
 	}
 }

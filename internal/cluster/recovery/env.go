@@ -47,6 +47,8 @@ type MemberState struct {
 	Learner bool
 	// Copied is when it was last seen receiving a copy of the catalog.
 	Copied time.Time
+	// Sync is how long its log has lately taken to sync, or 0 if that is not known.
+	Sync   time.Duration
 	HasLog bool
 	Ended  bool
 	// Damaged is set if it ended in a way that puts its files in doubt, and Full if it ended for lack of room.
