@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -31,15 +32,48 @@ func (c *cluster) pauseAdoption(prefix string) (segment.Name, *paused) {
 	})
 }
 
+// unmendable is a disk on which some lost files can't be made again.
+type unmendable struct {
+	segment.Disk
+	lost *sync.Map // by name
+}
+
+func (d unmendable) unless(name string, do func() error) error {
+	if _, lost := d.lost.Load(name); lost {
+		return errs.Unavailable.Errorf("not now")
+	}
+	return do()
+}
+
+func (d unmendable) Create(name string, size int64) (f segment.File, _ error) {
+	err := d.unless(name, func() (err error) { f, err = d.Disk.Create(name, size); return err })
+	return f, err
+}
+
+func (d unmendable) Link(from, to string) error {
+	return d.unless(to, func() error { return d.Disk.Link(from, to) })
+}
+
+func (d unmendable) Move(from, to string) error {
+	return d.unless(to, func() error { return d.Disk.Move(from, to) })
+}
+
 //proves:adopted-twice
 func TestAFileIsAdoptedAgainIfLostAndFoundHasLostItsCopies(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
+	var lost sync.Map // or a repair could restore them from the unclaimed links, before the second adoption looks
+	c.open = func(id int) segment.Disk { return unmendable{c.disks[id], &lost} }
 	piece, adoption := c.pauseAdoption("table/holding/")
 	linksToPiece := func() []replica.Copy {
 		return slices.DeleteFunc(slices.Collect(maps.Keys(c.onDisk())), func(file replica.Copy) bool { return file.File.First() != piece })
 	}
-	c.remove(slices.DeleteFunc(linksToPiece(), func(file replica.Copy) bool { return file.File.Owner == segment.Unclaimed })...)
+	for _, file := range linksToPiece() {
+		if file.File.Owner != segment.Unclaimed {
+			lost.Store(file.File.String(), true)
+			c.remove(file)
+		}
+	}
 	for node := range c.stores { // each misses the first call to delete its unclaimed links
 		var missed atomic.Bool
 		c.refuse(node, claimPath, func() bool { return !missed.Swap(true) })
