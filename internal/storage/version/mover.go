@@ -32,7 +32,9 @@ type Mover struct {
 	// SameRows says that Publish replaces a version's record with one of the same rows, on the condition that it has not changed.
 	SameRows bool
 
-	store      *Store
+	store *Store
+	// handedOn is set once a commit has deleted its live key, or given that to an ingest.
+	handedOn   bool
 	registered int64    // the revision of its live key
 	base       *Holding // see Extend
 }
@@ -41,7 +43,11 @@ type Mover struct {
 func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error) {
 	w := &Mover{store: s, Owner: rand.Uint64()}
 	live := LiveKey(w.Owner)
-	defer s.deleteSoon(catalog.Delete(live)) // even if the registration's outcome is unknown
+	defer func() {
+		if !w.handedOn { // even if the registration's outcome is unknown
+			s.deleteSoon(catalog.Delete(live))
+		}
+	}()
 	if w.registered, err = s.Catalog.Commit(ctx, nil, catalog.PutJSON(live, writer{}).InSession()); err != nil {
 		return err
 	}
@@ -137,7 +143,10 @@ func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog
 		//guard:mover-epoch InEpoch(groups)
 		return s.Commit(ctx, slices.Concat(conds, []catalog.Cond{{Key: LiveKey(w.Owner), Rev: w.registered}, InEpoch(groups)}), ops...)
 	})
-	return cmp.Or(err, outcome)
+	if err = cmp.Or(err, outcome); err == nil {
+		w.handedOn = slices.ContainsFunc(ops, func(op catalog.Op) bool { return op.Key() == LiveKey(w.Owner) })
+	}
+	return err
 }
 
 func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placement.Groups) error {
