@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,13 +43,17 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 		body, _ := io.ReadAll(r.Body)
 		var order worker.Order
 		_ = json.Unmarshal(body, &order)
-		if order.Run.Section >= section && c.filesOf(order.Run.Job) > 0 && !restarted.Swap(true) {
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		reply := httptest.NewRecorder()
+		next.ServeHTTP(reply, r)
+		// Only once a task has run is there sure to be a call at which the job has stored rows.
+		if order.Run.Section >= section && !restarted.Load() && c.filesOf(order.Run.Job) > 0 && !restarted.Swap(true) {
 			c.disksFull.Store(true)
 			httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
 			return
 		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		next.ServeHTTP(w, r)
+		w.WriteHeader(reply.Code)
+		_, _ = reply.Body.WriteTo(w)
 	})
 	job := c.submit(request(c))
 	makeRoom := sync.OnceFunc(func() {
@@ -63,7 +68,7 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 		}
 	}
 	if !restarted.Load() {
-		t.Fatal("every task began before any had stored its rows")
+		t.Fatal("no task stored any rows")
 	}
 	c.verify(0, job)
 }
