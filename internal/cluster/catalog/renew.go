@@ -77,7 +77,7 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 	if ln.stream == nil {
 		ctx, ln.hangUp = context.WithCancel(ctx)
 	}
-	defer time.AfterFunc(c.Timeouts().Hedge, ln.hangUp).Stop()
+	defer afterTicks(c.Timeouts().Hedge, ln.hangUp)()
 	if ln.stream == nil {
 		ln.to = order[0]
 		ln.stream, err = pb.NewLeaseClient(ln.to.conn).LeaseKeepAlive(ctx)
@@ -91,6 +91,22 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 		c.routes.hear()
 	}
 	return alive, err
+}
+
+// afterTicks calls f after some time, unless it is stopped. The time passes in several sleeps, so that a node which is itself
+// starved first reads the answer that has come. It would otherwise blame the leader, and spend what little it has on handshakes with the other members.
+func afterTicks(limit time.Duration, f func()) (stop func()) {
+	const ticks = 5
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for range ticks {
+			if !sleep.For(ctx, limit/ticks) {
+				return
+			}
+		}
+		f()
+	}()
+	return stop
 }
 
 func (ln *line) close() {

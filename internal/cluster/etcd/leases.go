@@ -21,6 +21,11 @@ const (
 	sweepEvery = 250 * time.Millisecond
 	// longestCharge is the most that one sweep takes off a lease. In a longer gap the leader was stalled, and could take no renewals.
 	longestCharge = 2 * sweepEvery
+	// A busy node renews late before it renews too late, and one that dies gives no such warning. So a holder may be silent for
+	// lateFactor times the longest silence that it has broken within lateMemory, up to mostLifetimes of its lease.
+	lateFactor    = 5
+	lateMemory    = time.Minute
+	mostLifetimes = 3
 )
 
 // leaseTimer decides when leases run out. etcd's lessor still stores them, but is never told that it leads, and so
@@ -37,9 +42,31 @@ type leaseTimer struct {
 type tenure struct {
 	term uint64
 
-	mu sync.Mutex
-	// left has no entry for a lease that has been granted or renewed since the last sweep.
-	left map[lease.LeaseID]time.Duration
+	mu      sync.Mutex
+	holders map[lease.LeaseID]holder // those that a sweep has seen
+}
+
+// holder is how a lease has been kept up.
+type holder struct {
+	// renewed is set from a renewal to the next sweep, and over from the lease's running out.
+	renewed, over bool
+	silent        time.Duration
+	// late is the longest silence that it has lately broken, and lateAge the time since.
+	late, lateAge time.Duration
+}
+
+// swept returns a holder after some more time.
+func (h holder) swept(elapsed, lifetime time.Duration) holder {
+	h.lateAge += elapsed
+	if !h.renewed {
+		h.silent += elapsed
+		h.over = h.silent >= min(max(lifetime, lateFactor*h.late), mostLifetimes*lifetime)
+		return h
+	}
+	if h.silent >= h.late || h.lateAge > lateMemory {
+		return holder{late: h.silent}
+	}
+	return holder{late: h.late, lateAge: h.lateAge}
 }
 
 // Promote is called once a leader has applied the entries of earlier terms. Every lease starts afresh, with some grace.
@@ -48,9 +75,9 @@ func (l *leaseTimer) Promote(grace time.Duration) {
 	if t := l.tenure.Load(); term == 0 || t != nil && t.term == term {
 		return
 	}
-	t := &tenure{term: term, left: map[lease.LeaseID]time.Duration{}}
+	t := &tenure{term: term, holders: map[lease.LeaseID]holder{}}
 	for _, held := range l.Leases() {
-		t.left[held.ID] = lifetime(held) + grace
+		t.holders[held.ID] = holder{silent: -grace}
 	}
 	l.tenure.Store(t)
 	go l.sweep(t)
@@ -118,17 +145,18 @@ func (l *leaseTimer) revoke(ctx context.Context, term uint64, ids []lease.LeaseI
 func (t *tenure) charge(leases []*lease.Lease, elapsed time.Duration) (expired []lease.LeaseID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	left := make(map[lease.LeaseID]time.Duration, len(leases))
+	holders := make(map[lease.LeaseID]holder, len(leases))
 	for _, held := range leases {
-		left[held.ID] = lifetime(held)
-		if before, silent := t.left[held.ID]; silent {
-			left[held.ID] = before - min(elapsed, longestCharge)
+		h, seen := t.holders[held.ID]
+		if seen {
+			h = h.swept(min(elapsed, longestCharge), lifetime(held))
 		}
-		if left[held.ID] <= 0 {
+		holders[held.ID] = h
+		if h.over {
 			expired = append(expired, held.ID)
 		}
 	}
-	t.left = left
+	t.holders = holders
 	return expired
 }
 
@@ -136,11 +164,12 @@ func (t *tenure) charge(leases []*lease.Lease, elapsed time.Duration) (expired [
 func (t *tenure) renew(id lease.LeaseID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if left, silent := t.left[id]; silent && left <= 0 {
-		return false
+	h, seen := t.holders[id]
+	if seen && !h.over {
+		h.renewed = true
+		t.holders[id] = h
 	}
-	delete(t.left, id)
-	return true
+	return !h.over
 }
 
 func lifetime(l *lease.Lease) time.Duration { return time.Duration(l.TTL()) * time.Second }

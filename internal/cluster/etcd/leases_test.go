@@ -28,6 +28,37 @@ func TestALeaseRunsOutAfterItsLifetimeAndNotForAStall(t *testing.T) {
 	}
 }
 
+func TestAHolderThatHasBeenLateIsGivenLongerForAWhile(t *testing.T) {
+	const s, prompt = time.Second, time.Second / 2
+	leases := []*lease.Lease{lease.NewLease(1, 3)}
+	for name, c := range map[string]struct {
+		silences []time.Duration
+		lasts    time.Duration
+	}{
+		"prompt":        {[]time.Duration{prompt, prompt}, 3 * s},
+		"once late":     {[]time.Duration{s, prompt}, 5 * s},
+		"ever later":    {[]time.Duration{s, 4 * s, 8 * s}, 9 * s},
+		"late long ago": {append([]time.Duration{2 * s}, slices.Repeat([]time.Duration{prompt}, 100)...), 3 * s},
+	} {
+		var leader tenure
+		// keepSilent returns how long the lease has lasted.
+		keepSilent := func(limit time.Duration) (silent time.Duration) {
+			for leader.charge(leases, sweepEvery) == nil && silent < limit {
+				silent += sweepEvery
+			}
+			return silent
+		}
+		for _, silence := range c.silences {
+			if keepSilent(silence); !leader.renew(1) {
+				t.Errorf("%s: the lease ran out within %v", name, silence)
+			}
+		}
+		if got := keepSilent(time.Hour); got != c.lasts {
+			t.Errorf("%s: the lease lasted %v, want %v", name, got, c.lasts)
+		}
+	}
+}
+
 func TestARevocationFromAnEarlierTermIsDropped(t *testing.T) {
 	t.Parallel()
 	s, ctx := foundAlone(t.TempDir(), ""), t.Context()
