@@ -24,7 +24,7 @@ const (
 	OfNode    Component = "node" // its process
 	OfLink    Component = "link"
 	OfDisk    Component = "disk"
-	OfCatalog Component = "catalog" // its member's log, on whichever disk
+	OfCatalog Component = "catalog" // its member of the catalog
 )
 
 // Verdict says that a part of a node is not sound, and why.
@@ -49,7 +49,7 @@ func (v Verdict) String() string {
 	case OfLink:
 		part += "'s link"
 	case OfCatalog:
-		part = "the catalog's disk on " + part
+		part = "the catalog's member on " + part
 	case OfDisk:
 		part = fmt.Sprintf("the disk of segment %d on %s", v.Segment, part)
 	}

@@ -39,8 +39,8 @@ type Config struct {
 	Now func() time.Time
 	// Load gives the node's load, and the share of its disks that other programs leave it.
 	Load func() (_ health.Load, diskShare float64)
-	// Syncs gives the times of the catalog's logs. It must not wait.
-	Syncs func() health.Syncs
+	// Lags gives the times of the catalog's logs. It must not wait.
+	Lags func() health.Lags
 	// Disks are those of the node's segments. Segments for which DiskOf gives one name share a disk.
 	Disks  map[int]Disk
 	DiskOf func(segment int) string
@@ -147,7 +147,7 @@ func (c *Checkup) publish(ctx context.Context) {
 func (c *Checkup) report() health.Report {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := health.Report{Node: c.Members.Self(), Load: c.mu.load, Disks: c.mu.disks, Syncs: c.Syncs(), Seen: map[int]health.Sighting{}}
+	r := health.Report{Node: c.Members.Self(), Load: c.mu.load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
 	for node, s := range c.mu.seen {
 		if time.Since(s.probed) > probeLasts*c.round() {
 			s.Probe = [2]time.Duration{}

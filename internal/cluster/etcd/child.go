@@ -66,11 +66,11 @@ type child struct {
 	// opened is closed when a founder may open.
 	opened chan struct{}
 	// hasLog is set once its files have been verified, and count.
-	hasLog  atomic.Bool
-	origin  atomic.Pointer[trust.Origin] // set just before hasLog
-	guard   *guard
-	copying transfers
-	syncs   syncTimes
+	hasLog       atomic.Bool
+	origin       atomic.Pointer[trust.Origin] // set just before hasLog
+	guard        *guard
+	copying      transfers
+	syncs, wakes lagTimes
 	// These are set once the member has its port.
 	server atomic.Pointer[etcdserver.EtcdServer]
 	port   net.Listener
@@ -124,6 +124,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
 	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
+	go timeWakes(&c.wakes)
 	go skipBacklogs(server)
 	go defragment(server)
 	go c.guard.keepTally()
@@ -181,7 +182,7 @@ func (c *child) keepReporting() {
 		}
 		if now != last || time.Since(said) > c.Timeouts.Election/2 {
 			last, said = now, monotonic.Now()
-			now.Sync = c.syncs.best(said)
+			now.Lag = recovery.Lag{Sync: c.syncs.best(said), Wake: c.wakes.best(said)}
 			say(now)
 		}
 		if !now.HasLog {

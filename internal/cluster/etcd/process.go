@@ -63,7 +63,7 @@ type order struct {
 // report is a line on the process's standard output. There is one at each change, and at least one in each election timeout.
 type report struct {
 	HasLeader, Learner, Copying, HasLog bool
-	Sync                                time.Duration
+	Lag                                 recovery.Lag
 	// Applied is set once, by a founder.
 	Applied *recovery.Roster
 }
@@ -170,7 +170,7 @@ func (p *Process) note(r report) bool {
 	if r.Copying {
 		p.mu.state.Copied = monotonic.Now()
 	}
-	p.mu.state.Sync = r.Sync
+	p.mu.state.Lag = r.Lag
 	was := p.mu.state
 	p.mu.state.Learner, p.mu.state.HasLog = r.Learner, r.HasLog
 	if r.HasLeader {

@@ -40,7 +40,7 @@ func replaceLeaseTimer(s *etcdserver.EtcdServer) {
 }
 
 // timeSyncs has a server that has yet to start note how long its log takes.
-func timeSyncs(s *etcdserver.EtcdServer, times *syncTimes) {
+func timeSyncs(s *etcdserver.EtcdServer, times *lagTimes) {
 	log := field[storage.Storage](s, "r", "storage")
 	*log = timedLog{*log, times}
 }

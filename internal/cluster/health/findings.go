@@ -16,8 +16,8 @@ const (
 	leastProbe = 4 * time.Millisecond
 	// leastDiskOp is more than a sound hard disk takes to seek, and to move a mebibyte.
 	leastDiskOp = 25 * time.Millisecond
-	// LeastSync is what a sync of the catalog's log must take for users to notice. A small job waits for several.
-	LeastSync = 15 * time.Millisecond
+	// leastSync and leastWake are what users notice in the catalog's leader, for which a small job waits many times.
+	leastSync, leastWake = 15 * time.Millisecond, 25 * time.Millisecond
 	// busyRoundTrips is how many of a busy node's round trips a probe may spend in queues.
 	busyRoundTrips = 10
 )
@@ -177,9 +177,20 @@ func (h Neighbourhood) link(node int) finding {
 	return finding{quick: quick}
 }
 
-// catalog finds a member whose log is slow beside those of the other members.
+// catalog finds a member that lags behind the others. Being busy is no excuse, since another could lead.
 func (h Neighbourhood) catalog(node int) finding {
-	return compare("each sync", h[node].Syncs.Own, h[node].Syncs.Peers, LeastSync)
+	own := h[node].Lags.Own
+	var syncs, wakes []time.Duration
+	for _, peer := range h[node].Lags.Peers {
+		syncs, wakes = append(syncs, peer.Sync), append(wakes, peer.Wake)
+	}
+	unknown := func(took time.Duration) bool { return took == 0 }
+	wake := compare("waking", own.Wake, slices.DeleteFunc(wakes, unknown), leastWake)
+	sync := compare("each sync of its log", own.Sync, slices.DeleteFunc(syncs, unknown), leastSync)
+	if wake.slow || sync.quick {
+		return wake
+	}
+	return sync
 }
 
 // disk finds a disk that was slow in each of its last rounds, beside the disks of the other nodes.

@@ -25,17 +25,26 @@ type Report struct {
 	Load
 	// Disks has, by segment, the time for each operation in its last rounds. See checkup.Disk.
 	Disks map[int][]time.Duration `json:"disks,omitempty"`
-	Syncs Syncs                   `json:"syncs,omitzero"`
+	Lags  Lags                    `json:"lags,omitzero"`
 	// Seen has what it has seen of the nodes that it watches.
 	Seen map[int]Sighting `json:"seen,omitempty"`
 }
 
-// Syncs is how long the catalog's members have lately taken to sync their logs, with any wait for the disk. It is zero on a node that has none.
-type Syncs struct {
-	Own time.Duration `json:"own"`
-	// Peers may be left out if Own is within half of LeastSync.
-	Peers []time.Duration `json:"peers,omitempty"`
+// Lags is what a node that keeps the catalog knows of its member, and of the others.
+type Lags struct {
+	Own Lag `json:"own"`
+	// Peers may be left out unless Own Matters.
+	Peers []Lag `json:"peers,omitempty"`
 }
+
+// Lag is how long a member has lately taken to sync its log, with any wait for the disk, and to wake when it was due. Each is 0 if it is not known.
+type Lag struct {
+	Sync time.Duration `json:"sync"`
+	Wake time.Duration `json:"wake"`
+}
+
+// Matters reports whether a member might not be found quick.
+func (l Lag) Matters() bool { return l.Sync > leastSync/2 || l.Wake > leastWake/2 }
 
 // Load is how hard a node is working. It tells a busy part from a slow one.
 type Load struct {

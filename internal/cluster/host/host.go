@@ -96,7 +96,7 @@ type Host struct {
 	disks   *disks
 	node    *recovery.Node
 	view    atomic.Pointer[member.View]
-	syncs   atomic.Pointer[health.Syncs]
+	lags    atomic.Pointer[health.Lags]
 	joined  uint64 // Roster.Restored, as Join found it
 	now     atomic.Pointer[func() time.Time]
 	refused chan error
@@ -236,7 +236,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.view.Store(view)
 	h.tasks.Go(func() { h.retime(h.life, view) })
 	h.tasks.Go(func() { h.leadOnlyIfFit(h.life, view) })
-	h.tasks.Go(func() { h.compareSyncs(h.life) })
+	h.tasks.Go(func() { h.compareLags(h.life) })
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.reconcileMembers) })
 	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.

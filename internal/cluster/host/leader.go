@@ -33,24 +33,26 @@ func (h *Host) leadOnlyIfFit(ctx context.Context, view *member.View) {
 	}
 }
 
-// Syncs returns how long the members take to sync their logs, as evidence of health.
-func (h *Host) Syncs() (s health.Syncs) {
-	if known := h.syncs.Load(); known != nil {
+// Lags returns what delays the members, as evidence of health.
+func (h *Host) Lags() (s health.Lags) {
+	if known := h.lags.Load(); known != nil {
 		s = *known
 	}
 	return s
 }
 
-// compareSyncs keeps Syncs up to date. It asks the other members only while this one might be found slow.
-func (h *Host) compareSyncs(ctx context.Context) {
+// compareLags keeps Lags up to date. It asks the other members only while this one might be found slow.
+func (h *Host) compareLags(ctx context.Context) {
 	for sleep.For(ctx, h.catalog.Timeouts().Election) {
-		var s health.Syncs
+		var s health.Lags
 		if p := h.disks.process.Load(); p != nil && !p.State().Ended {
-			s.Own = p.State().Sync
+			s.Own = health.Lag(p.State().Lag)
 		}
-		if s.Own > health.LeastSync/2 {
-			s.Peers = h.node.OthersSyncs(ctx)
+		if s.Own.Matters() {
+			for _, lag := range h.node.OthersLags(ctx) {
+				s.Peers = append(s.Peers, health.Lag(lag))
+			}
 		}
-		h.syncs.Store(&s)
+		h.lags.Store(&s)
 	}
 }

@@ -26,6 +26,6 @@ func TestLeadershipLeavesEachNodeThatIsNotSound(t *testing.T) {
 		check(c.view.SetHealth(t.Context(), node, []health.Verdict{{Node: node, Part: part, State: state}}))
 		c.await("a sound node to lead", func() bool { c.write(1); return !marked[leader()] })
 	}
-	c.await("the member to time its log", func() bool { c.write(1); return c.Syncs().Own > 0 })
+	c.await("the member to time itself", func() bool { c.write(1); return c.Lags().Own.Sync > 0 && c.Lags().Own.Wake > 0 })
 	c.verify()
 }

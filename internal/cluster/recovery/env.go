@@ -47,13 +47,15 @@ type MemberState struct {
 	Learner bool
 	// Copied is when it was last seen receiving a copy of the catalog.
 	Copied time.Time
-	// Sync is how long its log has lately taken to sync, or 0 if that is not known.
-	Sync   time.Duration
+	Lag    Lag
 	HasLog bool
 	Ended  bool
 	// Damaged is set if it ended in a way that puts its files in doubt, and Full if it ended for lack of room.
 	Damaged, Full bool
 }
+
+// Lag is health.Lag, which this package only passes on.
+type Lag struct{ Sync, Wake time.Duration }
 
 // ErrFull says why a member that is Full has ended.
 var ErrFull = errs.Unavailable.Errorf("its disk has no room for a copy of the catalog: free some, or start it with --data-dir on another disk")

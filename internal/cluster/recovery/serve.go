@@ -44,7 +44,7 @@ type Status struct {
 	HasLeader   bool   `json:"has_leader,omitempty"`
 	// Leaderless is how long it has known no leader.
 	Leaderless time.Duration `json:"leaderless,omitempty"`
-	Sync       time.Duration `json:"sync,omitempty"`
+	Lag        Lag           `json:"lag,omitzero"`
 }
 
 // greeting is called with mu held.
@@ -75,7 +75,7 @@ func (n *Node) status() (Status, error) {
 		}
 		if !state.Ended {
 			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
-			s.Sync = state.Sync
+			s.Lag = state.Lag
 			if !s.HasLeader {
 				s.Leaderless = min(time.Since(state.Leaderless), time.Since(state.Copied))
 			}
@@ -102,16 +102,16 @@ func (n *Node) Greet(_ context.Context, in Greeting) (Status, error) {
 // Call greets another node.
 func (n *Node) Call(ctx context.Context, node int) (Status, error) { return n.ask(ctx, node, nil) }
 
-// OthersSyncs returns MemberState.Sync of the other members that answer soon, and know it.
-func (n *Node) OthersSyncs(ctx context.Context) (times []time.Duration) {
+// OthersLags returns those of the other members that answer soon.
+func (n *Node) OthersLags(ctx context.Context) (lags []Lag) {
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.Timing().call())
 	defer cancel()
 	for node, s := range gather(n.Roster().Nodes(), func(Status) bool { return false }, func(node int) (Status, error) { return n.Call(ctx, node) }) {
-		if node != n.cfg.Self.Node && s.Sync > 0 {
-			times = append(times, s.Sync)
+		if node != n.cfg.Self.Node {
+			lags = append(lags, s.Lag)
 		}
 	}
-	return times
+	return lags
 }
 
 // ask greets another node, and asks where some others are.

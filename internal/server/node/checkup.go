@@ -17,7 +17,7 @@ func (s *services) openCheckup() func(context.Context) error {
 	}
 	c := checkup.New(checkup.Config{
 		Members: s.members, Peers: peers, Timeouts: s.host.Catalog().Timeouts, Now: s.clock.Now,
-		Load: s.monitor.Effort, Syncs: s.host.Syncs, Disks: disks, DiskOf: files.DiskOf,
+		Load: s.monitor.Effort, Lags: s.host.Lags, Disks: disks, DiskOf: files.DiskOf,
 	})
 	c.Routes(s.routes)
 	return func(ctx context.Context) error {
