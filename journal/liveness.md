@@ -77,4 +77,12 @@ So triple load did not show it, and the case on 75 machines is unexplained. A bu
 The guess had been that a renewal timed out after 250 ms and then spent its time on handshakes. It did not: the sleep of 0.5 s between renewals lasted 6.1 s and 3.1 s.
 The first held two collections, of 1.7 and 1.2 s, for a heap of 30 MB. With a thirtieth of a core, the whole process stands still for seconds.
 
-Nothing was changed. Renewing from a process of its own would keep such a node up, but its peers would still wait seconds for each answer.
+A later trace, of two nodes on one core at full load, lost no lease beside 4 or 16 hogs, and six in 25 s beside 48. It showed two more things.
+
+- **Both nodes were late before they were too late:** for 10 s their renewals came 1.2 to 2.5 s apart. So the leader now allows five times the longest silence that a holder has broken in the last minute, up to three lifetimes.
+  A prompt node that dies is still down in 3 s. The cost is that a busy one takes up to 9 s.
+- **The first guess was partly right.** A starved node blamed the leader for its own 250 ms, hung up, and dialled the other members. It now counts that wait in five sleeps, each of which lets it read first.
+
+HOGS
+
+Renewing from a process of its own would keep such a node up, but its peers would still wait seconds for each answer.
