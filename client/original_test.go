@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"os"
 	"strings"
 	"testing"
 
@@ -17,9 +16,7 @@ func TestTheOriginalRestoresEveryKindOfScan(t *testing.T) {
 	ctx, c := t.Context(), cluster.Client()
 	lose := func(t *testing.T, starts ...[]byte) {
 		for _, start := range starts {
-			for _, path := range copiesOf(t, cluster, start[:64]) {
-				expect(t, os.Remove(path), nil)
-			}
+			cluster.Lose(copiesOf(t, cluster, start[:64])...)
 		}
 	}
 	again := func(name string, source client.Source) error {

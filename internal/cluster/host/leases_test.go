@@ -19,7 +19,10 @@ func (c *cluster) claim(key string, through ...int) *catalog.Catalog {
 	c.clients++
 	client := must(catalog.New(catalog.Config{Node: 100 + c.clients, Members: members, TLS: c.identity(c.view.Self(), 0).Client(trust.AnyNode)}))
 	c.t.Cleanup(client.Close)
-	must(client.Claim(c.t.Context(), nil, key, true))
+	c.await("a claim", func() bool { // the members may be electing or recovering
+		_, err := client.Claim(c.t.Context(), nil, key, true)
+		return err == nil
+	})
 	return client
 }
 

@@ -225,6 +225,18 @@ func (c *Cluster) Signal(node int, signal syscall.Signal) {
 	must(c.t, syscall.Kill(-pid, signal))
 }
 
+// Lose deletes some files at one moment, as the nodes see it. They could otherwise restore one copy from another that is about to go.
+func (c *Cluster) Lose(paths ...string) {
+	c.t.Helper()
+	for _, n := range c.Members() {
+		c.Signal(n.ID, syscall.SIGSTOP)
+		defer c.Signal(n.ID, syscall.SIGCONT)
+	}
+	for _, path := range paths {
+		must(c.t, os.Remove(path))
+	}
+}
+
 // Kill ends a node as a crash would, and waits until it has gone.
 func (c *Cluster) Kill(node int) {
 	c.t.Helper()
