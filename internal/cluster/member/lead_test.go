@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
@@ -61,5 +62,10 @@ func TestADutyLeavesASlowHomeAndDoesNotBounceBack(t *testing.T) {
 	mark(standIn, slow)
 	if next := <-began; standIn+next != 1 {
 		t.Errorf("the duty went from its home to node %d, and then to node %d", standIn, next)
+	}
+	select {
+	case node := <-began:
+		t.Errorf("node %d then took it from a sound node", node)
+	case <-time.After(2 * time.Second):
 	}
 }
