@@ -24,7 +24,7 @@ And a duty's home took it back at each return, so a flapping admitter held up jo
 | | after | 15–16 | 16–19 | 130–146 | 56–59 |
 | It stops for 0.4 s in each 0.5 | before | 263–283 | 306–349 | 1,054–1,351 | 653–834 |
 | | after, without wake times | 13–324 | 14–451 | 116–1,594 | 38–840 |
-STUTTER
+| | with wake times marking the member, six runs | 13–272 | 13–27 | 111–854 | 38–81 |
 | The admitter's link is down 4 s in each 6 | before | 13–14 | 14–17 | 106–132 | 1,975–2,593 |
 | | after | 13–14 | 13–15 | 110–122 | 42–57 |
 
@@ -35,6 +35,7 @@ Beside the flapping admitter the p99 of acknowledgements was 0.11, 0.72 and 2.09
 | Option | Verdict |
 |---|---|
 | Leave a stutter to the witnesses' pings | In one run of three it was never named. The likely cause is that it takes in batches in bursts, and so passes for a node with a busy link. Wake times need no such excuse. |
+| Have wake times mark only the member | The leader moved in six runs of six, but in two reads stayed slow, presumably because the client went on calling that node. They now mark the node, which clients avoid. That was not timed again. |
 | Go by the verdict on the segment that has the log | Not built. A log in `--data-dir` has no segment, and 20 ms an operation is under a segment's limit. |
 | Leave bouncing to the verdict of flapping | Not built. It comes after two bounces. |
 | Delete the timers of a leader that nobody reaches, and of a holder that reaches nobody | Kept. No verdict can be committed through the first, and witnesses don't see the second. |

@@ -83,6 +83,11 @@ A later trace, of two nodes on one core at full load, lost no lease beside 4 or 
   A prompt node that dies is still down in 3 s. The cost is that a busy one takes up to 9 s.
 - **The first guess was partly right.** A starved node blamed the leader for its own 250 ms, hung up, and dialled the other members. It now counts that wait in five sleeps, each of which lets it read first.
 
-HOGS
+| Times counted as down in 30 s, three runs | Before | With both changes |
+|---|---|---|
+| 32 hogs on the two nodes' core | 1, 4, 2 | 1, 0, 0 |
+| 48 | 4, 4, 2 | 2, 2, 2 |
+
+The two were not measured apart. With a fiftieth of a core, a node still counts as down now and then.
 
 Renewing from a process of its own would keep such a node up, but its peers would still wait seconds for each answer.

@@ -177,20 +177,16 @@ func (h Neighbourhood) link(node int) finding {
 	return finding{quick: quick}
 }
 
-// catalog finds a member that lags behind the others. Being busy is no excuse, since another could lead.
-func (h Neighbourhood) catalog(node int) finding {
+// lag finds a member of the catalog that syncs more slowly than the others, or wakes later. The second shows that its whole machine stalls.
+func (h Neighbourhood) lag(node int) (sync, wake finding) {
 	own := h[node].Lags.Own
 	var syncs, wakes []time.Duration
 	for _, peer := range h[node].Lags.Peers {
 		syncs, wakes = append(syncs, peer.Sync), append(wakes, peer.Wake)
 	}
 	unknown := func(took time.Duration) bool { return took == 0 }
-	wake := compare("waking", own.Wake, slices.DeleteFunc(wakes, unknown), leastWake)
-	sync := compare("each sync of its log", own.Sync, slices.DeleteFunc(syncs, unknown), leastSync)
-	if wake.slow || sync.quick {
-		return wake
-	}
-	return sync
+	return compare("each sync of its log", own.Sync, slices.DeleteFunc(syncs, unknown), leastSync),
+		compare("waking", own.Wake, slices.DeleteFunc(wakes, unknown), leastWake)
 }
 
 // disk finds a disk that was slow in each of its last rounds, beside the disks of the other nodes.

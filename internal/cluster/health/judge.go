@@ -76,6 +76,10 @@ func Judge(before History, e Evidence) (after History, verdicts []Verdict) {
 	}
 
 	link, process := e.Reports.link(e.Node), e.Reports.process(e.Node)
+	sync, wake := e.Reports.lag(e.Node)
+	if wake.slow {
+		process = wake
+	}
 	linkName, silent := Verdict{Node: e.Node, Part: OfLink, Segment: NoSegment}, e.Live && e.Reports.silent(e.Node)
 	judge(linkName, link, false, false)
 	if len(verdicts) > 0 { // a slow link delays small calls too
@@ -87,7 +91,7 @@ func Judge(before History, e Evidence) (after History, verdicts []Verdict) {
 	}
 	// From outside, a link that comes and goes looks like a process that does.
 	judge(Verdict{Node: e.Node, Part: OfNode, Segment: NoSegment}, process, !e.Live || silent, e.Live && before.boot != "" && e.Boot != before.boot)
-	judge(Verdict{Node: e.Node, Part: OfCatalog, Segment: NoSegment}, e.Reports.catalog(e.Node), false, false)
+	judge(Verdict{Node: e.Node, Part: OfCatalog, Segment: NoSegment}, sync, false, false)
 	for _, segment := range e.Segments {
 		judge(Verdict{Node: e.Node, Part: OfDisk, Segment: segment}, e.Reports.disk(e.Node, segment), slices.Contains(e.Failed, segment), false)
 	}
