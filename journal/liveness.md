@@ -91,3 +91,6 @@ A later trace, of two nodes on one core at full load, lost no lease beside 4 or 
 The two were not measured apart. With a fiftieth of a core, a node still counts as down now and then.
 
 Renewing from a process of its own would keep such a node up, but its peers would still wait seconds for each answer.
+
+**Half an hour at full load**, with 12 nodes on three cores that other heavy work shared (load average 90 to 250), and three of them, the leader too, on one core with four hogs: no node was counted as down, and no answer was wrong.
+The hogged leader handed over twice, so an election must have given it the lead again between. That makes at least three moves, against a target of two. Elections take no account of health, and were not counted.
