@@ -141,10 +141,19 @@ func (c *Client) PlaceNode(ctx context.Context, node int, p PlaceNode) (Node, er
 // DrainNode starts moving a node's rows to the others, or with drain false,
 // calls that off.
 func (c *Client) DrainNode(ctx context.Context, node int, drain bool) (Node, error) {
+	return setting[Node](ctx, c, drainRequest(node, drain))
+}
+
+// DrainSegment is DrainNode for one of a node's segments.
+func (c *Client) DrainSegment(ctx context.Context, node, segment int, drain bool) (Node, error) {
+	return setting[Node](ctx, c, drainRequest(node, drain).with("segment", segment))
+}
+
+func drainRequest(node int, drain bool) request {
 	if drain {
-		return setting[Node](ctx, c, post(nodePath(node)+"/drain", nil))
+		return post(nodePath(node)+"/drain", nil)
 	}
-	return setting[Node](ctx, c, remove(nodePath(node)+"/drain"))
+	return remove(nodePath(node) + "/drain")
 }
 
 // MaintainNode has nothing rebuilt while a node is away, for so long from now, or for 30 minutes if that is 0.

@@ -158,12 +158,16 @@ func anyRuns(dir *config.Cluster) bool {
 }
 
 func drainCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "drain NODE", Short: "Start moving a node's rows and duties to the others", Args: cobra.ExactArgs(1)}
-	undo := cmd.Flags().Bool("cancel", false, "put the node back in use")
+	cmd := &cobra.Command{Use: "drain NODE [--segment S]", Short: "Start moving a node's rows and duties, or one disk's rows, to the others", Args: cobra.ExactArgs(1)}
+	undo := cmd.Flags().Bool("cancel", false, "put the node or the segment back in use")
+	segment := cmd.Flags().Int("segment", 0, "drain only the segment with this `number`, as before its disk is changed")
 	cmd.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 		n, err := nodeArg(dir, args[0])
 		if err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("segment") {
+			return drainSegment(ctx, c, n.ID, *segment, !*undo)
 		}
 		now, err := c.DrainNode(ctx, n.ID, !*undo)
 		if err != nil {
@@ -172,6 +176,18 @@ func drainCommand() *cobra.Command {
 		return reportState(now)
 	})
 	return cmd
+}
+
+func drainSegment(ctx context.Context, c *client.Client, node, segment int, drain bool) error {
+	now, err := c.DrainSegment(ctx, node, segment, drain)
+	if err != nil {
+		return err
+	}
+	state := "in use"
+	if drain {
+		state = "draining: `chirpdb cluster status` says when it is empty"
+	}
+	return report(now, func(w io.Writer) { fmt.Fprintf(w, "segment %d on node %d is %s\n", segment, node, state) })
 }
 
 func reportState(n client.Node) error {

@@ -52,8 +52,9 @@ type nodeStatus struct {
 	config.Status
 	State string `json:"state,omitempty"` // in the catalog
 	// MaintainedUntil is set while the node is under maintenance.
-	MaintainedUntil time.Time     `json:"maintained_until,omitzero"`
-	Health          []api.Verdict `json:"health,omitempty"`
+	MaintainedUntil  time.Time     `json:"maintained_until,omitzero"`
+	Health           []api.Verdict `json:"health,omitempty"`
+	DrainingSegments []int         `json:"draining_segments,omitempty"`
 }
 
 // statusForUser has one node ask the others, since only the cluster's directory has the keys to ask them directly.
@@ -67,7 +68,7 @@ func statusForUser(ctx context.Context) (clusterStatus, error) {
 	s := clusterStatus{Storage: &status.Storage, JobCounts: status.JobCounts}
 	for _, m := range status.Nodes {
 		own := config.Status{Node: m.ID, Address: config.Address(m.Address), Up: m.Up, NodeStatus: m.Status}
-		s.Nodes = append(s.Nodes, nodeStatus{own, m.State, m.MaintainedUntil, m.Health})
+		s.Nodes = append(s.Nodes, nodeStatus{own, m.State, m.MaintainedUntil, m.Health, m.DrainingSegments})
 	}
 	return s, err
 }
@@ -107,7 +108,7 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 	for i, n := range s.Nodes {
 		if n.Node < len(health.Nodes) {
 			s.Nodes[i].State, s.Nodes[i].MaintainedUntil = health.Nodes[n.Node].State, health.Nodes[n.Node].MaintainedUntil
-			s.Nodes[i].Health = health.Nodes[n.Node].Health
+			s.Nodes[i].Health, s.Nodes[i].DrainingSegments = health.Nodes[n.Node].Health, health.Nodes[n.Node].DrainingSegments
 			if n.Up && !health.Nodes[n.Node].Up {
 				s.Nodes[i].Up, s.Nodes[i].Problem = false, "it answers, but the catalog counts it as down. "
 			}
@@ -147,6 +148,8 @@ func (s clusterStatus) print(w io.Writer) {
 		for _, segment := range n.Segments {
 			if segment.Failure != "" {
 				n.Problem += fmt.Sprintf("segment %d has failed: %s. ", segment.Segment, segment.Failure)
+			} else if slices.Contains(n.DrainingSegments, segment.Segment) {
+				n.Problem += fmt.Sprintf("segment %d is draining, and has %d files left. ", segment.Segment, segment.Files)
 			} else if segment.Full {
 				n.Problem += fmt.Sprintf("segment %d is full. ", segment.Segment)
 			}
@@ -188,6 +191,10 @@ func (s clusterStatus) print(w io.Writer) {
 		if r.Result && r.UnavailableRows > 0 {
 			fmt.Fprintf(w, "If those are lost for good, %s.\n", api.Remedy(r.Ref, true))
 		}
+	}
+	down := slices.DeleteFunc(slices.Clone(s.Nodes), func(n nodeStatus) bool { return n.Up || n.State != "active" })
+	if len(down) > 1 {
+		fmt.Fprintln(w, "Several nodes are down, so a rebuild leaves room for jobs and ingests, and may wait for their rack. If they will not return, drain them.")
 	}
 	for _, work := range s.Storage.Unfinished {
 		fmt.Fprintf(w, "Some rows that %s has saved have fewer than two copies within reach.\n", work)

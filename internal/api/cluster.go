@@ -24,6 +24,8 @@ type Node struct {
 	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
 	// Restarted says that it is under maintenance, and has been started again since it was last found safe to stop.
 	Restarted bool `json:"restarted,omitempty"`
+	// DrainingSegments are those of its segments that are being emptied on their own.
+	DrainingSegments []int `json:"draining_segments,omitempty"`
 	// Health says which of its parts are slow, flapping or cut off.
 	Health []Verdict `json:"health,omitempty"`
 }

@@ -27,6 +27,7 @@ var Known = []string{
 	"narrow-voltages",
 	"searches",
 	"further-copies",
+	"drained-disks",
 	"pages",
 }
 

@@ -138,7 +138,7 @@ func drainIfSpare(nodes []Node, id int) {
 
 func activeBesides(nodes []Node, id int) (count int) {
 	for _, n := range nodes {
-		if n.ID != id && n.State == Active {
+		if n.ID != id && n.State == Active && n.stores() {
 			count++
 		}
 	}

@@ -58,6 +58,8 @@ type Node struct {
 	Rack string `json:"rack,omitempty"`
 	// Failed is those of its segments whose disks cannot be used.
 	Failed []int `json:"failed,omitempty"`
+	// Draining is those that are being emptied on their own.
+	Draining []int `json:"draining,omitempty"`
 	// MaintainedUntil is when its maintenance ends, or ended.
 	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
 	// MaintainedBoot is its process when it was last found safe to stop.
@@ -197,6 +199,29 @@ func errPutBack(id int) error {
 // Activate calls off a drain.
 func (v *View) Activate(ctx context.Context, id int) error { return v.setState(ctx, id, Active) }
 
+// DrainSegment starts emptying one of a node's segments, or calls that off.
+func (v *View) DrainSegment(ctx context.Context, id, segment int, drain bool) error {
+	_, err := v.edit(ctx, func(nodes []Node) (Node, error) {
+		n, err := present(nodes, id)
+		if err != nil {
+			return n, err
+		}
+		if !slices.Contains(n.Segments, segment) {
+			return n, errs.NotFound.Errorf("node %d has no segment %d: its segments are %v", id, segment, n.Segments)
+		}
+		if n.Draining = slices.DeleteFunc(n.Draining, func(s int) bool { return s == segment }); !drain {
+			return n, nil
+		}
+		if n.Draining = append(n.Draining, segment); !n.stores() && activeBesides(nodes, id) < api.MinNodes {
+			return n, errs.Invalid.Errorf("without segment %d, fewer than %d nodes would store rows, so a lost one could not be rebuilt: add a node first", segment, api.MinNodes)
+		}
+		return n, nil
+	})
+	return err
+}
+
+func (n Node) stores() bool { return len(n.Draining) == 0 || len(n.Draining) < len(n.Segments) }
+
 // Remove retires a draining node for good. The caller sees to it that no row is only there.
 func (v *View) Remove(ctx context.Context, id int) error { return v.setState(ctx, id, Removed) }
 
@@ -253,7 +278,7 @@ func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int)
 		if err == nil && generation < n.Generation {
 			err = errs.Conflict.Errorf("node %d has been replaced since this cluster directory was written: use the newest copy", id)
 		}
-		n.Addrs, n.State, n.Generation, n.MaintainedUntil = addrs, Active, generation, time.Time{}
+		n.Addrs, n.State, n.Draining, n.Generation, n.MaintainedUntil = addrs, Active, nil, generation, time.Time{}
 		return n, err
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -85,7 +86,7 @@ func (s *services) clusterHealth(c *call) (any, error) {
 
 func (s *services) describe(n member.Node) api.Node {
 	described := api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID) && !s.store.Files.Roster().CutOff(n.ID), Generation: n.Generation}
-	described.Health = s.members.Health().Verdicts(n.ID)
+	described.DrainingSegments, described.Health = n.Draining, s.members.Health().Verdicts(n.ID)
 	if n.Maintained(s.clock.Now) {
 		described.MaintainedUntil, described.Restarted = n.MaintainedUntil, described.Up && s.members.Boot(n.ID) != n.MaintainedBoot
 	}
@@ -126,6 +127,20 @@ func (s *services) inTurn(change func(c *call, id int) error) handler {
 		}
 		return change(c, id)
 	})
+}
+
+// drain starts or calls off the drain of a node, or of one of its segments.
+func (s *services) drain(c *call, id int) error {
+	start := c.r.Method == http.MethodPost
+	switch segment := c.number("segment", -1); {
+	case c.bad != nil:
+		return c.bad
+	case c.query.Has("segment"):
+		return s.members.DrainSegment(c.ctx, id, int(segment), start)
+	case start:
+		return s.members.Drain(c.ctx, id)
+	}
+	return s.members.Activate(c.ctx, id)
 }
 
 func (s *services) placeNode(c *call, id int) error {

@@ -42,6 +42,8 @@ type roomRequest struct {
 	Room    int64           `json:"room"` // that the whole group takes
 	// Distinct says that the links to a file count as one. That takes a walk of the share, so it is only for one that seems too large.
 	Distinct bool `json:"distinct,omitempty"`
+	// Sparing leaves the room that jobs and ingests need.
+	Sparing bool `json:"sparing,omitempty"`
 	// Book keeps the room, if there is enough. Place is then the revision of the group's place.
 	Book  bool  `json:"book,omitempty"`
 	Place int64 `json:"place,omitempty"`
@@ -79,7 +81,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 		return nil
 	}
 	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	request := roomRequest{Group: sh.group, Room: size.Room, Book: true, Place: place.Rev}
+	request := roomRequest{Group: sh.group, Room: size.Room, Sparing: place.InOutage(k.versions.View(k.files.Roster())), Book: true, Place: place.Rev}
 	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err
 	}
@@ -90,7 +92,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 		return err
 	}
 	request.Book = false
-	sites, rooms, err := k.redirect(ctx, request, place, slot, short)
+	sites, rooms, err := k.redirect(ctx, request, place, slot, short, nil)
 	if err != nil {
 		return err
 	}
@@ -112,8 +114,8 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 	return cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
-// redirect gives one slot of a group's goal to a site that has room, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
-func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool) (sites []replica.Site, rooms []int64, _ error) {
+// redirect gives one slot of a group's goal to a site that has room, but for some, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
+func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
 	within, err := k.listOf(ctx, r.Group)
 	if err != nil {
 		return nil, nil, err
@@ -121,7 +123,7 @@ func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Pl
 	s, roster, goal := k.versions, k.files.Roster(), *place.Next
 	// Only need puts two homes in one rack, since they would be parted again.
 	needed := short || place.Homes.Any(s.View(roster).Unfit)
-	to, disks := replica.Target{Within: within}, map[int][]string{}
+	to, disks := replica.Target{Within: within, Not: not}, map[int][]string{}
 	others := goal.Without(slot)
 	for range mostAsked {
 		site, ok := k.files.ChooseBeside(to, slot, others.Sites())
@@ -190,6 +192,9 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	room, err := seg.Room() // last, so that a file that arrives meanwhile is not missed in both
 	if err != nil {
 		return reply, err
+	}
+	if r.Sparing {
+		room -= seg.WorkingRoom()
 	}
 	reply = roomReply{Free: room - others + own.lacks, Disk: k.files.DiskOf(r.Segment)}
 	if reply.Granted = lacks <= reply.Free; reply.Granted && r.Book {

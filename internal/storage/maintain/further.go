@@ -90,7 +90,7 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 		if place.Next != nil || place.Homes.Any(view.Unfit) || f.repairer.hasQueue() || time.Since(began) > labelPaces*f.versions.Pace {
 			continue // repairs come first, and a long round makes way for news
 		}
-		if place.Lead(here, view) && len(places) < movesTogether && (!state.shown && f.ticks >= state.due || place.Further.Any(view.Unfit)) {
+		if place.Lead(here, view) && len(places) < movesTogether && (!state.shown && f.ticks >= state.due || place.Further.Any(view.GivenUp)) {
 			if next := f.appointed(place, place.Further); next.Further != place.Further {
 				places[sh.group] = next
 				continue

@@ -86,8 +86,9 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	late := r.late
-	if troubles := fmt.Sprint(r.troubled()); len(started) > 0 || troubles != r.troubles || len(late) > 0 && r.ticks%retryPaces == 0 {
+	late, troubles := r.late, fmt.Sprint(r.troubled())
+	news := troubles != r.troubles
+	if len(started) > 0 || news || len(late) > 0 && r.ticks%retryPaces == 0 {
 		r.troubles, r.late = troubles, nil
 		var all bool
 		if all, err = r.labelOrMark(ctx); !all {
@@ -112,6 +113,9 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest && !place.Further.Has(r.site(sh.segment))
 		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
+		}
+		if news {
+			state.due = time.Time{}
 		}
 		if place.Rev != state.place.Rev {
 			state.waits = 0
@@ -160,15 +164,17 @@ func (r *repairer) removedHomes() (nodes []int) {
 	return nodes
 }
 
-// troubled returns the nodes that are lost or draining, or have a failed segment.
-func (k *Keeper) troubled() (nodes []int) {
-	roster := k.files.Roster()
+// troubled returns the segments that are unfit, each with its node's absence.
+func (k *Keeper) troubled() map[int]replica.Absence {
+	roster, unfit := k.files.Roster(), map[int]replica.Absence{}
 	for node, n := range roster.Nodes {
-		if n.State == member.Draining || len(n.Failed) > 0 || k.files.Lost(roster, node) {
-			nodes = append(nodes, node)
+		for _, id := range n.Segments {
+			if k.versions.Unfit(roster, replica.Site{Segment: id, Node: node}) {
+				unfit[id] = k.files.Absence(roster, node)
+			}
 		}
 	}
-	return nodes
+	return unfit
 }
 
 // startDue starts workers for the shares that need one. r.mu must be held.
@@ -243,6 +249,9 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
 		state.waits++
 		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(min(state.waits, retryPaces))*r.versions.Pace)
+		if errors.Is(err, errAwaitingRack) {
+			state.due = monotonic.Now().Add(rackPaces * r.versions.Pace)
+		}
 		return
 	}
 	if err == nil {
@@ -274,18 +283,24 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
 	}
 	h, view := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster())
+	if place.Needless(view) {
+		return moveTo(place.Homes)
+	}
 	step := h.Next(k.site(sh.segment), view, false)
 	switch step {
 	case placement.Rest, placement.Wait:
 		return errWaiting
 	case placement.Rehouse:
+		if k.awaitsRack(ctx, h, view) {
+			return errAwaitingRack
+		}
 		if goal, ok := s.ReplaceSites(place, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
-			return moveTo(goal)
+			return cmp.Or(s.SetPlace(ctx, sh.group, place.Rehoused(goal, view)), version.ErrRaced)
 		}
 		k.freeRoom(ctx)
 		return k.stay(ctx, sh, place, digest, errNoNode)
 	case placement.Give:
-		if err = k.finishMove(ctx, sh, place); errors.Is(err, errNoRoom) {
+		if err = k.finishMoveQuickly(ctx, sh, place); errors.Is(err, errNoRoom) {
 			return k.stay(ctx, sh, place, digest, err)
 		}
 		return cmp.Or(err, version.ErrRaced)

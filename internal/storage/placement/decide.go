@@ -17,13 +17,16 @@ func (g Group) Margin(homes Slots, inDoubt func(replica.Site) bool) int {
 
 // Fitness is what a node knows of a site. The zero value is one in good order.
 type Fitness struct {
-	// Unfit says that it should hold nothing: its disk has Failed, or its node is lost or is being drained.
+	// Unfit says that it should hold nothing: its disk has Failed, its node is lost, or it is being drained or has flapped too long.
 	Unfit, Failed bool
 	// Away says that a call to its node is unlikely to be answered.
 	Away bool
 	Full bool
 	// Maintained says that its node may be stopped at any moment, and Stopped that it has been.
 	Maintained, Stopped bool
+	// Unsound says that it is up, but slow or flapping.
+	Unsound bool
+	Absence replica.Absence
 }
 
 // Out reports whether the site's files can't be read now.

@@ -19,7 +19,7 @@ func ByHand(sig *api.Signal) bool {
 
 // Appoint returns the further homes that a group on some homes should have, given those that it has.
 //
-// Invariant: they are fit, and on other nodes than the homes and each other. There are FurtherHomes of them if so many nodes
+// Invariant: they are fit or are awaited with their rack, and are on other nodes than the homes and each other. There are FurtherHomes of them if so many nodes
 // can take one. One that it has gives way only to a site with room to spare in a rack that has no copy, so appointing again changes nothing.
 // Among equals a hash of the homes decides. So all nodes agree, and the pieces that share their homes also share a group.
 func Appoint(r *replica.Roster, view View, homes, has Slots) Slots {
@@ -34,7 +34,7 @@ func Appoint(r *replica.Roster, view View, homes, has Slots) Slots {
 			if taken.Any(func(other replica.Site) bool { return r.SameRack(other.Node, site.Node) }) {
 				c |= inRack
 			}
-			if r.Tight[site.Segment] && !has.Has(site) {
+			if (r.Tight[site.Segment] || !r.Sound(site)) && !has.Has(site) {
 				c |= tight
 			}
 			return c
@@ -48,7 +48,7 @@ func Appoint(r *replica.Roster, view View, homes, has Slots) Slots {
 			if c > least || c == least && draw >= lowest || taken.HasNode(site.Node) {
 				continue
 			}
-			if f := view(site); !f.Unfit && (has.Has(site) || !f.Full && !f.Away) {
+			if f := view(site); has.Has(site) && !view.GivenUp(site) || !f.Unfit && !f.Full && !f.Away {
 				best, least, lowest = site, c, draw
 			}
 		}

@@ -108,6 +108,8 @@ type Place struct {
 	Further Slots `json:"further,omitzero"`
 	// Next is where the group is being copied to.
 	Next *Slots `json:"next,omitempty"`
+	// Provisional says that the move began in an outage, and so is called off if that ends first.
+	Provisional bool `json:"provisional,omitempty"`
 	// Former is where it was before Homes.
 	Former *Slots `json:"former,omitempty"`
 	// Rev is the revision of the record, or 0 if there is none.
@@ -121,7 +123,7 @@ func (p Place) Goal() Slots { return *cmp.Or(p.Next, &p.Homes) }
 func (p Place) SentTo(sites Slots) Place {
 	homes, further := sites.Cut(p.Homes.Len())
 	if homes != p.Homes {
-		p.Next = &homes
+		p.Next, p.Provisional = &homes, false
 	}
 	if further.Len() > 0 && further != p.Further {
 		p = p.WithFurther(further)
@@ -140,7 +142,7 @@ func (p Place) WithFurther(further Slots) Place {
 
 // MovedTo returns the place once a move to some homes has ended.
 func (p Place) MovedTo(homes Slots) Place {
-	p.Homes, p.Next, p.Former = homes, nil, new(p.Homes)
+	p.Homes, p.Next, p.Provisional, p.Former = homes, nil, false, new(p.Homes)
 	p.Further = SlotsOf(slices.DeleteFunc(p.Further.Sites(), func(site replica.Site) bool { return homes.HasNode(site.Node) })...)
 	return p
 }

@@ -81,8 +81,9 @@ func New(r *replica.Roster, sig api.Signal, pieces int64) *Placer {
 // The mirrors of a packed signal go, while there are any, to nodes not yet used.
 func (p *Placer) pair(r *replica.Roster, used map[int]bool) {
 	var active []int
+	inUse := map[int][]int{} // each node's segments
 	for _, site := range r.Sites {
-		if site.Segment == r.Nodes[site.Node].Segments[0] {
+		if inUse[site.Node] = append(inUse[site.Node], site.Segment); len(inUse[site.Node]) == 1 {
 			active = append(active, site.Node)
 		}
 	}
@@ -99,7 +100,7 @@ func (p *Placer) pair(r *replica.Roster, used map[int]bool) {
 				break
 			}
 		}
-		slot, segments := slices.Index(r.Nodes[primary.Node].Segments, primary.Segment), r.Nodes[node].Segments
+		slot, segments := slices.Index(inUse[primary.Node], primary.Segment), inUse[node]
 		p.pairs[primary.Segment] = replica.Site{Segment: segments[slot%len(segments)], Node: node}
 	}
 }

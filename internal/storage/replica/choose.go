@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
@@ -79,7 +78,7 @@ func (c *choice) unfit(site Site) (d drawback) {
 	if slices.Contains(c.Not, site) {
 		return barred
 	}
-	if c.essential && c.roster.Is(site.Node, member.Active) && !c.roster.Failed[site.Segment] && c.roster.Full[site.Segment] {
+	if c.essential && c.roster.works(site) && c.roster.Full[site.Segment] {
 		d |= crowded
 	} else if !c.roster.TakesWrites(site) || c.result && c.roster.notice(site.Segment) == reserved {
 		return barred

@@ -26,23 +26,25 @@ func CutOffKey(node int) string { return cutOffPrefix + strconv.Itoa(node) }
 
 // Roster is the cluster's segments as this node last heard of them.
 type Roster struct {
-	// Sites are the segments of active nodes: the first of each node, then the
+	// Sites are the segments that are in use: the first of each node, then the
 	// second of each, and so on, so that neighbours are on different nodes.
-	Sites   []Site
-	Nodes   []member.Node // by number
-	live    []bool
-	Health  *health.Picture
-	cutOff  map[int]time.Time // by node: since when this one has known
-	Failed  map[int]bool      // by segment
-	Full    map[int]bool
-	Tight   map[int]bool // those with no room to spare for further copies
-	notices map[int]notice
+	Sites    []Site
+	Nodes    []member.Node // by number
+	live     []bool
+	Health   *health.Picture
+	cutOff   map[int]time.Time // by node: since when this one has known
+	Failed   map[int]bool      // by segment
+	Full     map[int]bool
+	Draining map[int]bool // those that are being drained on their own
+	Tight    map[int]bool // those with no room to spare for further copies
+	notices  map[int]notice
 	// Promised is the bytes that each segment keeps for the ingests under way.
 	Promised int64
 	// free is about the free bytes of each segment, and ample is how many give a segment a whole share of new pieces.
-	free   map[int]int64
-	ample  int64
-	spared func() []int
+	free     map[int]int64
+	ample    int64
+	spared   func() []int
+	absences map[int]Absence // by node
 
 	membersChanged, noticesChanged <-chan struct{}
 	following                      *catalog.Follower
@@ -60,7 +62,7 @@ func (s *Store) Roster() *Roster {
 		}
 	}
 	r := &Roster{spared: s.spared, membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}, free: map[int]int64{}}
-	r.cutOff, r.Tight = map[int]time.Time{}, map[int]bool{}
+	r.cutOff, r.Tight, r.Draining = map[int]time.Time{}, map[int]bool{}, map[int]bool{}
 	if following != nil {
 		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
@@ -99,15 +101,18 @@ func (s *Store) Roster() *Roster {
 		for _, segment := range n.Failed {
 			r.Failed[segment] = true
 		}
+		for _, segment := range n.Draining {
+			r.Draining[segment] = true
+		}
 	}
 	for slot := range most {
 		for id, n := range r.Nodes {
-			if n.State == member.Active && slot < len(n.Segments) {
+			if n.State == member.Active && slot < len(n.Segments) && !r.Draining[n.Segments[slot]] {
 				r.Sites = append(r.Sites, Site{n.Segments[slot], id})
 			}
 		}
 	}
-	r.ample = r.ampleRoom()
+	r.ample, r.absences = r.ampleRoom(), r.findAbsences()
 	s.lastRoster.Store(r)
 	return r
 }
@@ -160,9 +165,11 @@ func (r *Roster) Sound(site Site) bool {
 	return r.Health.Node(site.Node) == health.Sound && r.Health.Disk(site.Segment) == health.Sound
 }
 
-// TakesWrites reports whether a site is on an active node, and neither failed nor full.
-func (r *Roster) TakesWrites(site Site) bool {
-	return r.Is(site.Node, member.Active) && !r.Failed[site.Segment] && !r.Full[site.Segment]
+// TakesWrites reports whether a site is in use, and neither failed nor full.
+func (r *Roster) TakesWrites(site Site) bool { return r.works(site) && !r.Full[site.Segment] }
+
+func (r *Roster) works(site Site) bool {
+	return r.Is(site.Node, member.Active) && !r.Draining[site.Segment] && !r.Failed[site.Segment]
 }
 
 // TakesResults reports whether enough live nodes have room for the copies of a job's rows.
@@ -217,7 +224,7 @@ func (s *Store) Reachable(r *Roster, node int) bool {
 	return node == s.self || r.IsLive(node) && !s.peers.Suspect(node)
 }
 
-// Lost reports whether a node's copies no longer count.
+// Lost reports whether a node's copies no longer count. If it is flapping, its earlier outages count too.
 func (s *Store) Lost(r *Roster, node int) bool {
 	if r.Is(node, member.Removed) {
 		return true
@@ -226,7 +233,7 @@ func (s *Store) Lost(r *Roster, node int) bool {
 		return false
 	}
 	since := s.DownSince(r, node)
-	return !since.IsZero() && time.Since(since) > s.repairAfter
+	return !since.IsZero() && time.Since(since)+r.Health.Away(node, health.NoSegment) > s.repairAfter
 }
 
 // DownSince returns since when this node has known another not to be live, or zero if it is.

@@ -119,7 +119,7 @@ func (s *Store) presume(r *Roster, c Copy, d Depth) Condition {
 		return Stranded
 	case !r.IsLive(c.Node) && s.peers.Suspect(c.Node):
 		return Away
-	case r.Is(c.Node, member.Draining):
+	case s.Leaving(r, c.Site):
 		return Leaving
 	}
 	return Sound

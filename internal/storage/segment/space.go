@@ -23,6 +23,8 @@ const (
 	maxCatalogReserve = 16 << 30
 	// A recording can't be made again, so jobs' results are refused first.
 	ingestShare = 20
+	// A rebuild in an outage leaves this much more, for results.
+	jobShare = 20
 	// Further copies of rows leave this much to ingests, jobs and repairs.
 	furtherShare = 4
 )
@@ -32,6 +34,7 @@ type space struct {
 	free           int64 // but for what is left to the catalog
 	kept           int64 // see Status.Kept
 	room           int64 // see Room
+	working        int64 // see WorkingRoom
 	spare          int64 // see Status.Spare
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
@@ -83,7 +86,9 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	free -= forCatalog
 	room := free - reserve
 	s.space.room, s.space.spare = max(0, room), max(0, room-capacity/furtherShare-min(s.space.promised, capacity/2))
-	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
+	forIngest := capacity/ingestShare + min(s.space.promised, capacity/2)
+	s.space.working = forIngest + capacity/jobShare
+	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= forIngest
 	if c != Essential && (s.space.full || size > room+reserve/2) {
 		return s.errFull()
 	}
@@ -108,6 +113,13 @@ func (s *Segment) Room() (int64, error) {
 func (s *Segment) Spare() int64 {
 	_, _ = s.Room() // a failure shows in Status
 	return s.Status().Spare
+}
+
+// WorkingRoom returns how much of the last Room jobs and ingests need.
+func (s *Segment) WorkingRoom() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.space.working
 }
 
 // retryRefused has a disk that refused a write count as full until it takes one.

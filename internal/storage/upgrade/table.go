@@ -39,6 +39,8 @@ var table = []Migration{
 	{Name: "searches"},
 	// An earlier build could not read the pages that name further homes, and would delete those copies. The files from before gain theirs in the background.
 	{Name: "further-copies"},
+	// An earlier build would fill a disk that is being drained.
+	{Name: "drained-disks"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

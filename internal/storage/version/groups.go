@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -147,9 +146,9 @@ func PlaceChanges(places map[placement.Group]placement.Place) (conds []catalog.C
 	return conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil))
 }
 
-// Unfit reports whether a site should hold no copies: its disk has failed, or its node is lost or is being drained.
+// Unfit reports whether a site should hold no copies: its disk has failed, its node is lost, or it is leaving.
 func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
-	return r.Failed[site.Segment] || r.Is(site.Node, member.Draining) || s.Files.Lost(r, site.Node)
+	return r.Failed[site.Segment] || s.Files.Leaving(r, site) || s.Files.Lost(r, site.Node)
 }
 
 // View returns what this node knows of each site.
@@ -159,6 +158,7 @@ func (s *Store) View(r *replica.Roster) placement.View {
 		return placement.Fitness{
 			Unfit: s.Unfit(r, site), Failed: r.Failed[site.Segment], Away: !s.Files.Reachable(r, site.Node), Full: r.Full[site.Segment],
 			Maintained: maintained, Stopped: maintained && !r.IsLive(site.Node),
+			Unsound: r.IsLive(site.Node) && !r.Sound(site), Absence: s.Files.Absence(r, site.Node),
 		}
 	}
 }

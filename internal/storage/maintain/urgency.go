@@ -1,0 +1,57 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// rackPaces is the time between looks at a group that waits for its rack. Any new trouble brings on the next.
+const rackPaces = 10 * retryPaces
+
+var errAwaitingRack = fmt.Errorf("the group has a copy to spare while its rack is away: %w", errWaiting)
+
+// awaitsRack reports whether a group's rebuild is to be put off.
+func (k *Keeper) awaitsRack(ctx context.Context, h placement.Housed, view placement.View) bool {
+	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Unfit)
+	return h.MayAwaitRack(view) && len(left) > 0 && k.furtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
+}
+
+// finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.
+// It then returns ErrRaced, as it does if a site is found unsound while it is being filled.
+func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placement.Place) error {
+	s := k.versions
+	changed, roster := s.Members.Changed(), k.files.Roster()
+	laggards := place.Laggards(s.View(roster))
+	for _, slot := range laggards {
+		size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
+		request := roomRequest{Group: sh.group, Room: size.Room, Sparing: place.InOutage(s.View(roster))}
+		unsound := slices.DeleteFunc(slices.Clone(roster.Sites), roster.Sound)
+		if _, _, err := k.redirect(ctx, request, place, slot, short, unsound); err != nil {
+			return err
+		}
+	}
+	filling, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for {
+			select {
+			case <-filling.Done():
+				return
+			case <-changed:
+			}
+			if changed = s.Members.Changed(); len(place.Laggards(s.View(k.files.Roster()))) > len(laggards) {
+				stop(version.ErrRaced)
+			}
+		}
+	}()
+	err := k.finishMove(filling, sh, place)
+	if errors.Is(context.Cause(filling), version.ErrRaced) {
+		return version.ErrRaced
+	}
+	return err
+}

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// mark publishes a verdict, and waits until every running node has heard.
+func (c *cluster) mark(v health.Verdict) {
+	c.must(c.members.Views[0].SetHealth(c.ctx, v.Node, []health.Verdict{v}))
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return !slices.Contains(s.Files.Roster().Health.Verdicts(v.Node), v) }))
+	})
+}
+
+func slowLink(node int) health.Verdict {
+	return health.Verdict{Node: node, Part: health.OfLink, Segment: health.NoSegment, State: health.Slow}
+}
+
+// loseTogether stops some nodes, and waits until the others count them as lost.
+func (c *cluster) loseTogether(nodes ...int) {
+	for _, node := range nodes {
+		c.stop(node)
+	}
+	for _, node := range nodes {
+		c.eventually(func() error {
+			return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return !s.Files.Lost(s.Files.Roster(), node) }))
+		})
+	}
+}
+
+// tryRepairs does some rounds of all that gives files more copies, whether or not it can end.
+func (c *cluster) tryRepairs() {
+	for range 4 {
+		c.watchDisks()
+		for _, s := range c.running() {
+			_, _ = s.Repair(c.ctx), s.AddFurtherCopies(c.ctx)
+		}
+	}
+}
+
+func TestARebuildLeavesAReceiverThatIsFoundSlowWhileItCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5).withTwoCopies().withGroup()
+	g, _ := c.place()
+	c.retire(3)
+	c.sendGroup(g, 2, 8)
+	reached, stall := make(chan struct{}), c.stalling("create")
+	arrive := sync.OnceFunc(func() { close(reached) })
+	c.disks[8].Intercept(func(op string) error {
+		if op == "create" {
+			arrive()
+		}
+		return stall(op)
+	})
+	c.run(1)
+	<-reached
+	c.mark(slowLink(4))
+	c.soon(func() error { return errIf(c.placeOf(g).Homes.HasNode(3)) })
+	c.must(errors.Join(errIf(c.placeOf(g).Homes.HasNode(4)), c.reads("x", tiny(1))))
+}
+
+func TestARebuildUsesASlowReceiverIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	src := c.ingestSmall("x", 12, api.Distribution{})
+	c.loseTogether(2)
+	c.mark(slowLink(1))
+	c.run(0, 1).soon(func() error { return errors.Join(second(c.safe(2)), c.reads("x", src)) })
+}
+
+func TestANodeThatHasFlappedForLongIsEmptiedThoughItIsUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	src := c.ingestSmall("x", 12, api.Distribution{})
+	flapping := health.Verdict{Node: 1, Part: health.OfNode, Segment: health.NoSegment, State: health.Flapping, AwaySeconds: (29 * testPace).Seconds()}
+	c.mark(flapping)
+	if c.chores(); second(c.safe(1)) == nil {
+		t.Fatal("it was emptied before it had been away for long")
+	}
+	flapping.AwaySeconds = (31 * testPace).Seconds()
+	c.mark(flapping)
+	c.run().soon(func() error { return errors.Join(second(c.safe(1)), c.reads("x", src)) })
+}
+
+func TestOneDiskIsDrainedAndPutBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	drain := func(id int, on bool) error {
+		err := c.members.Views[0].DrainSegment(c.ctx, 1, id, on)
+		c.eventually(func() error {
+			return errIf(err == nil && slices.ContainsFunc(c.stores, func(s *Store) bool { return s.Files.Roster().Draining[id] != on }))
+		})
+		return err
+	}
+	src := c.ingestSmall("x", 24, api.Distribution{})
+	c.must(errors.Join(errIf(c.status(2).Files == 0), drain(2, true), drain(2, true)))
+	c.refused(errs.NotFound, drain(4, true))
+	c.refused(errs.Invalid, drain(3, true)) // only two nodes would store rows
+	c.run().soon(func() error { return errors.Join(errIf(c.status(2).Files > 0), c.settled(), c.reads("x", src)) })
+	for i, d := range []api.Distribution{{}, {Mirrors: api.Paired}} {
+		c.ingestSmall(fmt.Sprint("during", i), 24, d)
+		c.must(errIf(c.status(2).Files > 0 || c.status(3).Files == 0))
+	}
+	c.must(drain(2, false))
+	c.ingestSmall("after", 24, api.Distribution{})
+	c.must(errIf(c.status(2).Files == 0))
+}
+
+// Node 1 has a copy of all of x, and the three other disks that stay have room for it only if they are filled.
+func TestARebuildInAnOutageLeavesRoomToWork(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(tooLarge) (done func() error){
+		"until the nodes return": func(c tooLarge) func() error {
+			whole := placement.Group{First: pairOf(0, 2), Gen: c.pieces("x")[0].Gen, Further: placement.SlotsOf(c.pieces("x")[0].Further...)}
+			c.start(1)
+			c.start(5)
+			left := len(slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) }))
+			return func() error {
+				groups, err := c.stores[0].Groups(c.ctx)
+				c.must(err)
+				pieces := slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) })
+				for _, h := range groups.Parts(whole) {
+					err = errors.Join(err, errIf(h.Place.Next != nil))
+				}
+				return errors.Join(err, errIf(len(pieces) != left), second(c.safe()))
+			}
+		},
+		"until the administrator drains them": func(c tooLarge) func() error {
+			c.drain(1)
+			c.drain(5)
+			return func() error { return second(c.safe(1, 5)) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTooLarge(t, 0.4, ingestX)
+			c.loseTogether(1, 5)
+			c.tryRepairs()
+			check, err := c.stores[0].Check(c.ctx, "x")
+			if err != nil || check.SingleRows == 0 || check.SingleRows > 4 {
+				t.Fatalf("%d rows of 16 have one copy, or %v", check.SingleRows, err)
+			}
+			for _, id := range []int{4, 6, 8} {
+				c.must(errIf(c.stores[id/perNode].Files.Local()[id].Status().Reserved))
+			}
+			done := end(c)
+			c.eventually(func() error {
+				c.tryRepairs()
+				return errors.Join(done(), c.reads("x", c.src))
+			})
+		})
+	}
+}
+
+// The three copies of x are on nodes 1, 4 and 2.
+func TestRowsWithAMarginWaitForTheirRack(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		away  int
+		spoil bool // one of the third copies is missing
+	}{"that of a home": {4, false}, "that of the third copy": {2, false}, "but not if the margin is not there": {4, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 6).withGroup()
+			g := placement.FirstGroup(c.pieces("x")[0])
+			c.must(c.stores[0].SetPlace(c.ctx, g, c.placeOf(g).WithFurther(placement.SlotsOf(replica.Site{Segment: 4, Node: 2}))))
+			c.widen()
+			before := c.placeOf(g)
+			holds := func() bool { return c.placeOf(g).Homes.And(c.placeOf(g).Further).HasNode(test.away) }
+			c.must(errIf(!holds()))
+			if test.spoil {
+				c.must(c.stores[2].Files.Local()[4].Remove(c.ctx, c.pieces("x")[0].Copies[0].File))
+			}
+			c.must(errors.Join(c.members.Views[test.away].SetRack(c.ctx, "a"), c.members.Views[5].SetRack(c.ctx, "a")))
+			c.loseTogether(test.away, 5)
+			if c.tryRepairs(); (c.placeOf(g).Rev != before.Rev) != test.spoil {
+				t.Fatalf("the group was at %+v, and is at %+v", before, c.placeOf(g))
+			}
+			c.drain(test.away)
+			c.eventually(func() error {
+				c.tryRepairs()
+				return errors.Join(errIf(holds()), c.reads("x", tiny(1)))
+			})
+		})
+	}
+}
