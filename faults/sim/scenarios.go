@@ -28,7 +28,7 @@ var scenarios = map[string]func(*stage){
 	},
 	"slow-link": beside(api.OfLink, api.Slow, 10*time.Second, (*stage).slowLink),
 	"slow-disk": beside(api.OfDisk, api.Slow, 10*time.Second, (*stage).slowDisk),
-	"flap":      beside(api.OfNode, api.Flapping, 22*time.Second, (*stage).flap),
+	"flap":      beside(api.OfNode, api.Flapping, 11*time.Second, (*stage).flap),
 	"ingest": func(s *stage) {
 		s.begin()
 		s.Ingest("a")

@@ -12,7 +12,8 @@ const (
 	leastHold = 10 * time.Second
 	// memory is how long an outage or a slow spell counts against a part, and the longest hold.
 	memory = 10 * time.Minute
-	// A part is flapping from the flapOutages-th outage in a run, until it has been up for flapHold times as long as it was away.
+	// A part is flapping from the flapOutages-th outage in a run, or from one that comes within leastHold of a return.
+	// That lasts until it has been up for flapHold times as long as it was away.
 	flapOutages, flapHold = 3, 4
 	// A part that is up works off its time away, at 1/forgiveness of the pace at which that grew.
 	forgiveness = 10
@@ -49,6 +50,7 @@ type part struct {
 	down     bool
 	lastDown time.Time
 	outages  int
+	relapsed bool // the last outage came within leastHold of a return
 	// away is its time down in this run of outages, and told is what that was when it last went or came.
 	away, told time.Duration
 }
@@ -142,11 +144,12 @@ func (p *part) notePresence(down, restarted bool, now time.Time, elapsed time.Du
 	case p.down && p.outages > 0:
 		p.away += elapsed
 	case now.Sub(p.lastDown) > memory:
-		p.outages, p.away = 0, 0
+		p.outages, p.relapsed, p.away = 0, false, 0
 	default:
 		p.away = max(0, p.away-elapsed/forgiveness)
 	}
 	if !p.down && (down || restarted) {
+		p.relapsed = p.outages > 0 && now.Sub(p.lastDown) < leastHold
 		p.outages++
 	}
 	if down != p.down || restarted {
@@ -161,7 +164,7 @@ func (p *part) notePresence(down, restarted bool, now time.Time, elapsed time.Du
 func (p *part) verdict(now time.Time) Verdict {
 	v := p.name
 	switch {
-	case p.outages >= flapOutages && now.Sub(p.lastDown) < max(leastHold, flapHold*p.told):
+	case (p.outages >= flapOutages || p.relapsed) && now.Sub(p.lastDown) < max(leastHold, flapHold*p.told):
 		v.State, v.AwaySeconds = Flapping, math.Round(p.told.Seconds())
 		v.Evidence = fmt.Sprintf("it has lately gone away %d times, for %.0f s in all", p.outages, v.AwaySeconds)
 	case p.slow.slow:

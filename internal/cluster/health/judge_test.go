@@ -182,17 +182,24 @@ func TestAPartNearTheLimitIsMarkedOnce(t *testing.T) {
 
 func TestANodeFlapsFromItsThirdOutageUntilItHasLongBeenUp(t *testing.T) {
 	w := newWatch()
-	if w.outage(300, 1)+w.outage(8, 2)+w.outage(8, 2) > 0 {
+	if w.outage(300, 1)+w.outage(8, 12)+w.outage(8, 12) > 0 {
 		t.Fatalf("a late start and two restarts gave %v", w.Verdicts)
 	}
-	if got := w.outage(8, 2) + w.outage(8, 2); got != 20 || w.Verdicts[0].State != Flapping || w.Verdicts[0].AwaySeconds != 31 {
+	if got := w.outage(8, 2) + w.outage(8, 2); got != 20 || w.Verdicts[0].State != Flapping || w.Verdicts[0].AwaySeconds != 29 {
 		t.Fatalf("marked for %d s of 20, with %+v", got, w.Verdicts)
 	}
-	if got := w.pass(700); got < 120 || got > 130 {
+	if got := w.pass(700); got < 110 || got > 120 {
 		t.Errorf("it stayed marked for %d s", got)
 	}
 	if w.outage(8, 2) > 0 {
 		t.Errorf("old outages still count: %v", w.Verdicts)
+	}
+}
+
+func TestANodeThatGoesAgainAtOnceIsFlapping(t *testing.T) {
+	w := newWatch()
+	if w.pass(1)+w.outage(4, 2) != 0 || w.outage(4, 2) != 6 {
+		t.Errorf("the verdicts are %v", w.Verdicts)
 	}
 }
 
