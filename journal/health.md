@@ -1,0 +1,42 @@
+# One picture of health
+
+## The problem
+
+A node that was slow and not dead held everybody up. With one of 12 links at 10 Mbit/s for 1,000, the p99 of acknowledgements was 8 s,
+and status showed nothing. Each write waited 3 s and each client 5 s, and each learnt it afresh.
+
+## Who judges
+
+| Option | Against it |
+|---|---|
+| One elected judge, which hears from all | 1,000 reports a second at one node, most of all when the cluster is loaded. The judge's own link may be the bad one. |
+| Each node judges itself | A node that flaps or passes no large packets can't say so. |
+| **Three witnesses on a ring, one of which publishes** | "Usual" is the median of about nine neighbours, and not of the cluster. |
+
+The first two were reasoned about, not built. Verdicts lie under the members' prefix, which every node follows already, so they cost no watch and no call.
+
+## What is measured
+
+The times of ordinary calls were the first idea. They differ by size, queue and kind of work, and an idle cluster has none. So witnesses make calls that are alike.
+
+- **A link** is judged by the best of six probes of 64 KiB. Noise only lengthens a probe, and a slow link can never give a quick one. A probe crosses two links, so one bad link can't mark another.
+  The bytes that a link has carried count as one more probe, which tells a full link from a slow one. The directions are apart, since a slow receiver may be sending at full speed.
+- **A disk** is judged by its busy time over its operations. A trial write's latency would call every hard disk with a queue slow.
+- **A process** is judged by the median ping, since the best ping of a stutter is quick. Pings come at random moments, or one a second would keep time with a stutter of 0.5 s.
+
+On 12 nodes under load, a link at 10 Mbit/s was named after 4 s (43 ms a probe, against 0.6), a disk of 200 ms after 4 s, and a stutter of 0.4 s in 0.5 after 8 s.
+A disk of 20 ms is at the floor of 25 ms, which is there for sound hard disks, and took 31 s. With every disk at 8 ms, or 10% of one node's packets lost, nobody was marked.
+Nor was any sound part, in five minutes on a machine whose load average rose to 220.
+
+A wrong guess: three outages make a node flapping. One that was down 4 s in 6 was then named after 16 s. A second outage within 10 s of a return now suffices.
+
+## What was kept
+
+- A write's and a read's own timeout, and the 5 s for which a node then passes over that segment. They cover the seconds before a verdict, a cut between two nodes only, and a disk that is 2 to 10 times slower.
+- The clients' comparison of nodes. The cluster can't see the way from a client to a node.
+- The janitor's search for nodes that can't be called. Removals and the census depend on it, and nothing of that kind may rest on a verdict.
+
+## The cost
+
+Each node makes three small calls a second, sends and receives about 0.13 MB a second of probes, and syncs each idle disk every 3 s.
+A slow link is found only if it is under about 130 Mbit/s. Nodes that share a machine clear each other's link.
