@@ -28,7 +28,22 @@ On 12 nodes under load, a link at 10 Mbit/s was named after 4 s (43 ms a probe, 
 A disk of 20 ms is at the floor of 25 ms, which is there for sound hard disks, and took 31 s. With every disk at 8 ms, or 10% of one node's packets lost, nobody was marked.
 Nor was any sound part, in five minutes on a machine whose load average rose to 220.
 
+A stutter went unnamed in one run of three, probably because its bursts of traffic and work excused it. Now traffic excuses only a node whose own timers are on time, and work counts over 5 s.
 A wrong guess: three outages make a node flapping. One that was down 4 s in 6 was then named after 16 s. A second outage within 10 s of a return now suffices.
+
+## The figures
+
+Medians in seconds from 10 s after the fault, under an open-loop load with every answer checked: 12 nodes on 3 cores, three runs, each calm and then faulty. The disks' runs go through FUSE, and their first met a busy host.
+
+| | Read | Commit | Ingest | Small job | p99 of acknowledgements |
+|---|---|---|---|---|---|
+| Calm | 0.033, 0.026, 0.023 | 0.050, 0.041, 0.028 | 0.30, 0.26, 0.19 | 0.086, 0.077, 0.066 | 0.40, 0.50, 0.40 |
+| A link 100 times slower | 0.022, 0.020, 0.019 | 0.031, 0.023, 0.023 | 0.21, 0.18, 0.18 | 0.078, 0.058, 0.074 | 0.23, 0.24, 0.19 (it was 8) |
+| Calm | 0.141, 0.073, 0.038 | 0.170, 0.109, 0.055 | 1.14, 0.52, 0.32 | 0.36, 0.17, 0.14 | 1.08, 0.50, 0.48 |
+| A disk 100 times slower | 0.155, 0.033, 0.031 | 0.217, 0.043, 0.047 | 1.02, 0.28, 0.27 | 0.46, 0.11, 0.12 | 0.91, 0.48, 0.46 (it was 3.2) |
+
+The calm spells ran while a cluster of 75 was starting on the machine's other cores, which is probably why they are the slower.
+With one rack of five unplugged from that cluster, no call failed, and the longest took 4.1 s in each of three runs, and 5.8 s with another rack.
 
 ## What was kept
 

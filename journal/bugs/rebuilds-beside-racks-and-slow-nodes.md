@@ -5,7 +5,7 @@ Repair knew one fact of a node: whether it had been down for `--repair-after` on
 | Fault | Before | Now |
 |---|---|---|
 | A rack of 3 in 15 is away, with disks 80% full | disks at 95 to 99%, and all jobs refused | disks stop at 88 to 90%, and 11 of 11 probes work |
-| One of nine receivers takes 4 Mbit/s for 400 | 22 to 167 s | REBUILD |
+| One of nine receivers takes 4 Mbit/s for 400 | 22 to 167 s | 3, 3 and 4 s, against 4, 3 and 3 with sound links |
 | A node is up for 1.5 s after each 8, with `--repair-after 10s` | one copy at 80 of 80 looks | two copies within about 20 s |
 
 **An outage** is two or more nodes away, named as a rack or not, since many sites name none. Its moves book room only beyond a tenth of a segment's capacity.

@@ -53,10 +53,11 @@ type Checkup struct {
 
 	mu struct {
 		sync.Mutex
-		load  health.Load
-		disks map[int][]time.Duration // replaced, and never changed
-		seen  map[int]sighting
-		heard map[int]heard
+		load      health.Load
+		disks     map[int][]time.Duration // replaced, and never changed
+		seen      map[int]sighting
+		heard     map[int]heard
+		overslept []time.Duration
 		// due has the verdicts that this node, as warden, has yet to see in the catalog.
 		due map[int][]health.Verdict
 	}
@@ -148,6 +149,9 @@ func (c *Checkup) report() health.Report {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := health.Report{Node: c.Members.Self(), Load: c.mu.load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
+	if n := len(c.mu.overslept); n > 0 {
+		r.Overslept = slices.Sorted(slices.Values(c.mu.overslept))[n/2]
+	}
 	for node, s := range c.mu.seen {
 		if time.Since(s.probed) > probeLasts*c.round() {
 			s.Probe = [2]time.Duration{}

@@ -2,7 +2,6 @@ package checkup
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -70,9 +69,9 @@ func (c *Checkup) timeDisks(ctx context.Context, timers map[int]*diskTimer, shar
 	for segment, t := range timers {
 		if w, ok := done[segment]; ok {
 			own := share * float64(w.busy) / float64(max(1, ofDisk[c.DiskOf(segment)]))
-			t.rounds = append(t.rounds[max(0, len(t.rounds)+1-health.KeptDiskRounds):], time.Duration(own*float64(w.busy)/float64(max(1, w.ended))))
+			t.rounds = withLatest(t.rounds, time.Duration(own*float64(w.busy)/float64(max(1, w.ended))), health.KeptDiskRounds)
 		}
-		all[segment] = slices.Clone(t.rounds)
+		all[segment] = t.rounds
 	}
 	return all
 }

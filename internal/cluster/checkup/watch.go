@@ -94,7 +94,7 @@ func (c *Checkup) watch(ctx context.Context, node int) {
 			c.mu.seen[node] = s
 		}
 	}
-	for next := monotonic.Now(); sleep.For(ctx, time.Until(next)); {
+	for next := monotonic.Now(); c.sleepTimed(ctx, time.Until(next)); {
 		began := monotonic.Now()
 		next = began.Add(c.round()/2 + rand.N(c.round()))
 		if err := c.ping(ctx, node); err != nil {
@@ -102,7 +102,7 @@ func (c *Checkup) watch(ctx context.Context, node int) {
 			note()
 			continue
 		}
-		s.Pings = append(slices.Clone(s.Pings[max(0, len(s.Pings)+1-health.KeptPings):]), time.Since(began))
+		s.Pings = withLatest(s.Pings, time.Since(began), health.KeptPings)
 		note()
 		if time.Since(s.probed) >= c.probeGap(node, s) { // the ping has left a connection open, so the probe times no handshake
 			s.Probe = [2]time.Duration{health.In: c.probe(ctx, node, http.MethodPut, padding[:]), health.Out: c.probe(ctx, node, http.MethodGet, nil)}
@@ -110,6 +110,22 @@ func (c *Checkup) watch(ctx context.Context, node int) {
 			note()
 		}
 	}
+}
+
+// sleepTimed is sleep.For, and notes how late it wakes.
+func (c *Checkup) sleepTimed(ctx context.Context, d time.Duration) bool {
+	began := monotonic.Now()
+	if sleep.For(ctx, d) && d > 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.mu.overslept = withLatest(c.mu.overslept, time.Since(began)-d, health.Witnesses*health.KeptPings)
+	}
+	return ctx.Err() == nil
+}
+
+// withLatest returns a new list of at most so many times, which ends with the latest.
+func withLatest(times []time.Duration, latest time.Duration, most int) []time.Duration {
+	return append(slices.Clone(times[max(0, len(times)+1-most):]), latest)
 }
 
 // probeGap returns the time between probes of a node. It keeps them from filling a slow link, at either end.

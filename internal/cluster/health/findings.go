@@ -120,7 +120,8 @@ func (h Neighbourhood) process(node int) finding {
 		}
 		agreeing++
 	}
-	f.slow = f.slow && agreeing >= 2 && !h.busy(node)
+	// A full link delays its answers, but not its own timers.
+	f.slow = f.slow && agreeing >= 2 && !h[node].Computing && (!h.busy(node) || h[node].Overslept > leastPing/2)
 	return f
 }
 

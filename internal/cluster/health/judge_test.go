@@ -14,6 +14,7 @@ const ms = time.Millisecond
 type machine struct {
 	answer, disk time.Duration
 	link         [2]time.Duration // for a probe
+	overslept    time.Duration
 	deaf         bool
 	Load
 }
@@ -26,7 +27,7 @@ func alike(nodes int, scale time.Duration) []machine {
 func reports(ring []machine) Neighbourhood {
 	h := Neighbourhood{}
 	for id, m := range ring {
-		r := Report{Node: id, Load: m.Load, Seen: map[int]Sighting{}, Disks: map[int][]time.Duration{id: slices.Repeat([]time.Duration{m.disk}, KeptDiskRounds)}}
+		r := Report{Node: id, Load: m.Load, Overslept: m.overslept, Seen: map[int]Sighting{}, Disks: map[int][]time.Duration{id: slices.Repeat([]time.Duration{m.disk}, KeptDiskRounds)}}
 		for k := 1; k <= min(Witnesses, len(ring)-1); k++ {
 			other := (id + k) % len(ring)
 			o := ring[other]
@@ -70,6 +71,7 @@ func TestOnlyThePartAtFaultIsMarked(t *testing.T) {
 		"a slow link on a busy node":  {func(m *machine) { m.link[Out], m.Computing = 50*ms, true }, []string{"2 link slow"}},
 		"a slow disk":                 {func(m *machine) { m.disk = 200 * ms }, []string{"2 disk slow"}},
 		"a stutter":                   {func(m *machine) { m.answer, m.disk = 150*ms, 150*ms }, []string{"2 node slow"}},
+		"a stutter with much traffic": {func(m *machine) { m.answer, m.overslept, m.Carried[In] = 150*ms, 150*ms, 50e6 }, []string{"2 node slow"}},
 		"a node that takes no calls":  {func(m *machine) { m.deaf = true }, []string{"2 link down"}},
 		"a full link": {func(m *machine) {
 			m.link, m.answer, m.Carried[In] = [2]time.Duration{900 * ms, 300 * ms}, 100*ms, 120e6

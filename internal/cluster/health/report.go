@@ -23,6 +23,8 @@ const (
 type Report struct {
 	Node int `json:"node"`
 	Load
+	// Overslept is how late it has usually woken, of late, when a ping was due.
+	Overslept time.Duration `json:"overslept,omitempty"`
 	// Disks has, by segment, the time for each operation in its last rounds. See checkup.Disk.
 	Disks map[int][]time.Duration `json:"disks,omitempty"`
 	Lags  Lags                    `json:"lags,omitzero"`
@@ -50,7 +52,7 @@ func (l Lag) Matters() bool { return l.Sync > leastSync/2 || l.Wake > leastWake/
 type Load struct {
 	// Carried is the most bytes that its link has lately carried in a second, In and Out.
 	Carried [2]float64 `json:"carried"`
-	// Computing says that its process has lately used at least half of its cores.
+	// Computing says that its process has used at least half of its cores over the last few seconds.
 	Computing bool `json:"computing,omitempty"`
 }
 

@@ -10,31 +10,32 @@ import (
 // effortLasts is how long hard work excuses a node's late answers. It is about the age of the oldest that count.
 const effortLasts = 5 * time.Second
 
+// effort is the work of one span.
 type effort struct {
-	health.Load
-	at time.Time
+	at                   time.Time
+	seconds, coreSeconds float64
+	carried              [2]float64 // as in health.Load
 }
 
 func (m *Monitor) noteEffort(from, to *counters) {
-	seconds := to.at.Sub(from.at).Seconds()
-	m.efforts = slices.DeleteFunc(m.efforts, func(e effort) bool { return to.at.Sub(e.at) > effortLasts })
-	m.efforts = append(m.efforts, effort{health.Load{
-		Carried:   [2]float64{health.In: (to.received - from.received) / seconds, health.Out: (to.sent - from.sent) / seconds},
-		Computing: to.ownCPU-from.ownCPU >= seconds*float64(m.report.Cores)/2,
-	}, to.at})
+	e := effort{at: to.at, seconds: to.at.Sub(from.at).Seconds(), coreSeconds: to.ownCPU - from.ownCPU}
+	e.carried[health.In], e.carried[health.Out] = (to.received-from.received)/e.seconds, (to.sent-from.sent)/e.seconds
+	m.efforts = append(slices.DeleteFunc(m.efforts, func(old effort) bool { return to.at.Sub(old.at) > effortLasts }), e)
 }
 
-// Effort returns the hardest that the node has lately worked, and Report.Disk.
-func (m *Monitor) Effort() (most health.Load, diskShare float64) {
+// Effort returns how hard the node has lately worked, and Report.Disk.
+func (m *Monitor) Effort() (load health.Load, diskShare float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	var seconds, coreSeconds float64
 	for _, e := range m.efforts {
-		most.Computing = most.Computing || e.Computing
-		for direction, rate := range e.Carried {
-			most.Carried[direction] = max(most.Carried[direction], rate)
+		seconds, coreSeconds = seconds+e.seconds, coreSeconds+e.coreSeconds
+		for direction, rate := range e.carried {
+			load.Carried[direction] = max(load.Carried[direction], rate)
 		}
 	}
-	return most, m.report.Disk
+	load.Computing = coreSeconds > seconds*float64(m.report.Cores)/2 // over all the spans, since a node that stutters works in bursts
+	return load, m.report.Disk
 }
 
 // heed lowers the shares of a node that is not sound, which its own counters don't show.
