@@ -28,7 +28,7 @@ func Settle(r *replica.Roster, d api.Distribution) (api.Distribution, error) {
 	}
 	for i, segment := range d.OnSegments {
 		if _, ok := r.Site(segment); !ok {
-			return d, errs.Invalid.Errorf("there is no segment %d on an active node: choose among the %d that `chirpdb cluster status` lists", segment, len(r.Sites))
+			return d, errs.Invalid.Errorf("there is no segment %d in use: choose among the %d that `chirpdb cluster status` lists", segment, len(r.Sites))
 		}
 		if slices.Contains(d.OnSegments[:i], segment) {
 			return d, errs.Invalid.Errorf("segment %d is listed twice", segment)
