@@ -32,10 +32,10 @@ type file struct {
 // newFile wraps a file, and reserves its blocks if it is to be written. Reserving sets
 // the length, by which Has tells a whole file, so the last byte is left to the last write.
 func newFile(f *os.File, size int64) File {
-	if size >= leastDirect {
+	inMemory := disk.InMemory(f)
+	if size >= leastDirect && !inMemory { // huge pages made jobs' times swing: journal/housemates.md
 		disk.Reserve(f, 0, size-1)
 	}
-	inMemory := disk.InMemory(f)
 	return &file{File: f, fd: int(f.Fd()), plain: inMemory, inMemory: inMemory}
 }
 
