@@ -98,7 +98,7 @@ In whole jobs they gave far less than that promised. Blocks at 2^29 on a quiet m
 
 With half a second between jobs, so that freeing wasn't timed, there was no gain at all (medians 1.10 and 1.09 s at 2^28). And on the busy machine, which gives free
 huge pages back to its host, zeroing them took 12 to 20 against about 3: later jobs were no slower, but a cluster's first took 4.6 and 6.0 s against 2.9 and 2.8.
-None of this touches a real disk.
+None of this touches a real disk. Segments later went back to small pages ([housemates](housemates.md)).
 
 ## The length of a block
 

@@ -5,6 +5,8 @@
 // best one to wait for. Instead each peer is watched while calls to it are
 // open, and they fail when it falls silent. That is this node's own view, so it
 // is right for one-way and partial cuts too.
+//
+// Between nodes on one machine, large bodies are lent and not sent (housemate.go).
 package rpc
 
 import (
