@@ -47,8 +47,18 @@ It also lets a disk delete third copies of rows with no commit, once both homes 
 - The scenarios that split a group stopped splitting: the further home had every file, and was promoted. They now fill the disks first.
 - A `MarshalJSON` that added the margin to the health was promoted into the reply that embeds it, and dropped its nodes.
 - The script for the lost manifest killed every holder, which is now three nodes. It has to kill the two that were written first.
+- `remake` first cut every request to one DM, which only 0.2.0's need, and so narrowed a search. Nor did it compare its input's checksum. A model tester found both.
 
 ## Costs and limits
+
+Before and after, alternately, three runs each, on six nodes that share one quiet 32-core machine and its disk:
+
+| | Before | After |
+|---|---|---|
+| The median commit of 60 small jobs, ms | 7.0, 8.1, 8.0 | 7.7, 8.4, 7.7 |
+| Twelve ingests of 256 MiB by stream, one after another, s | 5.2, 5.8, 5.7 | 6.2, 6.1, 5.8 |
+
+No batch waits for a third copy, yet those ingests took 7% longer. Presumably the copies of the earlier ones share the disk with them. Separate disks were not measured.
 
 - Each commit's page costs two reads of the catalog, and some calls between nodes, afterwards. Each node reads its old manifests once after the upgrade.
 - A rebalance treats a further home as a last slot. On four nodes, where three have each piece, it may then move a piece of a scan that it would have left.

@@ -56,20 +56,8 @@ func (s *services) signalRequest(c *call) (any, error) {
 	v, err := s.store.Resolve(c.ctx, c.query.Get("name"))
 	if err != nil {
 		return nil, err
-	} else if v.Made == nil {
-		return nil, errs.Invalid.Errorf("%s is a recording, which no job made: if rows are lost, %s", v.Ref(), api.Remedy(v.Ref(), false))
 	}
-	r := v.Made.Request
-	r.Args, r.Into, r.Key = v.Made.Args(), v.Name, ""
-	// Release 0.2.0 kept the request as it was sent.
-	if r.Input = v.Made.Input.String(); v.Made.Response.Name != "" {
-		r.Response = v.Made.Response.String()
-	}
-	if len(r.DMs) > max(1, v.Made.Result) {
-		r.DMs = r.DMs[max(0, v.Made.Result):][:1]
-	}
-	r.Width, r.Placement, r.SecondCopy = 0, "", "" // the cluster may since have changed
-	return r, nil
+	return v.RemakeRequest(func(source signal.Ref) (api.Signal, error) { return s.store.Describe(c.ctx, source) })
 }
 
 func (s *services) checkSignal(c *call) (any, error) {
