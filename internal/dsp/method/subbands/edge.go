@@ -230,7 +230,7 @@ func (c *cut) edgeRuns(box signal.Box) (from, to int) {
 // edgeUnit returns the number of runs to which a join task rounds out what it fetches of each edge series. Neighbours
 // then ask for the same parts, which their node fetches once. Otherwise every join of the job would call on one node.
 func (c *cut) edgeUnit() int64 {
-	const runs = 16 // over all of a task's series: about 4 KB
+	runs := min(16, c.edgeSamples()/edgeRun/64) // over all of a task's series: 4 KB at most, and a small part of the whole
 	if c.exchanged() {
 		return max(1, runs/c.streams())
 	}
