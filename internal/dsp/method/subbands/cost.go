@@ -19,7 +19,6 @@ const (
 	packSeconds     = 0.8e-9 // a frame of one series, to pack and seal it, or to undo that
 	blockSeconds    = 0.4e-6 // for each series' block, whatever its length
 	joinSeconds     = 2e-9   // a sample
-	startSeconds    = 2e-3   // for each split or join: its plans, its cold caches, its files and its report
 
 	// For each sample of a whole stream.
 	checkSeconds = 0.5e-9 // the sums around one transform
@@ -175,7 +174,7 @@ func (c *cut) outline() []flow.Stage {
 	inBank, inBlocks := slowing(c.bankBytes()), slowing(8*series*c.block)*slowing(128*c.block)
 	voltages.FetchBytes = streams * (made + results*segments*(batch*c.step+(edgeRun+fft.Taps)*c.factor)) / c.factor * edgeRunBytes / edgeRun
 	voltages.FetchBytes += streams * results * (segments - 1) * min(c.edgeUnit()-1, c.edgeSamples()/edgeRun) * edgeRunBytes
-	voltages.Seconds = float64(voltages.Tasks)*startSeconds + rounds*(float64((series-1)*c.block+2*c.edgeBlock())*filterSeconds*inBlocks+float64(series)*blockSeconds) +
+	voltages.Seconds = rounds*(float64((series-1)*c.block+2*c.edgeBlock())*filterSeconds*inBlocks+float64(series)*blockSeconds) +
 		(float64(streams*made)+rounds*float64(batch*c.step))*joinSeconds*inBank
 	if !c.exchanged() {
 		beyond := c.head + c.tail + 2*c.halo()
@@ -195,7 +194,7 @@ func (c *cut) outline() []flow.Stage {
 	split := flow.Stage{
 		Name: "split", Tasks: len(c.groups) * c.splits, Along: true, Memory: c.splitMemory(),
 		ReadBytes: streams * c.Input.Coding.Bytes(int64(read)), KeepBytes: streams * splits * series * int64(c.seriesBytes()),
-		Seconds: float64(len(c.groups)*c.splits)*startSeconds + float64(streams*covered)*(splitSeconds*inBank+packSeconds*float64(series)/float64(c.step)),
+		Seconds: float64(streams*covered) * (splitSeconds*inBank + packSeconds*float64(series)/float64(c.step)),
 	}
 	voltages.Reach = min(1, float64(c.head+c.tail)/float64(covered)) / float64(len(c.groups))
 	if g := &c.groups[0]; len(c.groups) == 1 {
