@@ -12,6 +12,8 @@ const (
 	// leastTargets is how many tasks of its last stage a section should have room for. Neighbouring
 	// sections both make the tiles that the tasks at their ends need, which is then little.
 	leastTargets = 8
+	// fewTargets is that for a short signal whose Transient tiles would otherwise be saved, which costs more.
+	fewTargets = 2
 	// savedPerSecond is the bytes that are worth saving for each second of a core's arithmetic. Storing them takes a few percent of that.
 	savedPerSecond = 16 << 20
 )
@@ -39,9 +41,17 @@ func Passes(p Program, sections int, spare int64) []Pass {
 			lasting += s.KeepBytes
 		}
 	}
-	for _, most := range slices.Compact([]int64{min(lasting, affordable), affordable, affordable + min(spare, int64(seconds*savedPerSecond))}) {
+	type attempt struct {
+		targets   float64
+		mostSaved int64
+	}
+	attempts := []attempt{{leastTargets, affordable}, {leastTargets, affordable + min(spare, int64(seconds*savedPerSecond))}}
+	if slices.ContainsFunc(stages, func(s Stage) bool { return s.Transient }) {
+		attempts = append([]attempt{{leastTargets, min(lasting, affordable)}, {fewTargets, min(lasting, affordable)}}, attempts...)
+	}
+	for _, a := range attempts {
 		for n := max(sections, tasks/MostSectionTasks); n > 1; n /= 2 {
-			if passes, saved := cutPasses(p, seconds/float64(n)); saved <= most {
+			if passes, saved := cutPasses(p, seconds/float64(n), a.targets); saved <= a.mostSaved {
 				return passes
 			}
 		}
@@ -51,7 +61,7 @@ func Passes(p Program, sections int, spare int64) []Pass {
 
 // cutPasses makes sections of about so many seconds of arithmetic, and returns the bytes that they save.
 // A pass goes on while each stage needs only close neighbours in the one before.
-func cutPasses(p Program, each float64) (passes []Pass, saved int64) {
+func cutPasses(p Program, each, targets float64) (passes []Pass, saved int64) {
 	stages := p.Stages()
 	var seconds float64
 	var tasks int
@@ -59,7 +69,7 @@ func cutPasses(p Program, each float64) (passes []Pass, saved int64) {
 		seconds, tasks = seconds+stage.Seconds, tasks+stage.Tasks
 		if next := s + 1; next < len(stages) && stage.Along && stages[next].Along {
 			middle := Need{Stage: next, From: stages[next].Tasks / 2, To: stages[next].Tasks/2 + 1}
-			if made, _ := closure(p, passes, middle); secondsOf(stages, made) <= each/leastTargets {
+			if made, _ := closure(p, passes, middle); secondsOf(stages, made) <= each/targets {
 				continue
 			}
 		}

@@ -200,20 +200,21 @@ func TestSeriesOfNoiseHaveTheVarianceThatTheRecipeStates(t *testing.T) {
 }
 
 func TestALongerSearchTakesMoreSectionsAndNoMoreMemory(t *testing.T) {
-	plan := func(minutes int64) (memory int64, work float64, passes []flow.Pass) {
-		r := recording{Signal: flowtest.Signal{Meta: signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: minutes * 60 * 400e6, NChan: 1, NPol: 2, FreqMHz: 1400, BWMHz: 400, Rate: 400e6}}}
+	plan := func(seconds int64) (memory int64, work float64, passes []flow.Pass) {
+		r := recording{Signal: flowtest.Signal{Meta: signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: seconds * 400e6, NChan: 1, NPol: 2, FreqMHz: 1400, BWMHz: 400, Rate: 400e6}}}
 		p := program(t, r.resolve(t, recipe.Args{DMRange: "0:2000:0.25", Channels: 4096, Average: 8}), flow.Shape{Tasks: 4096, TaskMemory: 256 << 20})
 		for _, s := range p.Stages() {
 			memory, work = max(memory, s.Memory), work+s.Seconds
 		}
-		passes = flow.Passes(p, int(minutes*100), 0) // as on a few cores
+		passes = flow.Passes(p, int(2*seconds), 0) // as on a few cores
 		if len(passes) != 2 || p.Stages()[passes[0].Stage].Name != "search" {
-			t.Fatalf("%d minutes are cut as %+v, which saves more than pulses", minutes, passes)
+			t.Fatalf("%d s are cut as %+v, which saves more than pulses", seconds, passes)
 		}
 		return memory, work, passes
 	}
-	_, work, passes := plan(6)
-	memory, moreWork, morePasses := plan(60)
+	plan(30)
+	_, work, passes := plan(360)
+	memory, moreWork, morePasses := plan(3600)
 	if memory > 256<<20 || math.Abs(moreWork/work-10) > 0.5 || morePasses[0].Sections < 5*passes[0].Sections {
 		t.Errorf("ten times the length has tasks of %d bytes, %.1f times the work, and %+v for %+v", memory, moreWork/work, morePasses, passes)
 	}
