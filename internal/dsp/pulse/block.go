@@ -47,16 +47,16 @@ type Findings struct {
 	Crowded  bool
 }
 
-// Search returns the pulses of the block that starts at a sample.
-func (s *Searcher) Search(block int64) (found Findings, _ error) {
-	own := Work{s.PulseSearch, s.Batch, block, block + recipe.SearchBlock}
+// Search returns the pulses of one of the work's batches, in the block that starts at a sample.
+func (s *Searcher) Search(batch recipe.Batch, block int64) (found Findings, _ error) {
+	own := Work{s.PulseSearch, batch, block, block + recipe.SearchBlock}
 	live := s.liveChannels(own)
 	if live == 0 {
 		return found, nil
 	}
 	b := s.newBoxcars(live)
 	s.hits = s.hits[:0]
-	if err := s.Series(block, func(trial int, series []int32) { s.findHits(b, trial, block, series) }); err != nil || len(s.hits) == 0 {
+	if err := s.Series(batch, block, func(trial int, series []int32) { s.findHits(b, trial, block, series) }); err != nil || len(s.hits) == 0 {
 		return found, err
 	}
 	j, hits := s.newJudge(own, b), s.hits

@@ -67,7 +67,7 @@ func (u unitDelays) along(slope, channel int) int {
 	return int(math.Floor(float64(float64(slope)*((u[channel]-u[0])/(u[len(u)-1]-u[0]))) + 0.5))
 }
 
-// Work is the whole blocks of starts [From, To), at the trials of one batch.
+// Work is the whole blocks of starts [From, To), at the trials of one batch, or of several that are joined.
 type Work struct {
 	*recipe.PulseSearch
 	Batch    recipe.Batch
@@ -117,9 +117,21 @@ func (w Work) scratchBytes() (bytes int) {
 
 // Memory bounds what a Searcher holds, but for the hits of a block that is full of interference.
 func (w Work) Memory() int64 {
-	const perRow, perUndispersed, usualHits = 64 + 4*largestGroup, 24, 1 << 20
+	const perRow, perUse, perUndispersed, usualHits = 64 + 4*largestGroup, 8, 24, 1 << 20
+	bytes := w.scratchBytes() + 16*w.seriesLength() + usualHits
+	for group := range Groups(w.PulseSearch) {
+		bytes += perRow*w.mostRows(group) + perUse*(w.Batch.To-w.Batch.From)
+	}
 	from, to := w.NeedsUndispersed()
-	return int64(w.scratchBytes()+perRow*Groups(w.PulseSearch)*(w.Batch.To-w.Batch.From)+16*w.seriesLength()) + perUndispersed*(to-from) + usualHits
+	return int64(bytes) + perUndispersed*(to-from)
+}
+
+// mostRows bounds how many slopes a group has.
+func (w Work) mostRows(group int) int {
+	u := delaysOf(w.PulseSearch, group)
+	_, least := u.line(w.DMs[w.Batch.From])
+	_, most := u.line(w.DMs[w.Batch.To-1])
+	return min(w.Batch.To-w.Batch.From, most-least+1)
 }
 
 // Seconds returns the time that the work takes on one core, by this package's benchmark.
@@ -128,9 +140,7 @@ func (w Work) Seconds() float64 {
 	trials := float64(w.Batch.To - w.Batch.From)
 	each := trials * perWidth * float64(len(recipe.Boxcars(w.Widest))+4)
 	for group := range Groups(w.PulseSearch) {
-		u := delaysOf(w.PulseSearch, group)
-		rows := min(trials, 1+(w.DMs[w.Batch.To-1]-w.DMs[w.Batch.From])*(u[len(u)-1]-u[0]))
-		each += (rows+rowsAtOnce)*perLevel*float64(len(u)) + trials*perGroup
+		each += perLevel*float64((w.mostRows(group)+rowsAtOnce)*len(delaysOf(w.PulseSearch, group))) + trials*perGroup
 	}
 	return each * float64(w.seriesLength()) * float64(w.To-w.From) / recipe.SearchBlock
 }
@@ -149,6 +159,13 @@ type group struct {
 	made      []int16
 	madeAt    int
 	rowStride int
+	// madeFor names the block, and the first row, of those that are there.
+	madeFor rowSet
+}
+
+type rowSet struct {
+	block int64
+	first int
 }
 
 // row describes a sum along one slope, for the starts [offset, offset+length) after a block's first. Both are whole tiles.
@@ -163,6 +180,7 @@ type use struct{ row, at int32 }
 // planRows lists the rows that some work needs. Offsets rise with the DM along one slope.
 func (g *group) planRows(w Work) {
 	lastSlope := -1
+	g.uses, g.madeFor = make([]use, 0, w.Batch.To-w.Batch.From), rowSet{block: -1}
 	for _, dm := range w.DMs[w.Batch.From:w.Batch.To] {
 		offset, slope := g.line(dm)
 		if slope != lastSlope {

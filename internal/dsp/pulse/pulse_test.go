@@ -140,15 +140,18 @@ func searcher(w Work, l reference.Levels, scratch func(int) []byte) *Searcher {
 	return s
 }
 
-// search makes the table with so many blocks in each piece of work.
+// search makes the table with so many blocks in each piece of work. With several, it joins all the batches.
 func search(t testing.TB, s *recipe.PulseSearch, l reference.Levels, blocks int64, scratch func(int) []byte) ([]signal.Pulse, recipe.Unlisted) {
 	var unlisted recipe.Unlisted
 	sifter, each := NewSifter(s), blocks*recipe.SearchBlock
 	for from := int64(0); from < s.Samples; from += each {
-		for _, batch := range s.Batches {
-			w := searcher(Work{s, batch, from, from + each}, l, scratch)
-			for block := from; block < min(from+each, s.Samples); block += recipe.SearchBlock {
-				found, err := w.Search(block)
+		w := searcher(Work{s, recipe.Batch{To: len(s.DMs)}, from, from + each}, l, scratch)
+		for block := from; block < min(from+each, s.Samples); block += recipe.SearchBlock {
+			for _, batch := range s.Batches {
+				if blocks == 1 {
+					w = searcher(Work{s, batch, from, from + each}, l, scratch)
+				}
+				found, err := w.Search(batch, block)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -256,7 +259,7 @@ func TestSeriesAndPulsesEqualTheReferencesHoweverTheyAreCut(t *testing.T) {
 			}
 			block := (f.Samples - 1) / recipe.SearchBlock / 2 * recipe.SearchBlock
 			for _, batch := range f.Batches {
-				err := searcher(Work{f.PulseSearch, batch, block, block + recipe.SearchBlock}, l, dirty).Series(block, func(trial int, got []int32) {
+				err := searcher(Work{f.PulseSearch, batch, block, block + recipe.SearchBlock}, l, dirty).Series(batch, block, func(trial int, got []int32) {
 					want := definition.Series(l, trial, int(block), recipe.SearchBlock+f.Widest)
 					if !slices.EqualFunc(got[:len(want)], want, func(a int32, b int) bool { return int(a) == b }) {
 						t.Fatalf("the series of trial %d differs", trial)
@@ -314,7 +317,7 @@ func TestTheSelfCheckFindsAWrongDelay(t *testing.T) {
 			rows = rows[len(rows)-1:]
 		}
 		rows[0].steps[6] -= 2
-		if _, err := s.Search(0); !errors.Is(err, errs.Corrupt) {
+		if _, err := s.Search(s.Batch, 0); !errors.Is(err, errs.Corrupt) {
 			t.Errorf("with a wrong delay (last: %t) the search gave %v", last, err)
 		}
 	}

@@ -77,27 +77,28 @@ func copyShared[T any](dst []T, dstFirst int64, src []T, srcFirst int64) {
 	}
 }
 
-// Series calls use with the series of each of the batch's trials, for the block that starts at a sample. The first
+// Series calls use with the series of each trial of one of the work's batches, for the block that starts at a sample. The first
 // SearchBlock + Widest of its samples count. One trial's series is checked against a direct sum of the levels.
-func (s *Searcher) Series(block int64, use func(trial int, series []int32)) error {
+func (s *Searcher) Series(batch recipe.Batch, block int64, use func(trial int, series []int32)) error {
 	const scatter = 7919 // a prime, so that blocks check different trials
-	trials := s.Batch.To - s.Batch.From
-	checked := int(block / recipe.SearchBlock * scatter % int64(trials))
+	checked := batch.From + int(block/recipe.SearchBlock*scatter%int64(batch.To-batch.From))
 	starts := make([]int, roundUp(len(s.groups), 2)) // an odd group is paired with the row of zeros
-	for i := range trials {
+	for trial := batch.From; trial < batch.To; trial++ {
 		for k := range s.groups {
 			g := &s.groups[k]
-			row := int(g.uses[i].row)
-			if row%rowsAtOnce == 0 && (i == 0 || g.uses[i-1].row != g.uses[i].row) {
-				g.makeRows(g.rows[row:min(row+rowsAtOnce, len(g.rows))], block)
+			taken := g.uses[trial-s.Batch.From]
+			place := int(taken.row) % rowsAtOnce
+			if set := (rowSet{block, int(taken.row) - place}); set != g.madeFor {
+				g.makeRows(g.rows[set.first:min(set.first+rowsAtOnce, len(g.rows))], block)
+				g.madeFor = set
 			}
-			starts[k] = 2 * (g.madeAt + row%rowsAtOnce*g.rowStride + int(g.uses[i].at))
+			starts[k] = 2 * (g.madeAt + place*g.rowStride + int(taken.at))
 		}
 		sumGroups(address(s.series), address(s.scratch), len(s.series), starts)
-		if i == checked && !s.agrees(s.Batch.From+i, block) {
-			return proof.Failed("the series at DM %g differs from the direct sum of its levels", s.DMs[s.Batch.From+i])
+		if trial == checked && !s.agrees(trial, block) {
+			return proof.Failed("the series at DM %g differs from the direct sum of its levels", s.DMs[trial])
 		}
-		use(s.Batch.From+i, s.series)
+		use(trial, s.series)
 	}
 	return nil
 }

@@ -4,7 +4,7 @@
 // storing it (power.go), and three more stages:
 //
 //	level   Turn one stretch of the power at one coherent DM into levels (level.go).
-//	search  Find the pulses of some blocks, at the trials of one batch (search.go).
+//	search  Find the pulses of some blocks, at some trials of one coherent DM (search.go).
 //	sift    Sift the pulses of all blocks, and store the table (sift.go).
 //
 // All but the last lie along the signal, so their tiles are freed as the job goes, and a section saves only pulses.
@@ -36,8 +36,9 @@ type program struct {
 	stages  []flow.Stage
 	// The numbers of the filterbank's last stage, and of those after it.
 	powerStage, levelStage, searchStage int
-	// taskSamples is how many starts a task of the search stage has.
+	// A task of the search stage has so many starts, and one of these bundles of consecutive batches.
 	taskSamples int64
+	bundles     [][]recipe.Batch
 	// storesSeries says that that stage is the last (series.go).
 	storesSeries bool
 }

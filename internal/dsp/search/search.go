@@ -14,7 +14,8 @@ import (
 
 // A task of the search stage has usualBlocks, or as many as hold usualLevels, unless memory or the planner wants fewer.
 // Neighbouring tasks fetch a sweep of the same levels, which is then a small part of them.
-const usualBlocks, usualLevels = 8, 1 << 24
+// It has up to usualBatches, which would otherwise each fetch the same levels.
+const usualBlocks, usualLevels, usualBatches = 8, 1 << 24, 16
 
 // tally begins the tile of such a task, and its pulses follow.
 type tally struct{ Blocks, Pulses, Rejected, Crowded int64 }
@@ -23,37 +24,62 @@ var tallyBytes, hitBytes = int64(binary.Size(tally{})), int64(binary.Size(pulse.
 
 func (p *program) blocks() int64 { return fft.CeilDiv(p.Samples, recipe.SearchBlock) }
 
-// work returns that of a task. Tasks lie in order of time, and then of batches.
+// bundleOf returns a task's batches. Tasks lie in order of time, and then of DM.
+func (p *program) bundleOf(task int) []recipe.Batch { return p.bundles[task%len(p.bundles)] }
+
 func (p *program) work(task int) pulse.Work {
-	from := int64(task/len(p.Batches)) * p.taskSamples
-	return pulse.Work{PulseSearch: p.PulseSearch, Batch: p.Batches[task%len(p.Batches)], From: from, To: min(from+p.taskSamples, p.blocks()*recipe.SearchBlock)}
+	from, bundle := int64(task/len(p.bundles))*p.taskSamples, p.bundleOf(task)
+	joined := bundle[0]
+	joined.To = bundle[len(bundle)-1].To
+	return pulse.Work{PulseSearch: p.PulseSearch, Batch: joined, From: from, To: min(from+p.taskSamples, p.blocks()*recipe.SearchBlock)}
 }
 
-// cutSearch chooses taskSamples.
+// cutSearch chooses the largest tasks that fit in memory, and that are as many as the planner wants.
 func (p *program) cutSearch(shape flow.Shape) {
-	blocks := int64(max(usualBlocks, usualLevels/recipe.SearchBlock/p.channels()))
-	blocks = max(1, min(blocks, p.blocks(), p.blocks()*int64(len(p.Batches))/int64(max(shape.Tasks, 1))))
-	for ; ; blocks /= 2 {
+	blocks, batches := min(int64(max(usualBlocks, usualLevels/recipe.SearchBlock/p.channels())), p.blocks()), usualBatches
+	if p.storesSeries { // which take more room than the levels
+		batches = 1
+	}
+	for {
 		p.taskSamples = blocks * recipe.SearchBlock
-		if blocks == 1 || shape.TaskMemory == 0 || p.describeSearch().Memory <= shape.TaskMemory {
+		p.bundle(batches)
+		s := p.describeSearch()
+		switch {
+		case s.Tasks >= shape.Tasks && (shape.TaskMemory == 0 || s.Memory <= shape.TaskMemory), blocks == 1 && batches == 1:
 			return
+		case blocks > 1:
+			blocks = blocks * 3 / 4
+		default:
+			batches /= 2
 		}
 	}
 }
 
-// describeSearch takes the first task of each batch to stand for all of them.
+// bundle joins up to so many batches that share their levels, and whose sweeps differ by no more than twice a task's length.
+func (p *program) bundle(most int) {
+	p.bundles = nil
+	for rest := p.Batches; len(rest) > 0; {
+		n := 1
+		for n < min(most, len(rest)) && rest[n].Coherent == rest[0].Coherent && (p.DMs[rest[n].To-1]-p.DMs[rest[0].From])*p.BottomDelay <= float64(2*p.taskSamples) {
+			n++
+		}
+		p.bundles, rest = append(p.bundles, rest[:n]), rest[n:]
+	}
+}
+
+// describeSearch takes the first task of each bundle to stand for all of them.
 func (p *program) describeSearch() flow.Stage {
 	times := fft.CeilDiv(p.Samples, p.taskSamples)
-	s := flow.Stage{Name: "search", Tasks: int(times) * len(p.Batches)}
-	var reach int64
-	for batch := range p.Batches {
-		w := p.work(batch)
+	s := flow.Stage{Name: "search", Tasks: int(times) * len(p.bundles)}
+	slab, reach := min(slabSamples, p.longestStretch()), int64(0)
+	for task := range p.bundles {
+		w := p.work(task)
 		from, to := w.NeedsUndispersed()
-		levels := 4 * (to - from + 2*slabSamples)
+		levels := 4 * (to - from + 2*slab)
 		reach = max(reach, to-from)
 		for group := range pulse.Groups(p.PulseSearch) {
 			from, to := w.Needs(group)
-			levels += 2 * int64(pulse.GroupSize(p.PulseSearch)) * min(to-from+2*slabSamples, p.Samples)
+			levels += 2 * int64(pulse.GroupSize(p.PulseSearch)) * min(to-from+2*slab, p.Samples)
 		}
 		s.FetchBytes += times * levels
 		s.Seconds += float64(times) * (w.Seconds() + secondsPerByte*float64(levels))
@@ -94,15 +120,17 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		found, err := searcher.Search(block)
-		if err != nil {
-			return err
-		}
-		pulses = append(pulses, found.Pulses...)
-		all.Blocks++
-		all.Rejected += int64(found.Rejected)
-		if found.Crowded {
-			all.Crowded++
+		for _, batch := range p.bundleOf(t.Index) {
+			found, err := searcher.Search(batch, block)
+			if err != nil {
+				return err
+			}
+			pulses = append(pulses, found.Pulses...)
+			all.Blocks++
+			all.Rejected += int64(found.Rejected)
+			if found.Crowded {
+				all.Crowded++
+			}
 		}
 	}
 	all.Pulses = int64(len(pulses))

@@ -105,7 +105,7 @@ func TestTheTableIsTheSameHoweverTheJobIsCut(t *testing.T) {
 	for _, channels := range []int{1, 64} {
 		r := record(channels, 2, bursts...)
 		r.lose(0.15, 0.16)
-		job := r.resolve(t, usual(func(a *recipe.Args) { a.Sigma, a.Most = 4.2, 1000 }))
+		job := r.resolve(t, usual(func(a *recipe.Args) { a.Sigma, a.Most, a.DMRange = 4.2, 1000, "0:60:0.05" }))
 		want := rowsOf(t, r.run(t, job, usualShape).Results[0])
 		shape := flow.Shape{Tasks: 64, TaskMemory: int64(5+channels/4) << 20, Seed: 2}
 		cut := r.run(t, job, shape).Results[0]

@@ -29,7 +29,7 @@ func (p *program) storeSeries(ctx context.Context, w pulse.Work, env flow.Env) e
 		if part.Len() == 0 {
 			continue
 		}
-		err := searcher.Series(block, func(trial int, series []int32) {
+		err := searcher.Series(w.Batch, block, func(trial int, series []int32) {
 			row := signal.As[float32](data)[int64(trial-box.Stream)*n+part.From-box.From:]
 			for t, sum := range series[part.From-block : part.To-block] {
 				row[t] = scale * float32(sum)
