@@ -81,15 +81,19 @@ func cheapest(cuts []cut, shape flow.Shape) *program {
 		order[i] = priced{&cuts[i], cuts[i].wallSeconds(shape.Tasks)}
 	}
 	slices.SortStableFunc(order, func(a, b priced) int { return cmp.Compare(a.seconds, b.seconds) })
+	// Shrinking a cut to fit makes it dearer, so a later one may win.
+	var best *program
+	least := math.Inf(1)
 	for _, c := range order {
-		for fits := true; fits; fits = c.shrink() {
+		for more := true; more && c.wallSeconds(shape.Tasks) < least; more = c.shrink() {
 			p := newProgram(*c.cut, shape)
 			if shape.TaskMemory == 0 || !slices.ContainsFunc(p.stages, func(s flow.Stage) bool { return s.Memory > shape.TaskMemory }) {
-				return p
+				best, least = p, c.wallSeconds(shape.Tasks)
+				break
 			}
 		}
 	}
-	return nil
+	return best
 }
 
 // longestSweeps returns the probes of the result that has the longest sweep.

@@ -195,3 +195,15 @@ func TestMemoryIsBoundedAtAnyLength(t *testing.T) {
 		}
 	}
 }
+
+func TestALayoutIsPricedAsItFitsInMemory(t *testing.T) {
+	seconds := func(memory int64) float64 {
+		j := job{args: filterbank(4096, 8, 1, 167, 500, 833, 1167, 1500, 1833), input: record(signal.ComplexInt8, 1, 1, 2, noise(1, 1)), shape: flow.Shape{Tasks: 4096, TaskMemory: memory}}
+		j.args.Reference, j.args.Edges = recipe.Channel, recipe.Pad
+		j.input.Meta.Samples, j.input.Meta.FreqMHz, j.input.Meta.BWMHz, j.input.Meta.Rate = 1800*400e6, 1400, 400, 400e6
+		return j.mustBuild(t).stages[0].Seconds
+	}
+	if cramped, roomy := seconds(256<<20), seconds(1<<30); cramped > 1.5*roomy {
+		t.Errorf("the modelled work is %.0f s in small tasks, and %.0f s in large ones", cramped, roomy)
+	}
+}
