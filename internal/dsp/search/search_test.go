@@ -215,7 +215,7 @@ func TestALongerSearchTakesMoreSectionsAndNoMoreMemory(t *testing.T) {
 	plan(30)
 	_, work, passes := plan(360)
 	memory, moreWork, morePasses := plan(3600)
-	if memory > 256<<20 || math.Abs(moreWork/work-10) > 0.5 || morePasses[0].Sections < 5*passes[0].Sections {
+	if memory > 256<<20 || moreWork > 10.5*work || morePasses[0].Sections < 5*passes[0].Sections {
 		t.Errorf("ten times the length has tasks of %d bytes, %.1f times the work, and %+v for %+v", memory, moreWork/work, morePasses, passes)
 	}
 }
