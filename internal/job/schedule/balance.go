@@ -14,6 +14,8 @@ const (
 	solvesAhead = 16
 	leastPause  = 20 * time.Millisecond
 	pauseFactor = 4
+	// mostStretches is the longest sweep under which any node's tiles may be remade.
+	mostStretches = 2
 )
 
 // balancing is a lane's dealings with the ledger.
@@ -137,7 +139,12 @@ func (s *Schedule) places(l *lane) []ledger.Place {
 func (s *Schedule) mayRemake(t flow.Task) bool {
 	task := s.task(t)
 	st := &s.stages[t.Stage]
-	return st.streamed && st.KeepBytes >= st.ReadBytes && task.holder != Nobody && !task.remade
+	if !st.streamed || st.KeepBytes < st.ReadBytes || task.holder == Nobody || task.remade {
+		return false
+	}
+	// All that need it wait meanwhile. Where the sweep spans many stretches, that pays only if the holder is plainly slow.
+	stretches := s.reach(st.lane) * float64(len(s.order)) / float64(st.Copies())
+	return stretches <= mostStretches || s.workers[int(task.holder)].believed.Most() >= scatter
 }
 
 // Apply makes those of a solved snapshot's moves that are still possible.

@@ -206,3 +206,26 @@ func TestNoRaceCostsASlowNodeAsMuchAsItsTask(t *testing.T) {
 		t.Errorf("%d joins were raced with few series from the node itself, and %d with many", cheap, dear)
 	}
 }
+
+func TestOnlyLongWaitsShowASlowDisk(t *testing.T) {
+	for onDisk, want := range map[time.Duration]bool{5 * time.Millisecond: false, 200 * time.Millisecond: true} {
+		graph := subbands(4, 80, 2, false)
+		graph.Advice = func(int) Advice {
+			advice := advise(60*time.Millisecond, 0)
+			advice.Prices.Read.Disk = 1e-4
+			return advice
+		}
+		s, seemsSlow := simulate(t, graph, 4), false
+		s.run(func() {
+			for _, a := range s.live {
+				if a.OnDisk = 100 * time.Microsecond; a.Node == 1 && a.Stage == splitStage && s.now < 500*time.Millisecond && a.Index%2 == 0 {
+					a.OnDisk = onDisk
+				}
+			}
+			seemsSlow = seemsSlow || s.workers[1].believed.Disk > 1
+		})
+		if seemsSlow != want {
+			t.Errorf("after a few reads of %v, the disk seems slow: %t", onDisk, seemsSlow)
+		}
+	}
+}

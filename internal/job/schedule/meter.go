@@ -13,6 +13,8 @@ const (
 	window = 0.5
 	// priorTasks is how many results the planner's expectation counts for.
 	priorTasks = 2
+	// leastDiskTime is the seconds of a disk that the expectation counts for at least. The kernel may pause a thread for as long.
+	leastDiskTime = 0.01
 	// silent times as long as expected without a result shows that a node has all but stopped.
 	silent = 3
 	// Sending goes before arithmetic, and so excuses silence, up to this part of it.
@@ -103,12 +105,15 @@ func (s *Schedule) creditTraffic(a *Attempt) {
 // judge sets each worker's believed slowness: what the planner expected, as corrected by its tasks.
 func (s *Schedule) judge(l *lane) {
 	var disks, silences []float64
+	// A few short reads that were preempted must not make all of a node's writes seem slow.
+	diskPrior := max(leastDiskTime, s.stages[l.stages[len(l.stages)-1]].advice.Prices.Own.Disk)
+	diskSlowness := func(w *worker) float64 { return (w.disk.spent + w.Slow.Disk*diskPrior) / (w.disk.earned + diskPrior) }
 	for _, w := range s.order {
 		if len(w.running) > 0 {
 			silences = append(silences, s.silence(w, l))
 		}
 		if w.disk.earned > 0 {
-			disks = append(disks, w.disk.spent/w.disk.earned)
+			disks = append(disks, diskSlowness(w))
 		}
 	}
 	usualDisk, usualSilence := lowerMedian(disks, 1), max(1, lowerMedian(append(silences, 1), 1))
@@ -117,7 +122,7 @@ func (s *Schedule) judge(l *lane) {
 		slow := w.Slow
 		slow.CPU = (w.cpu.spent + slow.CPU*prior) / (w.cpu.earned + prior)
 		// A disk's times are too scattered to show less than plain slowness.
-		if disk := w.disk.spent / w.disk.earned; w.disk.earned > 0 && disk > slowFactor*usualDisk {
+		if disk := diskSlowness(w); w.disk.earned > 0 && disk > slowFactor*usualDisk {
 			slow.Disk = max(1, disk)
 		}
 		// A node that has all but stopped reports nothing, so only its silence shows it.
