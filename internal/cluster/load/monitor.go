@@ -183,12 +183,16 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 func (m *Monitor) rates() Rates {
 	// A storing node writes about as many of the others' second copies as first
 	// copies of its own. That rate includes the wire, which a Write does not.
+	stored, fetched, written := 2*m.meters[Store].rate(), m.meters[Fetch].rate(), m.meters[Write].rate()
+	if written == 0 && fetched > 0 && 2*stored >= fetched { // the writes were too small to time, and the link explains the rest
+		written = Prior().Write
+	}
 	return Rates{
 		Compute: m.speeds.compute.value(),
 		Handle:  m.speeds.handle.value(),
-		Wire:    m.meters[Fetch].rate(),
+		Wire:    fetched,
 		Read:    m.meters[Read].rate(),
-		Write:   max(2*m.meters[Store].rate(), m.meters[Write].rate()),
+		Write:   max(stored, written),
 	}
 }
 
