@@ -180,8 +180,10 @@ func (s *Schedule) Apply(b *Snapshot, now time.Duration) {
 // move gives a task to a worker, unless what has happened since the snapshot forbids that.
 func (s *Schedule) move(t flow.Task, was ledger.Place, to *worker) {
 	task := s.task(t)
+	// A task that stores nothing may join its twin. But of two nodes, that would have to send all its tiles back.
+	apart := !s.stages[t.Stage].streamed || len(s.order) == 2
 	switch {
-	case to == nil || !to.takesTasks() || !s.stages[t.Stage].streamed && s.hasTwin(to, t):
+	case to == nil || !to.takesTasks() || apart && s.hasTwin(to, t):
 	case task.idle():
 		s.give(t, to)
 	case was.Freedom == ledger.Remakable && task.holder == was.Node:
