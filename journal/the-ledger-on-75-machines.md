@@ -39,3 +39,12 @@ Sixty users ran once for each build, with eight nodes at triple load, and anothe
 - **The model's gain of a fifth for the quiet job did not appear.** The job sends twice the bytes, and bytes cost these machines processor time.
 - A quiet job's cores spent 45% of their time computing, 23% preempted, 15% with no task, and 13 to 18% reading or fetching. At DM 500 they computed for a quarter, and with a sent copy for a sixth.
 - **Under load the ledger moved two to three times the bytes**: 10 to 12 GB for a job that took 4 to 6 in 0.3.0. Everything else then waited three to five times as long. Neither the model nor one machine had shown that.
+
+## Questions for a second run
+
+The cures were fitted to those timelines in the model, which had been wrong about the quiet job. One machine has neither the tunnels' cost for each byte nor a driver of 75 nodes.
+
+1. Do fewer tasks, the cheaper edge, warm pages and refused races shorten the jobs above, and the first job?
+2. Under load, are the bytes and the others' waits back to 0.3.0's?
+3. Does the picture of health mark sound nodes on such uneven machines, and does it name the slow disks?
+4. What do `--bits 8` and named racks cost, and does a search run across machines?
