@@ -53,7 +53,6 @@ type Checkup struct {
 
 	mu struct {
 		sync.Mutex
-		load      health.Load
 		disks     map[int][]time.Duration // replaced, and never changed
 		seen      map[int]sighting
 		heard     map[int]heard
@@ -146,9 +145,10 @@ func (c *Checkup) publish(ctx context.Context) {
 
 // report returns what this node has to tell.
 func (c *Checkup) report() health.Report {
+	load, _ := c.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := health.Report{Node: c.Members.Self(), Load: c.mu.load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
+	r := health.Report{Node: c.Members.Self(), Load: load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
 	if n := len(c.mu.overslept); n > 0 {
 		r.Overslept = slices.Sorted(slices.Values(c.mu.overslept))[n/2]
 	}

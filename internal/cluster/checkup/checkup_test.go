@@ -39,6 +39,18 @@ func TestEveryNodeHasAWardenAndNobodyWatchesMoreThanAFew(t *testing.T) {
 	}
 }
 
+func TestASlowProbeCountsOnlyOnceTheNextBearsItOut(t *testing.T) {
+	var s sighting
+	var got []time.Duration
+	for _, took := range []time.Duration{50, 1, 60, 1, 70, 80, 2} {
+		s.note([2]time.Duration{took, took}, time.Time{})
+		got = append(got, s.Probe[health.Out])
+	}
+	if want := []time.Duration{0, 1, 1, 1, 1, 70, 2}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 // steadyDisk does the same work between any two looks.
 type steadyDisk struct {
 	busy       time.Duration

@@ -32,17 +32,17 @@ type diskTimer struct {
 	rounds []time.Duration
 }
 
-// measure reads the node's own load and disks in each round.
+// measure times the node's own disks in each round.
 func (c *Checkup) measure(ctx context.Context) {
 	timers := map[int]*diskTimer{}
 	for segment := range c.Disks {
 		timers[segment] = &diskTimer{}
 	}
 	for sleep.For(ctx, c.round()) {
-		load, share := c.Load()
+		_, share := c.Load()
 		disks := c.timeDisks(ctx, timers, share)
 		c.mu.Lock()
-		c.mu.load, c.mu.disks = load, disks
+		c.mu.disks = disks
 		c.mu.Unlock()
 	}
 }

@@ -29,6 +29,8 @@ const (
 	probeLasts = 2 * health.Witnesses
 	// Where links are known to be slow, a probe is followed by a rest of probeRest times as long as it took.
 	probeRest = 20
+	// A probe that takes surprise times as long as the one before is repeated in the next round.
+	surprise = 4
 )
 
 var padding [health.ProbeBytes]byte
@@ -41,8 +43,20 @@ type process struct {
 
 type sighting struct {
 	health.Sighting
+	latest [2]time.Duration // the last probe
 	probed time.Time
 }
+
+// note takes in a probe. One that is slow counts only once the next has borne it out, since a
+// moment's delay at a node spoils all the probes that are then under way, as all are at a start.
+func (s *sighting) note(probe [2]time.Duration, at time.Time) {
+	for direction, took := range probe {
+		s.Probe[direction] = min(took, s.latest[direction])
+	}
+	s.latest, s.probed = probe, at
+}
+
+func bothWays(probe [2]time.Duration) time.Duration { return probe[health.In] + probe[health.Out] }
 
 // Routes adds the calls that witnesses make.
 func (c *Checkup) Routes(mux *http.ServeMux) {
@@ -87,7 +101,7 @@ func (c *Checkup) watchOnly(ctx context.Context, nodes []int, stops map[process]
 // watch pings a node about once a round, at random moments, so that it can't keep time with a stutter.
 func (c *Checkup) watch(ctx context.Context, node int) {
 	var s sighting
-	note := func() {
+	share := func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if ctx.Err() == nil {
@@ -99,15 +113,14 @@ func (c *Checkup) watch(ctx context.Context, node int) {
 		next = began.Add(c.round()/2 + rand.N(c.round()))
 		if err := c.ping(ctx, node); err != nil {
 			s = sighting{Sighting: health.Sighting{Silent: errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, context.Canceled)}}
-			note()
+			share()
 			continue
 		}
 		s.Pings = withLatest(s.Pings, time.Since(began), health.KeptPings)
-		note()
+		share()
 		if time.Since(s.probed) >= c.probeGap(node, s) { // the ping has left a connection open, so the probe times no handshake
-			s.Probe = [2]time.Duration{health.In: c.probe(ctx, node, http.MethodPut, padding[:]), health.Out: c.probe(ctx, node, http.MethodGet, nil)}
-			s.probed = began
-			note()
+			s.note([2]time.Duration{health.In: c.probe(ctx, node, http.MethodPut, padding[:]), health.Out: c.probe(ctx, node, http.MethodGet, nil)}, began)
+			share()
 		}
 	}
 }
@@ -130,12 +143,15 @@ func withLatest(times []time.Duration, latest time.Duration, most int) []time.Du
 
 // probeGap returns the time between probes of a node. It keeps them from filling a slow link, at either end.
 func (c *Checkup) probeGap(node int, last sighting) time.Duration {
-	took := last.Probe[health.In] + last.Probe[health.Out]
+	took := bothWays(last.Probe)
+	if bothWays(last.latest) > surprise*took {
+		return 0
+	}
 	if c.Members.Health().Node(node) == health.Sound {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, s := range c.mu.seen {
-			took = min(took, s.Probe[health.In]+s.Probe[health.Out])
+			took = min(took, bothWays(s.Probe))
 		}
 	}
 	return max(health.Witnesses*c.round()-c.round()/2, probeRest*took)

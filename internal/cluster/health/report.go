@@ -62,6 +62,6 @@ type Sighting struct {
 	Silent bool `json:"silent,omitempty"`
 	// Pings are the round trips of the last small calls.
 	Pings []time.Duration `json:"pings,omitempty"`
-	// Probe is how long ProbeBytes took to go In to the node, and Out of it. It is zero if there is no recent one.
+	// Probe is how long ProbeBytes took to go In to the node, and Out of it, at the better of the last two tries. It is zero if those are not recent.
 	Probe [2]time.Duration `json:"probe,omitzero"`
 }
