@@ -15,6 +15,7 @@ Moves that found no room would have gone on after the rack's return, no longer i
 The groups that did move stay: the rack came back to 46 to 54% for 80, and a rebalance evens that.
 
 A group waits for its rack only when its further home has just shown a digest of all its files, since a further copy is promised by nothing else.
+At first it asked again only every five minutes, to spare the catalog, and rows kept one copy for 274 s after that home returned empty. It now asks as often as any waiting group, and at once when that home starts.
 
 **A slow receiver** is not simply unwanted, as a full one is. If the sound disks lacked room, the group would go to and fro. It is replaced only by a site that has granted room.
 A node that returns empty and slow is still refilled in place, at its own pace.

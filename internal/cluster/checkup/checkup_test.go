@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
@@ -37,6 +40,34 @@ func TestEveryNodeHasAWardenAndNobodyWatchesMoreThanAFew(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANodeThatWasSilentButKeptItsLeaseIsTrustedAgain(t *testing.T) {
+	members, nets := membertest.New(t, 4, 1), rpctest.New(t, 4)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for node, view := range members.Views {
+		c := New(Config{
+			Members: view, Peers: nets[node].Peers, Timeouts: members.Catalogs[node].Timeouts, Now: time.Now,
+			Load: func() (health.Load, float64) { return health.Load{}, 1 }, Lags: func() health.Lags { return health.Lags{} },
+		})
+		c.Routes(nets[node].Mux)
+		running.Go(func() { _ = c.Run(t.Context()) })
+	}
+	await := func(want health.State) {
+		view, limit := members.Views[0], time.After(time.Minute)
+		for changed := view.Changed(); view.Health().Node(2) != want; changed = view.Changed() {
+			select {
+			case <-changed:
+			case <-limit:
+				t.Fatalf("node 2 is not %s, but has the verdicts %v", want, view.Health().Verdicts(2))
+			}
+		}
+	}
+	nets[2].Stop()
+	await(health.Down)
+	nets[2].Start()
+	await(health.Sound)
 }
 
 func TestASlowProbeCountsOnlyOnceTheNextBearsItOut(t *testing.T) {

@@ -116,7 +116,7 @@ func (c *Checkup) watch(ctx context.Context, node int) {
 			share()
 			continue
 		}
-		s.Pings = withLatest(s.Pings, time.Since(began), health.KeptPings)
+		s.Silent, s.Pings = false, withLatest(s.Pings, time.Since(began), health.KeptPings)
 		share()
 		if time.Since(s.probed) >= c.probeGap(node, s) { // the ping has left a connection open, so the probe times no handshake
 			s.note([2]time.Duration{health.In: c.probe(ctx, node, http.MethodPut, padding[:]), health.Out: c.probe(ctx, node, http.MethodGet, nil)}, began)

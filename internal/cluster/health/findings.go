@@ -17,7 +17,8 @@ const (
 	// leastDiskOp is more than a sound hard disk takes to seek, and to move a mebibyte.
 	leastDiskOp = 25 * time.Millisecond
 	// leastSync and leastWake are what users notice in the catalog's leader, for which a small job waits many times.
-	leastSync, leastWake = 15 * time.Millisecond, 25 * time.Millisecond
+	// On an overloaded machine a leader wakes up to 55 ms late for its own work alone, as the next leader would.
+	leastSync, leastWake = 15 * time.Millisecond, leastPing
 	// busyRoundTrips is how many of a busy node's round trips a probe may spend in queues.
 	busyRoundTrips = 10
 )

@@ -13,7 +13,7 @@ func TestAMemberLagsOnlyBesideTheOthers(t *testing.T) {
 	for times, slow := range map[[2]time.Duration]bool{{30 * ms, ms}: true, {30 * ms, 20 * ms}: false, {30 * ms, 0}: false, {5 * ms, ms / 10}: false, {0, 0}: false} {
 		for part, lags := range map[api.Component]Lags{
 			OfCatalog: {Lag{Sync: times[0]}, slices.Repeat([]Lag{{Sync: times[1]}}, 5)},
-			OfNode:    {Lag{Wake: times[0]}, slices.Repeat([]Lag{{Wake: times[1]}}, 5)},
+			OfNode:    {Lag{Wake: 3 * times[0]}, slices.Repeat([]Lag{{Wake: 3 * times[1]}}, 5)},
 		} {
 			busy := Report{Lags: lags, Load: Load{Computing: true}}
 			_, verdicts := Judge(History{}, Evidence{At: time.Now(), Standing: Standing{Live: true}, Reports: Neighbourhood{0: busy}})

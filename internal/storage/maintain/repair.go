@@ -114,7 +114,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
 		}
-		if news {
+		if news || place.Further.Any(func(site replica.Site) bool { return started[site.Node] }) { // a wait for a rack may be over
 			state.due = time.Time{}
 		}
 		if place.Rev != state.place.Rev {
@@ -249,9 +249,6 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
 		state.waits++
 		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(min(state.waits, retryPaces))*r.versions.Pace)
-		if errors.Is(err, errAwaitingRack) {
-			state.due = monotonic.Now().Add(rackPaces * r.versions.Pace)
-		}
 		return
 	}
 	if err == nil {
@@ -292,7 +289,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return errWaiting
 	case placement.Rehouse:
 		if k.awaitsRack(ctx, h, view) {
-			return errAwaitingRack
+			return errWaiting
 		}
 		if goal, ok := s.ReplaceSites(place, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
 			return cmp.Or(s.SetPlace(ctx, sh.group, place.Rehoused(goal, view)), version.ErrRaced)

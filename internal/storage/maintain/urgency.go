@@ -3,17 +3,11 @@ package maintain
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-// rackPaces is the time between looks at a group that waits for its rack. Any new trouble brings on the next.
-const rackPaces = 10 * retryPaces
-
-var errAwaitingRack = fmt.Errorf("the group has a copy to spare while its rack is away: %w", errWaiting)
 
 // awaitsRack reports whether a group's rebuild is to be put off.
 func (k *Keeper) awaitsRack(ctx context.Context, h placement.Housed, view placement.View) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
 // mark publishes a verdict, and waits until every running node has heard.
@@ -162,7 +163,35 @@ func TestARebuildInAnOutageLeavesRoomToWork(t *testing.T) {
 	}
 }
 
-// The three copies of x are on nodes 1, 4 and 2.
+func TestAWaitForARackEndsWhenTheThirdCopyIsLost(t *testing.T) {
+	t.Parallel()
+	c, g := newThrice(t)
+	c.loseRackOf(4)
+	asked := make(chan struct{})
+	c.whenOffered(2, g, sync.OnceFunc(func() { close(asked) }))
+	c.run(1)
+	<-asked
+	c.stop(2)
+	c.disks[4] = segmenttest.NewDisk()
+	c.start(2)
+	c.run(2).soon(func() error { return errIf(c.placeOf(g).Homes.HasNode(4)) })
+}
+
+// newThrice stores x on nodes 1, 4 and 2, and returns its group.
+func newThrice(t *testing.T) (*cluster, placement.Group) {
+	c := newCluster(t, 6).withGroup()
+	g := placement.FirstGroup(c.pieces("x")[0])
+	c.must(c.stores[0].SetPlace(c.ctx, g, c.placeOf(g).WithFurther(placement.SlotsOf(replica.Site{Segment: 4, Node: 2}))))
+	c.widen()
+	return c, g
+}
+
+// loseRackOf puts a node in a rack with node 5, and loses both.
+func (c *cluster) loseRackOf(node int) {
+	c.must(errors.Join(c.members.Views[node].SetRack(c.ctx, "a"), c.members.Views[5].SetRack(c.ctx, "a")))
+	c.loseTogether(node, 5)
+}
+
 func TestRowsWithAMarginWaitForTheirRack(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -171,18 +200,14 @@ func TestRowsWithAMarginWaitForTheirRack(t *testing.T) {
 	}{"that of a home": {4, false}, "that of the third copy": {2, false}, "but not if the margin is not there": {4, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 6).withGroup()
-			g := placement.FirstGroup(c.pieces("x")[0])
-			c.must(c.stores[0].SetPlace(c.ctx, g, c.placeOf(g).WithFurther(placement.SlotsOf(replica.Site{Segment: 4, Node: 2}))))
-			c.widen()
+			c, g := newThrice(t)
 			before := c.placeOf(g)
 			holds := func() bool { return c.placeOf(g).Homes.And(c.placeOf(g).Further).HasNode(test.away) }
 			c.must(errIf(!holds()))
 			if test.spoil {
 				c.must(c.stores[2].Files.Local()[4].Remove(c.ctx, c.pieces("x")[0].Copies[0].File))
 			}
-			c.must(errors.Join(c.members.Views[test.away].SetRack(c.ctx, "a"), c.members.Views[5].SetRack(c.ctx, "a")))
-			c.loseTogether(test.away, 5)
+			c.loseRackOf(test.away)
 			if c.tryRepairs(); (c.placeOf(g).Rev != before.Rev) != test.spoil {
 				t.Fatalf("the group was at %+v, and is at %+v", before, c.placeOf(g))
 			}
