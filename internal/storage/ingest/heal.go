@@ -26,7 +26,7 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 		if err != nil {
 			return nil, err
 		}
-		_, found, err := in.versions.SurveyHomes(ctx, v.Groups, listed, d)
+		_, found, err := in.versions.SurveyCopies(ctx, v.Groups, listed, d)
 		if err != nil {
 			return nil, err
 		}
@@ -36,7 +36,7 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 			}
 			doubted := mayBeLost(found[i])
 			if replica.ReadableCopies(found[i]) == 0 && !doubted && d == replica.ByReread {
-				return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("neither copy is within reach, so they can't be compared with the source"))
+				return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("no copy is within reach, so they can't be compared with the source"))
 			}
 			last := &all[len(all)-1]
 			sum += p.Sum
@@ -74,7 +74,7 @@ func (in *Ingester) healGaps(ctx context.Context, v *version.Version) (healed bo
 		if err != nil {
 			return false, err
 		}
-		_, found, err := in.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
+		_, found, err := in.versions.SurveyCopies(ctx, v.Groups, listed, replica.ByReread)
 		if err != nil {
 			return false, err
 		}
@@ -245,7 +245,7 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 			continue
 		}
 		seen[name] = true
-		found, err := in.versions.Files.Survey(ctx, []replica.Piece{v.Groups.Locate(p)}, replica.ByReread, replica.EveryNode)
+		_, found, err := in.versions.SurveyCopies(ctx, v.Groups, []replica.Piece{p}, replica.ByReread)
 		if err == nil && replica.ReadableCopies(found[0]) == 0 {
 			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, p, b.rows(p)) })
 		}

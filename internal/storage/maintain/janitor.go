@@ -200,11 +200,13 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 	if !replica.AllGone(found) || group.Group.Margin(group.Place.Homes, k.versions.View(roster).Unfit) >= 0 {
 		return nil
 	}
+	// A further home that works moves the group itself.
+	further := slices.DeleteFunc(groups.FurtherCopies(p), func(c replica.Copy) bool { return !roster.Failed[c.Segment] })
 	p = groups.Locate(p)
 	for _, c := range p.Copies { // a disk that missed an upgrade has only the first name
 		p.Copies = append(slices.Clip(p.Copies), replica.Copy{Site: c.Site, File: c.File.First()})
 	}
-	p.Copies = slices.DeleteFunc(append(p.Copies, links...), func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
+	p.Copies = slices.DeleteFunc(slices.Concat(p.Copies, further, links), func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
 	if readable := k.files.FetchSpan(ctx, segment.Background, p, segment.Span{To: 1}, make([]byte, 1)) == nil; !readable {
 		return nil
 	}

@@ -196,7 +196,7 @@ func (k *Keeper) racedOr(ctx context.Context, old *version.Version, err error) e
 }
 
 // errLost is in the chain of a move's error if trying again would not help.
-var errLost = errors.New("both its copies are lost or damaged")
+var errLost = errors.New("all its copies are lost or damaged")
 
 // lostOr adds errLost to the error of reading a file, unless that may pass.
 func (k *Keeper) lostOr(ctx context.Context, file replica.Piece, err error) error {
@@ -212,7 +212,7 @@ func (k *Keeper) opener(ctx context.Context, class segment.Class, groups *placem
 	return func(file replica.Piece) (*manifest.Page, error) {
 		page, err := open(file)
 		if err != nil {
-			return nil, k.lostOr(ctx, groups.Locate(file), err)
+			return nil, k.lostOr(ctx, groups.Anywhere(file), err)
 		}
 		return page, nil
 	}
@@ -272,13 +272,13 @@ func piecesFrom(v *version.Version, open manifest.Opener, from int64) iter.Seq2[
 // move has w adopt a version's pieces from some sample on. It must have been given those before.
 func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) error {
 	pieces := piecesFrom(old, m.opener(ctx, m.class, w.Groups), from)
-	err := m.survey(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
+	err := surveyor(m.versions.SurveyCopies).all(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
 		var orders []replica.Recopy
 		roster := m.files.Roster()
 		for i, p := range chunk.pieces {
 			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
-					keep(roster, &part.Target, p.Copies, chunk.found[i], m.sameMirrors)
+					keep(roster, &part.Target, p.Copies[:replica.Copies], chunk.found[i], m.sameMirrors)
 				}
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}

@@ -73,7 +73,7 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
 func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
-	err = k.survey(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk surveyed) error {
+	err = surveyor(k.versions.SurveyCopies).all(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk surveyed) error {
 		var orders []replica.Recopy
 		var salvaged []replica.Piece
 		for i, p := range chunk.pieces {

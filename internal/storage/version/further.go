@@ -33,6 +33,7 @@ func (s *Store) InReach(groups *placement.Groups, listed replica.Piece) replica.
 }
 
 // SurveyCopies is SurveyHomes, but also gives each piece those of its further copies that are found to be readable.
+// It is for whoever asks if rows can be read. SurveyHomes is for whoever asks if they need a repair.
 func (s *Store) SurveyCopies(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
 	pieces, found, err := s.SurveyHomes(ctx, groups, listed, d)
 	if err != nil {

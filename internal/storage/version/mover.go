@@ -220,10 +220,10 @@ func (w *Mover) AdoptAll(ctx context.Context, orders []replica.Recopy) error {
 	return w.Add(pieces...)
 }
 
-// InPlace returns the order that keeps a piece's sound copies where they are.
+// InPlace returns the order that keeps a piece's sound copies on their homes. A further copy is only read.
 func InPlace(p replica.Piece, found []replica.Condition, class segment.Class) replica.Recopy {
 	o := replica.Recopy{From: p, Part: p, Class: class}
-	for role, c := range p.Copies {
+	for role, c := range p.Copies[:replica.Copies] {
 		if found[role] == replica.Sound {
 			o.To.Kept[role] = &c
 		}

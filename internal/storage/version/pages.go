@@ -109,7 +109,10 @@ func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint6
 // LostPage returns the copies of a page of a tree that is lost in all of them, even if this node still has it in memory, or else nil.
 func (s *Store) LostPage(ctx context.Context, tree *manifest.Page, groups *placement.Groups) ([]replica.Copy, error) {
 	for _, child := range tree.Children {
-		found, err := s.Files.Survey(ctx, []replica.Piece{groups.Anywhere(child.File)}, replica.ByReread, replica.EveryNode)
+		_, found, err := s.SurveyCopies(ctx, groups, []replica.Piece{child.File}, replica.ByReread)
+		if err == nil && replica.AllGone(found[0]) { // only now, since this reports a further copy that has yet to be made as damaged
+			found, err = s.Files.Survey(ctx, []replica.Piece{groups.Anywhere(child.File)}, replica.ByReread, replica.EveryNode)
+		}
 		if err != nil {
 			return nil, err
 		}

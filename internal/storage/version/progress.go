@@ -138,7 +138,7 @@ func (s *Store) ProgressOutOfReach(ctx context.Context, job, owner string) bool 
 	}
 	unreadable := func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) == 0 }
 	for files, err := range manifest.Chunks(v.Files(s.Opener(ctx, segment.Background, v.Groups)), Chunk) {
-		_, found, _ := s.SurveyHomes(ctx, v.Groups, files, replica.ByName) // a survey that fails shows nothing
+		_, found, _ := s.SurveyCopies(ctx, v.Groups, files, replica.ByName) // a survey that fails shows nothing
 		if errors.Is(err, replica.ErrNoCopy) || slices.ContainsFunc(found, unreadable) {
 			return true
 		}
