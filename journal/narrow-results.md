@@ -44,9 +44,9 @@ At 8 bits the worst carriers were not the brightest, but those of about 40 devia
 | 24 bits | 0.5 to 0.6 | 0.17 |
 | 16 bits, noise | 0.7 | 0.20 |
 | 8 bits, noise | 0.75 | 0.23 |
-| 8 bits, every block coded | 110 to 130 | 22 to 30 |
+| 8 bits, every block coded | 60 to 130 | 22 to 30 |
 
 ## What it costs
 
-Coding is scalar. A recording whose carrier is over about 35 deviations throughout takes three or four times the processor at 8 bits, which the planner does not foresee. At 16 bits that needs 9,000.
+Coding is scalar. A recording whose carrier is over about 35 deviations throughout takes three or four times the processor at 8 bits, which the planner does not foresee. At 16 bits that needs 9,000. A result with next to no noise in most of its band, such as a test tone, is coded too.
 Steady noise is searched once in 256 blocks, and whenever its peak doubles or halves. So a carrier that takes the place of noise as loud as itself can go uncoded for 16,000 samples.

@@ -9,3 +9,5 @@
 | `price-of-a-tasks-start.diff` | 8a5fb5b5 | 2 ms a task in the sub-bands' arithmetic ([waits](../what-nodes-wait-for.md)) |
 | `transport-switches.diff` | d3f1fa35 | switches that time each change to the transport alone ([wake-ups](../wake-ups.md)) |
 | `one-packet-calls.diff` | 9900370c | a small call's header and body in one packet ([wake-ups](../wake-ups.md)) |
+| `export-write-queue.diff` | 02dfa2d1 | an export's writes on a goroutine of their own ([exports](../export-speed.md)) |
+| `runs-of-tiles.diff` | e1f6f3e9 | four of a series' tiles side by side ([waits for memory](../waits-for-memory.md)) |
