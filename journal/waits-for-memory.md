@@ -34,7 +34,7 @@ So long runs are cheap however they are asked for, and scattered lines only in l
 | The window kernel's order of frames; weighted sums without register copies; 64 bytes of 8-bit samples widened at once; a last pass with constant strides; a chirp's phase made a row ahead | counted, and not timed alone: 79 of about 870 instructions; 28 to 18; 28 to 10; 155 to 130; none |
 
 Together, as separate binaries: voltages take 9 to 11% less at sweeps of 2^20 to 2^28, and 5 to 14% less with 256 bits. Five of the six folds take 4 to 20% less. The sixth, DM 500 in 64 channels,
-ranged from 5% less to 19% more in those three rounds. [Whole jobs](export-speed.md#whole-paths) were timed on a quiet machine.
+ranged from 5% less to 19% more in those three rounds. [Whole jobs](export-speed.md#whole-paths) were timed too.
 
 ## Tried without gain
 
