@@ -185,7 +185,7 @@ func drainSegment(ctx context.Context, c *client.Client, node, segment int, drai
 	}
 	state := "in use"
 	if drain {
-		state = "draining: `chirpdb cluster status` says when it is empty"
+		state = "draining: `chirpdb cluster status` says when it is drained"
 	}
 	return report(now, func(w io.Writer) { fmt.Fprintf(w, "segment %d on node %d is %s\n", segment, node, state) })
 }

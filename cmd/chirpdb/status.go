@@ -148,6 +148,8 @@ func (s clusterStatus) print(w io.Writer) {
 		for _, segment := range n.Segments {
 			if segment.Failure != "" {
 				n.Problem += fmt.Sprintf("segment %d has failed: %s. ", segment.Segment, segment.Failure)
+			} else if s.Storage != nil && slices.Contains(s.Storage.DrainedSegments, segment.Segment) {
+				n.Problem += fmt.Sprintf("segment %d is drained. ", segment.Segment)
 			} else if slices.Contains(n.DrainingSegments, segment.Segment) {
 				n.Problem += fmt.Sprintf("segment %d is draining, and has %d files left. ", segment.Segment, segment.Files)
 			} else if segment.Full {

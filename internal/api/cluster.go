@@ -177,6 +177,8 @@ type StorageHealth struct {
 	Auditing       []int `json:"auditing,omitempty"`
 	FailedSegments []int `json:"failed_segments,omitempty"`
 	FullSegments   []int `json:"full_segments,omitempty"`
+	// DrainedSegments are those that were drained on their own, and now hold nothing that is needed.
+	DrainedSegments []int `json:"drained_segments,omitempty"`
 }
 
 // Clear reports whether every row is known to have two copies within reach.

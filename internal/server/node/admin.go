@@ -80,7 +80,7 @@ func (s *services) setQuota(ctx context.Context, _ api.Caller, q api.Quota) (api
 func (s *services) nodeHealth(*call) (any, error) { return s.status(), nil }
 
 func (s *services) clusterHealth(c *call) (any, error) {
-	storage, err := s.store.Health(c.ctx)
+	storage, err := s.storageHealth(c.ctx)
 	return api.Health{NodeList: s.nodeList(), StorageHealth: storage}, err
 }
 

@@ -26,11 +26,19 @@ func (s *services) machines(ctx context.Context) []api.Machine {
 	return machines
 }
 
+func (s *services) storageHealth(ctx context.Context) (api.StorageHealth, error) {
+	storage, err := s.store.Health(ctx)
+	if err == nil && storage.Migration == nil {
+		storage.DrainedSegments = s.store.DrainedSegments(ctx)
+	}
+	return storage, err
+}
+
 func (s *services) clusterStatus(c *call) (any, error) {
 	jobs, err := s.jobs.List(c.ctx, api.JobFilter{Active: true})
 	if err != nil {
 		return nil, err
 	}
-	storage, err := s.store.Health(c.ctx)
+	storage, err := s.storageHealth(c.ctx)
 	return api.Status{Nodes: s.machines(c.ctx), Storage: storage, JobCounts: api.CountJobs(jobs)}, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -33,7 +34,28 @@ func (k *Keeper) GiveUp(ctx context.Context, node int) error {
 	return k.versions.Commit(ctx, nil, version.NewEpoch(), k.stamp(emptyPrefix, node))
 }
 
+// DrainedSegments returns the segments that are being drained on their own, and are known to hold nothing that is needed.
+// One may still have files, such as those of dropped versions, or the old names that an upgrade keeps.
+func (k *Keeper) DrainedSegments(ctx context.Context) (drained []int) {
+	for _, n := range k.files.Roster().Nodes {
+		if n.State == member.Removed {
+			continue
+		}
+		for _, id := range n.Draining {
+			if vacant, _ := k.vacantIn(ctx, n.ID, exposure{Segments: []int{id}, Coming: true}); vacant { // it is false after any failure
+				drained = append(drained, id)
+			}
+		}
+	}
+	return drained
+}
+
 func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
+	return k.vacantIn(ctx, node, exposure{Nodes: []int{node}, Coming: true})
+}
+
+// vacantIn reports whether nothing depends on a node, or on the part of it that a question names.
+func (k *Keeper) vacantIn(ctx context.Context, node int, part exposure) (bool, error) {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return false, err
@@ -43,7 +65,7 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 	if some, err := k.unclaimedOn(ctx, node); some {
 		return false, err
 	}
-	if held := k.exposedAnywhere(ctx, d, exposure{Nodes: []int{node}, Coming: true}); len(held.Holdings) > 0 {
+	if held := k.exposedAnywhere(ctx, d, part); len(held.Holdings) > 0 {
 		return false, nil
 	}
 	// No node can report the files that it lacks, or has in no group. Those versions are marked as hurt, unless the loss is too recent for that.

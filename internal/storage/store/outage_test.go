@@ -107,7 +107,10 @@ func TestOneDiskIsDrainedAndPutBack(t *testing.T) {
 	c.must(errors.Join(errIf(c.status(2).Files == 0), drain(2, true), drain(2, true)))
 	c.refused(errs.NotFound, drain(4, true))
 	c.refused(errs.Invalid, drain(3, true)) // only two nodes would store rows
-	c.run().soon(func() error { return errors.Join(errIf(c.status(2).Files > 0), c.settled(), c.reads("x", src)) })
+	c.must(errIf(c.stores[0].DrainedSegments(c.ctx) != nil))
+	c.run().soon(func() error {
+		return errors.Join(errIf(c.status(2).Files > 0 || !slices.Equal(c.stores[0].DrainedSegments(c.ctx), []int{2})), c.settled(), c.reads("x", src))
+	})
 	for i, d := range []api.Distribution{{}, {Mirrors: api.Paired}} {
 		c.ingestSmall(fmt.Sprint("during", i), 24, d)
 		c.must(errIf(c.status(2).Files > 0 || c.status(3).Files == 0))
