@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 )
 
 const (
@@ -44,6 +45,8 @@ type Budget struct {
 	spoiled disk.Spoilers
 	// again admits one dropped transfer at a time to the line for room, so that a new one never waits behind them all.
 	again *semaphore.Weighted
+	// turnstiles has a *semaphore.Weighted for each user, which likewise admits one at a time. Users so get room in rotation.
+	turnstiles sync.Map
 }
 
 // NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
@@ -93,7 +96,7 @@ func (b *Budget) Receive(ctx context.Context, what string, size int64, r io.Read
 	if err != nil {
 		return err
 	}
-	return use(t.buffer.Bytes)
+	return priority.InTurn(ctx, priority.Batch, size, func() error { return use(t.buffer.Bytes) })
 }
 
 // Send has fill make size bytes, and writes them to w. It may call fill again, for the same bytes.
@@ -101,11 +104,13 @@ func (b *Budget) Send(ctx context.Context, size int64, fill func([]byte) error, 
 	t := &transfer{budget: b, size: size}
 	defer t.close()
 	t.fill = func() error {
-		if err := t.acquireInTurn(ctx); err != nil {
-			return err
-		}
-		defer func() { t.filled = monotonic.Now() }()
-		return fill(t.buffer.Bytes)
+		return priority.InTurn(ctx, priority.Read, size, func() error {
+			if err := t.acquireInTurn(ctx); err != nil {
+				return err
+			}
+			defer func() { t.filled = monotonic.Now() }()
+			return fill(t.buffer.Bytes)
+		})
 	}
 	if err := t.fill(); err != nil {
 		return 0, err
@@ -140,12 +145,23 @@ type transfer struct {
 func (t *transfer) acquire(ctx context.Context) error {
 	b := t.budget
 	b.demand.Add(t.size)
-	if err := b.room.Acquire(ctx, min(t.size, b.size)); err != nil {
+	if err := b.reserve(ctx, min(t.size, b.size)); err != nil {
 		b.demand.Add(-t.size)
 		return err
 	}
 	t.buffer = memory.Get(int(t.size))
 	return nil
+}
+
+// reserve waits for room, behind at most one transfer of each other user.
+func (b *Budget) reserve(ctx context.Context, size int64) error {
+	stored, _ := b.turnstiles.LoadOrStore(priority.User(ctx), semaphore.NewWeighted(1))
+	turnstile := stored.(*semaphore.Weighted)
+	if err := turnstile.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turnstile.Release(1)
+	return b.room.Acquire(ctx, size)
 }
 
 // acquireInTurn is acquire for a transfer that may have been dropped.

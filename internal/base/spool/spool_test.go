@@ -11,10 +11,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 )
 
 func TestStalledClientsHoldNoBudgetAndLoseNothing(t *testing.T) {
@@ -193,5 +196,69 @@ func TestBytesThatADiskSpoilsAreNeverPassedOn(t *testing.T) {
 		if !errors.Is(err, errs.Unavailable) || slices.Contains(held.Bytes(), 1) {
 			t.Errorf("receiving is %t, and the error is %v", receiving, err)
 		}
+	}
+}
+
+func TestUsersGetRoomInRotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, shares := NewBudget(1, nil, nil), new(priority.Shares)
+		var all sync.WaitGroup
+		hold := func(user string) {
+			if err := b.reserve(shares.Visit(t.Context(), user), 1); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Second)
+			b.room.Release(1)
+		}
+		for range 20 {
+			all.Go(func() { hold("eve") })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if hold("ann"); time.Since(began) > 3*time.Second {
+			t.Errorf("a transfer of a second took %v, behind 20 of another user's", time.Since(began))
+		}
+		all.Wait()
+	})
+}
+
+// stalledClient takes and gives nothing until it is closed.
+type stalledClient struct {
+	reached *atomic.Int64
+	closed  chan struct{}
+}
+
+func (c stalledClient) Read(p []byte) (int, error) { return c.Write(p) }
+
+func (c stalledClient) Write([]byte) (int, error) {
+	c.reached.Add(1)
+	<-c.closed
+	return 0, io.ErrClosedPipe
+}
+
+func TestTransfersHoldTurnsWhileTheyWorkAndNotWhileTheirClientsStall(t *testing.T) {
+	memory.Get(1).Release() // which starts the pool's timer outside the bubble
+	const each = 100
+	for _, inWork := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b, shares := NewBudget(1<<20, nil, nil), new(priority.Shares)
+			shares.Visit(t.Context(), "ann")
+			ctx, client := shares.Visit(t.Context(), "eve"), stalledClient{new(atomic.Int64), make(chan struct{})}
+			var all sync.WaitGroup
+			for range each {
+				body, work := io.Reader(client), func([]byte) error { return nil }
+				if inWork {
+					body, work = bytes.NewReader([]byte{0}), func(p []byte) error { _, err := client.Write(p); return err }
+				}
+				all.Go(func() { _, _ = b.Send(ctx, 1, work, client) }) // both fail once the client is closed
+				all.Go(func() { _ = b.Receive(ctx, "it", 1, body, work) })
+			}
+			synctest.Wait()
+			if n := client.reached.Load(); inWork && n > each/2 || !inWork && n != 2*each {
+				t.Errorf("%d of %d transfers got as far as stalling; in their work: %t", n, 2*each, inWork)
+			}
+			close(client.closed)
+			all.Wait()
+		})
 	}
 }

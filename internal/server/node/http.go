@@ -28,8 +28,8 @@ const maxRequest = 1 << 20
 
 // publicRoutes is the whole of the HTTP API.
 func (s *services) publicRoutes() {
-	s.forUsers("GET /v1/signals", urgently(s.listSignals))
-	s.forUsers("GET /v1/signal", s.signalInfo)
+	s.forUsers("GET /v1/signals", urgently(fairly(priority.Read, s.listSignals)))
+	s.forUsers("GET /v1/signal", fairly(priority.Read, s.signalInfo))
 	s.forUsers("GET /v1/signal/request", s.signalRequest)
 	s.forUsers("DELETE /v1/signal", s.once(s.dropSignal))
 	s.forUsers("DELETE /v1/results", s.once(s.dropResults))
@@ -40,11 +40,11 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/hold", s.holdSignal)
 	s.forUsers("POST /v1/undrop", s.once(s.undropSignal))
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss)
-	s.forUsers("POST /v1/check", s.checkSignal)
+	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal))
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
-	s.forUsers("POST /v1/ingest", urgently(withBody(s.store.BeginIngest)))
+	s.forUsers("POST /v1/ingest", urgently(withBody(asIngestStep(s.store.BeginIngest))))
 	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch))
-	s.forUsers("POST /v1/ingest/close", withBody(s.store.CloseIngest))
+	s.forUsers("POST /v1/ingest/close", withBody(asIngestStep(s.store.CloseIngest)))
 	s.forUsers("GET /v1/dump", s.listDump)
 	s.forUsers("GET /v1/dump/part", urgently(s.sendDumpPart))
 	s.forUsers("POST /v1/load", s.beginLoad)
@@ -129,6 +129,7 @@ func (s *services) forUsers(pattern string, h handler) {
 		if err := c.caller.MustNotBeMonitor(); err != nil {
 			return nil, err
 		}
+		c.ctx = s.shares.Visit(c.ctx, c.caller.Name)
 		return h(c)
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
@@ -75,6 +76,7 @@ type services struct {
 	metrics  *metrics
 	routes   *http.ServeMux
 	readRoom *spool.Budget
+	shares   priority.Shares
 	gate     chan struct{} // closed once the gate is open
 }
 

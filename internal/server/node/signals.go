@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
@@ -131,7 +132,7 @@ func (s *services) peek(c *call) (*read.Snapshot, error) {
 	if c.flag("held") {
 		peek = s.store.PeekHeld
 	}
-	snapshot, err := peek(c.ctx, c.query.Get("name"))
+	snapshot, err := inUsersTurn(c.ctx, priority.Read, func() (*read.Snapshot, error) { return peek(c.ctx, c.query.Get("name")) })
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,175 @@
+package priority
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+)
+
+type visitKey struct{}
+
+type visit struct {
+	shares *Shares
+	user   string
+}
+
+// User returns the user for whom Shares.Visit made a context, or "" if it is no user's.
+func User(ctx context.Context) string {
+	v, _ := ctx.Value(visitKey{}).(visit)
+	return v.user
+}
+
+// Kind is a kind of step in a user's request. Steps of different kinds never wait for each other.
+type Kind int
+
+// The kinds.
+const (
+	Read   Kind = iota // looking a version up, or fetching one part of it
+	Check              // rereading a version
+	Ingest             // beginning or closing an ingest
+	Batch              // storing a batch that has been received
+	kinds
+)
+
+// terms has each kind's least window, and the time after which a turn lapses,
+// so that a step which waits for a dead node does not hold up the user's others.
+var terms = [kinds]struct {
+	least int
+	lapse time.Duration
+}{
+	Read:   {2, time.Second},
+	Check:  {1, 10 * time.Second},
+	Ingest: {1, time.Second},
+	Batch:  {32, time.Second}, // as many as a client sends at once, since a recorder can't wait
+}
+
+const (
+	// firstWindow lets all the parts of one client's read start together.
+	firstWindow = 8
+	// stay is how long a user counts as present after a request.
+	stay = 30 * time.Second
+)
+
+// prompt returns the longest that a step with so many bytes takes if it meets no queue: 25 ms, and their time at 100 MB/s.
+func prompt(bytes int64) time.Duration { return 25*time.Millisecond + time.Duration(10*bytes) }
+
+// Shares keeps one user's reads, checks and ingests from filling the queues that all users share:
+// those of the catalog, and of other nodes' links, disks and processors. Its zero value is ready.
+//
+// It works like TCP's congestion control. Each user has a window for each kind of step, which is how many may run
+// at once from this node. A prompt step widens it by one, and a late one halves it. So a flood waits here,
+// in a line of its own, and a user who asks for little finds short queues (journal/fair-shares.md).
+//
+// Invariants:
+//  1. A step waits only for steps of the same user and kind, and is never refused.
+//  2. No step begins to wait unless another user is present.
+//  3. No window is below its kind's least.
+type Shares struct {
+	mu    sync.Mutex
+	users map[string]*share
+	swept time.Time // when absent users were last forgotten
+}
+
+type share struct {
+	seen  time.Time
+	lanes [kinds]lane
+}
+
+// lane is one user's steps of one kind.
+type lane struct {
+	window, running int
+	waiting         []chan struct{} // in order of arrival; each is closed when its turn comes
+}
+
+// Visit notes that a user is present, and returns a context for the steps of that user's request.
+func (s *Shares) Visit(ctx context.Context, user string) context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.see(user)
+	return context.WithValue(ctx, visitKey{}, visit{s, user})
+}
+
+func (s *Shares) see(user string) *share {
+	now := monotonic.Now()
+	if s.users == nil {
+		s.users = map[string]*share{}
+	}
+	own := s.users[user]
+	if own == nil {
+		own = new(share)
+		for kind := range kinds {
+			own.lanes[kind].window = max(firstWindow, terms[kind].least)
+		}
+		s.users[user] = own
+	}
+	own.seen = now
+	if now.Sub(s.swept) >= time.Second {
+		s.swept = now
+		maps.DeleteFunc(s.users, func(_ string, other *share) bool {
+			return now.Sub(other.seen) > stay && !slices.ContainsFunc(other.lanes[:], func(l lane) bool { return l.running > 0 })
+		})
+	}
+	return own
+}
+
+// InTurn runs a step that moves some bytes, in its user's turn. Work that is no user's needs none.
+// The step must not wait for the client: receive its input first, and send its output afterwards.
+func InTurn(ctx context.Context, kind Kind, bytes int64, step func() error) error {
+	v, ok := ctx.Value(visitKey{}).(visit)
+	if !ok {
+		return step()
+	}
+	s, turn := v.shares, make(chan struct{})
+	s.mu.Lock()
+	l := &s.see(v.user).lanes[kind]
+	l.waiting = append(l.waiting, turn)
+	s.admit(l)
+	s.mu.Unlock()
+
+	select {
+	case <-turn:
+	case <-ctx.Done():
+		s.abandon(l, turn)
+		return ctx.Err()
+	}
+	began := monotonic.Now()
+	leave := sync.OnceFunc(func() {
+		late := time.Since(began) > prompt(bytes)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if late {
+			l.window = max(terms[kind].least, min(l.window, l.running)/2)
+		} else {
+			l.window++
+		}
+		l.running--
+		s.admit(l)
+	})
+	defer leave()
+	defer time.AfterFunc(terms[kind].lapse, leave).Stop()
+	return step()
+}
+
+// abandon gives up a place in line, or the turn if that has just come.
+func (s *Shares) abandon(l *lane, turn chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.Index(l.waiting, turn); i >= 0 {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
+	} else {
+		l.running--
+	}
+	s.admit(l)
+}
+
+func (s *Shares) admit(l *lane) {
+	for len(l.waiting) > 0 && (l.running < l.window || len(s.users) == 1) {
+		close(l.waiting[0])
+		l.waiting = l.waiting[1:]
+		l.running++
+	}
+}
