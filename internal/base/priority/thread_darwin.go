@@ -7,3 +7,6 @@ func Raise(int) {}
 
 // Compute does nothing either.
 func Compute(time.Time) (end func()) { return func() {} }
+
+// Spread does nothing, since threads have no affinity here.
+func Spread() (end func()) { return func() {} }
