@@ -9,7 +9,7 @@ import (
 
 // Interference is undispersed, or lies in few channels. So a candidate is summed again without:
 //
-//   - the times of any undispersed pulse that is about as bright, which is called glare;
+//   - the times of any undispersed pulse that is about as bright, and narrow enough to explain it, which is called glare;
 //   - the channels that stand far above their neighbours;
 //   - a narrow band that holds much of it, and shows no dispersion.
 //
@@ -18,6 +18,8 @@ import (
 const (
 	// glareWidths is how many times the widest boxcar glare may be. A slow change of gain then outshines its hits.
 	glareWidths = 4
+	// nearWidths is how many times a candidate's width glare may always be, however far that is over the threshold.
+	nearWidths = 8
 	// glareMargin is how much fainter glare may be than a candidate whose sweep is hardly more than its width.
 	// Noise can lift an undispersed pulse by that much at a small DM.
 	glareMargin = 1
@@ -34,31 +36,51 @@ func (w Work) widestGlare() int { return glareWidths * w.Widest }
 type judge struct {
 	*Searcher
 	*boxcars
-	// glare has the S/N of the brightest glare at each sample from glareFrom on. It is empty if there is none.
-	glare     []float64
+	// series is the undispersed one, from sample glareFrom on. It is empty if interference is kept.
+	series    []int32
 	glareFrom int64
-	sums      []int32 // by channel
+	// glares has findGlare's answers, by the number of widths.
+	glares map[int][]float64
+	sums   []int32 // by channel
 }
 
 func (s *Searcher) newJudge(block Work, b *boxcars) *judge {
-	j := &judge{Searcher: s, boxcars: b}
+	j := &judge{Searcher: s, boxcars: b, glares: map[int][]float64{}}
 	if !s.KeepInterference {
 		first, _ := s.NeedsUndispersed()
 		from, to := block.NeedsUndispersed()
-		j.glare, j.glareFrom = j.findGlare(s.undispersed[from-first:to-first]), from
+		j.series, j.glareFrom = s.undispersed[from-first:to-first], from
 	}
 	return j
 }
 
+// glareFor returns the S/N of the brightest glare at each sample, among that which could explain a candidate. It is empty if there is none.
+//
+// Glare that is as bright as the candidate and k times as wide gives it only 1/sqrt(k) of its S/N. That
+// explains it only if it is a large share, or is what lifts it over the threshold.
+func (j *judge) glareFor(h Hit) []float64 {
+	share := max(0, 1-j.Sigma/h.SNR)
+	widths := recipe.Boxcars(j.widestGlare())
+	widths = slices.DeleteFunc(widths, func(width int) bool {
+		return width > nearWidths*int(h.Width) && float64(width)*share*share > float64(h.Width)
+	})
+	glare, known := j.glares[len(widths)]
+	if !known {
+		glare = j.findGlare(j.series, widths)
+		j.glares[len(widths)] = glare
+	}
+	return glare
+}
+
 // findGlare takes the brightest boxcar of an undispersed series, then the brightest that overlaps no earlier one, and so on.
 // Each also covers half its width, and a sample, on either side.
-func (j *judge) findGlare(series []int32) (glare []float64) {
+func (j *judge) findGlare(series []int32, widths []int) (glare []float64) {
 	totals := make([]int64, len(series)+1)
 	for t, sum := range series {
 		totals[t+1] = totals[t] + int64(sum)
 	}
 	var found []Hit
-	for _, width := range recipe.Boxcars(j.widestGlare()) {
+	for _, width := range widths {
 		// No DM of this search could tell a pulse that is wider than its longest sweep from an undispersed one.
 		if width <= j.Widest && float64(width) > j.sweep(len(j.DMs)-1) {
 			continue
@@ -101,9 +123,10 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 		blinding -= glareMargin
 	}
 	var all int32
+	glares := j.glareFor(*h)
 	j.sums = j.sums[:0]
 	for sample, levels := range j.track(int(h.Trial), h.Time) {
-		glare, sum := j.glare[min(sample-j.glareFrom, int64(len(j.glare))):], int32(0)
+		glare, sum := glares[min(sample-j.glareFrom, int64(len(glares))):], int32(0)
 		for t, level := range levels[:h.Width] {
 			all += int32(level)
 			h.Giant = h.Giant || level > recipe.MostLevel/2

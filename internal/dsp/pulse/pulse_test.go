@@ -365,6 +365,20 @@ func TestInterferenceGivesNoPulseAndHidesNone(t *testing.T) {
 	}
 }
 
+func TestARippleInGainHidesNoNarrowPulseAndExcusesNoSpark(t *testing.T) {
+	const channels, pulses = 256, 8
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:100:1", Channels: channels, Average: 4, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 300}}, 16384), 5)
+	f.scale(func(_, t int) float64 { return 1 + 0.02*math.Sin(float64(t)/300) })
+	for i := range pulses {
+		f.add(300+1700*i, 80, 4, 15, 0, channels)
+		f.add(1000+1700*i, 0, 2, 15, 0, channels)
+	}
+	got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+	if len(got) != pulses || slices.ContainsFunc(got, func(p signal.Pulse) bool { return p.DM != 80 }) {
+		t.Errorf("found %+v, want %d pulses at DM 80", got, pulses)
+	}
+}
+
 func TestANarrowBandIsListedIfItIsDispersed(t *testing.T) {
 	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:1", Channels: 256, Average: 4, Searching: recipe.Searching{MaxWidth: 0.001, CoherentStep: 300}}, 8192), 5)
 	f.add(3000, 200, 8, 15, 100, 110)

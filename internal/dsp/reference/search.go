@@ -164,15 +164,15 @@ func (b *block) hits() (hits []boxcar) {
 	return hits
 }
 
-// glare returns the S/N of the brightest undispersed pulse at each sample that has any.
-func (b *block) glare() map[int]float64 {
+// glare returns the S/N of the brightest undispersed pulse at each sample that has any. It tries so many of the widths.
+func (b *block) glare(widths int) map[int]float64 {
 	from, _ := b.reach(0)
 	_, to := b.reach(b.meta.NChan - 1)
 	widest := 4 * b.recipe.Widest
 	from = max(0, from-widest)
 	totals := runningTotals(within(b.levels.Undispersed, from, to+widest))
 	var all, taken []boxcar
-	for _, width := range recipe.Boxcars(widest) {
+	for _, width := range recipe.Boxcars(widest)[:widths] {
 		_, deviation := b.boxcar(width)
 		telling := width > b.recipe.Widest || float64(width) <= b.sweep(len(b.recipe.DMs)-1)
 		for t := 0; telling && t+width < len(totals); t++ {
@@ -192,6 +192,16 @@ func (b *block) glare() map[int]float64 {
 		}
 	}
 	return glare
+}
+
+// rivalWidths counts the widths at which glare as bright as a hit gives it a large share, or all that it has over the threshold.
+func (b *block) rivalWidths(h boxcar) (n int) {
+	for _, width := range recipe.Boxcars(4 * b.recipe.Widest) {
+		if width <= 8*h.width || h.snr*math.Sqrt(float64(h.width)/float64(width)) >= h.snr-b.recipe.Sigma {
+			n++
+		}
+	}
+	return n
 }
 
 // isGiant reports whether any of a hit's levels is over half of the limit.
@@ -292,10 +302,16 @@ func (s *Search) Add(ctx context.Context, coherent int, l Levels) error {
 	blocks := int(s.meta.Samples+recipe.SearchBlock-1) / recipe.SearchBlock
 	return parallel(ctx, blocks*len(batches), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 		b := s.newBlock(l, batches[i/blocks], i%blocks*recipe.SearchBlock)
-		glare := sync.OnceValue(b.glare)
+		glares := map[int]map[int]float64{}
+		glare := func(widths int) map[int]float64 {
+			if glares[widths] == nil {
+				glares[widths] = b.glare(widths)
+			}
+			return glares[widths]
+		}
 		pulses, rejected, crowded := s.sift(b.hits(), recipe.MostInBlock, func(h *boxcar) bool {
 			h.giant = b.isGiant(*h)
-			return !s.recipe.KeepInterference && b.isInterference(*h, glare())
+			return !s.recipe.KeepInterference && b.isInterference(*h, glare(b.rivalWidths(*h)))
 		})
 		s.mu.Lock()
 		defer s.mu.Unlock()
