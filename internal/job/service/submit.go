@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -121,9 +122,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 			return nil, err
 		}
 	}
+	outsider := access.Reader{Caller: api.Caller{Name: "@anyone"}, Reached: now}
 	for _, input := range problem.Inputs {
 		d.Refs = append(d.Refs, signal.Ref{Name: input.Name, Version: input.Version})
 		d.Inputs = append(d.Inputs, input.Handle())
+		d.Discreet = d.Discreet || request.Timed() && !outsider.MayRead(input.Embargoes...)
 	}
 	if err := d.nameResults(problem.Recipe); err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ func (s *services) listJobs(c *call) (any, error) {
 		return nil, c.bad
 	}
 	jobs, err := s.jobs.ListWithProgress(c.ctx, filter)
+	for i, job := range jobs {
+		jobs[i] = job.SeenBy(c.caller)
+	}
 	return api.JobList{Jobs: append([]api.Job{}, jobs...)}, err
 }
 
@@ -23,11 +26,13 @@ func (s *services) getJob(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	return s.jobs.Wait(c.ctx, c.r.PathValue("id"), max(0, min(wait, maxWait)))
+	job, err := s.jobs.Wait(c.ctx, c.r.PathValue("id"), max(0, min(wait, maxWait)))
+	return job.SeenBy(c.caller), err
 }
 
 func (s *services) cancelJob(c *call) (any, error) {
-	return s.jobs.Cancel(c.ctx, c.caller, c.r.PathValue("id"))
+	job, err := s.jobs.Cancel(c.ctx, c.caller, c.r.PathValue("id"))
+	return job.SeenBy(c.caller), err
 }
 
 func (s *services) jobTimeline(c *call) (any, error) {

@@ -161,7 +161,7 @@ func cancellation(ctx context.Context) error {
 func (s *Session) await(ctx context.Context, id string) (api.Job, error) {
 	for told := ""; ; {
 		job, err := s.Jobs.Wait(ctx, id, noticeEvery)
-		switch {
+		switch job = job.SeenBy(s.caller); {
 		case errors.Is(err, errs.Unavailable) && sleep.For(ctx, noticeEvery): // the job outlives a change of leader
 			continue
 		case err != nil || job.State == api.Done:

@@ -204,19 +204,24 @@ func jobColumns() columns[api.Job] {
 	)
 }
 
+// seen returns a job as it is now, and as far as the session may see it.
+func (r *reader) seen(job api.Job) api.Job {
+	return r.Jobs.WithProgress(r.live, job).SeenBy(r.session.caller)
+}
+
 func jobsView() *view {
 	return newView(query.Table{Name: "jobs", Keys: []string{"job"}}, jobColumns(), func(r *reader, request query.Request, each func(api.Job) bool) error {
 		if id, keyed := request.Args[0].(string); keyed {
 			job, err := r.Jobs.Get(r.fixed, id)
 			if err == nil {
-				each(r.Jobs.WithProgress(r.live, job))
+				each(r.seen(job))
 			} else if !errors.Is(err, errs.NotFound) {
 				return err
 			}
 			return nil
 		}
 		for job, err := range r.Jobs.All(r.fixed) {
-			if err != nil || !each(r.Jobs.WithProgress(r.live, job)) {
+			if err != nil || !each(r.seen(job)) {
 				return err
 			}
 		}
@@ -228,7 +233,7 @@ func queueView() *view {
 	return newView(query.Table{Name: "queue"}, jobColumns(), func(r *reader, _ query.Request, each func(api.Job) bool) error {
 		jobs, err := r.Jobs.List(r.fixed, api.JobFilter{Active: true})
 		for _, job := range slices.Backward(jobs) {
-			if !each(r.Jobs.WithProgress(r.live, job)) {
+			if !each(r.seen(job)) {
 				break
 			}
 		}
