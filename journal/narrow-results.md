@@ -50,3 +50,4 @@ At 8 bits the worst carriers were not the brightest, but those of about 40 devia
 
 Coding is scalar. A recording whose carrier is over about 35 deviations throughout takes three or four times the processor at 8 bits, which the planner does not foresee. At 16 bits that needs 9,000. A result with next to no noise in most of its band, such as a test tone, is coded too.
 Steady noise is searched once in 256 blocks, and whenever its peak doubles or halves. So a carrier that takes the place of noise as loud as itself can go uncoded for 16,000 samples.
+Four carriers of 10,000 deviations, close together at 0.12 to 0.19 cycles a sample, were later found to add 22% at 16 bits.

@@ -31,7 +31,7 @@ func (c *Channel) live(s *recipe.PulseSearch, cell int64) (Moments, bool) {
 	}
 	m := c.Cells[cell-c.FirstCell]
 	from, to := s.CellSamples(cell)
-	return m, m.Weight >= leastCellWeight*float64(to-from) && m.deviation() > max(leastDeviation*m.Mean, leastPower)
+	return m, m.Weight >= leastCellWeight*float64(to-from) && m.Mean > s.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
 }
 
 // MakeLevels fills the Levels of every channel, given the number of their first sample. It sets

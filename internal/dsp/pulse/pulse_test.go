@@ -182,6 +182,7 @@ func awkward(t *testing.T) map[string]filterbank {
 		f.add(end/5, 0, 2, 60, 0, (n+1)/2)
 		f.add(end/7, 0, 30, 12, n/3, n/3+1)
 		f.add(end/9, 0, 20, 15, n/2, n/2+n/30)
+		f.LeastMean = 0 // as for floats, since only they can give such powers
 		f.scale(func(c, t int) float64 {
 			return math.Pow(10, float64(c%7*9-30)) * (1 + float64(t)*float64(f.Cells()-1)*4e-6)
 		})
@@ -376,6 +377,26 @@ func TestARippleInGainHidesNoNarrowPulseAndExcusesNoSpark(t *testing.T) {
 	got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
 	if len(got) != pulses || slices.ContainsFunc(got, func(p signal.Pulse) bool { return p.DM != 80 }) {
 		t.Errorf("found %+v, want %d pulses at DM 80", got, pulses)
+	}
+}
+
+// What transforms leave amid zeros is rounding, which depends on how the job is cut.
+func TestADropoutOfZerosHasNoLevels(t *testing.T) {
+	for _, coding := range []signal.Coding{signal.ComplexInt8, signal.Complex64} {
+		t.Run(fmt.Sprint(coding.Bits), func(t *testing.T) {
+			args := recipe.Args{DMRange: "0:10:1", Channels: 64, Average: 4, Searching: recipe.Searching{MaxWidth: 0.0005}}
+			f := noise(newSearch(t, args, 5*4096, func(m *signal.Meta) { m.Coding = coding }), 5)
+			f.scale(func(_, t int) float64 { return map[bool]float64{true: 1e-12, false: 1}[t >= 4000 && t < 17000] })
+			var wrong error
+			if slices.ContainsFunc(f.levels(t, 4096).Channels[7][4096:4*4096], func(level int16) bool { return level != 0 }) {
+				wrong = errors.New("the dropout has levels")
+			}
+			if coding.Bits == 32 {
+				knownbug.Expect(t, "a search takes the rounding amid zeros in floats for noise", wrong)
+			} else if wrong != nil {
+				t.Error(wrong)
+			}
+		})
 	}
 }
 

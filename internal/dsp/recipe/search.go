@@ -77,6 +77,8 @@ type PulseSearch struct {
 	// Widest is the widest boxcar, and Cell the usual length over which a channel's noise is measured. Both are in samples.
 	Widest int
 	Cell   int64
+	// LeastMean is the mean power at or under which a cell holds only rounding, as it does amid zeros.
+	LeastMean float64
 	Noise
 	// Sample n begins Origin + n Interval seconds after the result's Start.
 	Origin, Interval float64
@@ -203,6 +205,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 		}
 	}
 	s.Searching, s.Noise, s.Interval = args.Searching, grid.noise(), 1/whole.Rate
+	s.LeastMean = leastMeanPower(input.Coding)
 	if err := cmp.Or(s.setDelays(whole, referenceMHz), s.setWidths(whole)); err != nil {
 		return nil, err
 	}
@@ -228,6 +231,20 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 	s.Samples, s.Origin = f.Results[0].Meta.Samples, f.Results[0].Meta.Start.Sub(result.Meta.Start)-0.5/f.rate()
 	args.Searching, args.Interference, args.Channels, args.Average = s.Searching, f.Args.Interference, f.Args.Channels, f.Args.Average
 	return &Recipe{Args: args, Input: f.Input, View: f.View, Length: f.Length, Results: []Result{result}, Search: s}, nil
+}
+
+// leastMeanPower returns a power far under the noise that rounding to a coding adds. Floats have no such scale.
+func leastMeanPower(c signal.Coding) float64 {
+	if c.Bits == 32 {
+		return 0
+	}
+	unit := 1.0
+	for _, level := range c.Levels {
+		if level != 0 {
+			unit = min(unit, math.Abs(float64(level)))
+		}
+	}
+	return 1e-3 * unit * unit
 }
 
 // searchChannels returns the default number of channels.

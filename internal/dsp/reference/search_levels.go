@@ -44,6 +44,7 @@ func UnroundedLevels(s *recipe.PulseSearch, power, weights []float64) (levels []
 	for i := range s.Cells() {
 		from, to := s.CellSamples(i)
 		cells[i+1] = measureCell(power, weights, from, to)
+		cells[i+1].live = cells[i+1].live && cells[i+1].mean > s.LeastMean
 	}
 	levels = make([]float64, len(power))
 	for i := range s.Cells() {
