@@ -24,6 +24,20 @@ Seconds on 75 machines with version 0.3.0's scheduler. Modelled ones are medians
 
 Three rows are badly off. Deadlines fit no better, but real links and disks follow them, and crowds need them.
 
+## Rough machines
+
+The ledger's first run on 75 machines had tails that the model lacked ([uneven machines](uneven-machines.md)). In eleven timelines, the logarithm of a join's processor time had a deviation of 0.14 to 0.18 between nodes,
+and of 0.08 to 0.15 between a node's two halves of a job. Bytes also went ahead of arithmetic: a node that sent 170 MB/s computed almost nothing.
+
+`-rough` adds lasting and passing noise that the planner is not told of, and that priority. On one machine in 25, a full link takes all the processors; that share is a guess.
+
+| 2^33 samples, before the changes there | Measured | Smooth | Rough: mean, worst of 12 |
+|---|---|---|---|
+| DM 71 | 4.8 to 7.5 | 4.7 | 5.7, 8.3 |
+| DM 500 | 8.7 to 13.8 | 8.3 | 11.6, 15.8 |
+
+The suites `burst` and `full` draw jobs as `bench mixed` does. At full load the modelled cluster has idle nodes, where the real one had none, so the model overrates moves there.
+
 ## The bound and the driver's time
 
 The bound is a linear programme. It first needed scipy, so no Go test could use it, and gonum's simplex is dense. A primal-dual gradient method now solves it.

@@ -87,7 +87,7 @@ Mean time over 0.3.0's, on the 276 cases of seed 1 with up to 150 nodes, in the 
 
 Remakes alone took 2^33 with unseen hogs from 6.1 to 5.7 s. The finalists leave the mean time as it is, and take the worst prediction from 3.4 to 2.7. In one case of 360 they choose a plan that takes twice as long.
 Sharing a transpose's exchanges by the ledger, and not from the pool, took forced transposes to 0.95 of their time, and their p95 over the bound from 6.5 to 4.4. Charging nodes for finished tiles that are yet to be sent made that 0.93 and 4.0.
-That is only in `not-taken/ledger-exchanges.diff`. With it, a fault test once found that every task had begun before its fault could strike, and whether the change is to blame is not known.
+That was [taken later](uneven-machines.md).
 
 The prototype had a mean of 0.775 here. Without its choice of the copy it lost 5.6% (3.0 times at worst), without second attempts 1.8%, without time on a core 1.6%, and without the first deal's limit 0.9%.
 Without the toll it sent 3% more bytes, and with a shorter window too a quiet job sent 2.6 bytes a sample against 1.1.
@@ -103,11 +103,9 @@ Without the toll it sent 3% more bytes, and with a shorter window too a quiet jo
 - **No gain:** a narrower dead band, half or twice the toll, keeping to one place in a stretch, an earlier deadline for splits, and bolder second attempts against nodes known to be slow.
 - **In the prototype:** letting a holder split while others join gained nothing. Twice as many tasks cost 2% of time and 8% of bytes. Letting joins ignore the edge gained 1.7%, though a fifth with slow disks.
 
-## Left
-
-The worst cases are folds with two or three long tasks a node, all begun before a hog is seen. Joins still wait for `decimate` where both copies of a run are on slow disks. Transposes still take their exchanges from the pool. A link's slowness is not learnt within a job.
-
 ## Questions for separate machines
+
+[Uneven machines](uneven-machines.md) has the answers, what was changed for them, and what is left.
 
 1. Does the packed job take a quarter of 12.0 s?
 2. Bolder thefts once [did harm](stretches-at-the-rows.md) at DM 500. Do these moves?
