@@ -66,7 +66,7 @@ A job's prediction now has its queue and its wait. On the 6 full nodes, the medi
 | A padded fold is not priced as reading its padding | the worst choice, of 1.9 times the best forced plan, is gone |
 | Short jobs that depend on a slow node are solved too | p95 over the best forced plan 1.31 against 1.43 |
 | Decimates keep off slow holders, and few begin at once | 2 to 3% with slow disks |
-| A lone edge task is raced if its node is slow | in a test, 9 s against 23 |
+| A lone edge task is raced if its node is slow | in a test, under 11 s against 23 |
 | Small sums are not freed | a crash had redone 3.2 times its node's work, since that node had merged others' sums |
 
 Verdicts on health now reach running jobs, and new jobs keep off unsound nodes. That is tested, but was not timed. A false verdict costs the node's share.
