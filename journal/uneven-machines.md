@@ -82,3 +82,34 @@ The switches are in `not-taken/ledger-on-uneven-machines.diff` and `ledger-small
 - Twice the memory for series while the edge is late. Two slow nodes that share a run limit the job in any case.
 - Adding the closed form's tail to the ledger's price of a finalist.
 - Keeping all splits from their twins' nodes. It cost 3% with unseen hogs, so it holds only for two nodes.
+
+## Where it stands
+
+| Modelled, on seed 90173, which nothing was tuned to | Smooth | Rough | Aim |
+|---|---|---|---|
+| Time over prediction | 0.92, 1.37, 2.19 | 0.97, 1.57, 2.59 | 1.1, 1.8, 3 |
+| Time over bound | 2.01, 4.16, **8.08** | 2.16, 5.02, 12.6 | p95 4.5, worst 8 |
+| Share after the median node, quiet and even | 0.07, 0.21, 0.21 | 0.08, 0.29, 0.29 | 0.15 |
+| Over the best forced plan, of 96 | 1.00, **1.30, 1.54** | | 1.2 |
+
+After a crash nothing was redone but the node's tasks and those that fed them. Of 96 such jobs, the worst took 1.45 times as long as if one node had made up for the lost one, and the p95 was 0.83. That case was not traced.
+
+**Measured on six cores of a busy machine.** Packed over even was 1.13, 1.28, 1.11 and 1.21 on 16 nodes, and 1.14 on 10. The first two may have had a false verdict on a link, which has since been mended.
+Hogged over quiet was 1.09 at 2^27 and 1.10 at 2^26, and 1.24 and 1.34 before the mends for the packed case.
+
+`bench grid` on six nodes gave 1.09 to 1.31 of the best forced plan in eight cells over loopback, and 0.99 to 1.42 behind 1 Gbit/s. Five cells were over 1.2. In three of them the best forced plan was the very one chosen,
+so that is the scatter of the measurement, or a bias in it: the planner's first job comes first, on a signal that nothing has read. In the other two the best was to fill caches at once, which pays only if more jobs are known to follow.
+
+**Costs.** These are median ms of quiet jobs, on three fresh clusters of each build in turn. The jobs passed their self-checks, and were not compared with the reference. The builds also differ in their kernels and transport.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Voltages of 2^26 | 771, 819, 776 | 655, 622, 693 |
+| Their bytes a sample | 0.48 | **0.99, 1.20, 1.02** |
+| Their planning | 11.9, 8.9, 11.3 | 9.8, 11.2, 10.4 |
+| Voltages of 2^22 | 96, 109, 99 | 100, 97, 99 |
+| The same by transposes, on seven clusters | 114 to 142, mean 129 | 112 to 159, mean 134 |
+| Planning eight DMs | 11.0, 9.4, 14.1 | 13.4, 12.9, 12.6 |
+
+On an idle machine, before all of this and the new kernels, the ledger took 824, 699 and 775 ms for such a job of 2^26, against 870, 912 and 866. At full load it did 26,800 to 32,700 jobs an hour in six runs, against 23,200 to 30,200:
+1.09 times as many in the mean. So the losses that were first feared are not shown, but for the bytes, which are the price of following uneven cores.

@@ -2,10 +2,10 @@
 
 | Patch | Applies to | Is |
 |---|---|---|
-| `ledger-exchanges.diff` | 8462b7ed | transposes shared by the ledger ([skew](../skew.md)) |
 | `ledger-switches.diff` | ae96b7cf | a draft of the ledger, with switches for its parts |
 | `ledger-under-load.diff` | 00e85804 | a trial of the ledger at full load |
-| `prediction-with-wait.diff` | 8a8bfc88 | a job's prediction counts its wait for other jobs; never compiled |
+| `ledger-on-uneven-machines.diff` | b9bb0d86 | switches for races, remakes, crowds and other jobs' queues ([uneven machines](../uneven-machines.md)) |
+| `ledger-small-trials.diff` | drafts of 47d1dea6; for reading only | no late moves, more memory, whole fills, and tails in finalists' prices |
 | `price-of-a-tasks-start.diff` | 8a5fb5b5 | 2 ms a task in the sub-bands' arithmetic ([waits](../what-nodes-wait-for.md)) |
 | `transport-switches.diff` | d3f1fa35 | switches that time each change to the transport alone ([wake-ups](../wake-ups.md)) |
 | `one-packet-calls.diff` | 9900370c | a small call's header and body in one packet ([wake-ups](../wake-ups.md)) |

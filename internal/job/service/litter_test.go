@@ -46,8 +46,8 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		reply := httptest.NewRecorder()
 		next.ServeHTTP(reply, r)
-		// Only once a task has run is there sure to be a call at which the job has stored rows.
-		if order.Run.Section >= section && !restarted.Load() && c.filesOf(order.Run.Job) > 0 && !restarted.Swap(true) {
+		// Only once a task has run is there sure to be a call at which the job has stored rows. The driver never hears the answer to one that it has hung up.
+		if order.Run.Section >= section && !restarted.Load() && c.filesOf(order.Run.Job) > 0 && r.Context().Err() == nil && !restarted.Swap(true) {
 			c.disksFull.Store(true)
 			httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
 			return
