@@ -15,7 +15,11 @@ A node takes the least of half its jobs' budget, 768 MiB a core, and four times 
 the first version went on, and that job's tasks were preempted for 42% of the time against the usual 20%. A node that shares its machine takes the pages only when it starts
 or its rows change, so an idle local cluster still shrinks. Its job after four idle minutes is as slow as before.
 
-**Cost.** An idle node with its own machine stays at up to half of its budget, where it fell to about 55 MiB.
+**Cost.** An idle node with its own machine stays at up to half of its budget, where it fell to about 55 MiB. Short folds straight after a fresh local cluster's ingest
+took 20.1 ns a sample (17.8-21.5) against 18.8 (16.8-21.4) with no warming, in nine each. Pausing for 5 s once a job is seen
+([diff](not-taken/warming-pauses-after-a-job.diff)) gave 20.0 against 19.0, and was left out.
+
+**Gain.** On a quiet machine whose pages had all been touched there is none to have: first jobs took 1.10 to 1.17 times later ones, and version 0.3.0's 1.01 to 1.12.
 
 **What is left** of a first job on 75 machines is 0.3 s before its first task, and 0.2 s more in the edge task's fetch. Both are probably first handshakes with 74 nodes.
 

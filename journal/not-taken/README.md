@@ -7,6 +7,7 @@
 | `ledger-on-uneven-machines.diff` | b9bb0d86 | switches for races, remakes, crowds and other jobs' queues ([uneven machines](../uneven-machines.md)) |
 | `ledger-small-trials.diff` | drafts of 47d1dea6; for reading only | no late moves, more memory, whole fills, and tails in finalists' prices |
 | `price-of-a-tasks-start.diff` | 8a5fb5b5 | 2 ms a task in the sub-bands' arithmetic ([waits](../what-nodes-wait-for.md)) |
+| `warming-pauses-after-a-job.diff` | 27314f14 | no warming for 5 s after a job ([warm pages](../warm-pages.md)) |
 | `transport-switches.diff` | d3f1fa35 | switches that time each change to the transport alone ([wake-ups](../wake-ups.md)) |
 | `one-packet-calls.diff` | 9900370c | a small call's header and body in one packet ([wake-ups](../wake-ups.md)) |
 | `export-write-queue.diff` | 02dfa2d1 | an export's writes on a goroutine of their own ([exports](../export-speed.md)) |
