@@ -37,7 +37,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some manifests, or recordings that were placed by hand, would not survive two lost nodes."
-          description: "Third copies of rows go only on disks that are over a quarter free. Drop some signals, or add nodes."
+          description: "Third copies of rows go only on disks that are over a quarter free. Bring back any node that is down, drop some signals, or add nodes."
 
       - alert: ChirpDBNodeDown
         expr: max by (job) (chirpdb_nodes{state="down"}) > 0
@@ -85,7 +85,7 @@ groups:
           description: "Its copies are being rebuilt on others. Replace the disk."
 
       - alert: ChirpDBDiskNearlyFull
-        expr: chirpdb_segment_bytes / chirpdb_segment_capacity_bytes > 0.85 unless chirpdb_segment_failed == 1
+        expr: (chirpdb_segment_bytes - chirpdb_segment_reclaimable_bytes) / chirpdb_segment_capacity_bytes > 0.85 unless chirpdb_segment_failed == 1
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -79,7 +79,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'chirpdb_segment_capacity_bytes{job="chirpdb",instance="a",segment="1"}', values: '100x50'}
-      - {series: 'chirpdb_segment_bytes{job="chirpdb",instance="a",segment="1"}', values: '84x20 86x25 0x5'}
+      - {series: 'chirpdb_segment_bytes{job="chirpdb",instance="a",segment="1"}', values: '90x20 86x25 0x5'}
+      - {series: 'chirpdb_segment_reclaimable_bytes{job="chirpdb",instance="a",segment="1"}', values: '6x20 0x31'}
       - {series: 'chirpdb_segment_failed{job="chirpdb",instance="a",segment="1"}', values: '0x40 1x5 0x5'}
     promql_expr_test:
       - {expr: *firing, eval_time: 20m, exp_samples: []}

@@ -165,7 +165,7 @@ type StorageHealth struct {
 	Margin int `json:"margin"`
 	// BytesByMargin counts one copy of what is within reach, by how many more nodes it may lose. It may be some seconds old, or a minute for an open ingest.
 	BytesByMargin map[int]int64 `json:"bytes_by_margin,omitempty"`
-	// BytesShort is those of them that should have a third copy, and have none within reach.
+	// BytesShort is those of them that should have three copies, and have fewer within reach.
 	BytesShort int64 `json:"bytes_without_third_copy"`
 	// Converting says that versions of an earlier release have yet to be converted.
 	Converting bool `json:"converting,omitempty"`
@@ -230,6 +230,8 @@ type SegmentStatus struct {
 	Queue     int    `json:"queue"` // reads and writes under way or waiting
 	Full      bool   `json:"full,omitempty"`
 	Failure   string `json:"failure,omitempty"`
+	// ReclaimableBytes is those of Bytes that are third copies, and would give way to other work.
+	ReclaimableBytes int64 `json:"reclaimable_bytes,omitempty"`
 	// LostDirs names the segment's directories on other disks that have failed or hang. It works on without them.
 	LostDirs []string `json:"lost_dirs,omitempty"`
 }

@@ -38,8 +38,8 @@ type Config struct {
 	Machine Machine
 	// DisksBusy, if set, gives how long each segment has had reads or writes under way.
 	DisksBusy func() map[int]time.Duration
-	// DisksKept, if set, gives how much of the disks' free space results may not take.
-	DisksKept func() int64
+	// DisksKept, if set, gives how much of the disks' free space results may not take, and how much of the rest would be freed for them.
+	DisksKept func() (kept, reclaimable int64)
 }
 
 // Transfer is a kind of work that moves bytes.
@@ -206,8 +206,9 @@ func (m *Monitor) refresh() {
 	}
 	m.disks.refresh(diskTimeout)
 	devices, free := m.disks.total()
+	var kept, reclaimable int64
 	if m.config.DisksKept != nil {
-		free = max(0, free-m.config.DisksKept())
+		kept, reclaimable = m.config.DisksKept()
 	}
 	now, err := m.config.Machine.readCounters(devices)
 	if err != nil {
@@ -223,7 +224,7 @@ func (m *Monitor) refresh() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.report
-	m.made, r.DiskFree = now.at, free
+	m.made, r.DiskFree, r.DiskReclaimable = now.at, max(0, free-kept)+reclaimable, reclaimable
 	r.PoolCores = cmp.Or(len(now.allowed), runtime.NumCPU())
 	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))

@@ -38,6 +38,8 @@ type Report struct {
 	Usage
 	// DiskFree is the room that jobs may take.
 	DiskFree int64 `json:"disk_free"`
+	// DiskReclaimable is the part of it that the node's own third copies would give back.
+	DiskReclaimable int64 `json:"disk_reclaimable,omitempty"`
 	// Rates has 0 for each that the node has yet to learn.
 	Rates Rates `json:"rates"`
 	// Reached is the most that the link has lately carried in a second, by the kernel's count. Rates.Wire

@@ -64,15 +64,17 @@ type Cluster struct {
 }
 
 // ClusterOf reads the nodes' reports. Nodes on one machine may share a disk, so only the roomiest of them counts.
+// What each would give back is its own.
 func ClusterOf(reports []load.Report) Cluster {
 	c := Cluster{Memory: make(map[int]int64, len(reports))}
 	counted := map[uint64]int64{} // by machine
 	for i := range reports {
 		r := &reports[i]
 		c.Memory[r.Node] = r.MemoryBudget
-		c.Disk += max(0, r.DiskFree-counted[r.Machine])
+		empty := r.DiskFree - r.DiskReclaimable
+		c.Disk += max(0, empty-counted[r.Machine]) + r.DiskReclaimable
 		if r.Machine != 0 {
-			counted[r.Machine] = max(counted[r.Machine], r.DiskFree)
+			counted[r.Machine] = max(counted[r.Machine], empty)
 		}
 	}
 	return c

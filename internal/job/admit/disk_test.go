@@ -15,3 +15,17 @@ func TestAFullNodeDoesNotHideTheRoomOfAnotherOnItsMachine(t *testing.T) {
 		t.Errorf("the cluster has %d free", got)
 	}
 }
+
+func TestNodesThatShareADiskEachAddTheRoomThatTheyWouldGiveBack(t *testing.T) {
+	var reports []load.Report
+	for node := range 3 {
+		monitor := load.NewMonitor(load.Config{
+			Node: node, Dirs: []string{t.TempDir()}, Machine: load.Idle{ID: 1, Cores: 1, Free: 1000},
+			DisksKept: func() (kept, reclaimable int64) { return 100, 50 },
+		})
+		reports = append(reports, monitor.Report())
+	}
+	if got, want := ClusterOf(reports).Disk, int64(1000-100+3*50); got != want {
+		t.Errorf("jobs may take %d bytes, want %d", got, want)
+	}
+}

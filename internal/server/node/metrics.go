@@ -83,6 +83,7 @@ func (s *services) collect(metrics chan<- prometheus.Metric) {
 		id := strconv.Itoa(segment.Segment)
 		gauge := func(name, help string, value float64) { out.gauge("segment_"+name, help, value, "segment", id) }
 		gauge("bytes", "Samples stored, with those in lost+found.", float64(segment.Bytes))
+		gauge("reclaimable_bytes", "Those of the samples that are third copies, and would give way to other work.", float64(segment.ReclaimableBytes))
 		gauge("files", "Files stored.", float64(segment.Files))
 		gauge("free_bytes", "Room left on the disk, divided between the segments that share it.", float64(segment.FreeBytes))
 		gauge("capacity_bytes", "Samples stored, and the room left.", float64(segment.Bytes+segment.FreeBytes))

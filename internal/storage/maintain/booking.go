@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -100,7 +99,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
 	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(k.versions.View(k.files.Roster()).Unfit)) {
-		k.reclaim(ctx)
+		k.reclaimer.askAll(ctx)
 	}
 	if to == nil {
 		return errNoRoom
@@ -242,32 +241,4 @@ func (k *Keeper) freeRoom(ctx context.Context) {
 	if len(k.files.Roster().Full) > 0 {
 		k.files.EmptyCaches(ctx)
 	}
-}
-
-// reclaim has every disk give back the room of its further copies of rows, for a repair or a drain that has found too little.
-func (k *Keeper) reclaim(ctx context.Context) {
-	if at := k.reclaimed.Load(); at == nil || time.Since(*at) > retryPaces*k.versions.Pace {
-		askAll[struct{}](ctx, k, reclaimPath, struct{}{}) // one that misses this is asked again
-	}
-}
-
-func (k *Keeper) reclaimHere(context.Context, struct{}) (none struct{}, _ error) {
-	k.reclaimed.Store(new(monotonic.Now()))
-	for _, seg := range k.files.Local() {
-		seg.Reclaim(bookingPaces * k.versions.Pace)
-	}
-	return none, nil
-}
-
-// isReclaiming reports whether a disk here is about to give back room, or has lately. A writer that finds the disks full then tries again.
-func (k *Keeper) isReclaiming(lately time.Duration) bool {
-	if progress := k.fillers[segment.FurtherIfRoom].progress.Load(); progress != nil {
-		for sh, p := range *progress {
-			if p.yields && k.files.Local()[sh.segment].Status().Reclaiming {
-				return true
-			}
-		}
-	}
-	at := k.gaveBack.Load()
-	return at != nil && time.Since(*at) < lately
 }

@@ -41,11 +41,7 @@ type filler struct {
 }
 
 // fillProgress is the bytes of a share that its further homes should have, and about how many they do.
-type fillProgress struct {
-	wanted, copied int64
-	// yields says that the share is itself a further copy, and that nothing is known to keep it from being deleted.
-	yields bool
-}
+type fillProgress struct{ wanted, copied int64 }
 
 // circumstances is what must stay the same for further homes to keep the files that they have shown.
 type circumstances struct {
@@ -61,23 +57,29 @@ type fillState struct {
 	shown  bool
 	in     circumstances
 	copied int64 // bytes
-	held   bool  // its last try at giving back its room failed
-	due    int   // the tick of the next try
+	// These are the ticks of the next try, and of the next look at the further homes while tries are put off.
+	due, countDue int
+}
+
+// followGroups returns the groups as this node has last heard of them. startOf gives the revision of a node's last start.
+func (k *Keeper) followGroups(ctx context.Context) (_ *placement.Groups, startOf func(node int) int64, _ error) {
+	epochs, err := k.versions.Catalog.FollowShared(ctx, version.EpochKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	groups, err := k.versions.GroupsSince(ctx, epochs.Get(version.PlacesKey).Rev)
+	return groups, func(node int) int64 { return epochs.Get(version.StartKey(node)).Rev }, err
 }
 
 func (f *filler) step(ctx context.Context) error {
-	epochs, err := f.versions.Catalog.FollowShared(ctx, version.EpochKey)
+	groups, startOf, err := f.followGroups(ctx)
 	if err != nil {
 		return err
 	}
-	groups, err := f.versions.GroupsSince(ctx, epochs.Get(version.PlacesKey).Rev)
-	if err != nil {
-		return err
-	}
-	return f.round(ctx, groups, func(node int) int64 { return epochs.Get(version.StartKey(node)).Rev })
+	return f.round(ctx, groups, startOf)
 }
 
-// round appoints and fills the further homes of this node's shares. startOf gives the revision of a node's last start.
+// round appoints and fills the further homes of this node's shares.
 func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf func(node int) int64) error {
 	f.look(groups, startOf)
 	defer f.publish()
@@ -87,8 +89,14 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 	filling.SetLimit(fillWidth)
 	for sh, state := range f.states {
 		place, here := state.place, f.site(sh.segment)
-		if place.Next != nil || place.Homes.Any(view.Unfit) || f.repairer.hasQueue() || time.Since(began) > labelPaces*f.versions.Pace {
-			continue // repairs come first, and a long round makes way for news
+		if time.Since(began) > labelPaces*f.versions.Pace {
+			break // a long round makes way for news
+		}
+		if place.Next != nil || place.Homes.Any(view.Unfit) || f.repairer.hasQueue() { // repairs come first
+			if !state.shown && f.ticks >= state.countDue && place.Lead(here, view) && !place.Further.Any(view.Out) {
+				filling.Go(func() error { return f.count(ctx, sh, state) })
+			}
+			continue
 		}
 		if place.Lead(here, view) && len(places) < movesTogether && (!state.shown && f.ticks >= state.due || place.Further.Any(view.GivenUp)) {
 			if next := f.appointed(place, place.Further); next.Further != place.Further {
@@ -126,33 +134,39 @@ func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
 		}
 		state := cmp.Or(f.states[sh], &fillState{})
 		if state.in != in {
-			state.due = 0
+			state.due, state.countDue = 0, 0
 		}
 		state.shown = state.shown && state.in == in && len(state.fresh) == 0 && !in.tight
 		state.fresh = slices.DeleteFunc(slices.Clone(fresh[share{sh.segment, sh.group.Whole()}]), func(e segment.Entry) bool { return !sh.group.Range.Has(e.Label.Piece()) })
+		known := state.copied
+		for _, e := range state.fresh {
+			known += e.Size
+		}
+		state.shown = state.shown && now.digest.Bytes <= known // files that another home has offered this one are not among the fresh
+		state.copied = min(state.copied, now.digest.Bytes)
 		state.standing, state.in, states[sh] = now, in, state
 	}
 	f.states = states
 }
 
 func (f *filler) publish() {
-	progress, view := make(map[share]fillProgress, len(f.states)), f.versions.View(f.files.Roster())
+	progress := make(map[share]fillProgress, len(f.states))
 	for sh, state := range f.states {
-		here, h := f.site(sh.segment), placement.Housed{Group: sh.group, Place: state.place}
-		yields := h.Place.Further.Has(here) && !state.held && h.Next(here, view, true) == placement.Rest
-		progress[sh] = fillProgress{state.digest.Bytes, min(state.copied, state.digest.Bytes), yields}
+		progress[sh] = fillProgress{state.digest.Bytes, min(state.copied, state.digest.Bytes)}
 	}
 	f.progress.Store(&progress)
+}
+
+// count finds how much of a share its further homes have, and gives them nothing.
+func (f *filler) count(ctx context.Context, sh share, state *fillState) error {
+	reply, err := f.askFurther(ctx, sh.group, state.place.Further, f.need, state.digest)
+	state.copied, state.shown, state.countDue = reply.Bytes, reply.Same, f.ticks+retryPaces
+	return err
 }
 
 // tend does what is due for one share. Whatever may have to be tried again waits for some ticks.
 func (f *filler) tend(ctx context.Context, sh share, state *fillState, view placement.View) (err error) {
 	switch place := state.place; {
-	case place.Further.Has(f.site(sh.segment)) && f.need == segment.FurtherIfRoom && f.files.Local()[sh.segment].Status().Reclaiming && !place.Homes.Any(view.Out):
-		if err = f.handOver(ctx, sh); err == nil {
-			f.gaveBack.Store(new(monotonic.Now()))
-		}
-		state.held = err != nil
 	case !place.Homes.Has(f.site(sh.segment)) || place.Further.Any(view.Out) || state.shown && len(state.fresh) == 0:
 		return nil
 	case place.Further.Len() == 0:
@@ -254,6 +268,9 @@ func (k *Keeper) offerFurther(ctx context.Context, sh share, place placement.Pla
 // AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
 func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
 	_, _, failure := k.decideNeeds(ctx)
+	if groups, err := k.versions.Groups(ctx); err == nil { // or the fillers report it
+		failure = errors.Join(failure, (&reclaimer{Keeper: k}).round(ctx, groups))
+	}
 	for need := range k.fillers {
 		groups, err := k.versions.Groups(ctx)
 		if err == nil {

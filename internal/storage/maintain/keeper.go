@@ -3,7 +3,7 @@
 // Each node labels its files with their placement groups as they are committed, and deletes the rest
 // (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
 // and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
-// A group that fits on no disk is split into some that do (booking). Pages, and rows that were placed by hand, also go to a further home (further).
+// A group that fits on no disk is split into some that do (booking). Pages, and rows that were placed by hand, also go to a further home (further, reclaim).
 //
 // A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
 // segment and two other nodes have said that they have it. Those are the group's homes, unless it has nowhere to go (surplus).
@@ -22,7 +22,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -80,14 +79,13 @@ type Keeper struct {
 	lostTops  *lru.Cache[segment.Name, rowsOf]
 	repairer  repairer
 	fillers   map[segment.Need]*filler
-	reclaimed atomic.Pointer[time.Time] // when the disks were last asked for the room of their further copies
-	gaveBack  atomic.Pointer[time.Time] // when one last gave some back
-	examined  sync.Map                  // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
-	restored  sync.Map                  // of replica.Copy: the files that are being restored here
-	leaving   sync.Map                  // of share: those that are deleting files
-	gifts     sync.Map                  // of share to gift: those that a move has no more need of, or no room for
-	booked    sync.Map                  // of replica.Store.DiskOf to *bookings
-	tidying   chan struct{}             // full during a round
+	reclaimer reclaimer
+	examined  sync.Map      // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
+	restored  sync.Map      // of replica.Copy: the files that are being restored here
+	leaving   sync.Map      // of share: those that are deleting files
+	gifts     sync.Map      // of share to gift: those that a move has no more need of, or no room for
+	booked    sync.Map      // of replica.Store.DiskOf to *bookings
+	tidying   chan struct{} // full during a round
 }
 
 // New returns a Keeper, which does no background work until Run.
@@ -97,7 +95,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
 		k.fillers[need] = &filler{Keeper: k, need: need}
 	}
-	k.files.Reclaiming = k.isReclaiming
+	k.reclaimer.Keeper, k.files.Reclaiming = k, k.reclaimer.isReclaiming
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
@@ -109,7 +107,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
-	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimHere))
+	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimer.askedHere))
 	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
 	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
@@ -157,6 +155,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	for _, f := range k.fillers {
 		tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "making further copies", f.step) })
 	}
+	every("giving back the room of further copies", k.reclaimer.step)
 	tasks.Go(func() {
 		k.repeat(ctx, s.Pace*slack, "finding the files that need further copies", (&decider{Keeper: k}).step)
 	})

@@ -153,7 +153,7 @@ func (k *Keeper) furtherHaveAll(ctx context.Context, g placement.Group, home rep
 // margins is how safe the groups were at the last tick, in the bytes of one copy. Each is counted by the site that leads it.
 type margins struct {
 	Bytes map[int]int64 `json:"bytes,omitempty"` // by margin
-	// Short is those that should have further copies, and have none within reach.
+	// Short is those that should have further copies, and have too few copies within reach.
 	Short int64 `json:"short,omitempty"`
 }
 
@@ -194,7 +194,10 @@ func (r *repairer) margins() (all margins) {
 			wanted = 0 // the cluster has no further node
 		}
 		margin, copied := sh.group.Margin(place.Homes, view.Out), min(copied, state.digest.Bytes)
-		all.add(margins{map[int]int64{margin: state.digest.Bytes - copied, margin + placement.FurtherHomes: copied}, max(0, wanted-copied)})
+		if margin >= replica.LeastMargin { // with a home out, a further copy is only the second
+			wanted = max(0, wanted-copied)
+		}
+		all.add(margins{map[int]int64{margin: state.digest.Bytes - copied, margin + placement.FurtherHomes: copied}, wanted})
 	}
 	return all
 }

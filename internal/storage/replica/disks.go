@@ -101,20 +101,20 @@ func (s *Store) keepRoomForCatalog() {
 	}
 }
 
-// KeptRoom returns how much of the free space on this node's disks no result may take.
-func (s *Store) KeptRoom() (bytes int64) {
+// KeptRoom returns how much of the free space on this node's disks no result may take, and the room that further copies would give back for one.
+func (s *Store) KeptRoom() (bytes, reclaimable int64) {
 	for _, ids := range s.pools {
 		var kept []int64
 		for _, id := range ids {
 			if status := s.segments[id].Status(); status.Failure == nil {
-				kept = append(kept, status.Kept)
+				kept, reclaimable = append(kept, status.Kept), reclaimable+status.Reclaimable
 			}
 		}
 		if len(kept) > 0 {
 			bytes += slices.Min(kept) // a result goes to any segment that takes it
 		}
 	}
-	return bytes
+	return bytes, reclaimable
 }
 
 // DiskOf returns a name that the segments on one disk of this node have in common.

@@ -167,7 +167,8 @@ func (s *Store) Segments() []api.SegmentStatus {
 	var all []api.SegmentStatus
 	for _, id := range slices.Sorted(maps.Keys(s.segments)) {
 		st := s.segments[id].Status()
-		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free / s.sharing[id], Queue: st.Queue, Full: st.Full, LostDirs: st.LostDirs}
+		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free / s.sharing[id], ReclaimableBytes: st.Reclaimable,
+			Queue: st.Queue, Full: st.Full, LostDirs: st.LostDirs}
 		if st.Failure != nil {
 			status.Failure = st.Failure.Error()
 		}

@@ -329,6 +329,8 @@ type Status struct {
 	Spare int64
 	// Reclaiming says that they are to give back what they have.
 	Reclaiming bool
+	// Reclaimable is the bytes that they could give back now. Whoever refuses work for lack of room counts those as free.
+	Reclaimable int64
 	// Indexing says that the index is being compared with the disk, so Files and Bytes may be out of date.
 	Indexing bool
 	Failure  error
@@ -341,7 +343,7 @@ func (s *Segment) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Status{
-		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
+		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Reclaimable: s.space.reclaimable, Queue: s.queue.length(),
 		Full: s.space.full || s.space.refused, Kept: s.space.kept, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	if status.Reclaiming = status.Reserved || status.Full || monotonic.Now().Before(s.space.reclaimedUntil); !status.Reclaiming {

@@ -43,6 +43,7 @@ type space struct {
 	beside         int64
 	promised       int64     // see Promise
 	reclaimedUntil time.Time // see Reclaim
+	reclaimable    int64     // see Status.Reclaimable
 }
 
 // HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
@@ -67,6 +68,13 @@ func (s *Segment) Reclaim(d time.Duration) {
 	if until := monotonic.Now().Add(d); until.After(s.space.reclaimedUntil) {
 		s.space.reclaimedUntil = until
 	}
+}
+
+// SetReclaimable sets Status.Reclaimable. Only the caller knows of which groups the segment is a further home.
+func (s *Segment) SetReclaimable(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.reclaimable = bytes
 }
 
 // roomFor returns an error unless the segment can take a file.

@@ -487,3 +487,73 @@ func TestAWriterIsNotRefusedWhileThirdCopiesGiveBackRoom(t *testing.T) {
 	c.soon(refusedAs(errs.Overloaded))
 	c.must(errIf(c.rowsOn(4) != 0))
 }
+
+const bookPath = "/node/maintain/book"
+
+// counts returns an error unless status shows at least so many bytes that survive two losses, or none if that is 0, and likewise that lack a third copy.
+func (c *cluster) counts(thrice, short int64) error {
+	health, err := c.stores[0].Health(c.ctx)
+	differs := func(got, want int64) bool { return got < want || want == 0 && got > 0 }
+	if err == nil && (differs(health.BytesByMargin[2], thrice) || differs(health.BytesShort, short)) {
+		return fmt.Errorf("the margins are %v, and %d bytes lack a third copy", health.BytesByMargin, health.BytesShort)
+	}
+	return err
+}
+
+func TestRowsLackAThirdCopyWhicheverOfTheThreeIsOut(t *testing.T) {
+	t.Parallel()
+	for node := 1; node < 3; node++ {
+		c := newCluster(t, 3)
+		size := c.ingest("x", small(1), onePair).Bytes
+		c.run().soon(func() error { return c.counts(size, 0) })
+		c.refuse(2, bookPath, func() bool { return true }) // so that it stays the further home
+		c.stop(node)
+		c.soon(func() error { return c.counts(0, size) })
+	}
+}
+
+// A file that one home takes from the other gets its label with the offer.
+func TestAFileThatTheCollectorDidNotLabelIsCopiedAndCounted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withThree()
+	p, size := c.pieces("x")[0], c.peek("x").Bytes
+	relabel := func(need segment.Need, segments ...int) {
+		for _, id := range segments {
+			seg := c.stores[id/perNode].Files.Local()[id]
+			for _, e := range seg.Entries(p.Copies[0].File.Owner) {
+				if e.Name == p.Copies[0].File {
+					seg.SetLabels(map[segment.Name]segment.Label{e.Name: e.Label.With(need)})
+				}
+			}
+		}
+	}
+	relabel(segment.NoFurther, 2, 4, 6)
+	c.run().awaitAudits()
+	c.soon(func() error { return c.counts(size-p.Size, 0) })
+	relabel(segment.FurtherIfRoom, 2, 4, 6)
+	c.soon(func() error { return errors.Join(c.counts(size, 0), c.survives("x", 2)) })
+}
+
+func TestThirdCopiesAreCountedAgainWhileTheirGroupAwaitsARepair(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	size := c.ingest("x", small(1), onePair).Bytes
+	c.run().soon(func() error { return c.counts(size, 0) })
+	c.refuse(2, bookPath, func() bool { return true })
+	c.stopUntilLost(1)
+	atMargin := func(margin int) func() error {
+		return func() error {
+			health, err := c.stores[0].Health(c.ctx)
+			return errors.Join(err, errIf(health.BytesByMargin[margin] < size || !c.stores[0].Files.Reachable(c.stores[0].Files.Roster(), 2)))
+		}
+	}
+	c.soon(atMargin(1))
+	c.halt(2)
+	for _, p := range c.pieces("x") {
+		for _, seg := range c.stores[2].Files.Local() {
+			c.must(seg.Remove(c.ctx, p.Copies[0].File))
+		}
+	}
+	c.commit(version.Audit(2)...)
+	c.soon(atMargin(0))
+}
