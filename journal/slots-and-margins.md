@@ -49,6 +49,32 @@ It also lets a disk delete third copies of rows with no commit, once both homes 
 - The script for the lost manifest killed every holder, which is now three nodes. It has to kill the two that were written first.
 - `remake` first cut every request to one DM, which only 0.2.0's need, and so narrowed a search. Nor did it compare its input's checksum. A model tester found both.
 
+## What the first version left out
+
+**Room.** Only a full disk gave room back, and a job that admission refused never filled one. So a job that 0.3.0 ran was refused for good. Each segment now knows what it could give back,
+and the load reports and the alert on full disks count that as free.
+
+| Option | Verdict |
+|---|---|
+| Give all room back when admission refuses | One job that is far too large would cost every third copy. |
+| Take it off the room that is kept from results | Built first. Of the nodes on one machine only the roomiest counts, so the others' third copies did not. It is now reported apart. |
+| Also count it in the choice among disks, and in a rebalance's bookings | Those only prefer, and should prefer a disk where no third copy has to go. |
+
+On four nodes with one disk of 1,200 MiB, a job whose result needed the room took 5.1 s, against 0.6 s on 0.3.0, as it is held up until the next tick. A transform with 3,700 MiB took 6.9 s against 6.0. Each is one run on a busy machine.
+
+The giving back left the filler, where it waited behind copying and rested for 15 ticks after each try. One failed try had also let a writer's refusal stand, even if the repairer was handing over the same share.
+That is the likely cause of a test's failure under the race detector, which did not repeat.
+
+**Readers.** Moves, repeated ingests, `accept-loss` and the rescue from a failed disk surveyed only the homes. None deleted rows that a third copy had, but two advised giving them up.
+They now use `SurveyCopies`, or in the rescue its sites. A load still looks only at the homes of what it has saved, and has its dump to fall back on.
+
+**The tally.** It was wrong in three ways.
+
+- With a home down, a further copy counted as the third. So the alert fired only if the paused node happened to be a further home.
+- A file that one home takes from the other is labelled by the offer, and not by the collector. It was wanted, and never counted as copied until the hourly review.
+  An upgrade's test hung on that once in 240 runs, with every file in place and 36 bytes short. The first guess, that a check's false reports of damage were to blame, was wrong, though those were real too.
+- Nothing was counted again while a group awaited a repair, so a further home that came back empty still gave its margin.
+
 ## Costs and limits
 
 Before and after, alternately, three runs each, on six nodes that share one quiet 32-core machine and its disk:
@@ -63,8 +89,8 @@ No batch waits for a third copy, yet those ingests took 7% longer. Presumably th
 - Each commit's page costs two reads of the catalog, and some calls between nodes, afterwards. Each node reads its old manifests once after the upgrade.
 - A rebalance treats a further home as a last slot. On four nodes, where three have each piece, it may then move a piece of a scan that it would have left.
 - Third copies of one group go to one disk, and don't split. A disk may take two files past its quarter.
-- Admission counts the room of third copies as used until they are given back.
 - `survives` looks for up to 16,384 pieces by name. Beyond that it goes by groups, and leaves out the third copies of those from before this change.
+- `survives` is about files. On three nodes it may be 2, though the catalog then needs a restore.
 - Lost+found keeps two copies of what it adopts, manifests too.
 
 ## What stripes need

@@ -234,7 +234,7 @@ func describeMargins(w io.Writer, h *api.StorageHealth) {
 		fmt.Fprintf(w, "Margin, in nodes that may yet be lost: %s.\n", strings.Join(parts, ", "))
 	}
 	if h.BytesShort > 0 {
-		fmt.Fprintf(w, "Third copies are yet to be made of %s. They need a disk that is over a quarter free.\n", sizeText(h.BytesShort))
+		fmt.Fprintf(w, "Third copies of %s are out of reach, or yet to be made. They need a disk that is over a quarter free.\n", sizeText(h.BytesShort))
 	}
 }
 

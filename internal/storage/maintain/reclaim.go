@@ -3,6 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
+
+// reclaimTries is how often a share may fail to give back its room before writers stop waiting for that.
+const reclaimTries = 3
 
 // reclaimer gives back the room of this node's further copies of rows when a disk needs it, and tells each segment how much that could be.
 // It runs apart from the fillers, so that no writer waits behind the making of copies.
@@ -19,8 +23,8 @@ type reclaimer struct {
 	gaveBack atomic.Pointer[time.Time] // when a disk last gave some back
 
 	ticks int
-	// stuck has the shares that are asked for their room and have failed to give it, each with the tick of its next try.
-	stuck map[share]int
+	// failures counts the tries in a row at which a share has not given its room.
+	failures map[share]int
 }
 
 func (r *reclaimer) step(ctx context.Context) error {
@@ -40,7 +44,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 		if !place.Further.Has(here) || place.Next != nil || place.Homes.Any(view.Out) || view(here).Failed {
 			continue
 		}
-		if yielding[sh] = 0; r.stuck[sh] == 0 {
+		if yielding[sh] = 0; r.failures[sh] < reclaimTries {
 			yielding[sh] = now.digest.Bytes
 		}
 		bytes[sh.segment] += yielding[sh]
@@ -48,23 +52,27 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	for id, seg := range r.files.Local() {
 		seg.SetReclaimable(bytes[id])
 	}
-	stuck := map[share]int{}
+	failures := map[share]int{}
 	for sh, size := range yielding {
 		seg := r.files.Local()[sh.segment]
 		if !seg.Status().Reclaiming {
 			continue
 		}
-		if r.ticks < r.stuck[sh] {
-			stuck[sh] = r.stuck[sh]
-		} else if err := r.handOver(ctx, sh); err != nil {
-			stuck[sh], failure = r.ticks+waitPaces, cmp.Or(failure, err)
-		} else {
-			r.gaveBack.Store(new(monotonic.Now()))
+		if failures[sh] = r.failures[sh]; failures[sh] >= reclaimTries && r.ticks%waitPaces != 0 {
+			continue
 		}
-		bytes[sh.segment] -= size
-		seg.SetReclaimable(bytes[sh.segment])
+		switch err := r.handOver(ctx, sh); {
+		case err == nil:
+			r.gaveBack.Store(new(monotonic.Now()))
+			failures[sh], bytes[sh.segment] = 0, bytes[sh.segment]-size
+			seg.SetReclaimable(bytes[sh.segment])
+		case errors.Is(err, errWaiting): // the repairer is doing the same
+			r.gaveBack.Store(new(monotonic.Now()))
+		default:
+			failures[sh], failure = failures[sh]+1, cmp.Or(failure, err)
+		}
 	}
-	r.stuck = stuck
+	r.failures = failures
 	return failure
 }
 

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 func TestJobsMayCountOnTheRoomOfThirdCopiesThatCanGo(t *testing.T) {
@@ -22,4 +25,15 @@ func TestJobsMayCountOnTheRoomOfThirdCopiesThatCanGo(t *testing.T) {
 	c.stop(1)
 	c.stop(3)
 	c.soon(func() error { return offers(2, 0) })
+}
+
+func TestAWriterWaitsForRoomThroughOneFailedTryButNotForEver(t *testing.T) {
+	t.Parallel()
+	c, full := newCluster(t, 4).withThree(), errs.Overloaded.Errorf("the disks are full")
+	c.refuse(1, offerPath, func() bool { return true })
+	c.stores[2].Files.Local()[4].Reclaim(time.Hour)
+	c.must(errIf(c.stores[2].AddFurtherCopies(c.ctx) == nil))
+	c.refused(errs.Unavailable, c.stores[0].Uncache(c.ctx, full))
+	c.run(2).soon(func() error { return errIf(!errors.Is(c.stores[0].Uncache(c.ctx, full), errs.Overloaded)) })
+	c.must(errIf(c.rowsOn(4) != 4))
 }
