@@ -28,9 +28,9 @@ On 12 nodes under load, a link at 10 Mbit/s was named after 4 s (43 ms a probe, 
 A disk of 20 ms is at the floor of 25 ms, which is there for sound hard disks, and took 31 s. With every disk at 8 ms, or 10% of one node's packets lost, nobody was marked.
 Nor was any sound part, in five minutes on a machine whose load average rose to 220.
 
-Later, a sound link was marked for 10 s in two clusters, each soon after its start and under its first ingest. Three probes sufficed, and at a start a node makes three at one moment. Now each probe must be borne out by the next.
+Later, a sound link was marked for 10 s in two clusters, each soon after its start and under its first ingest. Three probes sufficed, and at a start a node makes three at one moment. Now each probe must be borne out by the next, and a slow link is named after 4 to 7 s.
 Seven minutes of overload beside hogs showed two more faults. A node that was silent for 2 s and kept its lease stayed `down` for good: every earlier test had also cost the lease, which starts a new watch.
-And the catalog's leader changed eight times, since each woke 26 to 54 ms late from its own work. The floor for that is now 75 ms, and not 25.
+And the catalog's leader changed eight times, since each woke 26 to 54 ms late from its own work. The floor for that is now 75 ms, and not 25. The same load then gave no verdict at all.
 A stutter went unnamed in one run of three, probably because its bursts of traffic and work excused it. Now traffic excuses only a node whose own timers are on time, and work counts over 5 s.
 A wrong guess: three outages make a node flapping. One that was down 4 s in 6 was then named after 16 s. A second outage within 10 s of a return now suffices.
 

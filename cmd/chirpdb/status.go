@@ -196,7 +196,7 @@ func (s clusterStatus) print(w io.Writer) {
 	}
 	down := slices.DeleteFunc(slices.Clone(s.Nodes), func(n nodeStatus) bool { return n.Up || n.State != "active" })
 	if len(down) > 1 {
-		fmt.Fprintln(w, "Several nodes are down, so a rebuild leaves room for jobs and ingests, and may wait for their rack. If they will not return, drain them.")
+		fmt.Fprintln(w, "Several nodes are down, so a rebuild may leave room for jobs and ingests, or wait for their rack. If they will not return, drain them.")
 	}
 	for _, work := range s.Storage.Unfinished {
 		fmt.Fprintf(w, "Some rows that %s has saved have fewer than two copies within reach.\n", work)

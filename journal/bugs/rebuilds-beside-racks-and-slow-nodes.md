@@ -8,7 +8,7 @@ Repair knew one fact of a node: whether it had been down for `--repair-after` on
 | One of nine receivers takes 4 Mbit/s for 400 | 22 to 167 s | 3, 3 and 4 s, against 4, 3 and 3 with sound links |
 | A node is up for 1.5 s after each 8, with `--repair-after 10s` | one copy at 80 of 80 looks | two copies within about 20 s |
 
-**An outage** is two or more nodes away, named as a rack or not, since many sites name none. Its moves book room only beyond a tenth of a segment's capacity.
+**An outage** is most of a rack, or two or more nodes that went within 15 s, since many sites name no racks. (At first any two that were down counted, and an old loss held back the next one's rebuild.) Its moves book room only beyond a tenth of a segment's capacity.
 That leaves some rows with one copy for longer, which is the price. A lone loss, a failed disk and a drain still take all the room, so a drain is how an administrator says that the nodes are gone.
 
 Moves that found no room would have gone on after the rack's return, no longer in an outage, and filled the disks then. So a place records that its move began in an outage, and such a move is sent back to its homes.

@@ -112,7 +112,7 @@ func (s *Store) Roster() *Roster {
 			}
 		}
 	}
-	r.ample, r.absences = r.ampleRoom(), r.findAbsences()
+	r.ample, r.absences = r.ampleRoom(), r.findAbsences(func(node int) time.Time { return s.DownSince(r, node) })
 	s.lastRoster.Store(r)
 	return r
 }
