@@ -416,6 +416,7 @@ func TestWhatInterferenceStillCosts(t *testing.T) {
 				f.add(start, 0, 2, 400, 0, channels)
 			}
 		},
+		"one bright spark hides faint pulses": func(f filterbank) { f.add(1000, 0, 16, 3000, 0, channels) },
 		"long interference in a tenth of the band is listed": func(f filterbank) {
 			for start := 200; start < 8000; start += 500 {
 				f.add(start, 0, 150, 9, 100, 126)
@@ -433,6 +434,28 @@ func TestWhatInterferenceStillCosts(t *testing.T) {
 			knownbug.Expect(t, bug, wrong)
 		})
 	}
+}
+
+func TestAPulseWiderThanTheWidestBoxcarIsListedOnce(t *testing.T) {
+	const channels = 128
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 600}}, 8192), 5)
+	f.add(3000, 300, 200, 300, 0, channels)
+	var wrong error
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 {
+		wrong = fmt.Errorf("found %+v, want one row", got)
+	}
+	knownbug.Expect(t, "a bright, wide pulse is listed more than once", wrong)
+}
+
+func TestAPulseCutByTheStartIsListedAtItsDMOrNotAtAll(t *testing.T) {
+	const channels = 128
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 600}}, 4096), 5)
+	f.add(-100, 300, 16, 100, 0, channels)
+	var wrong error
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); slices.ContainsFunc(got, func(p signal.Pulse) bool { return math.Abs(p.DM-300) > 8 }) {
+		wrong = fmt.Errorf("found %+v, want DM 300 or nothing", got)
+	}
+	knownbug.Expect(t, "a pulse that the recording's start cuts is listed at too low a DM", wrong)
 }
 
 func TestASifterGivesWhatSiftingAllAtOnceDoes(t *testing.T) {
