@@ -40,6 +40,7 @@ Of 166 bursts over S/N 10 that were added to power, it found all once, at a medi
 | A pulse with a level over 255 explains all that it touches. | Smearing at another coherent DM lifts a giant out of saturation: one that read 115 gave a second row of 58. A rule by S/N over 50 came first, and missed one that read 47. |
 | The last sift takes pulses in order of time. | One that held them all would grow with the signal. Dropping whatever any brighter survivor explains would be local, but a dropped sidelobe could then hide a real pulse. |
 | The job's record does not count the pulses. | Everyone can read it, and the number of bursts in a private recording is its result. |
+| The last row, if spare, holds a hash of the noise and the options. | All empty tables of one size had one public checksum. A random salt would break the rule that a task's twins store the same bytes, and hiding the checksum would need a check wherever it is shown. A table with no spare row has no salt. |
 | A float64 of the table is three float32 streams. | Their sum is exact, and storage needed nothing new. The default table is 2.8 MiB, however empty. |
 
 ## Interference

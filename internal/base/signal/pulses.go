@@ -2,6 +2,7 @@ package signal
 
 import (
 	"context"
+	"encoding/binary"
 	"iter"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -50,6 +51,17 @@ func EncodePulses(table []float32, pulses []Pulse) {
 		table[snrStream*rows+row] = p.SNR
 		if p.Crowded {
 			table[crowdedStream*rows+row] = 1
+		}
+	}
+}
+
+// SaltPulses stores a salt as the time and DM of a table's last row, unless that is in use. Readers stop before it.
+// Checksums are public, so with no salt anyone could confirm a guess at a private table, such as that it is empty.
+func SaltPulses(table []float32, salt [32]byte) {
+	rows := len(table) / PulseStreams
+	if last := rows - 1; table[widthStream*rows+last] == 0 {
+		for stream := range widthStream {
+			table[stream*rows+last] = float32(binary.LittleEndian.Uint32(salt[4*stream:]))
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -79,6 +81,12 @@ func (s *Searcher) Search(batch recipe.Batch, block int64) (found Findings, _ er
 		found.Pulses[i].Crowded = found.Crowded
 	}
 	return found, nil
+}
+
+// NoiseHash returns a hash of a block's undispersed series, which only those who have the samples can know.
+func (s *Searcher) NoiseHash(block int64) uint64 {
+	first, _ := s.NeedsUndispersed()
+	return xxh3.Hash(signal.As[byte](s.undispersed[block-first : min(block+recipe.SearchBlock, s.Samples)-first]))
 }
 
 // liveChannels counts those that have any level but 0 within the reach of one block.

@@ -29,6 +29,7 @@ const secondsPerByte = 0.15e-9
 
 type program struct {
 	*recipe.PulseSearch
+	args       recipe.Args
 	filterbank flow.Program
 	// regions cuts the filterbank. The time of one of its TimeCuts is called a stretch.
 	regions detect.Regions
@@ -47,7 +48,7 @@ type program struct {
 func New(r *recipe.Recipe, shape flow.Shape, filterbank flow.Program, regions detect.Regions) (flow.Program, error) {
 	n := len(filterbank.Stages())
 	p := &program{
-		PulseSearch: r.Search, filterbank: filterbank, regions: regions, seed: shape.Seed, storesSeries: r.Args.Output == signal.Series,
+		PulseSearch: r.Search, args: r.Args, filterbank: filterbank, regions: regions, seed: shape.Seed, storesSeries: r.Args.Output == signal.Series,
 		stages: slices.Clone(filterbank.Stages()), powerStage: n - 1, levelStage: n, searchStage: n + 1,
 	}
 	p.describePower(&p.stages[p.powerStage])

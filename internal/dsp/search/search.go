@@ -18,7 +18,10 @@ import (
 const usualBlocks, usualLevels, usualBatches = 8, 1 << 24, 16
 
 // tally begins the tile of such a task, and its pulses follow.
-type tally struct{ Blocks, Pulses, Rejected, Crowded int64 }
+type tally struct {
+	Blocks, Pulses, Rejected, Crowded int64
+	NoiseHash                         uint64 // the sum of its blocks'
+}
 
 var tallyBytes, hitBytes = int64(binary.Size(tally{})), int64(binary.Size(pulse.Hit{}))
 
@@ -127,6 +130,7 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 			}
 			pulses = append(pulses, found.Pulses...)
 			all.Blocks++
+			all.NoiseHash += searcher.NoiseHash(block)
 			all.Rejected += int64(found.Rejected)
 			if found.Crowded {
 				all.Crowded++

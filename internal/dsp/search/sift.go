@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 
@@ -31,6 +32,7 @@ func (p *program) describeSift() flow.Stage {
 func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 	var unlisted recipe.Unlisted
 	var blocks int64
+	var noiseHash uint64
 	sifter, tasks, together := pulse.NewSifter(p.PulseSearch), p.stages[p.searchStage].Tasks, int(max(1, siftedAtOnce/p.mostFoundBytes()))
 	for first := 0; first < tasks; first += together {
 		var parts []flow.Part
@@ -49,6 +51,7 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 			}
 			pulses = append(pulses, some...)
 			blocks += t.Blocks
+			noiseHash += t.NoiseHash
 			unlisted.Rejected += t.Rejected
 			unlisted.CrowdedBlocks += t.Crowded
 		}
@@ -63,6 +66,13 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 	unlisted.Warn(p.Most)
 	table := env.Scratch(p.tableBytes())
 	signal.EncodePulses(signal.As[float32](table), rows)
+	// The salt is not random, since a task must give the same bytes each time. It depends on the
+	// options too, or two checksums would show that a search found no more than a stricter one.
+	secret, err := json.Marshal([]any{noiseHash, p.args})
+	if err != nil {
+		return nil, err
+	}
+	signal.SaltPulses(signal.As[float32](table), sha256.Sum256(secret))
 	if err := proof.Store(ctx, env, 0, signal.Box{Streams: signal.PulseStreams, To: int64(p.Most)}, table); err != nil {
 		return nil, err
 	}

@@ -111,9 +111,7 @@ func TestAnOutsiderCannotTellThatATableIsEmpty(t *testing.T) {
 		}
 		checksums[seen.Checksum], sizes[seen.Bytes] = true, true
 	}
-	var leak error
 	if len(checksums) != 4 || len(sizes) != 1 {
-		leak = fmt.Errorf("an outsider sees the checksums %v and the sizes %v, want four and one", checksums, sizes)
+		t.Errorf("an outsider sees the checksums %v and the sizes %v, want four and one", checksums, sizes)
 	}
-	knownbug.Expect(t, "empty tables share a checksum", leak)
 }
