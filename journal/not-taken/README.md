@@ -4,6 +4,8 @@
 |---|---|---|
 | `ledger-switches.diff` | ae96b7cf | a draft of the ledger, with switches for its parts |
 | `ledger-under-load.diff` | 00e85804 | a trial of the ledger at full load |
+| `flood-switches.diff` | 897f4f7b | switches for ways in which a flood's transfers give way ([floods](../a-floods-transfers.md)) |
+| `flood-pauses.diff` | b722f6d3 | two kinds of pause, behind switches and with no tests |
 | `ledger-on-uneven-machines.diff` | b9bb0d86 | switches for races, remakes, crowds and other jobs' queues ([uneven machines](../uneven-machines.md)) |
 | `ledger-small-trials.diff` | drafts of 47d1dea6; for reading only | no late moves, more memory, whole fills, and tails in finalists' prices |
 | `price-of-a-tasks-start.diff` | 8a5fb5b5 | 2 ms a task in the sub-bands' arithmetic ([waits](../what-nodes-wait-for.md)) |
