@@ -1,7 +1,7 @@
 # Sixty users on separate machines
 
 The deadlines, the fluid model and the quieter catalog had each been tried in simulation or on one machine. This is their first run together on 75 two-core machines.
-[Performance](../docs/performance.md#sixty-users) has the figures that stand. Three clusters of 75 ran side by side, on hosts that they may have shared, and each phase ran once.
+[Performance](figures-of-0.3.0.md#sixty-users) has the figures that stand. Three clusters of 75 ran side by side, on hosts that they may have shared, and each phase ran once.
 
 ## Against the targets
 

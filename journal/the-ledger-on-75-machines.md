@@ -48,3 +48,32 @@ The cures were fitted to those timelines in the model, which had been wrong abou
 2. Under load, are the bytes and the others' waits back to 0.3.0's?
 3. Does the picture of health mark sound nodes on such uneven machines, and does it name the slow disks?
 4. What do `--bits 8` and named racks cost, and does a search run across machines?
+
+## The second run
+
+Commit 59d2b3bc and 0.3.0 ran on another 75 such machines, in five turns. The links were not probed. [The manual](../docs/performance.md#sixty-users) has the sixty users.
+
+| Seconds, every job | 59d2b3bc | 0.3.0 |
+|---|---|---|
+| 2^33 voltages at DM 71: a node's first job | 4.9 4.8 | 7.9 |
+| Later ones | 4.1 4.0 3.8, 4.7 4.0 5.0 | 5.0 5.4 5.0 |
+| The share of the time after the median node ends, first jobs too | 17 19 16 16, 11 12 11 27% | 36 24 27 28% |
+| With the second copy sent | 7.4 7.4 | |
+| With `--bits 8` | 4.0 4.1 4.1 | |
+| At DM 500 | 7.8 8.3 8.0 | 16.4 12.0 10.5 |
+| A profile of 512 channels | 2.2 1.2 1.2 1.7, 2.0 1.2 1.1 | 2.3 2.3 2.3 1.8 |
+| Eight nodes at triple load: voltages | 4.8 4.9 5.5 | 9.1 (first) 7.0 6.8 |
+| The same: a profile | 1.6 1.6 1.4 | |
+| Eight disks at 100 MiB/s | 7.7 10.4 9.0 8.2 | |
+| All disks at 600 MB/s | 5.6 (first) 4.8 4.9 | 8.4 (first) 8.0 6.7 |
+| The same, with `--bits 8` | 4.5 4.0 3.9 | |
+| 2^30 hashed on three segments: the mean of three | 2.4 | |
+| 2^28 at DM 71 | 0.8 0.8 0.9 | 1.6 1.4 1.3 |
+
+- The quiet job is 1.2 times as quick as 0.3.0's, where twice is wanted. Its cores are now preempted for 30% of the time, and what takes them has not been broken down.
+- **Slow disks gained nothing since the first run, and may have lost:** 2.1 times the quiet time, where the refitted model said 1.35. `decimate` took 2.8 to 4.4 s, against 2.4 to 3.2 before its tasks grew fourfold. Keeping the edge series is the cure that is left.
+- A build's first profile takes nearly twice as long as its later ones. The one that was looked at had another plan, with 639 tasks for 352.
+- Under load the slowest jobs moved 4 to 9 GB, no longer 10 to 12. The others' median waits equalled 0.3.0's. But 0.3.0's own were three times those of its first run, so single runs can't settle that.
+- No node's log has a verdict of health: none for the hogged nodes, and none for the slow disks either.
+- `--bits 8` gains only where disks are slow. Racks were not tried.
+- A search of the 21 s recording, with `--dm 0:2000:0.13 --channels 4096 --average 8`, took 16.6 and 11.1 s against a predicted 7.5 and 8.1, and sent 4 to 5 bytes a sample. Both runs listed the same eight pulses, 2.68 s apart, at the trial nearest the pulsar's DM. They were not verified. The last 7% of the tasks took about half of the time.
