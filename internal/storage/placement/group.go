@@ -87,7 +87,9 @@ func ParseGroup(text string) (g Group, err error) {
 	name, k, coded := strings.Cut(name, ":")
 	end := max(0, strings.LastIndexByte(name, '-'))
 	if g.First, err = parseSlots(name[:end]); err == nil {
-		_, err = fmt.Sscanf(name[end:], "-%d", &g.Gen)
+		var gen uint64
+		gen, err = strconv.ParseUint(name[end+1:], 10, 32)
+		g.Gen = uint32(gen)
 	}
 	if widened && err == nil {
 		g.Further, err = parseSlots(further)

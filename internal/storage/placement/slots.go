@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -167,13 +167,11 @@ func (s Slots) furtherCopies(piece replica.Piece) (copies []replica.Copy) {
 	return copies
 }
 
-const siteFormat = "%d.%d"
-
 // String gives each site as NODE.SEGMENT, with hyphens between.
 func (s Slots) String() string {
 	texts := make([]string, s.Len())
 	for slot, site := range s.All() {
-		texts[slot] = fmt.Sprintf(siteFormat, site.Node, site.Segment)
+		texts[slot] = strconv.Itoa(site.Node) + "." + strconv.Itoa(site.Segment)
 	}
 	return strings.Join(texts, "-")
 }
@@ -182,11 +180,13 @@ func (s Slots) String() string {
 func parseSlots(text string) (Slots, error) {
 	var sites []replica.Site
 	for field := range strings.SplitSeq(text, "-") {
-		var site replica.Site
-		if _, err := fmt.Sscanf(field, siteFormat, &site.Node, &site.Segment); err != nil {
+		before, after, _ := strings.Cut(field, ".")
+		node, badNode := strconv.Atoi(before)
+		segment, badSegment := strconv.Atoi(after)
+		if err := cmp.Or(badNode, badSegment); err != nil {
 			return Slots{}, err
 		}
-		sites = append(sites, site)
+		sites = append(sites, replica.Site{Segment: segment, Node: node})
 	}
 	return SlotsOf(sites...), nil
 }

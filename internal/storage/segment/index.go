@@ -105,6 +105,29 @@ func withIndex[T any](s *Segment, op func(*database) (T, error)) (none T, _ erro
 	return result, nil
 }
 
+// ifSettled calls read, which may use the totals, if the index is idle and up to date. That touches no disk, and so needs no guard against a hang.
+func (s *Segment) ifSettled(read func()) (called bool) {
+	if s.whileAwake().Err() != nil || !s.indexing.TryLock() {
+		return false
+	}
+	defer s.indexing.Unlock()
+	s.mu.Lock()
+	settled := s.failure == nil && s.indexed && s.indexing.db != nil && len(s.changed) == 0
+	s.mu.Unlock()
+	if settled {
+		read()
+	}
+	return settled
+}
+
+// fromTotals is withIndex for an op that only reads the totals, as several do at every tick.
+func fromTotals[T any](s *Segment, op func() T) (result T) {
+	if !s.ifSettled(func() { result = op() }) {
+		result, _ = withIndex(s, func(*database) (T, error) { return op(), nil }) // a failure shows in Status
+	}
+	return result
+}
+
 func (s *Segment) closeIndex() {
 	s.indexing.db.close()
 	s.indexing.db = nil

@@ -136,6 +136,15 @@ func (t groupTotals) add(e Entry, sign int) {
 	}
 }
 
+// digest returns that of a range of a group, unless it has yet to be summed.
+func (t groupTotals) digest(group string, names Range) (_ Digest, known bool) {
+	if whole := t.groups[group]; names == (Range{}) || whole.Files == 0 {
+		return whole, true
+	}
+	d, known := t.ranges[group][names]
+	return d, known
+}
+
 // SetLabels labels those of some files that are here.
 func (s *Segment) SetLabels(labels map[Name]Label) {
 	_, _ = withIndex(s, func(db *database) (none struct{}, err error) { // a failure shows in Status
@@ -159,21 +168,19 @@ func (s *Segment) SetLabels(labels map[Name]Label) {
 
 // Unlabelled lists the owners who have a file with no label.
 func (s *Segment) Unlabelled() []uint64 {
-	owners, _ := withIndex(s, func(*database) ([]uint64, error) { return slices.Collect(maps.Keys(s.totals.unlabelled)), nil })
-	return owners
+	return fromTotals(s, func() []uint64 { return slices.Collect(maps.Keys(s.totals.unlabelled)) })
 }
 
 // Undecided lists up to n of the owners who have a file in a group whose need is undecided.
 func (s *Segment) Undecided(n int) []uint64 {
-	owners, _ := withIndex(s, func(*database) (owners []uint64, _ error) {
+	return fromTotals(s, func() (owners []uint64) {
 		for owner := range s.totals.undecided {
 			if owners = append(owners, owner); len(owners) == n {
 				break
 			}
 		}
-		return owners, nil
+		return owners
 	})
-	return owners
 }
 
 // of returns the totals of only the files with one need of further copies. With any other need it takes all.
@@ -189,8 +196,7 @@ func (s *Segment) Groups() map[string]Digest { return s.FurtherGroups(Undecided)
 
 // FurtherGroups is Groups for only the files with one need of further copies. With any other need it takes all.
 func (s *Segment) FurtherGroups(need Need) map[string]Digest {
-	groups, _ := withIndex(s, func(*database) (map[string]Digest, error) { return maps.Clone(s.totals.of(need).groups), nil })
-	return groups
+	return fromTotals(s, func() map[string]Digest { return maps.Clone(s.totals.of(need).groups) })
 }
 
 // Digest returns that of a range of a group. The first call for a range since the mount goes through the group's files.
@@ -199,14 +205,14 @@ func (s *Segment) Digest(group string, names Range) Digest {
 }
 
 // FurtherDigest is Digest for only the files with one need of further copies. With any other need it takes all.
-func (s *Segment) FurtherDigest(need Need, group string, names Range) Digest {
-	digest, _ := withIndex(s, func(db *database) (Digest, error) {
+func (s *Segment) FurtherDigest(need Need, group string, names Range) (digest Digest) {
+	known := false
+	if s.ifSettled(func() { digest, known = s.totals.of(need).digest(group, names) }); known {
+		return digest
+	}
+	digest, _ = withIndex(s, func(db *database) (Digest, error) {
 		sums := s.totals.of(need)
-		whole, known := sums.groups[group], sums.ranges[group]
-		if names == (Range{}) || whole.Files == 0 {
-			return whole, nil
-		}
-		d, ok := known[names]
+		d, ok := sums.digest(group, names)
 		if ok {
 			return d, nil
 		}
@@ -218,7 +224,7 @@ func (s *Segment) FurtherDigest(need Need, group string, names Range) Digest {
 		})
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if known == nil {
+		if sums.ranges[group] == nil {
 			sums.ranges[group] = map[Range]Digest{}
 		}
 		sums.ranges[group][names] = d // after an error, all totals are made again

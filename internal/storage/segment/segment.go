@@ -90,6 +90,16 @@ type ioLock chan struct{}
 func (l ioLock) Lock()   { l <- struct{}{} }
 func (l ioLock) Unlock() { <-l }
 
+// TryLock takes the lock if it is free.
+func (l ioLock) TryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // Open mounts a disk, in a time that does not depend on what it holds. A disk that can't be
 // used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {

@@ -16,14 +16,24 @@ import (
 // GroupsSince returns the groups' places as of an epoch, or a later one. It asks the catalog only if this node has none so new.
 // It then reads again only the records of the groups that have the same first site as one that has changed.
 func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups, error) {
-	known := s.groups.Load()
-	if known != nil && known.Epoch >= epoch {
+	if known := s.groups.Load(); known != nil && known.Epoch >= epoch {
 		return known, nil
 	}
 	// The epoch is read first, so the places are no older than it.
 	entries, err := s.Catalog.GetMany(ctx, EpochKey, PlacesKey)
 	if err != nil {
 		return nil, err
+	}
+	// All of a node's work learns of a change at once. One caller reads the records, and the rest find them read.
+	select {
+	case s.readingGroups <- struct{}{}:
+		defer func() { <-s.readingGroups }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	known := s.groups.Load()
+	if known != nil && known.Epoch >= min(epoch, entries[0].Rev) {
+		return known, nil
 	}
 	var records []placement.Housed
 	if known == nil || known.Rev < entries[1].Rev {
@@ -33,7 +43,7 @@ func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups
 	}
 	groups := cmp.Or(known, &placement.Groups{}).With(records)
 	groups.Epoch, groups.Rev = entries[0].Rev, entries[1].Rev
-	s.groups.CompareAndSwap(known, groups)
+	s.groups.Store(groups)
 	return groups, nil
 }
 

@@ -61,6 +61,8 @@ type Store struct {
 	pages   pageCache
 	pins    pins
 	changes *access.Changes
+	// readingGroups is full while groups is being brought up to date.
+	readingGroups chan struct{}
 	// gates has a semaphore for each line of commits that this node has joined.
 	gates sync.Map
 	// sizingTrash shares one count of the trash between those who ask together.
@@ -72,5 +74,5 @@ type Store struct {
 // New returns a Store without asking the catalog.
 func New(c Config) *Store {
 	c.Leaf = cmp.Or(c.Leaf, defaultLeaf)
-	return &Store{Config: c, changes: access.NewChanges(c.Catalog)}
+	return &Store{Config: c, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1)}
 }
