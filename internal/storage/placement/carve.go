@@ -72,6 +72,7 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 	pass(EvenDisks, false)
 	if !s.NodesEven() {
 		pass(EvenDisks, true)
+		pass(EvenNodesSingly, false)
 	}
 	for i, g := range groups {
 		bunch(g.Slices, goals[i])

@@ -142,3 +142,22 @@ func TestWholeGroupsEvenOutALargeClusterByCapacity(t *testing.T) {
 		}
 	}
 }
+
+// The fullest disk of the fullest node has only pieces whose other copies are on the emptiest node.
+func TestNodesAreEvenedThoughTheFullestDiskCanGiveNothing(t *testing.T) {
+	r := rosterOf(4, 0)
+	site := func(segment int) replica.Site { return replica.Site{Segment: segment, Node: segment / 4} }
+	var disks []Disk
+	for i, used := range []float64{20, 16, 14, 14, 16, 16, 16, 16} {
+		disks = append(disks, Disk{Site: site(i/2*4 + i%2), Used: used, Capacity: 1000})
+	}
+	var groups []Sliced
+	for _, homes := range []Slots{SlotsOf(site(0), site(4)), SlotsOf(site(1), site(8)), SlotsOf(site(12), site(1))} {
+		groups = append(groups, Sliced{Move{Group{First: homes}, 4, homes, homes}, []Slice{{Bytes: 4}}})
+	}
+	s := NewUsage(disks)
+	split := s.Carve(r, groups, nil)
+	if nodes, _ := s.Spread(); nodes > 0 || len(split) != 1 || split[0][0].Copied() != 4 {
+		t.Errorf("one move would even the nodes, but they are within %.2f after %v", nodes, split)
+	}
+}

@@ -80,6 +80,9 @@ func sizeClass(size int64) int {
 
 // shedAlike is Shed for pieces of about one size.
 func (s *Usage) shedAlike(r *replica.Roster, goals []Slots, size float64, aim Aim, slots []int) (moved int) {
+	if aim == EvenNodesSingly {
+		return s.shedSingly(r, goals, size, slots)
+	}
 	before := count(goals, slots...)
 	held := maps.Clone(before)
 	maps.DeleteFunc(held, func(site replica.Site, _ int) bool { return s.disks[site] == nil })
@@ -99,6 +102,36 @@ func (s *Usage) shedAlike(r *replica.Roster, goals []Slots, size float64, aim Ai
 	}
 	for site, n := range count(goals, slots...) {
 		s.Add(site, size*float64(n))
+	}
+	return moved
+}
+
+// shedSingly moves each copy on a node that has too much to the emptiest node that may take it, until the nodes are even.
+//
+// Invariant: every move brings two nodes nearer to each other, so no later one undoes it.
+func (s *Usage) shedSingly(r *replica.Roster, goals []Slots, size float64, slots []int) (moved int) {
+	half, level, apart := overHalf*size, s.level(), apartIn(r)
+	even := s.NodesEven()
+	for _, slot := range slices.Backward(slots) {
+		for i, goal := range goals {
+			from := s.byID[goal.At(slot).Node]
+			if even || s.disks[goal.At(slot)] == nil || from.fill(0) <= level {
+				continue
+			}
+			var takers []*nodeUsage
+			for _, p := range s.nodes {
+				if p.fill(half) < from.fill(-half) && goal.admits(slot, p.disks[0].Node, apart) && r.TakesWrites(emptiest(p.disks, half).Site) {
+					takers = append(takers, p)
+				}
+			}
+			if len(takers) == 0 {
+				continue
+			}
+			to := emptiest(emptiest(takers, half).disks, half).Site
+			s.Add(goal.At(slot), -size)
+			s.Add(to, size)
+			goals[i], moved, even = goal.With(slot, to), moved+1, s.NodesEven()
+		}
 	}
 	return moved
 }

@@ -129,13 +129,18 @@ const (
 	EvenNodes
 	// NoOvershoot is EvenDisks without the moves that take either side past even, which smaller pieces might have to undo.
 	NoOvershoot
+	// EvenNodesSingly is EvenNodes by whichever pieces can go. The others choose the disks first, and all that one holds may be barred from the other.
+	EvenNodesSingly
 )
+
+// overHalf is the share of a piece by which a move is judged, so that disks a piece apart do not trade places for a small difference in capacity.
+const overHalf = 0.51
 
 // deltas returns the fewest moves of pieces of one size that meet an aim. held has the pieces
 // that each site can give. A site that is not one of the disks gives them all.
 func (s *Usage) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas {
 	s, deltas, level := s.Clone(), Deltas{}, s.level()
-	half := 0.51 * size // so that disks a piece apart do not trade places for a small difference in capacity
+	half := overHalf * size
 	helps := func(from, to filler) bool {
 		return from.fill(-half) > to.fill(half) && (aim != NoOvershoot || from.fill(-size) >= level && to.fill(size) <= level)
 	}
