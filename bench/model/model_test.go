@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,6 +61,8 @@ func TestACrashCostsAboutOneNodesShare(t *testing.T) {
 	hold(t, results, redoneFed, one, one)
 	hold(t, results, overOneShare, 1.1, math.Inf(1))
 	hold(t, results, overOneNode, one, one)
+	// Only where the last copy of the node's rows is behind a slow link can no schedule make up for it.
+	hold(t, slices.DeleteFunc(results, func(r Result) bool { return r.Case.Load == "link" }), overOneShare, 1.1, 2)
 }
 
 func TestLaterJobsOnAPackedSignalGainByItsCache(t *testing.T) {

@@ -37,6 +37,7 @@ func TestAPauseOfTheLeaderEndsOnlyTheLeasesThatAreNotKeptUp(t *testing.T) {
 			for i := range holders {
 				c.claim(fmt.Sprint("kept/", i), 0, 1, 2, 3)
 			}
+			c.lead(0) // a claim may have waited out an election
 			for _, node := range paused {
 				c.signal(node, syscall.SIGSTOP)
 			}

@@ -90,14 +90,15 @@ func TestTilesAreRemadeOnlyIfThatBeatsSendingThem(t *testing.T) {
 }
 
 // anyJob has gaps in its nodes' numbers, and tasks and rows on nodes that are gone.
+// Seeds that are 400 apart give the same job, once with a domain for each node and once with shared ones.
 func anyJob(seed uint64) ([]Task, *State) {
-	r := rand.New(rand.NewPCG(seed, 0))
+	r := rand.New(rand.NewPCG(seed%400, 0))
 	spread := func() float64 { return math.Exp(r.NormFloat64()) }
 	ids, pairs := 1+r.IntN(30), 1+r.IntN(150)
 	s, tasks := &State{Prices: []Prices{prices(spread() / 10), prices(0)}, Crowding: float64(r.IntN(3))}, make([]Task, 2*pairs)
 	for id := range ids {
 		if r.IntN(8) > 0 {
-			s.Nodes = append(s.Nodes, Node{ID: id, Domain: id / int(1+seed/2%2), Cores: 1 + r.IntN(4), Slow: Slowness{spread(), spread(), spread()}, Takes: r.IntN(6) > 0, Stalled: float64(r.IntN(10) / 9 * 50)})
+			s.Nodes = append(s.Nodes, Node{ID: id, Domain: id / int(1+(seed/2+seed/400)%2), Cores: 1 + r.IntN(4), Slow: Slowness{spread(), spread(), spread()}, Takes: r.IntN(6) > 0, Stalled: float64(r.IntN(10) / 9 * 50)})
 		}
 	}
 	for i := range tasks {
@@ -119,7 +120,7 @@ func anyJob(seed uint64) ([]Task, *State) {
 }
 
 func TestASolutionKeepsItsPromises(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(800) {
 		tasks, s := anyJob(seed)
 		out := Solve(NewGraph(tasks), s)
 		sameTasks, same := anyJob(seed)
@@ -139,7 +140,7 @@ func TestASolutionKeepsItsPromises(t *testing.T) {
 			if node != was.Node && (was.Freedom == Fixed || !takes || twin != None && domain(out.Nodes[twin]) == domain(node)) {
 				t.Fatalf("seed %d: task %d went from %+v to node %d", seed, i, was, node)
 			}
-			if was.Freedom == Idle && node == None && len(takers) > 1 && takers[0].Domain != takers[len(takers)-1].Domain {
+			if was.Freedom == Idle && node == None && len(takers) > 1 && (twin == None || takers[0].Domain != takers[len(takers)-1].Domain) {
 				t.Fatalf("seed %d: task %d has no node", seed, i)
 			}
 		}

@@ -264,7 +264,11 @@ func TestAnAdoptionThatWasCutShortLeavesNothingToAdopt(t *testing.T) {
 // The restore forgets the first move, so the second goes to segments whose lost+found may have the same files.
 func TestAMoveThatIsRepeatedAfterARestoreLeavesNothingDependingOnLostAndFound(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4).withTwoCopies()
+	t.Run("two copies", func(t *testing.T) { newCluster(t, 4).withTwoCopies().repeatMoveAfterRestore() })
+	t.Run("three copies", func(t *testing.T) { newCluster(t, 4).repeatMoveAfterRestore() })
+}
+
+func (c *cluster) repeatMoveAfterRestore() {
 	c.paired("x", small(1)) // it is open, so lost+found takes links wherever its files are
 	c.chores()
 	backup := c.backup()
@@ -274,7 +278,9 @@ func TestAMoveThatIsRepeatedAfterARestoreLeavesNothingDependingOnLostAndFound(t 
 	c.eventually(c.settled)
 	c.beginMove(0, 4)
 	c.eventually(func() error { return errors.Join(errIf(c.pieces("x")[0].Copies[0].Segment != 0), c.settled()) })
-	c.inLost(c.pieces("x")[0].Copies...)
+	if c.twoCopies { // of three, lost+found may keep any two
+		c.inLost(c.pieces("x")[0].Copies...)
+	}
 	c.deleteLost()
 	c.must(errors.Join(c.reads("x", small(1)), second(c.safe())))
 }

@@ -7,15 +7,25 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
 	t.Parallel()
+	t.Run("two copies", func(t *testing.T) { evenOutEveryDistribution(t, true) })
+	t.Run("three copies", func(t *testing.T) { evenOutEveryDistribution(t, false) })
+}
+
+func evenOutEveryDistribution(t *testing.T, twoCopies bool) {
 	for _, d := range []api.Distribution{{Key: api.ByScan, Mirrors: api.Paired}, {Key: api.ByScan}, {Key: api.ByStream}, {Mirrors: api.Paired}} {
 		t.Run(fmt.Sprint(d.Key, "-", d.Mirrors), func(t *testing.T) {
 			t.Parallel()
 			c, grow := growing(t, 3, 4)
+			atRest := c.thrice
+			if twoCopies {
+				atRest = c.withTwoCopies().settled
+			}
 			src := c.ingestSmall("x", 8, d)
 			grow()
 			state := c.run().rebalance()
@@ -31,7 +41,7 @@ func TestARebalanceEvensOutEveryDistribution(t *testing.T) {
 			if slices.Max(held)-slices.Min(held) > 1 {
 				t.Errorf("the nodes hold %v pieces, after %+v", held, state)
 			}
-			c.eventually(func() error { return errors.Join(c.reads("x", src), c.thrice()) })
+			c.eventually(func() error { return errors.Join(c.reads("x", src), atRest()) })
 		})
 	}
 }
@@ -67,6 +77,19 @@ func TestARebalanceKeepsAScanTogetherWhileOtherRowsCanMove(t *testing.T) {
 	if info, err := c.stores[0].Info(c.ctx, "scan"); err != nil || len(info.Segments) != 1 {
 		t.Errorf("the scan is on %+v, %v", info.Segments, err)
 	}
+}
+
+func TestARebalanceKeepsAScanWithThirdCopiesTogether(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	c.ingestSmall("scan", 2, api.Distribution{Key: api.ByScan})
+	c.ingestSmall("x", 16, api.Distribution{})
+	c.widen()
+	grow()
+	c.run().rebalance()
+	info, err := c.stores[0].Info(c.ctx, "scan")
+	c.must(err)
+	knownbug.Expect(t, "A rebalance can split a scan that has third copies", errIf(len(info.Segments) != 1))
 }
 
 func TestARebalanceMovesNoWholeGroupThatWouldSplitAScan(t *testing.T) {

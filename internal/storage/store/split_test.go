@@ -241,6 +241,11 @@ func (d indexed) Path(name string) string { return filepath.Join(d.dir, name) }
 
 func TestARestoreSendsGroupsToWhereTheirFilesAre(t *testing.T) {
 	t.Parallel()
+	t.Run("two copies", func(t *testing.T) { restoreAfterMoves(t, true) })
+	t.Run("three copies", func(t *testing.T) { restoreAfterMoves(t, false) })
+}
+
+func restoreAfterMoves(t *testing.T, twoCopies bool) {
 	var dirs [5 * perNode]string
 	for id := range dirs {
 		dirs[id] = t.TempDir()
@@ -248,7 +253,10 @@ func TestARestoreSendsGroupsToWhereTheirFilesAre(t *testing.T) {
 	c, src := newCluster(t, 5), small(1)
 	c.open = func(id int) segment.Disk { return indexed{c.disks[id], dirs[id]} }
 	c.useLeaf(0)
-	c.withTwoCopies().paired("x", src)
+	if twoCopies {
+		c.withTwoCopies()
+	}
+	c.paired("x", src)
 	c.chores()
 	backup := c.backup()
 	before, from := c.splitAt("x", 2)
@@ -263,8 +271,13 @@ func TestARestoreSendsGroupsToWhereTheirFilesAre(t *testing.T) {
 	c.eventually(atRest)
 	now, owner := c.onDisk(), c.pieces("x")[0].Copies[0].File.Owner
 	maps.DeleteFunc(now, func(file replica.Copy, _ bool) bool { return file.File.Owner != owner }) // lost+found may have taken links
-	if !maps.Equal(now, files) {
+	if twoCopies && !maps.Equal(now, files) {
 		t.Errorf("the files were %v, and have been copied to be %v", files, now)
+	}
+	for _, p := range c.pieces("x") { // only a third copy may be made again
+		if !files[p.Copies[0]] || !files[p.Copies[1]] {
+			t.Errorf("a piece has been copied to be %v, and the files were %v", p.Copies, files)
+		}
 	}
 	c.must(c.reads("x", src))
 }
