@@ -37,38 +37,35 @@ func (r *reclaimer) step(ctx context.Context) error {
 
 func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failure error) {
 	r.ticks++
-	view, yielding, bytes := r.versions.View(r.files.Roster()), map[share]int64{}, map[int]int64{}
+	view, bytes := r.versions.View(r.files.Roster()), map[int]int64{}
+	var yielding []share
 	for sh, now := range r.sharesOfNeed(groups, segment.FurtherIfRoom) {
-		// Only homes that are all there, and stay, can show that a further copy is not needed.
-		here, place := r.site(sh.segment), now.place
-		if !place.Further.Has(here) || place.Next != nil || place.Homes.Any(view.Out) || view(here).Failed {
+		// A share that is to be handed over counts too, since a group soon leaves a further home that lacks room.
+		here, h := r.site(sh.segment), placement.Housed{Group: sh.group, Place: now.place}
+		if step := h.Next(here, view, true); h.Place.Homes.Has(here) || step != placement.Rest && step != placement.HandOver {
 			continue
 		}
-		if yielding[sh] = 0; r.failures[sh] < reclaimTries {
-			yielding[sh] = now.digest.Bytes
+		if yielding = append(yielding, sh); r.failures[sh] < reclaimTries {
+			bytes[sh.segment] += now.digest.Bytes
 		}
-		bytes[sh.segment] += yielding[sh]
 	}
 	for id, seg := range r.files.Local() {
+		if was := seg.Status(); was.Reclaiming && was.Reclaimable > bytes[id] { // here, or by the repairer
+			r.gaveBack.Store(new(monotonic.Now()))
+		}
 		seg.SetReclaimable(bytes[id])
 	}
 	failures := map[share]int{}
-	for sh, size := range yielding {
-		seg := r.files.Local()[sh.segment]
-		if !seg.Status().Reclaiming {
+	for _, sh := range yielding {
+		if !r.files.Local()[sh.segment].Status().Reclaiming {
 			continue
 		}
 		if failures[sh] = r.failures[sh]; failures[sh] >= reclaimTries && r.ticks%waitPaces != 0 {
 			continue
 		}
-		switch err := r.handOver(ctx, sh); {
-		case err == nil:
-			r.gaveBack.Store(new(monotonic.Now()))
-			failures[sh], bytes[sh.segment] = 0, bytes[sh.segment]-size
-			seg.SetReclaimable(bytes[sh.segment])
-		case errors.Is(err, errWaiting): // the repairer is doing the same
-			r.gaveBack.Store(new(monotonic.Now()))
-		default:
+		if err := r.handOver(ctx, sh); err == nil {
+			failures[sh] = 0
+		} else if !errors.Is(err, errWaiting) { // as when the repairer is doing the same
 			failures[sh], failure = failures[sh]+1, cmp.Or(failure, err)
 		}
 	}

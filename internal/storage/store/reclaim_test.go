@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 func TestJobsMayCountOnTheRoomOfThirdCopiesThatCanGo(t *testing.T) {
@@ -36,4 +38,16 @@ func TestAWriterWaitsForRoomThroughOneFailedTryButNotForEver(t *testing.T) {
 	c.refused(errs.Unavailable, c.stores[0].Uncache(c.ctx, full))
 	c.run(2).soon(func() error { return errIf(!errors.Is(c.stores[0].Uncache(c.ctx, full), errs.Overloaded)) })
 	c.must(errIf(c.rowsOn(4) != 4))
+}
+
+func TestAWriterWaitsForThirdCopiesThatAreLeavingForAnotherDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withThree()
+	g, place := c.place()
+	c.must(c.stores[0].SetPlace(c.ctx, g, place.WithFurther(placement.SlotsOf(replica.Site{}))))
+	c.refuse(0, offerPath, func() bool { return true })
+	c.stores[2].Files.Local()[4].Reclaim(time.Hour)
+	_ = c.stores[2].AddFurtherCopies(c.ctx) // the new further home takes nothing yet
+	c.must(errIf(c.rowsOn(4) != 4))
+	c.refused(errs.Unavailable, c.stores[0].Uncache(c.ctx, errs.Overloaded.Errorf("the disks are full")))
 }
