@@ -63,7 +63,7 @@ and the load reports and the alert on full disks count that as free.
 On four nodes with one disk of 1,200 MiB, a job whose result needed the room took 5.1 s, against 0.6 s on 0.3.0, as it is held up until the next tick. A transform with 3,700 MiB took 6.9 s against 6.0. Each is one run on a busy machine.
 
 The giving back left the filler, where it waited behind copying and rested for 15 ticks after each try. One failed try had also let a writer's refusal stand, even if the repairer was handing over the same share.
-That was a wrong guess at why a test failed under the race detector, for it failed again, once in 15 runs. The homes had named another further home, and the copies that were leaving the old one no longer counted.
+That was a wrong guess at why a test failed under the race detector, for it failed again, once in 15 runs. So was the next, that copies no longer counted once their group had named another further home. Both faults were real. A trace showed the cause: a copy that had just given way was reported missing, and mended.
 
 **Readers.** Moves, repeated ingests, `accept-loss` and the rescue from a failed disk surveyed only the homes. None deleted rows that a third copy had, but two advised giving them up.
 They now use `SurveyCopies`, or in the rescue its sites. A load still looks only at the homes of what it has saved, and has its dump to fall back on.

@@ -73,6 +73,9 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 			if c.Node != k.versions.Node || !names[c.File] {
 				continue
 			}
+			if need == segment.FurtherIfRoom && !slices.Contains(homes, c) && k.files.Local()[c.Segment].Status().Reclaiming {
+				continue // it has given way, or is about to
+			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
 			if k.restore(ctx, c, p.Size, homes, further) != nil && !slices.Contains(further, c) { // the homes offer those again
 				unmended = append(unmended, c.File)

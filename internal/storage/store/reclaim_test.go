@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 func TestJobsMayCountOnTheRoomOfThirdCopiesThatCanGo(t *testing.T) {
@@ -50,4 +51,16 @@ func TestAWriterWaitsForThirdCopiesThatAreLeavingForAnotherDisk(t *testing.T) {
 	_ = c.stores[2].AddFurtherCopies(c.ctx) // the new further home takes nothing yet
 	c.must(errIf(c.rowsOn(4) != 4))
 	c.refused(errs.Unavailable, c.stores[0].Uncache(c.ctx, errs.Overloaded.Errorf("the disks are full")))
+}
+
+func TestAThirdCopyThatHasGivenWayIsNotMendedWhenAReadMissesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withThree()
+	c.stores[2].Files.Local()[4].Reclaim(time.Hour)
+	c.must(c.stores[2].AddFurtherCopies(c.ctx))
+	p := c.pieces("x")[0]
+	p.Copies = []replica.Copy{{Site: replica.Site{Segment: 4, Node: 2}, File: p.Copies[0].File}}
+	c.refused(errs.Unavailable, c.stores[0].Files.FetchRows(c.ctx, segment.Job, p, p, make([]byte, p.Size)))
+	c.must(c.stores[2].MendDamage(c.ctx))
+	c.must(errIf(c.rowsOn(4) != 0))
 }
