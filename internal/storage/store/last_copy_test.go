@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // withOnlyThirds is withThree, with both homes down.
@@ -74,4 +75,15 @@ func TestACheckReportsNoDamageInThirdCopiesThatAreYetToBeMade(t *testing.T) {
 			t.Errorf("damage is reported in %v", reports)
 		}
 	}
+}
+
+// A catalog of three members needs two of their logs.
+func TestAVersionSurvivesNoMoreLossesThanTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	sig := c.ingest("x", small(1), onePair).Signal
+	c.widen()
+	losses, err := c.stores[0].NewGauge().Survives(c.ctx, &sig)
+	c.must(err)
+	knownbug.Expect(t, "On three nodes, survives overstates", errIf(losses > 1))
 }
