@@ -11,6 +11,8 @@ The test of racks was seen to fail because the first of its two rounds of repair
 | A free list for sockets' buffers, since `sync.Pool` drops some under the detector | No gain: 39 CPU-s. |
 | Three tests at once in a process, not eight | The 16 took 142 s, not 183. The racks were parted in 2.7 s, not 16.9. |
 
+Running three at once is only in `not-taken/fewer-race-tests-at-once.diff`. It would lighten the load that these tests run under, and they had failed only on an overloaded machine.
+
 **The bug.** In one of those runs `TestARebalanceWaitsForANodeAndOutlivesItsJanitor` ended with its nodes 21% apart. Keeping its stopped node away until it counted as lost did the same in 7 runs of 36.
 A rebalance chose the disks first: the fullest of the fullest node, and the emptiest of the emptiest. If every piece on the one had its other copy on the other's node, nothing moved, and it ended.
 The first guess, that a disturbed round was taken for the last, was wrong.
