@@ -14,3 +14,4 @@
 | `one-packet-calls.diff` | 9900370c | a small call's header and body in one packet ([wake-ups](../wake-ups.md)) |
 | `export-write-queue.diff` | 02dfa2d1 | an export's writes on a goroutine of their own ([exports](../export-speed.md)) |
 | `runs-of-tiles.diff` | e1f6f3e9 | four of a series' tiles side by side ([waits for memory](../waits-for-memory.md)) |
+| `fewer-race-tests-at-once.diff` | 77f13d72 | three tests at once under the race detector ([starved tests](../bugs/a-rebalance-ended-uneven-and-its-tests-starved.md)) |
