@@ -100,3 +100,6 @@ No batch waits for a third copy, yet those ingests took 7% longer. Presumably th
 - `Piece.Margin` takes k as 1. `doubts.blind` and the census go by `replica.LeastMargin`, which holds while results have two copies.
 - `Slots.admits` and `PartRacks` want the first two homes in different racks, and not at most m in one. `surplus.go` and `Retrace` take any slot's file for any other's.
 - A sealed version's pages need m+1 copies. Manifests, places and the filler take any number of further homes, but `Appoint` takes that number from a constant.
+
+**Giving back after a restore.** Once the giving back also took shares that were to be handed over, it could do so before the repairer had retraced their groups. Second copies then went back to the backup's homes, for nothing.
+`TestARestoreSendsGroupsToWhereTheirFilesAre` failed in 7 runs of 150. With the group retraced first, it failed in none of 250.

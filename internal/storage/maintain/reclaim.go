@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // reclaimTries is how often a share may fail to give back its room before writers stop waiting for that.
@@ -63,7 +65,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 		if failures[sh] = r.failures[sh]; failures[sh] >= reclaimTries && r.ticks%waitPaces != 0 {
 			continue
 		}
-		if err := r.handOver(ctx, sh); err == nil {
+		if err := r.giveBack(ctx, sh); err == nil {
 			failures[sh] = 0
 		} else if !errors.Is(err, errWaiting) { // as when the repairer is doing the same
 			failures[sh], failure = failures[sh]+1, cmp.Or(failure, err)
@@ -71,6 +73,20 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	}
 	r.failures = failures
 	return failure
+}
+
+// giveBack hands a share over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
+func (r *reclaimer) giveBack(ctx context.Context, sh share) error {
+	restored, err := r.versions.Catalog.Get(ctx, catalog.RestoredKey)
+	if err != nil {
+		return err
+	}
+	if err := r.retrace(ctx, sh, restored.Rev, true); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
+		return errWaiting
+	} else if err != nil {
+		return err
+	}
+	return r.handOver(ctx, sh)
 }
 
 // askAll has every disk give back the room of its further copies of rows, for a repair or a drain that has found too little.
