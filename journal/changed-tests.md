@@ -241,3 +241,8 @@ The verdicts come from reading, unless a run is named. No seed was changed. All 
 |---|---|
 | [139](bugs/139-guessed-descriptions.md), the rounded header | Sound. With 0.3.0's `rate.go` the test fails for 68 headers, the script's among them. It takes any refusal, but another test requires real bands to be read. It leaves out what remains: `BW 271` for 270.996 MHz gives a rate 1.4e-5 out. That has an expected failure again. |
 | 149, asyncpg's password | Sound for the default string: it fails if that has the password. The script is right too, since a string made `--with-password` still gives it away. That has an expected failure again. |
+
+## A set-up that counted files, and waited for bytes
+
+`TestASplitThatIsInterruptedResumes` let four disks take four files each, and waited for 10 MiB to arrive. In 6 set-ups of 1,790, small files took so many of the sixteen places that it never could.
+A disk with 3 MiB or less may now take one more file. The 10 MiB, a disk's most of 4 MiB, and all that follows the interruption are as they were. None of 1,120 runs then failed.

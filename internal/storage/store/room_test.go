@@ -339,6 +339,11 @@ func TestASplitThatIsInterruptedResumes(t *testing.T) {
 			}
 			c.eventually(func() error {
 				c.repairAt(0)
+				for id := 4; id < len(c.disks); id += perNode {
+					if has := c.status(id); has.Files >= 4 && has.Bytes <= 3*smallBatch { // small files have used up its four
+						c.takeOnly(id, 1)
+					}
+				}
 				return errIf(c.status(4).Bytes+c.status(6).Bytes+c.status(8).Bytes+c.status(10).Bytes < 10*smallBatch)
 			})
 			c.must(second(c.stores[0].Drop(c.ctx, ann, "x@2", 0)))
