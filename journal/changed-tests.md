@@ -246,3 +246,8 @@ The verdicts come from reading, unless a run is named. No seed was changed. All 
 
 `TestASplitThatIsInterruptedResumes` let four disks take four files each, and waited for 10 MiB to arrive. In 6 set-ups of 1,790, small files took so many of the sixteen places that it never could.
 A disk with 3 MiB or less may now take one more file. The 10 MiB, a disk's most of 4 MiB, and all that follows the interruption are as they were. None of 1,120 runs then failed.
+
+## Not changed, though it can fail on a starved machine
+
+`TestNothingIsDeletedAfterARestoreThoughOneOfTwoNodesIsLateToReportItsDisks` failed in one of eight runs of its package, and in 41 of about 500 with 96 running at once. It wants each file under its old name on its old disk.
+In all 41, every file was still on two nodes, counting links in lost+found. In the three that were read, lost+found had adopted the missing one. The guess is that the test purges the signal before the nodes have first looked at their files.
