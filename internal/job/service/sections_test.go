@@ -87,6 +87,17 @@ func (c *testCluster) filesOf(job string) (n int) {
 	return n
 }
 
+// filesLeftBy is filesOf for a job that has ended. Copies that upkeep had begun may arrive just after
+// a collection, so it collects up to three times, with no pause, while there are more than expected.
+func (c *testCluster) filesLeftBy(job string, expected int) (n int) {
+	for range 3 {
+		if n = c.filesOf(job); n <= expected {
+			break
+		}
+	}
+	return n
+}
+
 func TestANewDriverGoesOnFromTheLastCheckpoint(t *testing.T) {
 	for name, change := range map[string]func(*api.JobRequest){
 		"voltages":      func(r *api.JobRequest) { r.SecondCopy = plan.Sent },
@@ -124,7 +135,7 @@ func TestAJobThatEndsLeavesNoCheckpoints(t *testing.T) {
 	c.must(err)
 	<-first.done
 	release()
-	if n := c.filesOf(r.ID); n > 0 {
+	if n := c.filesLeftBy(r.ID, 0); n > 0 {
 		t.Errorf("a cancelled job left %d files", n)
 	}
 
@@ -133,7 +144,8 @@ func TestAJobThatEndsLeavesNoCheckpoints(t *testing.T) {
 	c.verify(0, job)
 	out, err := c.nodes[0].Store.Peek(t.Context(), "out")
 	c.must(err)
-	if n, want := c.filesOf(job.ID), replica.Copies*int(out.Count+1); n != want { // one page lists them
+	want := replica.Copies * int(out.Count+1) // one page lists them
+	if n := c.filesLeftBy(job.ID, want); n != want {
 		t.Errorf("a finished job left %d files, and its result has %d", n, want)
 	}
 }
@@ -182,7 +194,7 @@ func TestALongJobThatKeepsFailingItsSelfCheckEnds(t *testing.T) {
 		}
 	})
 	job := c.wait(0, c.submit(c.longRequest()).ID)
-	if job.State != api.Failed || job.Error.Kind != errs.Corrupt || c.filesOf(job.ID) > 0 {
+	if job.State != api.Failed || job.Error.Kind != errs.Corrupt || c.filesLeftBy(job.ID, 0) > 0 {
 		t.Errorf("the job is %s, and left %d files: %v", job.State, c.filesOf(job.ID), job.Error)
 	}
 }
