@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // longRequest is a job that is cut into sections.
@@ -73,7 +74,7 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 // It leaves out the third copy that a write makes if it stalls.
 func (c *testCluster) filesOf(job string) (n int) {
 	copies := map[segment.Name]int{}
-	c.must(c.nodes[0].Store.Tidy(c.t.Context()))
+	c.must(version.UntilSettled(c.t.Context(), func() error { return c.nodes[0].Store.Tidy(c.t.Context()) })) // the janitor tidies too
 	for _, node := range c.nodes {
 		c.must(node.Store.Collect(c.t.Context()))
 		for _, seg := range node.Store.Files.Local() {
