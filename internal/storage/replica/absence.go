@@ -65,6 +65,5 @@ func (s *Store) Absence(r *Roster, node int) Absence {
 // Leaving reports whether a site's copies are to go elsewhere, though they may still be read: its node or its disk
 // is being drained, or is flapping and has been away for as long in all as would make it lost.
 func (s *Store) Leaving(r *Roster, site Site) bool {
-	return r.Is(site.Node, member.Draining) || r.Draining[site.Segment] ||
-		r.Health.Away(site.Node, site.Segment) > s.repairAfter && !s.Maintained(r, site.Node)
+	return r.drains(site) || r.Health.Away(site.Node, site.Segment) > s.repairAfter && !s.Maintained(r, site.Node)
 }

@@ -24,6 +24,7 @@ const (
 	unsound                            // by the cluster's picture of health
 	misplaced                          // against the distribution
 	sameRack                           // as another copy
+	leaving                            // repair would move the copy
 	stalled                            // its node has stalled on this very piece
 	unreachable
 	barred
@@ -94,6 +95,9 @@ func (c *choice) unfit(site Site) (d drawback) {
 		case a.stalled:
 			d |= stalled
 		}
+	}
+	if c.Leaving(c.roster, site) {
+		d |= leaving
 	}
 	if !c.Reachable(c.roster, site.Node) {
 		d |= unreachable

@@ -111,6 +111,7 @@ func (s *Store) Survey(ctx context.Context, pieces []Piece, d Depth, ask func(no
 }
 
 // presume returns the best condition that a copy can be in, by the roster alone.
+// Commits go by conditions, so the picture of health has no part in them.
 func (s *Store) presume(r *Roster, c Copy, d Depth) Condition {
 	switch {
 	case r.Is(c.Node, member.Removed):
@@ -119,7 +120,7 @@ func (s *Store) presume(r *Roster, c Copy, d Depth) Condition {
 		return Stranded
 	case !r.IsLive(c.Node) && s.peers.Suspect(c.Node):
 		return Away
-	case s.Leaving(r, c.Site):
+	case r.drains(c.Site):
 		return Leaving
 	}
 	return Sound

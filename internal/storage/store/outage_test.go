@@ -10,9 +10,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // mark publishes a verdict, and waits until every running node has heard.
@@ -91,6 +94,33 @@ func TestANodeThatHasFlappedForLongIsEmptiedThoughItIsUp(t *testing.T) {
 	flapping.AwaySeconds = (31 * testPace).Seconds()
 	c.mark(flapping)
 	c.run().soon(func() error { return errors.Join(second(c.safe(1)), c.reads("x", src)) })
+}
+
+func flappingForLong(node int) health.Verdict {
+	return health.Verdict{Node: node, Part: health.OfNode, Segment: health.NoSegment, State: health.Flapping, AwaySeconds: (31 * testPace).Seconds()}
+}
+
+func TestNewRowsKeepOffANodeThatIsBeingEmptiedForFlapping(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.mark(flappingForLong(1))
+	src := c.ingestSmall("x", 24, api.Distribution{})
+	c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: api.Distribution{Mirrors: api.Paired}})))
+	c.must(errors.Join(errIf(c.status(2).Files+c.status(3).Files > 0), c.reads("x", src)))
+}
+
+// Each return of a flapping node begins an epoch, so every try of a move may meet one.
+func TestAMoverCommitsInANewEpochThoughItNeedsAFlappingNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.ingestSmall("x", 4, api.Distribution{})
+	c.mark(flappingForLong(1))
+	c.must(c.stores[0].AsMover(c.ctx, func(w *version.Mover) error {
+		p := c.pieces("x")[0]
+		made, failures := w.Adopt(c.ctx, []replica.Recopy{{From: p, Part: p}})
+		c.commit(maintain.AskAudit(1)...)
+		return errors.Join(failures[0], w.Commit(c.ctx, &manifest.Page{Pieces: made}, nil))
+	}))
 }
 
 func TestOneDiskIsDrainedAndPutBack(t *testing.T) {
