@@ -47,6 +47,8 @@ type Signal struct {
 	Made    *Provenance `json:"made_by,omitempty"` // nil for an ingest
 	// Maker is the user whose job made this very version. A copy that was loaded or brought back has none.
 	Maker string `json:"maker,omitempty"`
+	// Seal is nil unless its rows are in stripes.
+	Seal *Seal `json:"seal,omitempty"`
 }
 
 // Ref returns the name and number of the version.

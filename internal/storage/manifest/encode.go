@@ -2,7 +2,9 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -19,6 +21,7 @@ const magic = "CHPM\x02"
 const (
 	mirrored = 0 // two whole copies
 	widened  = 1 // those, and then the sites of further ones
+	striped  = 2 // a member of a stripe, and then any spare copies
 )
 
 // codec goes through a page's fields in one order, to write them or to read them.
@@ -27,11 +30,14 @@ type codec struct {
 	reading bool
 	failed  bool
 	name    segment.Name // the last, whose fields the next mostly repeats
+	// stripes has those that have been coded. A writer finds their numbers by the names of their last members.
+	stripes []*replica.Stripe
+	numbers map[segment.Name]int
 }
 
-// Encode returns the page as it is stored. Each of its pieces must have two copies.
+// Encode returns the page as it is stored. Each of its pieces must have two copies, or be a member of its stripe.
 func (p *Page) Encode() []byte {
-	c := codec{data: []byte(magic)}
+	c := codec{data: []byte(magic), numbers: map[segment.Name]int{}}
 	c.page(p)
 	return c.data
 }
@@ -57,7 +63,7 @@ func (c *codec) page(p *Page) {
 	} else {
 		c.data = append(c.data, p.Note...)
 	}
-	const leastPiece = 24 // bytes
+	const leastPiece = 23 // bytes
 	for i := range list(c, &p.Children, leastPiece) {
 		child := &p.Children[i]
 		c.piece(&child.File)
@@ -79,14 +85,7 @@ func (c *codec) page(p *Page) {
 
 func (c *codec) summary(s *Summary) {
 	for i := range list(c, &s.Shares, 7) {
-		share := &s.Shares[i]
-		c.slots(&share.Group.First, replica.Copies)
-		gen := int64(share.Group.Further.Len())<<32 | int64(share.Group.Gen) // which also counts the further homes
-		if integers(c, &gen); c.reading {
-			share.Group.Gen = uint32(gen)
-		}
-		c.slots(&share.Group.Further, int(uint8(gen>>32)))
-		integers(c, &share.Rows, &share.Bytes)
+		c.share(&s.Shares[i])
 	}
 	integers(c, &s.GapCount, &s.GapSamples, &s.LastFrom)
 	c.gaps(&s.Edges)
@@ -95,6 +94,22 @@ func (c *codec) summary(s *Summary) {
 	} else if s.GapSamples > 0 {
 		c.flags(&s.Overcounts)
 	}
+}
+
+// share codes two homes, and then the generation. The bytes above that count the further homes and the other
+// homes, and give K and the role. So they are all zero for a plain pair.
+func (c *codec) share(s *Share) {
+	g := &s.Group
+	pair, rest := g.First.Cut(min(g.First.Len(), replica.Copies))
+	c.slots(&pair, replica.Copies)
+	packed := int64(g.Gen) | int64(g.Further.Len())<<32 | int64(rest.Len())<<40 | int64(g.K)<<48 | int64(s.Role)<<56
+	integers(c, &packed)
+	byteAt := func(shift int) int { return int(uint8(packed >> shift)) }
+	c.slots(&g.Further, byteAt(32))
+	if c.slots(&rest, byteAt(40)); c.reading {
+		g.First, g.Gen, g.K, s.Role = pair.And(rest), uint32(packed), byteAt(48), byteAt(56)
+	}
+	integers(c, &s.Rows, &s.Bytes)
 }
 
 // slots codes so many sites.
@@ -110,7 +125,9 @@ func (c *codec) slots(s *placement.Slots, n int) {
 
 func (c *codec) piece(p *replica.Piece) {
 	scheme, box := mirrored, &p.Box
-	if len(p.Further) > 0 {
+	if p.Stripe != nil {
+		scheme = striped
+	} else if len(p.Further) > 0 {
 		scheme = widened
 	}
 	integers(c, &scheme, &box.Stream, &box.Streams, &p.Scan)
@@ -118,13 +135,17 @@ func (c *codec) piece(p *replica.Piece) {
 	integers(c, &p.Gen)
 	c.word(&p.Sum)
 	if c.reading {
-		p.Copies = make([]replica.Copy, replica.Copies)
-		c.failed = c.failed || scheme != mirrored && scheme != widened || box.Streams <= 0 || p.Size <= 0
+		c.failed = c.failed || scheme < mirrored || scheme > striped || box.Streams <= 0 || p.Size <= 0
 	}
-	for i := range p.Copies {
-		held := &p.Copies[i]
-		integers(c, &held.Segment, &held.Node)
-		c.file(&held.File)
+	if scheme == striped {
+		c.sealed(p)
+	} else {
+		if c.reading {
+			p.Copies = make([]replica.Copy, replica.Copies)
+		}
+		for i := range p.Copies {
+			c.copy(&p.Copies[i])
+		}
 	}
 	if scheme == widened {
 		for i := range list(c, &p.Further, 2) {
@@ -132,6 +153,67 @@ func (c *codec) piece(p *replica.Piece) {
 		}
 	}
 	c.gaps(&p.Gaps)
+}
+
+func (c *codec) copy(held *replica.Copy) {
+	integers(c, &held.Segment, &held.Node)
+	c.file(&held.File)
+}
+
+// sealed codes a piece's stripe, role and spare copies. Its own copy is that member.
+func (c *codec) sealed(p *replica.Piece) {
+	c.stripe(&p.Stripe)
+	integers(c, &p.Role)
+	for i := range list(c, &p.Spare, 3) {
+		c.copy(&p.Spare[i])
+	}
+	if !c.reading {
+		return
+	}
+	if c.failed = c.failed || p.Role < 0 || p.Role >= p.Stripe.K; !c.failed {
+		m := p.Stripe.Members[p.Role]
+		p.Copies, c.failed = []replica.Copy{m.Copy}, m.Size != p.Size || !m.Rows
+	}
+}
+
+// stripe codes a stripe's number in the page, and after its first mention the stripe itself. So a page needs no other.
+func (c *codec) stripe(st **replica.Stripe) {
+	number := len(c.stripes)
+	if !c.reading {
+		number = c.numberOf(*st)
+	}
+	integers(c, &number)
+	if c.failed = c.failed || number < 0 || number > len(c.stripes); c.failed {
+		return
+	}
+	if number == len(c.stripes) {
+		c.stripes = append(c.stripes, cmp.Or(*st, &replica.Stripe{}))
+		c.members(c.stripes[number])
+	}
+	if c.reading {
+		*st = c.stripes[number]
+	}
+}
+
+// numberOf returns the number of a stripe that is to be written, which is the next if it is new.
+func (c *codec) numberOf(st *replica.Stripe) int {
+	name := st.Members[len(st.Members)-1].File
+	if n, ok := c.numbers[name]; !ok || c.stripes[n].K != st.K || !slices.Equal(c.stripes[n].Members, st.Members) {
+		c.numbers[name] = len(c.stripes)
+	}
+	return c.numbers[name]
+}
+
+func (c *codec) members(st *replica.Stripe) {
+	integers(c, &st.K)
+	for i := range list(c, &st.Members, 13) {
+		m := &st.Members[i]
+		c.copy(&m.Copy)
+		integers(c, &m.Size)
+		c.word(&m.Sum)
+		c.flags(&m.Rows)
+	}
+	c.failed = c.failed || c.reading && !st.Valid()
 }
 
 func (c *codec) gaps(gaps *[]signal.Gap) {

@@ -125,6 +125,7 @@ func FuzzDecode(f *testing.F) {
 		}
 	}
 	f.Add(whole)
+	f.Add(sealedPage().Encode())
 	f.Add((&Page{Summary: &Summary{Shares: []Share{{Rows: 1}}, Edges: []signal.Gap{{To: 1}}}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, err := Decode(data)
@@ -214,7 +215,7 @@ func TestSummariesGiveWhatThePiecesWould(t *testing.T) {
 				p.Gaps = []signal.Gap{{Stream: random.IntN(2), Streams: 1, From: start, To: max(start+1, p.Box.To-random.Int64N(3))}}
 			}
 			g := placement.FirstGroup(p)
-			shares[g], gaps = Share{g, shares[g].Rows + int64(p.Box.Streams), shares[g].Bytes + p.Size}, append(gaps, p.Gaps...)
+			shares[g], gaps = Share{g, shares[g].Rows + int64(p.Box.Streams), shares[g].Bytes + p.Size, 0}, append(gaps, p.Gaps...)
 			must(0, b.Add(p))
 		}
 		top, tally := &Page{Children: []Child{must(b.Finish(nil))}}, Tally{Within: signal.Box{Streams: 2, To: math.MaxInt64}, List: listed}

@@ -11,6 +11,7 @@ package manifest
 
 import (
 	"iter"
+	"slices"
 	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -78,8 +79,14 @@ func (p *Page) Totals() (t Totals) {
 func (p *Page) Memory() int64 {
 	const copies = replica.Copies*int(unsafe.Sizeof(replica.Copy{})) + int(unsafe.Sizeof(replica.Site{}))
 	n := int(unsafe.Sizeof(*p)) + len(p.Note) + len(p.Children)*(int(unsafe.Sizeof(Child{}))+copies)
+	stripes := map[*replica.Stripe]bool{}
 	for i := range p.Pieces {
-		n += int(unsafe.Sizeof(p.Pieces[i])) + copies + len(p.Pieces[i].Gaps)*int(unsafe.Sizeof(signal.Gap{}))
+		piece := &p.Pieces[i]
+		n += int(unsafe.Sizeof(*piece)) + copies + len(piece.Gaps)*int(unsafe.Sizeof(signal.Gap{})) + len(piece.Spare)*int(unsafe.Sizeof(replica.Copy{}))
+		if st := piece.Stripe; st != nil && !stripes[st] {
+			stripes[st] = true
+			n += int(unsafe.Sizeof(*st)) + len(st.Members)*int(unsafe.Sizeof(replica.Member{}))
+		}
 	}
 	if s := p.Summary; s != nil {
 		n += len(s.Shares)*int(unsafe.Sizeof(Share{})) + len(s.Edges)*int(unsafe.Sizeof(signal.Gap{}))
@@ -106,7 +113,7 @@ func (p *Page) All(open Opener) iter.Seq2[replica.Piece, error] {
 	return p.Search(open, func(Totals) bool { return true })
 }
 
-// Files yields the files of the pages that enter accepts, each before all that it lists.
+// Files yields the files of the pages that enter accepts, each before all that it lists. That includes the parity and fillers of stripes.
 func (p *Page) Files(open Opener, enter func(*Child) bool) iter.Seq2[replica.Piece, error] {
 	return p.walk(open, search{enter: enter, take: func(Totals) bool { return true }, pages: true})
 }
@@ -114,7 +121,7 @@ func (p *Page) Files(open Opener, enter func(*Child) bool) iter.Seq2[replica.Pie
 type search struct {
 	enter func(*Child) bool
 	take  func(Totals) bool
-	pages bool // yield the pages' own files too
+	pages bool // yield the pages' own files too, and the pieces' companions
 }
 
 func (p *Page) walk(open Opener, s search) iter.Seq2[replica.Piece, error] {
@@ -141,6 +148,9 @@ func (p *Page) visit(open Opener, s search, yield func(replica.Piece, error) boo
 	}
 	for i := range p.Pieces {
 		if s.take(totalsOf(&p.Pieces[i])) && !yield(p.Pieces[i], nil) {
+			return false
+		}
+		if s.pages && slices.ContainsFunc(p.Pieces[i].Companions(), func(file replica.Piece) bool { return !yield(file, nil) }) {
 			return false
 		}
 	}

@@ -24,10 +24,11 @@ type Summary struct {
 	Overcounts bool
 }
 
-// Share is what one group holds.
+// Share is what one group holds, or if it is of stripes, one of its roles.
 type Share struct {
 	Group       placement.Group
 	Rows, Bytes int64
+	Role        int
 }
 
 // Tally adds up pieces and summaries, which must come in order of time.
@@ -41,8 +42,8 @@ type Tally struct {
 	Listed []signal.Gap
 
 	sum     Summary
-	shares  map[placement.Group]Share
-	earlier int64 // where the pieces before the first end, if there are any
+	shares  map[Share]Share // by their groups and roles alone
+	earlier int64           // where the pieces before the first end, if there are any
 	hasPast bool
 	left    int // how many edges there were when they were last merged
 }
@@ -82,10 +83,11 @@ func (t *Tally) canUse(s *Summary) bool {
 
 func (t *Tally) addShare(s Share) {
 	if t.shares == nil {
-		t.shares = map[placement.Group]Share{}
+		t.shares = map[Share]Share{}
 	}
-	had := t.shares[s.Group]
-	t.shares[s.Group] = Share{s.Group, had.Rows + s.Rows, had.Bytes + s.Bytes}
+	key := Share{Group: s.Group, Role: s.Role}
+	had := t.shares[key]
+	t.shares[key] = Share{s.Group, had.Rows + s.Rows, had.Bytes + s.Bytes, s.Role}
 }
 
 func (t *Tally) addSummary(s *Summary) {
@@ -102,7 +104,7 @@ func (t *Tally) addPiece(p *replica.Piece) {
 	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
 		t.settle(p.Box.From)
 	}
-	t.addShare(Share{t.Groups.Find(*p).Group, int64(p.Box.Streams), p.Size})
+	t.addShare(Share{t.Groups.Find(*p).Group, int64(p.Box.Streams), p.Size, p.Role})
 	span := t.Within
 	span.From, span.To = p.Box.From, min(p.Box.To, span.To)
 	t.sum.Edges, t.sum.LastFrom = signal.ClipGaps(t.sum.Edges, p.Gaps, span), p.Box.From

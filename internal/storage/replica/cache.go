@@ -37,7 +37,7 @@ var errNoCacheRoom = errs.Overloaded.Errorf("the node has no room for a cached p
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// cache keeps copies of other nodes' pieces, in files that have no name and so end with
+// cache keeps copies of other nodes' pieces, and those that it has decoded, in files that have no name and so end with
 // the process. They count as no copy: any failure here sends the reader to the real ones.
 type cache struct {
 	dirs    []string
@@ -54,7 +54,12 @@ type cache struct {
 type cacheKey struct {
 	file segment.Name
 	sum  uint64
+	// decoded keeps a decoder's entry apart from a home's, which may be waiting for it.
+	decoded bool
 }
+
+// supplier gets the whole of a piece, and runs keep on it.
+type supplier func(ctx context.Context, keep func([]byte) error) error
 
 type cached struct {
 	size   int64
@@ -70,8 +75,7 @@ type cached struct {
 
 // read writes some spans of a piece to w. The first to ask for a piece fetches it whole,
 // and the others wait for that.
-func (c *cache) read(ctx context.Context, p *Piece, spans []segment.Span, w io.Writer, fetch func(context.Context, []byte) error) error {
-	key := cacheKey{p.Copies[0].File, p.Sum}
+func (c *cache) read(ctx context.Context, key cacheKey, size int64, spans []segment.Span, w io.Writer, fetch supplier) error {
 	c.mu.Lock()
 	e := c.pieces[key]
 	if e == nil && time.Since(c.shut) < cacheShutFor {
@@ -79,9 +83,9 @@ func (c *cache) read(ctx context.Context, p *Piece, spans []segment.Span, w io.W
 		return errNoCacheRoom
 	}
 	if e == nil {
-		e = &cached{size: p.Size, filled: make(chan struct{})}
+		e = &cached{size: size, filled: make(chan struct{})}
 		e.expiry = time.AfterFunc(CacheLasts, func() { c.evict(key, e) })
-		c.pieces[key], c.bytes = e, c.bytes+p.Size
+		c.pieces[key], c.bytes = e, c.bytes+size
 		go func() { // which outlasts a reader that gives up
 			if e.err = c.fill(context.WithoutCancel(ctx), e, fetch); e.err != nil {
 				slog.Debug("a piece was not cached", "cause", e.err)
@@ -109,7 +113,7 @@ func (c *cache) read(ctx context.Context, p *Piece, spans []segment.Span, w io.W
 	return err
 }
 
-func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context, []byte) error) error {
+func (c *cache) fill(ctx context.Context, e *cached, fetch supplier) error {
 	if len(c.dirs) == 0 {
 		return errs.Unavailable.Errorf("the node has no disk for a cache")
 	}
@@ -125,16 +129,13 @@ func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context,
 	if !c.makeRoom(e, free) {
 		return errNoCacheRoom
 	}
-	data := memory.Get(int(e.size))
-	defer data.Release()
-	if err := fetch(ctx, data.Bytes); err != nil {
+	return fetch(ctx, func(data []byte) error {
+		for page := range slices.Chunk(data, cachePage) {
+			e.sums = append(e.sums, crc32.Checksum(page, castagnoli))
+		}
+		_, err := e.file.Write(data)
 		return err
-	}
-	for page := range slices.Chunk(data.Bytes, cachePage) {
-		e.sums = append(e.sums, crc32.Checksum(page, castagnoli))
-	}
-	_, err = e.file.Write(data.Bytes)
-	return err
+	})
 }
 
 // makeRoom evicts the pieces that were read longest ago, and reports whether a new one may stay.

@@ -64,8 +64,7 @@ func TestACacheEvictsWhatWasReadLongestAgo(t *testing.T) {
 	c := &cache{dirs: []string{t.TempDir()}, pieces: map[cacheKey]*cached{}}
 	key := func(sum uint64) cacheKey { return cacheKey{sum: sum} }
 	for _, sum := range []uint64{1, 2, 3, 1} {
-		p := &Piece{Size: 100, Sum: sum, Copies: []Copy{{}}}
-		if err := c.read(t.Context(), p, nil, nil, func(context.Context, []byte) error { return nil }); err != nil {
+		if err := c.read(t.Context(), key(sum), 100, nil, nil, func(context.Context, func([]byte) error) error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 	}

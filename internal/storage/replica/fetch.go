@@ -32,12 +32,25 @@ var ErrNoCopy = errors.New("no copy can be read")
 // ErrEveryCopyBad is in the chain too if the holder of each copy answered that it is missing or damaged.
 var ErrEveryCopyBad = fmt.Errorf("%w", ErrNoCopy)
 
-// fetch fills parts with a selection of a piece, from whichever copy serves.
+// errSlow says that a read was given up, for another way to the same bytes.
+var errSlow = errors.New("every copy is slow")
+
+// fetch fills parts with a selection of a piece.
+func (s *Store) fetch(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) error {
+	if p.Stripe != nil {
+		return s.fetchSealed(ctx, class, p, sel, parts)
+	}
+	_, err := s.fetchCopies(ctx, class, p.Copies, sel, parts, nil)
+	return err
+}
+
+// fetchCopies fills parts from whichever copy serves, and returns what it did not reach.
 // When one is slow or breaks off, the other goes on from the same byte, so
 // changing copies costs no extra traffic and no extra memory. A slow last copy
 // is asked again too, since the fault may lie in one connection.
-func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte) error {
-	turns := s.byPromise(ctx, held)
+// Once all have been slow it asks giveUp, unless that is nil, and may then return errSlow.
+func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte, giveUp func() bool) (left [][]byte, _ error) {
+	turns, timeouts := s.byPromise(ctx, held), 0
 	timeout := s.reads.timeout(totalLen(parts), leastReadTimeout)
 	deadline := monotonic.Now().Add(timeout + hung)
 	var failures []string
@@ -46,11 +59,11 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
-		if !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
+		if giveUp == nil && !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
 			timeout = max(timeout, leastLastTimeout)
 		}
 		attempt, cancel := context.WithTimeout(ctx, min(timeout, max(time.Until(deadline), leastLastTimeout)))
-		request := getRequest{sel, from, class, totalLen(parts), nil}
+		request := getRequest{selection: sel, Copy: from, Class: class, Left: totalLen(parts)}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
 		parts, err = s.get(attempt, parts, request)
@@ -62,12 +75,15 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		}
 		switch {
 		case err == nil:
-			return nil
+			return nil, nil
 		case ctx.Err() != nil:
-			return ctx.Err()
+			return parts, ctx.Err()
 		case slow && monotonic.Now().Before(deadline):
 			s.reads.shun(from.Segment)
 			turns, timeout = append(turns, from), 2*timeout
+			if timeouts++; timeouts >= len(turns) && giveUp != nil && giveUp() {
+				return parts, errSlow
+			}
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page
 			turns = append(turns, from)
 		default:
@@ -78,7 +94,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 			failures = append(failures, fmt.Sprintf("segment %d on node %d: %v", from.Segment, from.Node, err))
 		}
 	}
-	return errs.Unavailable.Errorf("%w (%s)", verdict, strings.Join(failures, "; "))
+	return parts, errs.Unavailable.Errorf("%w (%s)", verdict, strings.Join(failures, "; "))
 }
 
 // FetchRows reads the rows of a part of p as they are stored.
@@ -88,7 +104,7 @@ func (s *Store) FetchRows(ctx context.Context, class segment.Class, p, part Piec
 
 // FetchSpan reads some bytes of p.
 func (s *Store) FetchSpan(ctx context.Context, class segment.Class, p Piece, span segment.Span, dst []byte) error {
-	return s.fetch(ctx, class, p.Copies, byteRange(p, span), [][]byte{dst})
+	return s.fetch(ctx, class, &p, byteRange(p, span), [][]byte{dst})
 }
 
 type avoidKey struct{}
@@ -98,26 +114,37 @@ func Avoiding(ctx context.Context, nodes []int) context.Context {
 	return context.WithValue(ctx, avoidKey{}, nodes)
 }
 
-// byPromise orders copies: reachable, then sound, then local, then not slow, then least
-// asked. Ties fall at random, so that mirrors share the reading.
-func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
+// The ranks of copies, best first. One with nothing for or against it is ranked by the reads that it has in hand.
+const (
+	rankLocal       = -1
+	rankSlow        = 1 << 20
+	rankUnsound     = 2 << 20
+	rankUnreachable = 3 << 20
+)
+
+// promise returns a function that ranks copies.
+func (s *Store) promise(ctx context.Context) func(Copy) int {
 	avoid, _ := ctx.Value(avoidKey{}).([]int)
 	roster := s.Roster()
-	rank := func(c Copy) int {
+	return func(c Copy) int {
 		slow, busy := s.reads.state(c.Segment)
 		switch {
 		case !s.Reachable(roster, c.Node):
-			return 3 << 20
+			return rankUnreachable
 		case roster.Health.Disk(c.Segment) != health.Sound, c.Node != s.self && !roster.Sound(c.Site):
-			return 2 << 20
+			return rankUnsound
 		case c.Node == s.self && !s.reads.shunned(c.Segment): // a busy node's own reads look slow
-			return -1
+			return rankLocal
 		case slow, slices.Contains(avoid, c.Node):
-			return 1 << 20
+			return rankSlow
 		}
 		return busy
 	}
-	order := slices.Clone(held)
+}
+
+// byPromise orders copies by rank. Ties fall at random, so that mirrors share the reading.
+func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
+	order, rank := slices.Clone(held), s.promise(ctx)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	slices.SortFunc(order, func(a, b Copy) int { return cmp.Compare(rank(a), rank(b)) })
 	return order

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -73,7 +74,7 @@ func (s *Store) cachedCopy(ctx context.Context, p *Piece) (_ Copy, cached *Piece
 	if r := s.Roster(); OnNode(p.Copies, home) || !s.Reachable(r, home) || r.Health.Node(home) != health.Sound {
 		return Copy{}, nil
 	}
-	return Copy{Site: Site{Node: home}}, &Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: p.Copies}
+	return Copy{Site: Site{Node: home}}, &Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: p.Copies, Stripe: p.Stripe, Role: p.Role}
 }
 
 // fetchThrough is fetch by way of the piece's home, if it has one.
@@ -81,24 +82,33 @@ func (s *Store) fetchThrough(ctx context.Context, class segment.Class, p *Piece,
 	if home, cached := s.cachedCopy(ctx, p); cached != nil {
 		attempt, cancel := context.WithTimeout(ctx, homeTimeout)
 		defer cancel()
-		if parts, err = s.get(attempt, parts, getRequest{sel, home, class, totalLen(parts), cached}); err == nil {
+		if parts, err = s.get(attempt, parts, getRequest{selection: sel, Copy: home, Class: class, Left: totalLen(parts), Cached: cached}); err == nil {
 			return nil
 		}
 	}
-	return s.fetch(ctx, class, p.Copies, sel, parts)
+	return s.fetch(ctx, class, p, sel, parts)
 }
 
 // getCached answers a request to a piece's home. A second home is asked only by
 // itself, and fills from the first, so that the holders still send the piece once.
 func (s *Store) getCached(ctx context.Context, r getRequest, w io.Writer) error {
 	whole := byteRange(*r.Cached, segment.Span{To: r.Cached.Size})
-	return s.cache.read(ctx, r.Cached, r.spans(), w, func(ctx context.Context, dst []byte) error {
+	fetch := func(ctx context.Context, dst []byte) error {
 		if homes, _ := ctx.Value(homesKey{}).(Homes); len(homes) > 0 {
 			if first, _ := homes.Of(r.Cached); first != s.self {
 				return s.fetchThrough(Through(ctx, Homes{first}), r.Class, r.Cached, whole, [][]byte{dst})
 			}
 		}
-		return s.fetch(ctx, r.Class, r.Cached.Copies, whole, [][]byte{dst})
+		return s.fetch(ctx, r.Class, r.Cached, whole, [][]byte{dst})
+	}
+	key := cacheKey{file: r.Cached.Copies[0].File, sum: r.Cached.Sum}
+	return s.cache.read(ctx, key, r.Cached.Size, r.spans(), w, func(ctx context.Context, keep func([]byte) error) error {
+		data := memory.Get(int(r.Cached.Size))
+		defer data.Release()
+		if err := fetch(ctx, data.Bytes); err != nil {
+			return err
+		}
+		return keep(data.Bytes)
 	})
 }
 

@@ -19,6 +19,9 @@ const LeastMargin = Copies - 1
 
 // Margin returns that of a piece, given what a survey found of its copies.
 func (p Piece) Margin(found []Condition) int {
+	if p.Stripe != nil { // a spare counts for nothing
+		return min(1, ReadableCopies(found[:len(p.Copies)])) + ReadableCopies(found[len(p.Copies):]) - 1
+	}
 	sites := make([]Site, len(p.Copies))
 	for i, c := range p.Copies {
 		sites[i] = c.Site

@@ -41,6 +41,12 @@ type Piece struct {
 	Copies []Copy `json:"copies"` // the first is the primary
 	// Further is the sites that are to be given more copies once it has been committed. Like Gen, it is only carried here.
 	Further []Site `json:"further,omitempty"`
+
+	// Stripe is nil unless the piece is sealed. Its one copy is then the member of that stripe with its Role.
+	Stripe *Stripe `json:"stripe,omitempty"`
+	Role   int     `json:"role,omitempty"`
+	// Spare is the copies that it had before it was sealed, which may have been freed. They are only carried here.
+	Spare []Copy `json:"spare,omitempty"`
 }
 
 // Blob describes plain bytes as a piece of one row.

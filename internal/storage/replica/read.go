@@ -209,7 +209,7 @@ func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
 		in := r.newArrival(r.selection(p.Piece, r.box.From, r.box.To))
 		defer in.stored.Release()
 		arrivals[i], parts = in, append(parts, in.parts...)
-		requests = append(requests, getRequest{in.selection, p.from, r.class, totalLen(in.parts), p.cached})
+		requests = append(requests, getRequest{selection: in.selection, Copy: p.from, Class: r.class, Left: totalLen(in.parts), Cached: p.cached})
 	}
 	attempt, cancel := context.WithTimeout(ctx, r.reads.timeout(totalLen(parts), leastReadTimeout))
 	defer cancel()

@@ -6,8 +6,21 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
+const restorePath = "/node/replica/restore"
+
+// restoring asks another node to Restore.
+type restoring struct {
+	Class segment.Class `json:"class"`
+	Piece Piece         `json:"piece"`
+	To    Copy          `json:"to"`
+}
+
+func (s *Store) restoreHere(ctx context.Context, r restoring) (struct{}, error) {
+	return struct{}{}, s.Restore(ctx, r.Class, r.Piece, r.To)
+}
+
 // Restore makes a copy of p on this node, in place of any file of its name. p's copies
-// may include that file, whose good pages then serve.
+// may include that file, whose good pages then serve. A sealed piece is decoded if no copy has its very bytes.
 func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Copy) error {
 	seg, err := s.local(to.Segment)
 	if err != nil {
@@ -19,7 +32,12 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 		if err := s.FetchSpan(ctx, class, p, segment.Span{To: p.Size}, data); err != nil {
 			return err
 		}
-		return s.put(ctx, class, to, true, &source{feed: ready(data)})
+		store := func(data []byte) error { return s.put(ctx, class, to, true, &source{feed: ready(data)}) }
+		//guard:restore-member-sum !p.Stripe.Members[p.Role].Has(data)
+		if p.Stripe != nil && !p.Stripe.Members[p.Role].Has(data) {
+			return s.decode(ctx, class, p.Stripe, p.Role, data, store)
+		}
+		return store(data)
 	})
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -29,7 +47,12 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 
 // Overwrite makes a copy on any node, in place of any file of its name.
 func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
+	return s.putWhole(ctx, segment.Interactive, to, true, data)
+}
+
+// putWhole is put for a copy that can go nowhere else.
+func (s *Store) putWhole(ctx context.Context, class segment.Class, to Copy, replace bool, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, s.writes.timeout(int64(len(data)), leastWriteTimeout)+hung)
 	defer cancel()
-	return s.put(ctx, segment.Interactive, to, true, &source{feed: ready(data)})
+	return s.put(ctx, class, to, replace, &source{feed: ready(data)})
 }

@@ -1,6 +1,6 @@
 // Package replica reads and writes the copies of pieces, on this node's segments and on others'.
 //
-// A piece is an immutable box of samples with a copy on each of two nodes. A write that fails or
+// A piece is an immutable box of samples with a copy on each of two nodes, or once it is sealed, one copy in a stripe. A write that fails or
 // stalls is joined by one to another segment, and a read goes on from the other copy. The package
 // knows nothing of versions: its callers say which pieces exist, and which files are needed.
 //
@@ -9,6 +9,7 @@
 //	what is where  piece, roster, disks
 //	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure)
 //	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
+//	stripes        stripe, code (the arithmetic), seal (writing one), decode (one member from the rest), degraded (when a read does that)
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
 
@@ -62,7 +63,7 @@ type Config struct {
 	RepairAfter time.Duration
 	// Now gives the cluster's time of day, by which maintenance ends.
 	Now func() time.Time
-	// Buffers bounds the bytes of batches in hand, and again of pieces being copied.
+	// Buffers bounds the bytes of batches in hand, and again of pieces being copied or decoded.
 	Buffers int64
 	// Disk opens a segment's directory. It is segment.Dir if nil.
 	Disk func(dir string) segment.Disk
@@ -98,9 +99,13 @@ type Store struct {
 		next [Copies]int // where choose looks first, for each role
 	}
 
-	batchRoom, copyRoom *spool.Budget
-	cache               cache
-	scratch             disk.Scratch
+	// A copy may wait for a decoding, so those have room of their own.
+	batchRoom, copyRoom, decodeRoom *spool.Budget
+	detours                         detours
+	decoded                         atomic.Int64 // bytes
+
+	cache   cache
+	scratch disk.Scratch
 
 	// Reclaiming, if set, reports whether this node is giving back the room of further copies, or has lately.
 	Reclaiming func(lately time.Duration) bool
@@ -118,7 +123,7 @@ func New(c Config) *Store {
 	s := &Store{
 		spared: c.Spared, self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
-		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
+		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers-buffers/4, nil, c.Scratch), decodeRoom: spool.NewBudget(buffers/4, nil, c.Scratch),
 		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
 	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch
@@ -140,6 +145,8 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+getPath, s.serveGet)
 	mux.Handle("POST "+inspectPath, rpc.JSON(s.inspectHere))
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
+	mux.Handle("POST "+sealPath, rpc.JSON(s.sealHere))
+	mux.Handle("POST "+restorePath, rpc.JSON(s.restoreHere))
 	mux.Handle("POST "+emptyCachePath, rpc.JSON(s.emptyCacheHere))
 	mux.Handle("POST "+linkPath, rpc.JSON(s.linkHere))
 	mux.Handle("POST "+withdrawPath, rpc.JSON(s.withdrawHere))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +69,68 @@ func (in inspection) timeout() time.Duration {
 
 // Survey returns the condition of each copy of each piece. It asks the nodes
 // that ask picks, all at once, and goes by the roster for the rest.
+//
+// A sealed piece then has one more for each member of parity. Those are the conditions of its decodings: of the Kth best of
+// the other members, the next best, and so on. So the piece can be read if any is readable, and a loss takes at most one.
 func (s *Store) Survey(ctx context.Context, pieces []Piece, d Depth, ask func(node int) bool) ([][]Condition, error) {
+	type place struct{ file, copy int }
+	files, places := slices.Clip(pieces), map[Copy]place{} // so that each member is looked at once
+	for i, p := range pieces {
+		for j := 0; p.Stripe != nil && j < len(p.Copies); j++ {
+			places[p.Copies[j]] = place{i, j}
+		}
+	}
+	for _, p := range pieces {
+		for role, c := range p.sources() {
+			if _, listed := places[c]; !listed {
+				file := p.Stripe.File(role)
+				file.Copies[0], places[c] = c, place{len(files), 0}
+				files = append(files, file)
+			}
+		}
+	}
+	found, err := s.surveyCopies(ctx, files, d, ask)
+	for i, p := range pieces {
+		if p.Stripe != nil {
+			found[i] = append(found[i], p.decodings(func(c Copy) Condition { return found[places[c].file][places[c].copy] })...)
+		}
+	}
+	return found[:len(pieces)], err
+}
+
+// sources yields the role of each member that a decoding of the piece might read, with each place that may have it.
+func (p Piece) sources() iter.Seq2[int, Copy] {
+	return func(yield func(int, Copy) bool) {
+		for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
+			if role == p.Role || p.Stripe.isFiller(role) {
+				continue
+			}
+			for _, c := range p.Stripe.copiesOf(role) {
+				if !yield(role, c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// decodings returns the conditions of a sealed piece's decodings, best first, given those of its sources.
+func (p Piece) decodings(conditionOf func(Copy) Condition) []Condition {
+	others, seen := make([]Condition, len(p.Stripe.Members)), -1 // a filler is Sound, since it is never read
+	for role, c := range p.sources() {
+		if role != seen || conditionOf(c) < others[role] {
+			others[role], seen = conditionOf(c), role
+		}
+	}
+	if p.Stripe.isFiller(p.Role) {
+		clear(others)
+	}
+	others = slices.Delete(others, p.Role, p.Role+1)
+	slices.Sort(others)
+	return others[p.Stripe.K-1:]
+}
+
+func (s *Store) surveyCopies(ctx context.Context, pieces []Piece, d Depth, ask func(node int) bool) ([][]Condition, error) {
 	roster := s.Roster()
 	type question struct {
 		inspection
@@ -141,7 +203,7 @@ func ReadableCopies(found []Condition) (n int) {
 
 // AllSound reports whether a piece has all its copies, in good order.
 func AllSound(found []Condition) bool {
-	return len(found) == Copies && !slices.ContainsFunc(found, func(c Condition) bool { return c != Sound })
+	return len(found) >= Copies && !slices.ContainsFunc(found, func(c Condition) bool { return c != Sound })
 }
 
 // inspectHere returns the conditions of some copies on this node.

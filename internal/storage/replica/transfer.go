@@ -198,6 +198,8 @@ type getRequest struct {
 	Left int64 `json:"left"`
 	// Cached asks the node for this piece from its cache, and not for a copy of its own.
 	Cached *Piece `json:"cached,omitempty"`
+	// Decoded asks it to make this member from the rest of its stripe.
+	Decoded *Piece `json:"decoded,omitempty"`
 }
 
 func (r getRequest) spans() []segment.Span {
@@ -240,21 +242,24 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 		defer priority.Begin(ctx)()
 	}
 	for _, r := range requests {
-		if r.Cached != nil {
-			if err := s.getCached(ctx, r, w); err != nil {
-				return err
-			}
-			continue
-		}
-		seg, err := s.local(r.Copy.Segment)
-		if err != nil {
-			return err
-		}
-		if err := seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w); err != nil {
+		if err := s.answer(ctx, r, w); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) answer(ctx context.Context, r getRequest, w io.Writer) error {
+	if r.Cached != nil {
+		return s.getCached(ctx, r, w)
+	} else if r.Decoded != nil {
+		return s.getDecoded(ctx, r, w)
+	}
+	seg, err := s.local(r.Copy.Segment)
+	if err != nil {
+		return err
+	}
+	return seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w)
 }
 
 var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
@@ -279,18 +284,18 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		err = out.Flush()
 	}
-	if err != nil && !sent.any { // later, the short body tells the caller
+	if err != nil && sent.bytes == 0 { // later, the short body tells the caller
 		httperr.Write(w, err)
 	}
 }
 
-// noting notes whether anything has been written.
+// noting counts the bytes that have been given to be written.
 type noting struct {
-	w   io.Writer
-	any bool
+	w     io.Writer
+	bytes int64
 }
 
 func (n *noting) Write(p []byte) (int, error) {
-	n.any = true
+	n.bytes += int64(len(p))
 	return n.w.Write(p)
 }
