@@ -1,0 +1,27 @@
+package api
+
+import "time"
+
+// Seal describes the stripes that a recording is sealed into.
+type Seal struct {
+	// A stripe has Data pieces and Parity more files, each on a node of its own. Any Parity of them may be lost.
+	Data   int `json:"data"`
+	Parity int `json:"parity"`
+	// Proven says that every file has since been read back from its device.
+	Proven bool `json:"proven"`
+	// SpareUntil is when the copies from before the seal are to be freed. It is zero once they have been.
+	SpareUntil time.Time `json:"spare_until,omitzero"`
+}
+
+// SealRequest seals a version of a recording, and waits until its stripes are proven.
+type SealRequest struct {
+	Signal string `json:"signal"` // NAME or NAME@VERSION
+	// FreeSpare frees the old copies then, and not a week later.
+	FreeSpare bool `json:"free_spare,omitempty"`
+}
+
+// Sealed is a version after a seal.
+type Sealed struct {
+	SignalInfo
+	WrittenBytes int64 `json:"written_bytes"`
+}

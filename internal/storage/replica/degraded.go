@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// This file decides when a read of a sealed piece is to decode it, and on which node.
+
+const (
+	// readsPerDetour bounds decoding for the sake of speed. It reads K times as much, and so could slow every other disk in turn.
+	readsPerDetour = 10
+	// mostDetours is how many bytes of that allowance a node can save up, and has at its start.
+	mostDetours = 64 << 20
+)
+
+// detours is a node's allowance for decoding pieces whose copies are only slow.
+type detours struct {
+	mu    sync.Mutex
+	spent int64
+}
+
+func (d *detours) earn(read int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.spent = max(0, d.spent-read/readsPerDetour)
+}
+
+func (d *detours) take(size int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.spent >= mostDetours {
+		return false
+	}
+	d.spent += size
+	return true
+}
+
+// fetchSealed is fetch for a sealed piece. It asks the copies that are within reach, and decodes if they fail or are slow.
+// If that fails too, it waits for any copy as it would without a stripe.
+func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) error {
+	s.detours.earn(totalLen(parts))
+	near := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool { return !s.Serves(c) })
+	giveUp := func() bool {
+		return !slices.ContainsFunc(near, s.Serves) || class != segment.Background && s.decodesQuickly(p) && s.detours.take(p.Size)
+	}
+	plain := errSlow
+	if slices.ContainsFunc(near, s.isQuick) || !giveUp() {
+		if parts, plain = s.fetchCopies(ctx, class, near, sel, parts, giveUp); plain == nil || ctx.Err() != nil {
+			return plain
+		}
+	}
+	parts, coded := s.fetchDecoded(ctx, class, p, sel, parts)
+	if coded == nil || ctx.Err() != nil {
+		return coded
+	}
+	if len(near) < len(p.Copies) || errors.Is(plain, errSlow) {
+		if _, plain = s.fetchCopies(ctx, class, p.Copies, sel, parts, nil); !errors.Is(plain, ErrNoCopy) {
+			return plain
+		}
+	}
+	if errors.Is(plain, ErrEveryCopyBad) && errors.Is(coded, ErrNoCopy) { // which says whether the rest are bad too
+		return errs.Unavailable.Errorf("%s, and %w", plain.Error(), coded)
+	}
+	return errs.Unavailable.Errorf("%w, and %s", plain, coded.Error())
+}
+
+// Serves reports whether a copy's node is within reach, and its disk has not failed.
+func (s *Store) Serves(c Copy) bool {
+	r := s.Roster()
+	return s.Reachable(r, c.Node) && !r.Failed[c.Segment]
+}
+
+// isQuick reports whether a copy serves, and its disk is not known to be slow.
+func (s *Store) isQuick(c Copy) bool {
+	return s.Serves(c) && s.Roster().Health.Disk(c.Segment) == health.Sound
+}
+
+// decodesQuickly reports whether K other members of a piece's stripe are quick.
+func (s *Store) decodesQuickly(p *Piece) bool {
+	quick := 0
+	for role, m := range p.Stripe.Members {
+		if role != p.Role && (p.Stripe.isFiller(role) || s.isQuick(m.Copy) && !s.reads.shunned(m.Segment)) {
+			quick++
+		}
+	}
+	return quick >= p.Stripe.K
+}
+
+// Decoder returns the node that is to decode a piece and cache it: a home of its stripe, which has one source at hand.
+// Readers agree on it, so that they share one decoding, and a lost node's pieces are dealt among many.
+func (s *Store) Decoder(p *Piece) int {
+	members, r := p.Stripe.Members, s.Roster()
+	node, best := s.self, uint64(0)
+	for role, m := range members {
+		// The highest draw wins, so the loss of another home changes the decoder of only its own pieces.
+		draw := (members[p.Role].Sum ^ m.File.Serial) * 0x9e3779b97f4a7c15
+		if role != p.Role && draw >= best && s.Reachable(r, m.Node) && r.Health.Node(m.Node) == health.Sound {
+			node, best = m.Node, draw
+		}
+	}
+	return node
+}
+
+// fetchDecoded fills parts from a piece's decoder, or failing that decodes here. It returns what it did not reach.
+func (s *Store) fetchDecoded(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) (left [][]byte, err error) {
+	if class == segment.Background && len(parts) == 1 && int64(len(parts[0])) == p.Size { // a repair or a move, which reads it once
+		return parts, s.decode(ctx, class, p.Stripe, p.Role, parts[0], func([]byte) error { return nil })
+	}
+	request := getRequest{selection: sel, Class: class, Decoded: new(p.Stripe.File(p.Role))}
+	if decoder := s.Decoder(p); decoder != s.self {
+		attempt, cancel := context.WithTimeout(ctx, s.reads.timeout(int64(p.Stripe.K)*p.Size, homeTimeout))
+		defer cancel()
+		request.Copy.Node, request.Left = decoder, totalLen(parts)
+		if parts, err = s.get(attempt, parts, request); err == nil {
+			return nil, nil
+		}
+	}
+	request.Copy.Node, request.Left = s.self, totalLen(parts)
+	return s.get(ctx, parts, request)
+}
+
+// getDecoded answers a request to a piece's decoder.
+func (s *Store) getDecoded(ctx context.Context, r getRequest, w io.Writer) error {
+	p, sent := r.Decoded, &noting{w: w}
+	decode := func(ctx context.Context, use func([]byte) error) error {
+		return s.decode(ctx, r.Class, p.Stripe, p.Role, nil, use)
+	}
+	err := s.cache.read(ctx, cacheKey{file: p.Copies[0].File, decoded: true}, p.Size, r.spans(), sent, decode)
+	if err == nil || errors.Is(err, ErrNoCopy) || ctx.Err() != nil {
+		return err
+	}
+	r.Left -= sent.bytes // the fault is the cache's, as when it has no room
+	return decode(ctx, func(data []byte) error {
+		for _, span := range r.spans() {
+			if _, err := w.Write(data[span.From:span.To]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

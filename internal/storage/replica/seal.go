@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const sealPath = "/node/replica/seal"
+
+// Sealing is an order to write one stripe.
+type Sealing struct {
+	// Pieces has one for each data role, with its copies located. One of no size asks for a filler.
+	Pieces []Piece `json:"pieces"`
+	// Homes has a site for every role. No other will do.
+	Homes []Site        `json:"homes"`
+	Owner uint64        `json:"owner"`
+	Class segment.Class `json:"class"`
+}
+
+// Sealed is a stripe whose files are all durable.
+type Sealed struct {
+	// Pieces are those of the order, as a manifest is to list them.
+	Pieces []Piece
+	// Copied counts the bytes that were written: the parity, and the pieces that were not on their homes.
+	Copied int64
+}
+
+type sealReply struct {
+	Stripe *Stripe `json:"stripe"`
+	Copied int64   `json:"copied"`
+}
+
+// SealAll carries out orders, each on one of its parity homes, and returns each one's stripe or its error.
+func (s *Store) SealAll(ctx context.Context, orders []Sealing) ([]Sealed, []error) {
+	made, failures := make([]Sealed, len(orders)), make([]error, len(orders))
+	var group errgroup.Group
+	group.SetLimit(min(len(s.Roster().Nodes)+1, 256))
+	for i, o := range orders {
+		group.Go(func() error {
+			made[i], failures[i] = s.seal(ctx, o)
+			return nil
+		})
+	}
+	_ = group.Wait() // the errors are in failures
+	return made, failures
+}
+
+func (s *Store) seal(ctx context.Context, o Sealing) (Sealed, error) {
+	k := len(o.Pieces)
+	if k == 0 || len(o.Homes) <= k || len(o.Homes) > MostMembers {
+		return Sealed{}, errs.Invalid.Errorf("%d pieces on %d homes are no stripe", k, len(o.Homes))
+	}
+	var reply sealReply
+	if err := s.peers.Call(ctx, o.Homes[k+rand.IntN(len(o.Homes)-k)].Node, sealPath, o, &reply); err != nil {
+		return Sealed{}, err
+	}
+	pieces := slices.Clone(o.Pieces)
+	for role, m := range reply.Stripe.Members[:k] {
+		if p := &pieces[role]; m.Rows {
+			p.Stripe, p.Role, p.Copies, p.Further, p.Spare = reply.Stripe, role, []Copy{m.Copy}, nil, nil
+		}
+	}
+	return Sealed{pieces, reply.Copied}, nil
+}
+
+// sealHere puts the data on its homes first, and encodes what it reads back from those.
+func (s *Store) sealHere(ctx context.Context, o Sealing) (sealReply, error) {
+	st := &Stripe{K: len(o.Pieces), Members: make([]Member, len(o.Homes))}
+	copied, err := s.placeData(ctx, o, st)
+	if err != nil {
+		return sealReply{}, err
+	}
+	var longest int64
+	for _, m := range st.Members {
+		longest = max(longest, m.Size)
+	}
+	allParity, window := int64(st.Parity())*longest, min(longest, codeWindow)
+	err = s.WithCopyBuffer(ctx, allParity+int64(len(st.Members))*window, func(room []byte) error {
+		parity := slices.Collect(slices.Chunk(room[:allParity], int(longest)))
+		if err := s.makeParity(ctx, o, st, parity, room[allParity:]); err != nil {
+			return err
+		}
+		var writes errgroup.Group
+		for i, data := range parity {
+			writes.Go(func() (err error) {
+				st.Members[st.K+i], err = s.putMember(ctx, o, st.K+i, data)
+				return err
+			})
+		}
+		return writes.Wait()
+	})
+	return sealReply{st, copied + allParity}, err
+}
+
+// placeData gives each data role a file of the order's owner on its home, and returns the bytes that it had to copy.
+func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied int64, _ error) {
+	linked := make([]bool, st.K)
+	var placing errgroup.Group
+	for role, p := range o.Pieces {
+		placing.Go(func() (err error) {
+			if p.Size == 0 {
+				st.Members[role], err = s.putMember(ctx, o, role, []byte{0})
+				return err
+			}
+			home := o.Homes[role]
+			from := p.Copies[max(0, slices.IndexFunc(p.Copies, func(c Copy) bool { return c.Site == home }))]
+			st.Members[role] = Member{Copy: Copy{home, from.File.As(o.Owner)}, Size: p.Size, Rows: true}
+			if linked[role] = from.Site == home && s.Link(ctx, []Copy{from}, o.Owner)[0] == nil; linked[role] {
+				return nil
+			}
+			return s.peers.Call(ctx, home.Node, restorePath, restoring{o.Class, p, st.Members[role].Copy}, nil)
+		})
+	}
+	err := placing.Wait()
+	for role, p := range o.Pieces {
+		if !linked[role] {
+			copied += p.Size
+		}
+	}
+	return copied, err
+}
+
+// putMember writes a filler or some parity, under a new name.
+func (s *Store) putMember(ctx context.Context, o Sealing, role int, data []byte) (Member, error) {
+	size := int64(len(data))
+	m := Member{Copy: Copy{o.Homes[role], NewName(o.Owner)}, Size: size, Sum: Blob(size).SumOf(data)}
+	return m, s.putWhole(ctx, o.Class, m.Copy, false, data)
+}
+
+// makeParity fills parity, and gives each piece's member its sum. room has a window for each member.
+func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, parity [][]byte, room []byte) error {
+	asRows, asBlob := make([]rowSummer, st.K), make([]rowSummer, st.K)
+	for role, p := range o.Pieces {
+		asRows[role].piece, asBlob[role].piece = p, Blob(p.Size)
+	}
+	window, shards := len(room)/len(st.Members), make([][]byte, len(st.Members))
+	for from := 0; from < len(parity[0]); from += window {
+		size := min(window, len(parity[0])-from)
+		var reads errgroup.Group
+		for role := range st.K {
+			shards[role] = room[role*window:][:size]
+			reads.Go(func() error {
+				stored, err := s.fetchShard(ctx, o.Class, st, role, int64(from), shards[role], nil)
+				if len(stored) > 0 {
+					_, _ = io.MultiWriter(&asRows[role], &asBlob[role]).Write(stored) // it never fails
+				}
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return fmt.Errorf("reading rows to seal them: %w", err)
+		}
+		for i := range parity {
+			shards[st.K+i] = parity[i][from:][:size]
+		}
+		if err := st.encode(shards, from/window, room[st.K*window:]); err != nil {
+			return err
+		}
+	}
+	for role, p := range o.Pieces {
+		//guard:seal-source-sum asRows[role].sum != p.Sum
+		if asRows[role].sum != p.Sum {
+			return errs.Corrupt.Errorf("the rows of box %+v on segment %d don't match their checksum, so they are not sealed", p.Box, o.Homes[role].Segment)
+		} else if p.Size > 0 {
+			st.Members[role].Sum = asBlob[role].sum
+		}
+	}
+	return nil
+}
