@@ -25,6 +25,9 @@ func init() {
 				if check.SingleRows > 0 {
 					fmt.Fprintf(w, "Only one copy could be read of %d rows: see `chirpdb cluster status`.\n", check.SingleRows)
 				}
+				if check.ShortRows > 0 {
+					fmt.Fprintf(w, "Some file could not be read in the stripes of %d rows: see `chirpdb cluster status`.\n", check.ShortRows)
+				}
 			})
 		}),
 	})

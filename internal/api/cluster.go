@@ -167,6 +167,8 @@ type StorageHealth struct {
 	BytesByMargin map[int]int64 `json:"bytes_by_margin,omitempty"`
 	// BytesShort is those of them that should have three copies, and have fewer within reach.
 	BytesShort int64 `json:"bytes_without_third_copy"`
+	// Unsealed is zero if the cluster is too small for stripes.
+	Unsealed Unsealed `json:"unsealed,omitzero"`
 	// Converting says that versions of an earlier release have yet to be converted.
 	Converting bool `json:"converting,omitempty"`
 	// Restricted counts the versions whose readers an upgrade has changed in the last 30 days. Each has an event.

@@ -25,3 +25,11 @@ type Sealed struct {
 	SignalInfo
 	WrittenBytes int64 `json:"written_bytes"`
 }
+
+// Unsealed counts the closed recordings that could be sealed, and are not.
+type Unsealed struct {
+	Versions int   `json:"versions"`
+	Bytes    int64 `json:"bytes"` // of one copy
+	// Oldest is since when the first of them has waited.
+	Oldest time.Time `json:"oldest,omitzero"`
+}

@@ -130,8 +130,10 @@ type Check struct {
 	Samples  int64  `json:"samples"`
 	Bytes    int64  `json:"bytes"`
 	Open     bool   `json:"open"`
-	// SingleRows have only one copy that could be read.
+	// SingleRows have only one copy that could be read, or if sealed can bear no more loss.
 	SingleRows int64 `json:"rows_with_one_copy"`
+	// ShortRows are sealed, in stripes of which some file could not be read.
+	ShortRows int64 `json:"rows_in_short_stripes,omitempty"`
 }
 
 // Dropped lists the versions that a drop removed, or an undrop brought back.

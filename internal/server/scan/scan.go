@@ -72,8 +72,9 @@ func tasksOf(ctx context.Context, snap *read.Snapshot, from, to int64, model tas
 		if err != nil {
 			return nil, err
 		}
+		holders, _ := snap.Holders(&piece)
+		model.holders = []int{holders[0], holders[len(holders)-1]}
 		for model.Box = range snap.Parts(snap.SamplesIn(piece.Box).Clip(from, to), taskBytes) {
-			model.holders = []int{piece.Copies[0].Node, piece.Copies[1].Node}
 			tasks = append(tasks, model)
 		}
 	}

@@ -65,11 +65,12 @@ func rowsFunction() *view {
 		piece  *replica.Piece
 		stream int
 	}
+	alone := func(r row) bool { return len(r.piece.Copies) == 1 } // it is sealed, and has no spare
 	return newView(query.Table{Name: "signal_rows", Args: []pg.Column{signalArg}, Required: 1}, columns[row]{
 		integer("segment_id", func(r row) int { return r.piece.Copies[0].Segment }),
 		integer("node_id", func(r row) int { return r.piece.Copies[0].Node }),
-		integer("mirror_segment_id", func(r row) int { return r.piece.Copies[1].Segment }),
-		integer("mirror_node_id", func(r row) int { return r.piece.Copies[1].Node }),
+		integer("mirror_segment_id", func(r row) int { return r.piece.Copies[1].Segment }).unless(alone),
+		integer("mirror_node_id", func(r row) int { return r.piece.Copies[1].Node }).unless(alone),
 		integer("version", func(r row) int64 { return r.snap.Version }),
 	}.and(streamColumns(func(r row) (*read.Snapshot, int) { return r.snap, r.stream }).
 		unless(func(r row) bool { return r.stream >= r.snap.Streams() })...).and(

@@ -256,7 +256,7 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 	return nil
 }
 
-// rewrite writes both copies of a piece again, after giving its group new homes if the old ones have gone.
+// rewrite writes the copies of a piece again, after giving its group new homes if the old ones have gone.
 func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.Piece, data []byte) error {
 	s := in.versions
 	groups, err := s.Groups(ctx)
@@ -267,12 +267,15 @@ func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.P
 		return err
 	}
 	var failures []error
-	for _, c := range groups.Locate(p).Copies {
+	copies := groups.Locate(p).Copies
+	for _, c := range copies {
 		if err := s.Files.Overwrite(ctx, c, data); err != nil {
 			failures = append(failures, err)
 		}
 	}
-	if len(failures) == 0 || len(failures) == replica.Copies {
+	if p.Stripe != nil && len(failures) == 0 { // the janitor may now be able to decode the rest of its stripe
+		return s.Commit(ctx, nil, version.MarkHurt(v.Ref()))
+	} else if len(failures) == 0 || len(failures) == len(copies) {
 		return cmp.Or(failures...)
 	}
 	// A home may be out of reach, and not yet seen to be down. The rows are then as safe as any others that it has, once the janitor knows of them.

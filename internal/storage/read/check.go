@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Check reads all copies of every row from disk, on the nodes that hold them,
+// Check reads all copies of every row from disk, and any parity, on the nodes that hold them,
 // and compares them with the checksums taken when they were first written.
 func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
 	snap, err := r.Open(ctx, ref)
@@ -28,7 +28,7 @@ func (snap *Snapshot) Check(ctx context.Context) (api.Check, error) {
 	for first := true; ; first = false {
 		at := snap.current.Load()
 		check, err := snap.check(ctx, at)
-		if err == nil && (check.SingleRows == 0 || !first) {
+		if err == nil && (check.SingleRows+check.ShortRows == 0 || !first) {
 			return check, nil
 		}
 		if snap.follow(ctx, at, cmp.Or(err, replica.ErrNoCopy)) != nil { // they have not merely moved
@@ -62,17 +62,27 @@ func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) 
 		check.SingleRows, unavailable = check.SingleRows+risk.SingleRows, unavailable+risk.UnavailableRows
 		for i, p := range pieces {
 			check.Rows, check.Bytes, sum = check.Rows+int64(p.Box.Streams), check.Bytes+p.Size, sum+p.Sum
+			if p.Stripe != nil && p.Margin(found[i]) < p.Stripe.Parity() {
+				check.ShortRows += int64(p.Box.Streams)
+			}
 			if why == nil && replica.ReadableCopies(found[i]) == 0 {
 				lost, why = p, found[i]
 			}
 		}
 	}
 	if why != nil {
-		a, b := lost.Copies[0], lost.Copies[1]
 		return api.Check{}, replica.UnavailableRows(snap.Ref(), lost, errs.Unavailable.Errorf(
-			"%w: the copy on segment %d of node %d is %s, and that on segment %d of node %d is %s; %d of %d rows are unavailable in all",
-			replica.ErrNoCopy, a.Segment, a.Node, why[0], b.Segment, b.Node, why[1], unavailable, snap.Rows))
+			"%w: %s; %d of %d rows are unavailable in all", replica.ErrNoCopy, explainLoss(lost, why), unavailable, snap.Rows))
 	}
 	check.Checksum = fmt.Sprintf("%016x", sum)
 	return check, nil
+}
+
+// explainLoss says what a survey found of a piece that can't be read.
+func explainLoss(p replica.Piece, found []replica.Condition) string {
+	first := fmt.Sprintf("the copy on segment %d of node %d is %s", p.Copies[0].Segment, p.Copies[0].Node, found[0])
+	if p.Stripe != nil {
+		return fmt.Sprintf("%s, and decoding it takes %d other files of its stripe, of which some are %s", first, p.Stripe.K, found[len(p.Copies)])
+	}
+	return fmt.Sprintf("%s, and that on segment %d of node %d is %s", first, p.Copies[1].Segment, p.Copies[1].Node, found[1])
 }

@@ -57,7 +57,9 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	for _, share := range sum.Shares {
 		place, _ := tally.Groups.Of(share.Group) // it has counted by these groups
 		sites := place.Homes.Sites()
-		if share.Group.Further.Len() > 0 || placement.ByHand(&snap.Signal) {
+		if share.Group.K > 0 {
+			sites = sites[share.Role:][:1]
+		} else if share.Group.Further.Len() > 0 || placement.ByHand(&snap.Signal) {
 			sites = append(sites, place.Further.Sites()...)
 		}
 		for slot, site := range sites {

@@ -53,6 +53,7 @@ type layout struct {
 	page    *manifest.Page
 	groups  *placement.Groups
 	holding version.HoldingID
+	spare   uint64 // the owner of the spare copies that are still kept
 	// doubted is set once a read has failed. Reads then also look where groups used to be.
 	doubted bool
 }
@@ -61,8 +62,8 @@ type layout struct {
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, IDs: v.IDs(), Original: v.Original, Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, snap.IDs, v.Embargoes}
-	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, snap.IDs, v.Embargoes, v.Spare}
+	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding, spare: v.Spare.Owner})
 	return snap
 }
 
@@ -128,6 +129,8 @@ type Handle struct {
 	// IDs and Embargoes are the catalog's, since an upgrade does not rewrite top pages.
 	IDs       []string      `json:"ids,omitempty"`
 	Embargoes []api.Embargo `json:"embargoes,omitempty"`
+	// Spare is the catalog's too, since it is freed later.
+	Spare version.HoldingID `json:"spare,omitzero"`
 }
 
 // Handle returns the snapshot's handle.
@@ -161,7 +164,7 @@ func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error
 	if err != nil {
 		return nil, err
 	}
-	record.Root, record.ID, record.Sources = h.Root, h.IDs[0], h.IDs[1:]
+	record.Root, record.ID, record.Sources, record.Spare = h.Root, h.IDs[0], h.IDs[1:], h.Spare
 	record.Bind(h.Embargoes)
 	return &version.Version{Record: *record, Groups: groups}, nil
 }
@@ -183,7 +186,7 @@ func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) err
 		return snap.advise(failure)
 	}
 	_, page := v.Visible()
-	snap.current.Store(&layout{page, v.Groups, v.Holding, v.Holding == at.holding})
+	snap.current.Store(&layout{page, v.Groups, v.Holding, v.Spare.Owner, v.Holding == at.holding})
 	return nil
 }
 
@@ -207,9 +210,27 @@ func (snap *Snapshot) mayHaveFurther() bool {
 // locate returns a manifest's piece with the copies to read.
 func (snap *Snapshot) locate(at *layout, p replica.Piece) replica.Piece {
 	if len(p.Further) > 0 || placement.ByHand(&snap.Signal) {
-		return snap.store.InReach(at.groups, p)
+		return at.withSpare(snap.store.InReach(at.groups, p))
 	}
-	return at.groups.Locate(p)
+	return at.withSpare(at.groups.Locate(p))
+}
+
+// withSpare lets a located piece be read from its spare copies too, or forgets them if they have been freed.
+func (at *layout) withSpare(p replica.Piece) replica.Piece {
+	if len(p.Spare) > 0 && p.Spare[0].File.Owner != at.spare {
+		p.Spare = nil
+	}
+	for _, c := range p.Spare {
+		if c.Site != p.Copies[0].Site { // or it is the same file
+			p.Copies = append(slices.Clip(p.Copies), c)
+		}
+	}
+	return p
+}
+
+// Holders is replica.Store.Holders, for one of the snapshot's Pieces.
+func (snap *Snapshot) Holders(p *replica.Piece) (holders, sources []int) {
+	return snap.store.Files.Holders(p)
 }
 
 // within returns want, narrowed to the snapshot's samples: an ingest may have grown since.

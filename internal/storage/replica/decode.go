@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -90,7 +91,7 @@ func (d *decoding) sources(ctx context.Context, without int) (near, far chan int
 	n, rank := len(d.stripe.Members), d.promise(ctx)
 	ranks := make([]int, n)
 	for role := range ranks {
-		ranks[role] = rank(slices.MinFunc(d.stripe.copiesOf(role), func(a, b Copy) int { return rank(a) - rank(b) }))
+		ranks[role] = rank(slices.MinFunc(d.stripe.CopiesOf(role), func(a, b Copy) int { return rank(a) - rank(b) }))
 		if d.stripe.isFiller(role) {
 			ranks[role] = rankLocal
 		} else if d.failures[role] != nil {
@@ -176,10 +177,11 @@ func (s *Store) fetchShard(ctx context.Context, class segment.Class, st *Stripe,
 	if clear(dst[len(stored):]); len(stored) == 0 {
 		return nil, nil
 	}
-	copies, roster := st.copiesOf(role), s.Roster()
+	copies, roster := st.CopiesOf(role), s.Roster()
 	asked := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return s.Lost(roster, c.Node) }) // which would take seconds not to answer
 	_, err := s.fetchCopies(ctx, class, asked, byteRange(Blob(size), segment.Span{From: from, To: from + int64(len(stored))}), [][]byte{stored}, giveUp)
-	if len(asked) < len(copies) && errors.Is(err, ErrEveryCopyBad) {
+	mayReturn := func(c Copy) bool { return !slices.Contains(asked, c) && !roster.Is(c.Node, member.Removed) }
+	if slices.ContainsFunc(copies, mayReturn) && errors.Is(err, ErrEveryCopyBad) {
 		err = errs.Unavailable.Errorf("%w (its node is lost)", ErrNoCopy)
 	}
 	return stored, err

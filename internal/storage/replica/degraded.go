@@ -109,6 +109,31 @@ func (s *Store) Decoder(p *Piece) int {
 	return node
 }
 
+// Holders returns the nodes that a piece is best read on. A sealed one is held as it was while it has a spare, and
+// by its decoder while no copy serves. Reading it then takes K of the other members, on the nodes that are its sources.
+func (s *Store) Holders(p *Piece) (holders, sources []int) {
+	copies := p.Copies
+	if slices.ContainsFunc(p.Spare, s.Serves) {
+		copies = p.Spare
+	} else if p.Stripe != nil && !slices.ContainsFunc(copies, s.Serves) {
+		out := 1
+		for _, c := range p.sources() {
+			if s.Serves(c) {
+				sources = append(sources, c.Node)
+			} else {
+				out++
+			}
+		}
+		if spare := p.Stripe.Parity() - out; spare >= 0 {
+			return []int{s.Decoder(p)}, sources[:len(sources)-spare]
+		}
+	}
+	for _, c := range copies {
+		holders = append(holders, c.Node)
+	}
+	return holders, nil
+}
+
 // fetchDecoded fills parts from a piece's decoder, or failing that decodes here. It returns what it did not reach.
 func (s *Store) fetchDecoded(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) (left [][]byte, err error) {
 	if class == segment.Background && len(parts) == 1 && int64(len(parts[0])) == p.Size { // a repair or a move, which reads it once

@@ -79,8 +79,8 @@ func (p Piece) Companions() (files []Piece) {
 // isFiller reports whether a member's bytes are known without reading it.
 func (st *Stripe) isFiller(role int) bool { return role < st.K && !st.Members[role].Rows }
 
-// copiesOf returns every place that may have a member's file.
-func (st *Stripe) copiesOf(role int) []Copy {
+// CopiesOf returns every place that may have a member's file.
+func (st *Stripe) CopiesOf(role int) []Copy {
 	copies := []Copy{st.Members[role].Copy}
 	for _, c := range st.Elsewhere {
 		if c.File.First() == copies[0].File.First() && !slices.Contains(copies, c) {

@@ -105,7 +105,7 @@ func (p Piece) sources() iter.Seq2[int, Copy] {
 			if role == p.Role || p.Stripe.isFiller(role) {
 				continue
 			}
-			for _, c := range p.Stripe.copiesOf(role) {
+			for _, c := range p.Stripe.CopiesOf(role) {
 				if !yield(role, c) {
 					return
 				}

@@ -30,6 +30,8 @@ type Record struct {
 	// Original is the ID that the samples of a copy from the trash or lost+found had first. It binds nothing.
 	Original string    `json:"original,omitempty"`
 	Holding  HoldingID `json:"holding,omitzero"`
+	// Spare is the holding that a sealed version had before, until that is freed.
+	Spare HoldingID `json:"spare,omitzero"`
 	// Forks are where a recording's version, or those that it continues, parted from others of its signal.
 	Forks []Fork `json:"forks,omitempty"`
 	// Root is the top page. An open ingest has none: its holding has its pages.
