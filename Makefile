@@ -69,12 +69,12 @@ lint-python:
 	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
 
 # Searches of the catalog's model. They need spin and gcc.
-MODEL := internal/cluster/recovery/model
+MODELS := internal/cluster/recovery/model/catalog.pml internal/storage/maintain/model/seal.pml
 model:
-	grep '^[a-z]' $(MODEL)/quick.txt | QUICK=1 xargs -L1 -P2 $(MODEL)/search.sh
+	for m in $(MODELS); do grep '^[a-z]' $${m%/*}/quick.txt | QUICK=1 xargs -L1 -P2 scripts/spin.sh $$m || exit; done
 
 model-long:
-	grep '^[a-z]' $(MODEL)/long.txt | COMPACT=1 xargs -L1 -P2 $(MODEL)/search.sh
+	for m in $(MODELS); do grep '^[a-z]' $${m%/*}/long.txt | COMPACT=1 xargs -L1 -P2 scripts/spin.sh $$m || exit; done
 
 race:
 	$(VECTOR) bash scripts/race.sh $(PACKAGES) $(CONCURRENT)
