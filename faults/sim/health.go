@@ -11,9 +11,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
+// healthScenarios leave a part slow or flapping.
+var healthScenarios = map[string]scenario{
+	"slow-link": beside(api.OfLink, api.Slow, 10*time.Second, (*stage).slowLink),
+	"slow-disk": beside(api.OfDisk, api.Slow, 10*time.Second, (*stage).slowDisk),
+	"flap":      beside(api.OfNode, api.Flapping, 11*time.Second, (*stage).flap),
+}
+
 // beside makes the scenario of work beside a part that is not sound. If no other fault is done, then after
 // some time that part alone must be named, and be given no new rows. Once it is cured it must be trusted again.
-func beside(part api.Component, state api.Condition, within time.Duration, afflict func(s *stage, node int) (cure func())) func(*stage) {
+func beside(part api.Component, state api.Condition, within time.Duration, afflict func(s *stage, node int) (cure func())) scenario {
 	return func(s *stage) {
 		old, victim := s.Ingest("old"), int(s.Seed)%s.nodes()
 		s.begin()
