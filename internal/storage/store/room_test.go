@@ -256,7 +256,13 @@ func newTooLarge(t *testing.T, part float64, store func(*cluster, *source)) tooL
 		}}
 	}
 	c.useLeaf(0)
-	c.watchDisks()
+	c.eventually(func() error { // a writer that heard of the full disks halfway would begin a second group, with no further home
+		c.watchDisks()
+		return errIf(slices.ContainsFunc(c.stores, func(s *Store) bool {
+			r := s.Files.Roster()
+			return slices.ContainsFunc(r.Sites, func(at replica.Site) bool { return at.Node > 1 && !r.Full[at.Segment] })
+		}))
+	})
 	store(c.cluster, c.src)
 	for _, s := range c.stores {
 		c.must(s.Collect(c.ctx))
