@@ -250,7 +250,12 @@ A disk with 3 MiB or less may now take one more file. The 10 MiB, a disk's most 
 ## Not changed, though it can fail on a starved machine
 
 `TestNothingIsDeletedAfterARestoreThoughOneOfTwoNodesIsLateToReportItsDisks` failed in one of eight runs of its package, and in 41 of about 500 with 96 running at once. It wants each file under its old name on its old disk.
-In all 41, every file was still on two nodes, counting links in lost+found. In the three that were read, lost+found had adopted the missing one. The guess is that the test purges the signal before the nodes have first looked at their files.
+In all 41, every file was still on two nodes, counting links in lost+found. In the three that were read, lost+found had adopted the missing one. A trace showed why: the signal was purged and freed before a disk had been sorted, so the sorter knew no holding for its files. The test now waits until the working disks are sorted.
+
+## A group that was two
+
+`TestAGroupThatFitsNowhereFillsNoDisk` failed in 18 of 480 runs, twelve at a time. Its writer heard halfway through the ingest that the other disks were full, and named no further home from then on. So the rows were in two groups, and the smaller one did fit.
+The set-up now waits until every node has heard. It then failed in none of 480.
 
 ## Copies that arrive after a collection
 

@@ -322,7 +322,13 @@ func keepsAllWithout(t *testing.T, failed []int, late ...int) {
 			return nil
 		})
 	}
-	c.run(slices.DeleteFunc(c.restoreWithLoss(c.backup()), func(node int) bool { return slices.Contains(late, node) })...)
+	const restore = 5
+	c.run(slices.DeleteFunc(c.restoreAs(restore, c.backup()), func(node int) bool { return slices.Contains(late, node) })...)
+	for _, s := range c.stores { // files that are freed before their disk is sorted go to lost+found
+		for _, seg := range s.Files.Local() {
+			c.eventually(func() error { return errIf(!slices.Contains(failed, seg.ID) && !seg.Sorted(restore)) })
+		}
+	}
 	c.purge("x")
 	time.Sleep(100 * testPace)
 	for file := range files {
