@@ -20,6 +20,19 @@ func (c *Client) Info(ctx context.Context, name string) (SignalInfo, error) {
 	return call[SignalInfo](ctx, c, brief, get(named("/v1/signal", name)))
 }
 
+// InfoToRead is Info for a caller who will read the version. It fails, with the cause, if the description is Withheld.
+func (c *Client) InfoToRead(ctx context.Context, name string) (SignalInfo, error) {
+	info, err := c.Info(ctx, name)
+	if err != nil || !info.Withheld {
+		return info, err
+	}
+	_, release, err := c.Hold(ctx, info.Ref())
+	if release(); err != nil {
+		return info, err
+	}
+	return c.Info(ctx, info.Ref().String()) // the caller has just been let in
+}
+
 // Inspect is Info, but also has the nodes look for the version's files, and so gives Survives.
 func (c *Client) Inspect(ctx context.Context, name string) (SignalInfo, error) {
 	return call[SignalInfo](ctx, c, brief, get(named("/v1/signal", name)).with("survives", true))

@@ -42,7 +42,7 @@ In .sf, .fil and .dat, gaps are filled with the local mean. The weights of a fil
 or profile go beside its .npy, in NAME.weights.npy. The file appears whole or not at all.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
-			info, err := c.Info(ctx, args[0])
+			info, err := c.InfoToRead(ctx, args[0])
 			if err != nil {
 				return err
 			}

@@ -39,6 +39,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "sources\t%s\n", strings.Join(s.Sources, " "))
 	}
 	describeAccess(w, s.Embargoes)
+	if s.Withheld {
+		fmt.Fprintf(w, "withheld\tits own start, DM, options and gaps, since you may not read it. The start below is its recording's\n")
+	}
 	if !s.Expires.IsZero() {
 		fmt.Fprintf(w, "expires\t%s\n", timeText(s.Expires))
 	}
@@ -52,7 +55,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 	if s.Kind != client.Pulses {
 		fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, s.Seconds())
 	}
-	if s.Kind.FromSearch() {
+	if s.Kind.FromSearch() && !s.Withheld {
 		fmt.Fprintf(w, "searched\t%.9g s, in %d channels, at DM %.100s\n", s.Seconds(), s.Made.Request.Channels, s.Made.Request.DMText())
 	}
 	if bins := int64(s.Bins); s.Kind == client.Profile && bins > 0 && s.Samples > bins {
@@ -73,7 +76,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 		}
 		describeUnlisted(w, s.Made.Unlisted, "\t")
 	}
-	fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
+	if !s.Withheld {
+		fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
+	}
 	describeGaps(w, s)
 	fmt.Fprintf(w, "rows\t%d, %s, checksum %s\n", s.Rows, sizeText(s.Bytes), s.Checksum)
 	fmt.Fprintf(w, "first copies\t%s\n", spreadText(s.Segments))

@@ -135,7 +135,7 @@ func (o *plotOptions) holdAll(ctx context.Context, c *client.Client, refs []clie
 	for i, ref := range refs {
 		releases[i] = func() {}
 		holding.Go(func() error {
-			info, err := c.Info(ctx, ref.String())
+			info, err := c.InfoToRead(ctx, ref.String())
 			if err != nil {
 				return err
 			}
@@ -169,7 +169,7 @@ func readIn(held context.Context, s plot.Signal) plot.Signal {
 }
 
 func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name string) (*plot.Figure, error) {
-	info, err := c.Info(ctx, name)
+	info, err := c.InfoToRead(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err

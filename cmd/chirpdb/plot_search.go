@@ -49,7 +49,7 @@ func drawCandidate(ctx context.Context, c *client.Client, s client.Signal, table
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _, _ = c.Purge(ctx, job.Signal) }() // in the trash, anyone could read its start and DM
+	defer func() { _, _ = c.Purge(ctx, job.Signal) }()
 	info, err := c.Info(ctx, job.Signal)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func init() {
 }
 
 func verify(ctx context.Context, c *client.Client, args []string) error {
-	info, err := c.Info(ctx, args[0])
+	info, err := c.InfoToRead(ctx, args[0])
 	if err != nil {
 		return err
 	}

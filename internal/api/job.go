@@ -3,7 +3,6 @@
 package api
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -57,8 +56,9 @@ type Job struct {
 	Error     *errs.Error `json:"failure,omitempty"`
 	// CancelledLate says that it had ended when it was cancelled, which still stops a submission that it is part of. Lists leave it out.
 	CancelledLate bool `json:"cancelled_late,omitempty"`
-	// Discreet says that it cuts a stretch out of a private signal, so that its request may tell of a discovery: see SeenBy.
-	Discreet bool `json:"discreet,omitempty"`
+	// PrivateTo is the project of its inputs when it was submitted. Others get it ForOutsiders, which sets Withheld.
+	PrivateTo string `json:"private_to,omitempty"`
+	Withheld  bool   `json:"withheld,omitempty"`
 
 	JobResult
 	Results         []JobResult `json:"results"`
@@ -92,22 +92,6 @@ type Job struct {
 	CoreSeconds Spent `json:"core_seconds,omitzero"`
 
 	Stages []JobStage `json:"stages,omitempty"`
-}
-
-// SeenBy returns what a caller may see of a job. Of another user's Discreet one, that is nothing which gives its time, DM or length.
-func (j Job) SeenBy(caller Caller) Job {
-	if !j.Discreet || caller.Owns(j.User) {
-		return j
-	}
-	j.Request.Args, j.TransformLength = recipe.Args{Op: j.Request.Op, Output: j.Request.Output}, 0
-	j.Samples, j.FirstSample, j.Results = 0, 0, slices.Clone(j.Results)
-	for i := range j.Results {
-		j.Results[i].Samples, j.Results[i].FirstSample = 0, 0
-	}
-	if j.Error != nil {
-		j.Error = errs.From(j.Error.Kind.Errorf("only %s and administrators can see why", j.User))
-	}
-	return j
 }
 
 // Err returns why a job ended without a result, or nil if it is unfinished or done.

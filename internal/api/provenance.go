@@ -22,7 +22,7 @@ type Provenance struct {
 
 	Input         signal.Ref `json:"input"`
 	InputChecksum string     `json:"input_checksum,omitempty"`
-	// InputStart is the time of phase 0, in a profile folded at a constant period.
+	// InputStart is the time of phase 0, in a profile folded at a constant period. A table of pulses has it too.
 	InputStart *signal.Time `json:"input_start,omitempty"`
 	// RecordingStart is the start of the ingested signal from which the input came, by any
 	// number of jobs. It is nil if one of those jobs was release 0.2.0's, and its input had gone by the upgrade.

@@ -49,6 +49,8 @@ type Signal struct {
 	Maker string `json:"maker,omitempty"`
 	// Seal is nil unless its rows are in stripes.
 	Seal *Seal `json:"seal,omitempty"`
+	// Withheld marks the description of a private result that is ForOutsiders. It is never stored.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // Ref returns the name and number of the version.

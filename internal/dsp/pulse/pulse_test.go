@@ -458,18 +458,6 @@ func TestAPulseCutByTheStartIsListedAtItsDMOrNotAtAll(t *testing.T) {
 	knownbug.Expect(t, "a pulse that the recording's start cuts is listed at too low a DM", wrong)
 }
 
-// The count is public, even for a private recording.
-func TestTheCountOfRejectedCandidatesDoesNotShowABurst(t *testing.T) {
-	const channels = 128
-	f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 100}}, 4096), 5)
-	f.add(1000, 300, 16, 300, 0, channels)
-	var leak error
-	if _, unlisted := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); unlisted.Rejected > 0 {
-		leak = fmt.Errorf("%d candidates are rejected, with no interference", unlisted.Rejected)
-	}
-	knownbug.Expect(t, "a bright burst raises the public count of rejected candidates", leak)
-}
-
 func TestASifterGivesWhatSiftingAllAtOnceDoes(t *testing.T) {
 	s := newSearch(t, recipe.Args{DMRange: "0:100:1", Channels: 64, Average: 64, Searching: recipe.Searching{MaxWidth: 0.002, Most: 150}}, 100_000)
 	random := rand.New(rand.NewPCG(3, 4))

@@ -50,7 +50,7 @@ func (a Args) Searched(m signal.Meta) (s Searched, err error) {
 	return s, err
 }
 
-// Unlisted says what a search found and did not list. Everyone may see it, so it does not count the pulses.
+// Unlisted says what a search found and did not list.
 type Unlisted struct {
 	// Full says that there were more pulses than the table has room for.
 	Full bool `json:"full"`

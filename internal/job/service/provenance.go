@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -56,7 +57,7 @@ func (r *record) provenance(problem *worker.Problem, i int) api.Provenance {
 	if made.Request.Form() != packed.Default {
 		made.Tolerance = made.Request.Tolerance()
 	}
-	if made.Request.Period != 0 {
+	if made.Request.Period != 0 || made.Request.Output == signal.Pulses {
 		start := problem.Inputs[0].Start
 		made.InputStart = &start
 	}

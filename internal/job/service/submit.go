@@ -122,12 +122,13 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 			return nil, err
 		}
 	}
-	outsider := access.Reader{Caller: api.Caller{Name: "@anyone"}, Reached: now}
+	var embargoes []api.Embargo
 	for _, input := range problem.Inputs {
 		d.Refs = append(d.Refs, signal.Ref{Name: input.Name, Version: input.Version})
 		d.Inputs = append(d.Inputs, input.Handle())
-		d.Discreet = d.Discreet || request.Timed() && !outsider.MayRead(input.Embargoes...)
+		embargoes = append(embargoes, input.Embargoes...)
 	}
+	d.PrivateTo = access.PrivateTo(embargoes, now)
 	if err := d.nameResults(problem.Recipe); err != nil {
 		return nil, err
 	}

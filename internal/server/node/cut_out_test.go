@@ -1,16 +1,15 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"math/cmplx"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
@@ -34,43 +33,72 @@ func holdsSpike(t *testing.T, owner *client.Client, name string) bool {
 	return slices.ContainsFunc(samples, func(z complex64) bool { return cmplx.Abs(complex128(z)) > 30 })
 }
 
-func TestACutOutHoldsItsPulseAndItsJobTellsNoOutsider(t *testing.T) {
+func TestACutOutHoldsItsPulse(t *testing.T) {
 	c, ctx := clustertest.Start(t, 3, 1), t.Context()
-	annClient, eveClient := c.User("ann"), c.User("eve")
+	annClient := c.User("ann")
 	ingestSpike(t, annClient, "spike", 1, "2020-01-01T00:00:00Z")
-	ann, eve := newPerson(t, c, "ann", owners, 0), newPerson(t, c, "eve", users, 1)
+	ann := newPerson(t, c, "ann", owners, 0)
 
 	// What is searched starts later than its recording, and the search's reference is not its centre.
 	for _, statement := range []string{
 		`DEDISPERSE spike WITH (dm = 0, from = 0.05) INTO part`,
 		`SEARCH part WITH (dm = '0:2:1', reference = 700, keep_interference) INTO found`,
 		`DEDISPERSE (SELECT input, dm, reference, utc - interval '1 ms' AS "from", 'burst' AS "into" FROM pulses('found')) WITH (duration = 0.002, edges = pad)`,
+		`SEARCH part WITH (dm = '0:2:1', from = 0.07, keep_interference) INTO late`,
+		`DEDISPERSE (SELECT input, dm, reference, input_time - 0.001 AS "from", 'again' AS "into" FROM pulses('late')) WITH (duration = 0.002, edges = pad)`,
 	} {
 		must(ann.sql.Exec(ctx, statement))
 	}
 	burst := must(annClient.Info(ctx, "burst"))
-	if burst.Dedispersed.ReferenceMHz != 700 || !holdsSpike(t, annClient, "burst") {
+	if burst.Dedispersed.ReferenceMHz != 700 || !holdsSpike(t, annClient, "burst") || !holdsSpike(t, annClient, "again") {
 		t.Errorf("the cut-out, referred to %g MHz, should hold the pulse at 700", burst.Dedispersed.ReferenceMHz)
 	}
+}
 
-	for _, viewer := range []struct {
-		person
-		api   *client.Client
-		timed int
-	}{{ann, annClient, 2}, {eve, eveClient, 0}} {
-		var inSQL int
-		must(0, viewer.sql.QueryRow(ctx, `SELECT count(*) FROM jobs WHERE request LIKE '%"from"%'`).Scan(&inSQL))
-		listed := slices.DeleteFunc(must(viewer.api.Jobs(ctx, api.JobFilter{})), func(j client.Job) bool { return !j.Request.Timed() })
-		job := must(viewer.api.Job(ctx, burst.Made.Job))
-		if inSQL != viewer.timed || len(listed) != viewer.timed || job.Request.Timed() != (viewer.timed > 0) || len(job.Request.DMs) != viewer.timed/2 {
-			t.Errorf("a user who should see %d jobs' times sees %d in SQL, %d in a list, and %+v", viewer.timed, inSQL, len(listed), job.Request)
+func TestOnlyReadersSeeWhatWasFoundInAPrivateRecording(t *testing.T) {
+	c, ctx := clustertest.Start(t, 3, 1), t.Context()
+	annClient, _, _ := c.User("ann"), c.User("bob"), c.User("eve")
+	must(c.Client().AddProject(ctx, "p1", "bob"))
+	ingestSpike(t, annClient, "spike", 1, "2020-01-01T00:00:00Z")
+	ann, bob, eve := newPerson(t, c, "ann", owners, 0), newPerson(t, c, "bob", readers, 1), newPerson(t, c, "eve", users, 2)
+	for _, statement := range []string{
+		`ALTER SIGNAL spike SET (project = p1)`,
+		`SEARCH spike WITH (dm = '0:2:1') INTO found`,
+		`DEDISPERSE spike WITH (dm = 1.23456789, from = 0.14925, duration = 0.002, edges = pad) INTO burst`,
+		`DEDISPERSE burst WITH (dm = 1.23456789, edges = pad) INTO finer`, // which selects no time, and has the cut-out's
+	} {
+		must(ann.sql.Exec(ctx, statement))
+	}
+	const start, dm, rejected = "00:00:00.14925", "1.23456789", `"rejected"`
+	jobOf := func(name string) string { return "/v1/jobs/" + must(annClient.Info(ctx, name)).Made.Job }
+	secrets := map[string][]string{
+		"/v1/signal?name=burst": {start, dm}, "/v1/signal?name=finer&survives=true": {start, dm}, "/v1/signal?name=found": {rejected},
+		"/v1/signal/request?name=burst": {dm}, "/v1/signals": {start, dm, rejected}, "/v1/signals?versions=true": {start, dm, rejected},
+		"/v1/jobs": {dm}, jobOf("finer"): {dm}, jobOf("found"): {rejected},
+		"SELECT * FROM signals": {start, dm}, "SELECT * FROM signals WHERE name = 'finer'": {start, dm},
+		"SELECT * FROM versions": {start, dm}, "SELECT * FROM jobs": {dm},
+		"SELECT name FROM signals WHERE start > '2020-01-01 00:00:00.1Z'": {"burst"},
+	}
+	check := func(p person, reads func(question string) bool) {
+		for question, hidden := range secrets {
+			var reply string
+			if question[0] == '/' {
+				_, reply, _ = p.request(t, "GET", question, "")
+			} else {
+				_, reply, _ = p.query(t, question)
+			}
+			for _, secret := range hidden {
+				if seen := strings.Contains(reply, secret); seen != reads(question) {
+					t.Errorf("%s sees %s in %s: %t", p.name, secret, question, seen)
+				}
+			}
 		}
 	}
-	var leak error
-	if seen, err := eveClient.Info(ctx, "burst"); err == nil && seen.Start == burst.Start {
-		leak = fmt.Errorf("an outsider sees that it starts at %s", seen.Start)
+	for _, p := range []person{ann, bob, eve} {
+		check(p, func(string) bool { return p.rank >= readers })
 	}
-	t.Run("header", func(t *testing.T) { knownbug.Expect(t, "a private cut-out's header gives its time and DM", leak) })
+	must(ann.sql.Exec(ctx, `ALTER SIGNAL spike SET (project = none)`))
+	check(eve, func(question string) bool { return !strings.Contains(question, "jobs") })
 }
 
 func TestACutOutHoldsAPulseInALeapSecond(t *testing.T) {
@@ -83,14 +111,13 @@ func TestACutOutHoldsAPulseInALeapSecond(t *testing.T) {
 		must(ann.sql.Exec(t.Context(), `DEDISPERSE (SELECT input, dm, reference, `+from+` AS "from", 'burst' AS "into" FROM pulses('found')) WITH (duration = 0.002, edges = pad)`))
 		return holdsSpike(t, annClient, "burst")
 	}
-	if !holds("recording_time - 0.001") {
-		t.Error("the cut-out by recording_time misses the pulse")
+	if !holds("recording_time - 0.001") || !holds("input_time - 0.001") {
+		t.Error("a cut-out by seconds misses the pulse")
 	}
-	var missed error
-	if !holds("utc - interval '1 ms'") {
-		missed = errors.New("the cut-out by utc misses the pulse")
+	_, _, err := ann.query(t, `DEDISPERSE (SELECT input, dm, utc - interval '1 ms' AS "from" FROM pulses('found')) WITH (duration = 0.002)`)
+	if err == nil || !strings.Contains(err.Error(), "input_time") {
+		t.Errorf("a cut-out by utc, which would miss the pulse, gives %v", err)
 	}
-	t.Run("utc", func(t *testing.T) { knownbug.Expect(t, "SQL's utc stands still in a leap second", missed) })
 }
 
 func TestAnOutsiderCannotTellThatATableIsEmpty(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // maxWait bounds one wait for a job; the client then asks again.
@@ -15,8 +16,9 @@ func (s *services) listJobs(c *call) (any, error) {
 		return nil, c.bad
 	}
 	jobs, err := s.jobs.ListWithProgress(c.ctx, filter)
+	viewer := access.NewViewer(s.store, c.caller)
 	for i, job := range jobs {
-		jobs[i] = job.SeenBy(c.caller)
+		jobs[i] = viewer.Job(c.ctx, job)
 	}
 	return api.JobList{Jobs: append([]api.Job{}, jobs...)}, err
 }
@@ -27,12 +29,12 @@ func (s *services) getJob(c *call) (any, error) {
 		return nil, c.bad
 	}
 	job, err := s.jobs.Wait(c.ctx, c.r.PathValue("id"), max(0, min(wait, maxWait)))
-	return job.SeenBy(c.caller), err
+	return access.NewViewer(s.store, c.caller).Job(c.ctx, job), err
 }
 
 func (s *services) cancelJob(c *call) (any, error) {
 	job, err := s.jobs.Cancel(c.ctx, c.caller, c.r.PathValue("id"))
-	return job.SeenBy(c.caller), err
+	return access.NewViewer(s.store, c.caller).Job(c.ctx, job), err
 }
 
 func (s *services) jobTimeline(c *call) (any, error) {

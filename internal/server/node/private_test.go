@@ -60,7 +60,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/catalog": {monitors, "", ""},
 
 	"GET /v1/signals":            {users, "?versions=true", ""},
-	"GET /v1/signal/request":     {users, "?name=SIGNAL", ""},
+	"GET /v1/signal/request":     {readers, "?name=SIGNAL", ""},
 	"GET /v1/signal":             {users, "?name=SIGNAL", ""},
 	"DELETE /v1/results":         {users, "?label=none", ""},
 	"GET /v1/jobs":               {users, "", ""},

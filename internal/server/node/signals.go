@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
@@ -35,11 +36,23 @@ func (s *services) listSignals(c *call) (any, error) {
 		return nil, err
 	}
 	page, err := s.store.List(c.ctx, r)
+	viewer := access.NewViewer(s.store, c.caller)
+	for i := 0; err == nil && i < len(page.Signals); i++ { // before the filter, which could otherwise search for a start
+		page.Signals[i], err = viewer.Signal(c.ctx, page.Signals[i])
+	}
 	page.Signals = slices.DeleteFunc(page.Signals, func(sig api.Signal) bool { return !wanted(&sig) })
 	return page, err
 }
 
 func (s *services) signalInfo(c *call) (any, error) {
+	info, err := s.wholeInfo(c)
+	if err != nil {
+		return nil, err
+	}
+	return access.NewViewer(s.store, c.caller).Info(c.ctx, info)
+}
+
+func (s *services) wholeInfo(c *call) (api.SignalInfo, error) {
 	inspect := c.flag("survives")
 	info, err := s.store.Info(c.ctx, c.query.Get("name"))
 	for ; cmp.Or(c.bad, err) == nil && inspect; info, err = s.store.Info(c.ctx, c.query.Get("name")) {
@@ -55,6 +68,9 @@ func (s *services) signalInfo(c *call) (any, error) {
 // signalRequest returns the request that makes a result again. It reads none of the result's files, which may all be lost.
 func (s *services) signalRequest(c *call) (any, error) {
 	v, err := s.store.Resolve(c.ctx, c.query.Get("name"))
+	if err == nil {
+		err = s.store.MayRead(c.ctx, c.caller, v.Signal)
+	}
 	if err != nil {
 		return nil, err
 	}

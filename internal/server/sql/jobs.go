@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 const (
@@ -161,7 +162,7 @@ func cancellation(ctx context.Context) error {
 func (s *Session) await(ctx context.Context, id string) (api.Job, error) {
 	for told := ""; ; {
 		job, err := s.Jobs.Wait(ctx, id, noticeEvery)
-		switch job = job.SeenBy(s.caller); {
+		switch job = access.NewViewer(s.Store, s.caller).Job(ctx, job); {
 		case errors.Is(err, errs.Unavailable) && sleep.For(ctx, noticeEvery): // the job outlives a change of leader
 			continue
 		case err != nil || job.State == api.Done:

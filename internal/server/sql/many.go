@@ -128,6 +128,9 @@ func (p *parser) jobs(op string, inputs subject) *Statement {
 			for name, text := range row.others {
 				replace(s.rowOptions()[name], text)
 			}
+			if err := inputs.checkCutOut(s.Selection); err != nil {
+				return err
+			}
 			requests = append(requests, s.JobRequest)
 		}
 		jobs, err := p.runJobs(ctx, requests, common.detach)

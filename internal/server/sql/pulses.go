@@ -1,11 +1,28 @@
 package sql
 
 import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 )
+
+// checkCutOut refuses a job whose stretch was reckoned from a pulse's utc, and reaches a leap second. Timestamps
+// have none, so it could begin up to a second early, and miss the pulse.
+func (s subject) checkCutOut(part recipe.Selection) error {
+	from, ok := signal.ParseTime(part.From)
+	if !ok || !s.reads("pulses") || !slices.ContainsFunc(s.query.Columns, func(c pg.Column) bool { return c.Name == "from" && c.Type == pg.Timestamp }) {
+		return nil
+	}
+	const lastInstant = 1 + 2e-6 // the seconds before midnight at which utc stands still, with its rounding
+	if _, midnight := signal.LeapsAround(from); midnight.Unix != 0 && midnight.Sub(from)-lastInstant <= part.Duration {
+		return errs.Invalid.Errorf(`the cut-out from %s reaches a leap second, which utc does not count: take "from" from input_time, as in input_time - 0.005`, from)
+	}
+	return nil
+}
 
 func pulsesFunction() *view {
 	type pulse struct {
@@ -23,6 +40,8 @@ func pulsesFunction() *view {
 		float("width", func(p pulse) float64 { return p.Width }),
 		boolean("crowded", func(p pulse) bool { return p.Crowded }),
 		text("input", func(p pulse) string { return p.table.Made.Input.String() }),
+		float("input_time", func(p pulse) float64 { return p.table.Start.Sub(*p.table.Made.InputStart) + p.Time }).
+			unless(func(p pulse) bool { return p.table.Made.InputStart == nil }),
 		float("reference", func(p pulse) float64 { return p.referenceMHz }),
 	), func(r *reader, request query.Request, each func(pulse) bool) error {
 		table, err := r.timed(request.Args[0].(string))

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
@@ -83,6 +84,7 @@ const maxOpen = 10_000
 type reader struct {
 	*Service
 	session *Session
+	viewer  *access.Viewer
 	// live is for samples, permissions and other nodes, and fixed for all that the catalog describes.
 	live, fixed context.Context
 	open        map[signal.Ref]*read.Snapshot
@@ -90,7 +92,7 @@ type reader struct {
 
 // newReader reads at the revision that ctx does, or else at the one in which the first view is read.
 func newReader(ctx context.Context, s *Session) *reader {
-	return &reader{Service: s.Service, session: s, live: catalog.ReadingAt(ctx, 0), fixed: ctx, open: map[signal.Ref]*read.Snapshot{}}
+	return &reader{Service: s.Service, session: s, viewer: access.NewViewer(s.Store, s.caller), live: catalog.ReadingAt(ctx, 0), fixed: ctx, open: map[signal.Ref]*read.Snapshot{}}
 }
 
 func (r *reader) fixRevision() (err error) {
@@ -146,6 +148,9 @@ func errDropped(ref signal.Ref) error {
 func (r *reader) describe(ref signal.Ref, each func(api.Signal) bool) error {
 	sig, err := r.Store.Describe(r.fixed, ref)
 	if err == nil {
+		sig, err = r.viewer.Signal(r.live, sig)
+	}
+	if err == nil {
 		each(sig)
 	} else if !errors.Is(err, errs.NotFound) {
 		return err
@@ -161,8 +166,8 @@ func (r *reader) list(request api.ListRequest, each func(api.Signal) bool) error
 			return fmt.Errorf("listing signals: %w", err)
 		}
 		for _, sig := range page.Signals {
-			if !each(sig) {
-				return nil
+			if sig, err = r.viewer.Signal(r.live, sig); err != nil || !each(sig) {
+				return err
 			}
 		}
 		if request.After = page.Next; page.Next == "" {

@@ -206,7 +206,7 @@ func jobColumns() columns[api.Job] {
 
 // seen returns a job as it is now, and as far as the session may see it.
 func (r *reader) seen(job api.Job) api.Job {
-	return r.Jobs.WithProgress(r.live, job).SeenBy(r.session.caller)
+	return r.viewer.Job(r.live, r.Jobs.WithProgress(r.live, job))
 }
 
 func jobsView() *view {

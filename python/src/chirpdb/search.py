@@ -31,7 +31,10 @@ def pulses_of(table: "Signal") -> Any:
 def dms_of(result: "Signal") -> NDArray[np.float64]:
     if result.kind not in ("pulses", "series"):
         raise errors.Invalid(f"{result.ref} is a {result.kind}, which no search made")
-    request = result._whole_info()["made_by"]["request"]
+    info = result._whole_info()
+    if info.get("withheld"):
+        raise errors.Denied(f"{result.ref} is private, and so are its DMs")
+    request = info["made_by"]["request"]
     if "dm_range" not in request:
         return np.sort(np.array(request["dm"], np.float64))
     low, high, step = (Decimal(str(float(number))) for number in request["dm_range"].split(":"))
