@@ -23,16 +23,20 @@ type layout struct {
 	holders             []int // the nodes with held > 0
 	// sending is the seconds that they take together to send a byte.
 	sending float64
+
+	decoding decoding
 }
 
 // newLayout balances the pieces over their copies, or reads only first copies.
 func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
-	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes))}
+	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes)), decoding: newDecoding(c, pieces)}
 	copies, firsts := make([][2]int, len(pieces)), map[int]int{}
 	for k, p := range pieces {
 		a, upA := c.index[p.Nodes[0]]
 		b, upB := c.index[p.Nodes[1]]
 		switch {
+		case !upA && p.Nodes[0] == p.Nodes[1]:
+			return nil, errs.Unavailable.Errorf("some rows are on node %d, which is down, as are too many others of their stripe; start some of them", p.Nodes[0])
 		case !upA && !upB:
 			return nil, errs.Unavailable.Errorf("both copies of some rows are on nodes that are down (%d and %d); start either of them", p.Nodes[0], p.Nodes[1])
 		case !upA:

@@ -10,6 +10,7 @@ import (
 type traffic struct {
 	*flow.Stage
 	input             *layout
+	decoding          decoding
 	tasks, arithmetic float64
 	fetch, read       float64
 	// even is an equal share, and whole is layout.whole.
@@ -45,7 +46,7 @@ func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 	st, in := &plan.stages[s], plan.input
 	store := float64(st.StoreBytes)
 	t := traffic{
-		Stage: st, input: in, tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
+		Stage: st, input: in, decoding: plan.decodingIn(s), tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
 		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), even: 1 / float64(workers), whole: in.whole(st, workers),
 		mirrored: float64(st.SentCopies()), files: min(float64(st.Tasks), store),
 	}

@@ -75,6 +75,7 @@ func pieces(problem *worker.Problem) []plan.Piece {
 			stored := &listed.Pieces[k]
 			nodes := problem.Sources(stored)
 			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.StoredBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
+			_, piece.Sources = input.Holders(stored)
 			all = append(all, piece)
 		}
 	}
