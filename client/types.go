@@ -29,6 +29,8 @@ type (
 	Embargo             = api.Embargo
 	SetRequest          = api.SetRequest
 	Terms               = api.Terms
+	AmendRequest        = api.AmendRequest
+	Member              = api.Member
 	Check               = api.Check
 	Closed              = api.Closed
 	Distribution        = api.Distribution

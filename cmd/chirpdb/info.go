@@ -76,6 +76,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 		}
 		describeUnlisted(w, s.Made.Unlisted, "\t")
 	}
+	describeMembers(w, s)
 	if !s.Withheld {
 		fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
 	}
@@ -97,6 +98,8 @@ func describe(w io.Writer, s client.SignalInfo) {
 
 func survivesText(s client.SignalInfo) string {
 	switch n := *s.Survives; {
+	case s.Unreadable != "":
+		return "-1: it lacks a member"
 	case n < 0:
 		return "-1: some rows are out of reach. If they are lost for good, " + api.Remedy(s.Ref(), s.Made != nil)
 	case n == 1:

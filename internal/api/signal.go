@@ -51,6 +51,8 @@ type Signal struct {
 	Seal *Seal `json:"seal,omitempty"`
 	// Withheld marks the description of a private result that is ForOutsiders. It is never stored.
 	Withheld bool `json:"withheld,omitempty"`
+	// Members are the versions that a join or an amendment reads, in order of channel. Its counts are then theirs.
+	Members []Member `json:"members,omitempty"`
 }
 
 // Ref returns the name and number of the version.
@@ -69,6 +71,9 @@ type SignalInfo struct {
 	ThirdSegments []SegmentRows `json:"third_segments"`
 	// Survives is how many more nodes may now be lost, whichever they are, or -1 if some rows are out of reach. It is nil unless it was asked for.
 	Survives *int `json:"survives,omitempty"`
+
+	// Unreadable says why, if a join lacks a member. The rest then describes its other members.
+	Unreadable string `json:"unreadable,omitempty"`
 
 	GapSamples int64 `json:"gap_samples"` // in gaps, over all streams
 	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends, with no sample in two.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/pflag"
 
@@ -95,6 +96,30 @@ func (o Overrides) apply(m *signal.Meta) error {
 	return nil
 }
 
+// Amend returns a description with the overrides' band, rate, start and header keys. An empty value removes its key.
+func (o Overrides) Amend(m signal.Meta) (signal.Meta, error) {
+	header := map[string]string{}
+	maps.Copy(header, m.Header)
+	for key, value := range o.header() {
+		if key == "" || strings.ContainsFunc(key, unicode.IsSpace) {
+			return m, errs.Invalid.Errorf("%.40q is not a header's key: give one word", key)
+		} else if header[key] = value; value == "" {
+			delete(header, key)
+		}
+	}
+	m.Header = header
+	err := cmp.Or(o.apply(&m), TakeDedispersion(&m))
+	return m, err
+}
+
+// RateNote says how a signal's channels are not critically sampled, or is empty if they are.
+func RateNote(m signal.Meta) string {
+	if critical := criticalRate(m); math.Abs(m.Rate/critical-1) > 1e-6 {
+		return fmt.Sprintf("the sample rate is %.10g Hz, but channels %.10g MHz wide imply %.10g Hz", m.Rate, math.Abs(m.ChannelBW()), critical)
+	}
+	return ""
+}
+
 // criticalRate returns the rate at which m's channels are sampled with nothing
 // lost and nothing to spare.
 func criticalRate(m signal.Meta) float64 {
@@ -125,10 +150,8 @@ func (r *Recording) requireBand() error {
 	if err := r.requireValues(); err != nil {
 		return err
 	}
-	m := r.Meta
-	if critical := criticalRate(m); math.Abs(m.Rate/critical-1) > 1e-6 {
-		r.notef("the sample rate is %.10g Hz, but channels %.10g MHz wide imply %.10g Hz; if one is wrong, ingest again with --bw or --sample-rate",
-			m.Rate, math.Abs(m.ChannelBW()), critical)
+	if note := RateNote(r.Meta); note != "" {
+		r.notef("%s; if one is wrong, ingest again with --bw or --sample-rate", note)
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ var Known = []string{
 	"searches",
 	"further-copies",
 	"drained-disks",
+	"joins",
 	"pages",
 }
 

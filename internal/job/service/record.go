@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -187,10 +188,11 @@ func (r *record) ending(job api.Job) []catalog.Op {
 
 // held returns the versions that the job keeps from being collected.
 func (r *record) held() []signal.Ref {
-	if r.Refs[0] == r.Refs[len(r.Refs)-1] {
-		return r.Refs[:1]
+	handles := slices.Clone(r.Inputs)
+	for _, ref := range r.Refs {
+		handles = append(handles, read.Handle{Ref: ref})
 	}
-	return r.Refs
+	return read.VersionsOf(handles...)
 }
 
 // abort ends a job without a result.

@@ -27,6 +27,8 @@ func (s *services) dumped(c *call) (*read.Snapshot, int64, error) {
 	snapshot, err := s.peek(c)
 	if err = cmp.Or(c.bad, err); err == nil && snapshot.Open {
 		err = errs.Conflict.Errorf("%s is still being ingested: dump it when that has finished, or close it", snapshot.Ref())
+	} else if err == nil {
+		err = snapshot.CheckStoredAsOne()
 	}
 	return snapshot, from, err
 }

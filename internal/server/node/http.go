@@ -40,6 +40,8 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/hold", s.holdSignal)
 	s.forUsers("POST /v1/undrop", s.once(s.undropSignal))
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss)
+	s.forUsers("POST /v1/join", s.once(withBody(s.store.Join)))
+	s.forUsers("POST /v1/amend", s.once(withBody(s.store.Amend)))
 	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal))
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
 	s.forUsers("POST /v1/ingest", urgently(withBody(asIngestStep(s.store.BeginIngest))))

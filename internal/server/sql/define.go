@@ -22,6 +22,8 @@ func (p *parser) alter() *Statement {
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
 			return p.closeIngest(ctx, name(params), discard)
 		})
+	} else if p.Accept("amend") {
+		return p.amend(name)
 	} else if p.Accept("accept", "loss") {
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
 	}

@@ -89,7 +89,7 @@ func rowsFunction() *view {
 				return err
 			}
 			for s := range piece.Box.Streams {
-				if !each(row{snap, &piece, piece.Box.Stream + s}) {
+				if piece.Size > 0 && !each(row{snap, &piece, piece.Box.Stream + s}) {
 					return nil
 				}
 			}

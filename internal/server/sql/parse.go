@@ -54,6 +54,8 @@ func (p *parser) statement() *Statement {
 		return p.bringBack()
 	case p.Accept("undrop"):
 		return p.undrop()
+	case p.Accept("join"):
+		return p.join()
 	case p.Accept("cancel"):
 		return p.cancel()
 	case p.Accept("wait"):

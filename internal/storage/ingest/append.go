@@ -115,8 +115,6 @@ func followsOn(m signal.Meta, end signal.Time) bool {
 func missingBefore(v *version.Record, m signal.Meta) (int64, error) {
 	// A gap is stored as zeros. One far longer than the recording is a wrong time, or another observation.
 	const leastBytes, ratio = 64 << 20, 10
-	// Clients give times to the nanosecond, and each of two may be rounded.
-	const rounding = 1.001e-9
 	if m.Start == (signal.Time{}) {
 		return 0, nil
 	}
@@ -131,7 +129,7 @@ func missingBefore(v *version.Record, m signal.Meta) (int64, error) {
 	}
 	missing := max(0, int64(math.Round(late*v.Rate)))
 	nearest := v.Start.AddSamples(v.Samples+missing, v.Rate)
-	if shift := nearest.Sub(m.Start); math.Abs(shift) > rounding {
+	if shift := nearest.Sub(m.Start); math.Abs(shift) > roundedSeconds {
 		return 0, errs.Invalid.Errorf("the new samples start at %s, between two samples of %s, and appending would move them by %.3g s: ingest them under another name, or if their time is only rounded, give --start %s", m.Start, v.Ref(), shift, nearest)
 	}
 	return missing, nil
@@ -168,6 +166,11 @@ func wrongPhase(r api.IngestRequest, bin int) error {
 func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster) error {
 	if base.Ingest == nil {
 		return errs.Invalid.Errorf("%s is the result of a job, and can't be appended to: choose another name", base.Ref())
+	}
+	if base.IsAmendment() {
+		return errs.Invalid.Errorf("%s is an amendment, and can't be appended to: drop %[1]s, append to the recording as it was, and amend it again", base.Ref())
+	} else if base.IsJoin() {
+		return errs.Invalid.Errorf("%s is a join, and can't be appended to: append to its members, and join them again", base.Ref())
 	}
 	if differs := difference(base.Meta, r.Meta); differs != "" {
 		return errs.Invalid.Errorf("the new samples have another %s than %s: ingest them under another name", differs, base.Ref())

@@ -96,6 +96,9 @@ func (in *Ingester) healGaps(ctx context.Context, v *version.Version) (healed bo
 // fingerprint, so if a scan with the source's description has lost pieces, it asks for all of that scan.
 func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.IngestRequest, refusal error) (api.Ingest, error) {
 	v, err := in.versions.Resolve(ctx, r.Name)
+	if err == nil {
+		v, err = in.versions.Underlying(ctx, v)
+	}
 	if err != nil || v.Ingest == nil || !caller.Owns(v.Owner) || !mayRestore(v.Meta, r.Meta) {
 		return api.Ingest{}, refusal
 	}

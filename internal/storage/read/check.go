@@ -25,6 +25,9 @@ func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
 
 // Check is Reader.Check for a version that is open.
 func (snap *Snapshot) Check(ctx context.Context) (api.Check, error) {
+	if snap.IsJoin() {
+		return snap.checkMembers(ctx)
+	}
 	for first := true; ; first = false {
 		at := snap.current.Load()
 		check, err := snap.check(ctx, at)

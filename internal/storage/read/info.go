@@ -32,6 +32,9 @@ func (r *Reader) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
 
 // Info reads the summaries of the version's inner pages, and the few leaves that are under none.
 func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
+	if snap.IsJoin() {
+		return snap.joinedInfo(ctx)
+	}
 	want := snap.within(func(manifest.Totals) bool { return true })
 	whole := func(t manifest.Totals) bool { return t.To <= snap.totals.To }
 	for {

@@ -19,6 +19,9 @@ func (snap *Snapshot) Read(ctx context.Context, box signal.Box, dst []byte) erro
 	if size := snap.BoxBytes(box); int64(len(dst)) < size {
 		return errs.Invalid.Errorf("a box of %d bytes does not fit in %d", size, len(dst))
 	}
+	if snap.IsJoin() {
+		return snap.readMembers(ctx, box, dst)
+	}
 	if box.Stream >= snap.Streams() {
 		signal.FillOnes(signal.As[float32](dst[:snap.BoxBytes(box)]))
 	}

@@ -46,6 +46,9 @@ type Snapshot struct {
 	handle  Handle
 	current atomic.Pointer[layout]
 	unpin   func()
+	// members are those of a join that can be read, and lacking says why any other can't.
+	members []member
+	lacking error
 }
 
 // layout is where a version's pieces were at one moment.
@@ -58,11 +61,11 @@ type layout struct {
 	doubted bool
 }
 
-// Of returns a snapshot of a version that has been loaded. It takes no pin.
+// Of returns a snapshot of a version that has been loaded. It takes no pin, and opens no member of a join.
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, IDs: v.IDs(), Original: v.Original, Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, snap.IDs, v.Embargoes, v.Spare}
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, snap.IDs, v.Embargoes, v.Spare, nil}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding, spare: v.Spare.Owner})
 	return snap
 }
@@ -82,7 +85,7 @@ func (r *Reader) OpenFor(ctx context.Context, caller api.Caller, ref string) (sn
 		if err := r.versions.MayRead(ctx, caller, snap.Signal); err != nil {
 			return err
 		}
-		unpin, err := r.versions.Pin(ctx, snap.Ref())
+		unpin, err := r.pin(ctx, snap)
 		snap.unpin = sync.OnceFunc(unpin)
 		return err
 	})
@@ -98,14 +101,16 @@ func (r *Reader) Peek(ctx context.Context, ref string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.Of(v, segment.Interactive), nil
+	return r.withMembers(ctx, v, false)
 }
 
 // PeekHeld is Peek for a reader that has the version open on some node, and so may go on after a drop.
 func (r *Reader) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
 	snap, gone := r.Peek(ctx, text)
 	ref, err := signal.ParseRef(text)
-	if err != nil || !errors.Is(gone, errs.NotFound) {
+	if gone == nil && snap.lacking != nil {
+		ref, gone = snap.Ref(), snap.lacking
+	} else if err != nil || !errors.Is(gone, errs.NotFound) {
 		return snap, gone
 	}
 	if pinned, err := r.versions.Pinned(ctx, ref); err != nil || !pinned {
@@ -115,7 +120,7 @@ func (r *Reader) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.Of(v, segment.Interactive), nil
+	return r.withMembers(ctx, v, true)
 }
 
 // Close gives up the snapshot's pin.
@@ -131,6 +136,8 @@ type Handle struct {
 	Embargoes []api.Embargo `json:"embargoes,omitempty"`
 	// Spare is the catalog's too, since it is freed later.
 	Spare version.HoldingID `json:"spare,omitzero"`
+	// Members are those of a join.
+	Members []Handle `json:"members,omitempty"`
 }
 
 // Handle returns the snapshot's handle.
@@ -145,11 +152,11 @@ func (r *Reader) Attach(ctx context.Context, h Handle) (*Snapshot, error) {
 			return nil, err
 		}
 	}
-	return r.Of(v, segment.Job), nil
+	return r.attachMembers(ctx, r.Of(v, segment.Job), h.Members)
 }
 
 func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error) {
-	if h.Root.Pieces == 0 || len(h.IDs) == 0 {
+	if h.Root.File.Size == 0 || len(h.IDs) == 0 {
 		return nil, version.NotFound(h.Ref)
 	}
 	groups, err := r.versions.GroupsSince(ctx, h.Epoch)
@@ -241,6 +248,9 @@ func (snap *Snapshot) within(want func(manifest.Totals) bool) func(manifest.Tota
 // Pieces yields, in order of their first samples, the pieces whose span of time meets [from, to),
 // with their copies where they are now. It ends at the first error.
 func (snap *Snapshot) Pieces(ctx context.Context, from, to int64) iter.Seq2[replica.Piece, error] {
+	if snap.IsJoin() {
+		return snap.joinedPieces(ctx, from, to)
+	}
 	return snap.search(ctx, func(t manifest.Totals) bool { return t.From < to && t.To > from })
 }
 

@@ -14,6 +14,9 @@ import (
 // StoredFrom calls each with the pieces from a byte of the stored samples on, until it returns false.
 // A move only cuts pieces between their rows, so a byte at which one starts is always such a byte.
 func (snap *Snapshot) StoredFrom(ctx context.Context, from int64, each func(replica.Piece) bool) error {
+	if snap.IsAmendment() {
+		return snap.members[0].stored.StoredFrom(ctx, from, each)
+	}
 	now, skipped := snap.current.Load(), int64(0)
 	later := func(t manifest.Totals) bool {
 		if skipped+t.Bytes > from {
@@ -39,6 +42,9 @@ func (snap *Snapshot) StoredFrom(ctx context.Context, from int64, each func(repl
 
 // ReadStored fills dst[i] with the bytes of piece i of some that StoredFrom gave.
 func (snap *Snapshot) ReadStored(ctx context.Context, pieces []replica.Piece, dst [][]byte) error {
+	if snap.IsAmendment() {
+		return snap.members[0].stored.ReadStored(ctx, pieces, dst)
+	}
 	const width = 16
 	at, files := snap.current.Load(), snap.store.Files
 	reads, ctx := errgroup.WithContext(ctx)

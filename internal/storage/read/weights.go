@@ -47,6 +47,9 @@ func (snap *Snapshot) StoresWeights() bool { return snap.totals.Streams > snap.S
 
 // Gaps is the version's signal.GapReader. The pieces at the ends hold any gaps that lie beyond them.
 func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
+	if snap.IsJoin() {
+		return snap.joinedGaps(ctx, box)
+	}
 	from, to := min(box.From, snap.Samples-1), max(box.To, 1)
 	for p, err := range snap.search(ctx, func(t manifest.Totals) bool { return t.Gapped && t.From < to && t.To > from }) {
 		if err != nil {

@@ -90,7 +90,7 @@ func (c *cluster) pauseEmptyingTheTrash() *paused {
 	return c.pause(changing("table/trash/"), c.stores[0].Tidy)
 }
 
-//proves:trash-timer+trash-record
+//proves:trash-timer+trash-record+trash-head
 func TestEmptyingTheTrashSparesWhatComesBackMeanwhile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
@@ -101,9 +101,9 @@ func TestEmptyingTheTrashSparesWhatComesBackMeanwhile(t *testing.T) {
 	c.must(c.reads("x", tiny(1)))
 }
 
-//proves:trash-timer trash-record
+//proves:trash-timer trash-record trash-head
 func TestWhatEmptyingTheTrashDependsOn(t *testing.T) {
-	dependsOn(t, (*cluster).pauseEmptyingTheTrash, "table/trash/", version.RecordPrefix)
+	dependsOn(t, (*cluster).pauseEmptyingTheTrash, "table/trash/", version.RecordPrefix, "table/name/")
 }
 
 //proves:pin-exists pin-undropped

@@ -41,6 +41,8 @@ var table = []Migration{
 	{Name: "further-copies"},
 	// An earlier build would fill a disk that is being drained.
 	{Name: "drained-disks"},
+	// An earlier build would find no rows in a join, and would purge its members.
+	{Name: "joins"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -13,7 +13,7 @@ import (
 // A restore with loss may have forgotten that a signal was made private, or that a user left a project, and nothing
 // shows which. So it leaves the cluster closed: nobody reads another's samples until an administrator reopens it.
 
-// checkOpen refuses, while the cluster is closed, all but a caller's own recordings and the results that they have made since.
+// checkOpen refuses, while the cluster is closed, all but a caller's own recordings and the results and joins that they have made since.
 func (s *Store) checkOpen(ctx context.Context, caller api.Caller, sig api.Signal) error {
 	if caller.Admin || !s.mayBeClosed.Load() {
 		return nil
@@ -24,7 +24,7 @@ func (s *Store) checkOpen(ctx context.Context, caller api.Caller, sig api.Signal
 	} else if closed.Rev == 0 {
 		s.mayBeClosed.Store(false)
 		return nil
-	} else if caller.Owns(sig.Owner) && (sig.Made == nil || sig.Created.UnixMicro() > catalog.LastRestore(closed)) {
+	} else if caller.Owns(sig.Owner) && (sig.Made == nil && sig.IsJoin() == sig.IsAmendment() || sig.Created.UnixMicro() > catalog.LastRestore(closed)) {
 		return nil
 	}
 	return errs.Denied.Errorf("the catalog was restored with loss, so who may read %s is in doubt: an administrator must check the projects and embargoes, "+

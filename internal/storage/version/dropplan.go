@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -18,6 +19,7 @@ type dropping struct {
 	*Store
 	caller api.Caller
 	writer dropWriter
+	drops  []Doomed // all of the plan's
 
 	versions []int64
 	until    time.Time        // when its recordings leave the trash; zero if it puts none there
@@ -49,6 +51,7 @@ func isLone(doomed []Doomed) bool { return len(doomed) == 1 && doomed[0].Version
 
 // plan adds the drops of some names. With each head it reads the one record that most drops concern.
 func (t *dropping) plan(ctx context.Context, byName ...[]Doomed) error {
+	t.drops = slices.Concat(byName...)
 	for some := range slices.Chunk(byName, namesAtOnce) {
 		var names []string
 		keys := []string{catalog.RestoredKey}
@@ -94,6 +97,10 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 		d.Through = min(cmp.Or(d.Through, h.Last), h.Last)
 		byNumber[d.Version] = append(byNumber[d.Version], d)
 	}
+	joins, err := t.joinsReading(ctx, h, t.drops)
+	if err != nil {
+		return err
+	}
 	t.last = h.Last
 	planned, latest := len(t.versions), h.Latest
 	var denied error   // for a version in the trash, which may be a former owner's
@@ -128,6 +135,11 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 			if err := v.UnchangedSince(d.Seen); err != nil {
 				return err
 			}
+		}
+		join, joined := joins[ownedMember{v.Version, v.Owner}]
+		//guard:purge-joined purged && joined => purged && joined && false
+		if purged && joined {
+			return errs.Conflict.Errorf("%s has the samples of %s, so it can't be purged before that is: purge %[2]s first, or drop %[1]s to the trash, where it stays while it is needed", v.Ref(), join)
 		}
 		if err := t.take(ctx, v, e.Same(), purged, doomed[0].expired); err != nil {
 			return err
@@ -243,6 +255,10 @@ func (w *smallDrop) commit(ctx context.Context, s *Store, with []catalog.Op) err
 			}
 			//guard:drop-kept-latest now.Latest != w.kept[i].Latest
 			if now.Latest != w.kept[i].Latest && now.Latest <= w.kept[i].Last {
+				return ErrRaced
+			}
+			//guard:drop-kept-joins now.Joins != w.kept[i].Joins
+			if now.Joins != w.kept[i].Joins {
 				return ErrRaced
 			}
 			//guard:drop-kept-head e.Same()

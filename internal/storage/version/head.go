@@ -21,6 +21,8 @@ type Head struct {
 	Open   bool   `json:"open,omitempty"`   // Latest is an open ingest
 	// ID is that of the signal which has the name, or had it last.
 	ID string `json:"lineage,omitempty"`
+	// Joins counts the joins that have ever been made of its versions.
+	Joins int64 `json:"joins,omitempty"`
 	// Same holds while the head is as it was read.
 	Same catalog.Cond `json:"-"`
 
@@ -86,6 +88,9 @@ func MustOwn(caller api.Caller, owner, name string) error {
 // MayRebalance says why a job of the caller's may not move a version for good.
 // Nobody else may force a move, or undo a placement that the owner chose.
 func MayRebalance(caller api.Caller, sig api.Signal, forced bool) error {
+	if sig.IsJoin() {
+		return errs.Invalid.Errorf("%s reads the rows of other versions, such as %s, so a job can't move them for good: redistribute those", sig.Ref(), sig.Members[0].Ref)
+	}
 	byHand := len(sig.OnSegments) > 0 || cmp.Or(sig.Key, api.ByBlock) != api.ByBlock
 	if (forced || byHand) && !caller.Owns(sig.Owner) {
 		return errs.Denied.Errorf("%s belongs to %s, and only they or an admin may move it for good: use placement auto or spread", sig.Name, sig.Owner)

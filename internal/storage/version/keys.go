@@ -23,6 +23,7 @@ const (
 	notePrefix     = "table/note/"        // OWNER/SERIAL: the file of one of an open ingest's notes
 	namelessPrefix = "table/nameless/"    // REF: the HoldingID of a nameless holding
 	pinPrefix      = "table/pin/"         // REF/WHO: a reader or a job needs this version
+	joinedPrefix   = "table/joined/"      // REF/REF: the second is a join that reads the first, whose number it holds
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
 	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
 	freedPrefix    = "table/freed/"       // BUCKET: the last owners, of those that end so, to have had a holding deleted

@@ -201,6 +201,11 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	if w.SameRows && v.Bytes == counted && len(ops) == 0 {
 		conds = nil // it leaves the usage alone, so it need not lose a race to each append that closes
 	}
+	if v.IsJoin() && !w.SameRows {
+		if conds, ops, err = w.store.enlist(ctx, v); err != nil {
+			return nil, nil, nil, err
+		}
+	}
 	held := v.NewHolding()
 	held.OldNames = w.OldNames
 	if base := w.base; base != nil {

@@ -116,10 +116,15 @@ func Count(sig *api.Signal, t manifest.Totals) {
 func (r *Record) Finish(b *manifest.Builder) error {
 	r.Format, r.Root, r.Common = Format, manifest.Child{}, nil
 	Count(&r.Signal, b.Totals())
+	listed := r.Rows
+	if r.IsJoin() {
+		r.CountMembers()
+	}
 	// A record that could be written but not read, such as one that starts after
 	// the year 9999, could never be dropped, and would stop every listing.
 	free := *r
 	free.Charge = Charge{} // a copy that is brought back was never charged for
+	free.Rows = listed     // so that lost+found looks for no others
 	note, err := json.Marshal(&free)
 	if err := cmp.Or(err, json.Unmarshal(note, new(Record))); err != nil {
 		return errs.Invalid.Errorf("describing %s: %w", r.Ref(), err)

@@ -51,6 +51,9 @@ func (s *Store) trashBytes(ctx context.Context) (sum int64, err error) {
 			return 0, err
 		}
 		for _, v := range page.Signals {
+			if v.IsJoin() {
+				continue
+			}
 			sum += max(0, v.Bytes-largest[v.Name])
 			largest[v.Name] = max(largest[v.Name], v.Bytes)
 		}

@@ -52,7 +52,9 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
 	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
-	if v.Ingest != nil {
+	if v.IsJoin() {
+		ops = append(ops, v.delist()...)
+	} else if v.Ingest != nil {
 		same, shrunk, err := s.shrink(ctx, &v.Record)
 		if err != nil {
 			return err

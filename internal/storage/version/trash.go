@@ -119,10 +119,27 @@ func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 	} else if err != nil {
 		return err
 	}
-	ops := append(l.condemn(), event.OfSignal(ctx, "expire", l.Ref(), "owner "+l.Owner+"; its time in the trash was up"))
+	h, err := s.Head(ctx, l.Name)
+	if err != nil {
+		return err
+	}
+	joins, err := s.joinsReading(ctx, h, nil)
+	if err != nil {
+		return err
+	}
 	//guard:trash-timer e.Same()
 	//guard:trash-record l.Same
-	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, ops...); err != nil {
+	//guard:trash-head h.Same
+	conds := []catalog.Cond{e.Same(), l.Same, h.Same}
+	_, needed := joins[ownedMember{l.Version, l.Owner}]
+	//guard:trash-joined needed => needed && false
+	if needed {
+		l.Expires = now.UTC().Add(trashTime)
+		l.OnlyMoved()
+		return s.Commit(ctx, conds, catalog.Delete(e.Key), catalog.Put(trashKey(&l.Record), nil), l.Put())
+	}
+	ops := append(l.condemn(), event.OfSignal(ctx, "expire", l.Ref(), "owner "+l.Owner+"; its time in the trash was up"))
+	if err := s.Commit(ctx, conds, ops...); err != nil {
 		return err
 	}
 	slog.Info("deleted a recording from the trash", "signal", l.Ref(), "owner", l.Owner)

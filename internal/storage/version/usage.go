@@ -110,6 +110,9 @@ func (s *Store) resize(ctx context.Context, name, id string, change func(extent)
 // Grow returns the transaction that counts a version of so many bytes in its owner's usage: a recording's where no other
 // reaches, and a result's if it has no Charge, which it is then given. Save the record after the call.
 func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Cond, []catalog.Op, error) {
+	if r.IsJoin() {
+		return nil, nil, nil
+	}
 	if r.Ingest == nil {
 		if r.Dropped || r.Charge.Bytes > 0 {
 			return nil, nil, nil
@@ -136,7 +139,7 @@ func (s *Store) shrink(ctx context.Context, r *Record) ([]catalog.Cond, []catalo
 			if err != nil {
 				return was, err
 			}
-			if other.ID != r.ID || other.Dropped && !other.InTrash {
+			if other.ID != r.ID || other.IsJoin() || other.Dropped && !other.InTrash {
 				continue
 			}
 			bytes := other.Bytes

@@ -14,6 +14,7 @@ from typing import Any, Self, Unpack
 from numpy.typing import ArrayLike
 
 from . import errors
+from .amend import Amendment, amend_request
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .copies import inherit
 from .dump import File, LoadOptions, dump, load
@@ -199,6 +200,18 @@ class Client:
     def accept_loss(self, signal: str | Signal) -> Signal:
         """Make a new version of a recording, in which whatever is lost in both copies is a gap."""
         return Signal(self._cluster, self._cluster.call("POST", "/v1/accept-loss", name=reference_to(signal)))
+
+    def join(self, name: str, members: Iterable[str | Signal]) -> Signal:
+        """Make one observation of several recorders' bands, given in any order. It copies no samples."""
+        if isinstance(members, str | Signal):
+            raise TypeError("give a list of members")
+        made = self._as_of_now("POST", "/v1/join", {"name": name, "members": [reference_to(m) for m in members]})
+        return self[f"{made['name']}@{made['version']}"]
+
+    def amend(self, signal: str | Signal, **changes: Unpack[Amendment]) -> Signal:
+        """Make a new version of a recording's rows, with its band, rate, start or header put right."""
+        made = self._as_of_now("POST", "/v1/amend", amend_request(reference_to(signal), changes))
+        return self[f"{made['name']}@{made['version']}"]
 
     def status(self) -> dict[str, Any]:
         """Return each node's free space and load, what lacks copies, and how many jobs are running and queued."""

@@ -1,0 +1,160 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+)
+
+// A join is a recording whose manifest lists no piece. Its record names other versions, its members, and readers open those.
+// So nothing that moves or repairs rows need know of it. An amendment is a join of one earlier version of its own name.
+//
+// Invariant: a member is not deleted while a join of the same owner, live or in the trash, names it. A join's commit
+// lists it under each member and changes that name's head, and whatever deletes a member depends on the head.
+
+// joinsOf is the prefix of the keys of the joins that read any version of a name.
+func joinsOf(name string) string { return joinedPrefix + name + " " }
+
+func joinedKey(member, join signal.Ref) string {
+	return RefKey(RefKey(joinedPrefix, member)+"/", join)
+}
+
+// CheckMember says why a join can't read one of its members. now is that member's record, or nil if it has none.
+// A member in the trash is read only by its owner's joins.
+func CheckMember(join *api.Signal, m api.Member, now *Record) error {
+	switch {
+	case now == nil || now.Dropped && !now.InTrash || now.Open || now.Checksum != m.Checksum:
+		return errs.Conflict.Errorf("%s can't be read without its member %s, which has been deleted: join the members that there are now", join.Ref(), m.Ref)
+	case now.InTrash && now.Owner != join.Owner:
+		return errs.Conflict.Errorf("%s can't be read without its member %s, which is in the trash: its owner, %s, can undrop it", join.Ref(), m.Ref, now.Owner)
+	}
+	return nil
+}
+
+// Underlying returns the version whose rows an amendment describes, and any other version as it is.
+func (s *Store) Underlying(ctx context.Context, v *Version) (*Version, error) {
+	if !v.IsAmendment() {
+		return v, nil
+	}
+	return s.Load(ctx, v.Members[0].Ref)
+}
+
+// PublishJoin commits v, which has its description, members and inherited terms, as the next version of a name.
+// latest is the name's latest version, or nil if it is free.
+func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, latest *Version, v *Record, action string) error {
+	h, err := h.Next(caller)
+	if err != nil {
+		return err
+	}
+	v.Name, v.Version, v.Owner, v.ID, v.Created, v.Ingest = h.name, h.Latest, h.Owner, h.ID, s.Clock.Now(), &Ingest{}
+	v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
+	v.CountMembers()
+	var ops []catalog.Op
+	if latest == nil {
+		ops = v.Begin(h, api.Access{})
+	} else {
+		v.ID, v.Original, v.Embargoes = latest.ID, latest.Original, slices.Concat(v.Embargoes, latest.Embargoes)
+	}
+	embargoes, _ := s.changes.Apply(v.IDs(), v.Embargoes)
+	if v.Bind(embargoes); v.IsAmendment() {
+		h.Joins++
+	}
+	detail := fmt.Sprintf("owner %s, %g MHz at %g MHz from %s", v.Owner, v.BWMHz, v.FreqMHz, v.Start)
+	ops = slices.Concat(ops, []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), detail)}, catalog.Outcome(ctx, v.Ref()))
+	return s.AsMover(ctx, func(w *Mover) error {
+		//guard:join-head h.Same
+		return w.Publish(ctx, v, []catalog.Cond{h.Same}, ops...)
+	})
+}
+
+// enlist returns the transaction that lists a new join under its members. An amendment's own head is left to the caller.
+func (s *Store) enlist(ctx context.Context, join *Record) (conds []catalog.Cond, ops []catalog.Op, _ error) {
+	keys := []string{catalog.RestoredKey}
+	for _, m := range join.Members {
+		keys = append(keys, headPrefix+m.Name, RefKey(RecordPrefix, m.Ref))
+	}
+	entries, err := s.getMany(ctx, keys...)
+	if err != nil {
+		return nil, nil, err
+	}
+	counted := map[string]bool{join.Name: true}
+	for i, m := range join.Members {
+		var now *Record
+		h, err := decodeHead(entries[1+2*i], entries[0])
+		record := entries[2+2*i]
+		if err == nil && record.Rev != 0 {
+			now, err = decode(record)
+		}
+		if err := cmp.Or(err, CheckMember(&join.Signal, m, now)); err != nil {
+			return nil, nil, err
+		}
+		if m.Name == join.Name && (len(join.Members) > 1 || now.ID != join.ID) {
+			return nil, nil, errs.Invalid.Errorf("a join can't have the name of its member %s: choose another", m.Ref)
+		}
+		//guard:join-member record.Same()
+		//guard:join-member-head h.Same
+		conds, ops = append(conds, record.Same(), h.Same), append(ops, catalog.PutJSON(joinedKey(m.Ref, join.Ref()), m.Version))
+		if h.Joins++; !counted[m.Name] {
+			ops, counted[m.Name] = append(ops, h.Put()), true
+		}
+	}
+	return conds, ops, nil
+}
+
+// delist returns the changes that undo enlist.
+func (r *Record) delist() (ops []catalog.Op) {
+	for _, m := range r.Members {
+		ops = append(ops, catalog.Delete(joinedKey(m.Ref, r.Ref())))
+	}
+	return ops
+}
+
+// ownedMember is a version of some name, and a user.
+type ownedMember struct {
+	version int64
+	owner   string
+}
+
+// joinsReading returns, for each version of a name, one of each user's joins that read it, live or in the trash.
+// It passes over those that some drops purge.
+func (s *Store) joinsReading(ctx context.Context, h Head, drops []Doomed) (map[ownedMember]signal.Ref, error) {
+	joins := map[ownedMember]signal.Ref{}
+	if h.Joins == 0 {
+		return joins, nil
+	}
+	for page, err := range s.Catalog.Pages(ctx, joinsOf(h.name), catalog.ListOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		keys := make([]string, len(page.Entries))
+		for i, e := range page.Entries {
+			keys[i] = RefKey(RecordPrefix, RefIn(e.Key))
+		}
+		records, err := s.getMany(ctx, keys...)
+		if err != nil {
+			return nil, err
+		}
+		for i, e := range records {
+			if e.Rev == 0 {
+				continue
+			}
+			var member int64
+			join, err := decode(e)
+			if err := cmp.Or(err, page.Entries[i].Decode(&member)); err != nil {
+				return nil, err
+			}
+			purges := func(d Doomed) bool { return d.Purge && d.Name == join.Name && d.covers(join.Version) }
+			if (!join.Dropped || join.InTrash) && !slices.ContainsFunc(drops, purges) {
+				joins[ownedMember{member, join.Owner}] = join.Ref()
+			}
+		}
+	}
+	return joins, nil
+}
