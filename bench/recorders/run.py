@@ -9,12 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PROGRAM, HOME = sys.argv[1], Path(sys.argv[2])
-NODES, REPEATS = 6, 5
+NODES, REPEATS = 6, 3
 
 
 def run(*args):
     command = [PROGRAM, "--cluster", HOME / "cluster", "--json", *(word for a in args for word in str(a).split())]
-    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout or "null")
+    return json.loads(subprocess.run(command, capture_output=True, check=True).stdout or "null")
 
 
 def record(name, options):

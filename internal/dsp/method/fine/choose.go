@@ -62,7 +62,7 @@ func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, err
 	if p == nil {
 		return nil, errs.Invalid.Errorf("sub-bands can't make these channels within a task's %d MiB: the sweep within one is too long, or they are too many; ask for other --channels, or give the nodes more memory", shape.TaskMemory>>20)
 	}
-	if p.stages[0].Along && shape.Run <= 1 { // a stretch would fetch nearly all its rows
+	if p.stages[0].Along && shape.Run <= 1 || liesApart(r, shape) { // a stretch would fetch nearly all its rows
 		if local := cheapest(byPieces, shape); local != nil && local.beats(p, shape) {
 			return local, nil
 		}

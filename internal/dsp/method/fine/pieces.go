@@ -5,6 +5,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // secondsPerMoved is a core's time for a byte that goes to another node. It lies between
@@ -19,6 +20,12 @@ func usualPiece(shape flow.Shape) signal.Box {
 	return shape.Stored[0][(len(shape.Stored[0])-1)/2]
 }
 
+// liesApart reports whether the input's channels are in different pieces, as those of a join are.
+func liesApart(r *recipe.Recipe, shape flow.Shape) bool {
+	streams := usualPiece(shape).Streams
+	return 0 < streams && streams <= r.Input.Streams()-r.Input.NPol
+}
+
 // cutByPieces gives each stored piece a task, which then needs only its halo from other nodes.
 func cutByPieces(g grid, shape flow.Shape) (_ cut, ok bool) {
 	piece, frame := usualPiece(shape), int64(g.channels)
@@ -28,7 +35,7 @@ func cutByPieces(g grid, shape flow.Shape) (_ cut, ok bool) {
 	}
 	early := mod(g.start-piece.From/g.valuesEach()&^1, length)
 	g.start, g.span = g.start-early, g.span+fft.CeilDiv(early, frame)
-	c := cut{grid: g, stride: length / frame, results: len(g.recipe.Results), inputs: g.recipe.Input.NChan}
+	c := cut{grid: g, stride: length / frame, results: len(g.recipe.Results), inputs: fft.CeilDiv(piece.Streams, g.recipe.Input.NPol)}
 	blocks, unit := fft.CeilDiv(c.stride, int64(g.mostHop())), int64(g.hopUnit())
 	c.blocks, c.hop = int(blocks), int(fft.CeilDiv(c.stride, blocks*unit)*unit)
 	c.stretches = int(fft.CeilDiv(c.span, c.stride))
