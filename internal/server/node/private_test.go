@@ -88,7 +88,7 @@ var routeAudiences = map[string]struct {
 	"POST /v1/undrop":       {owners, "?name=trashed", ""},
 	"POST /v1/accept-loss":  {owners, "?name=SIGNAL", ""},
 	"POST /v1/amend":        {owners, "", `{"signal":"SIGNAL","freq_mhz":1}`},
-	"POST /v1/join":         {readers, "", `{"name":"joined","members":["SIGNAL","SIGNAL"]}`},
+	"POST /v1/join":         {readers, "", `{"name":"joined","members":["SIGNAL","absent"]}`},
 	"POST /v1/redistribute": {owners, "", `{"signal":"SIGNAL"}`},
 	"POST /v1/set":          {owners, "", `{"signal":"SIGNAL","project":"none"}`},
 	"POST /v1/ingest":       {owners, "", `{"name":"SIGNAL","source":"x","append":true,"meta":` + privateMeta + `}`},
