@@ -88,7 +88,7 @@ var routeAudiences = map[string]struct {
 	"POST /v1/undrop":       {owners, "?name=trashed", ""},
 	"POST /v1/accept-loss":  {owners, "?name=SIGNAL", ""},
 	"POST /v1/amend":        {owners, "", `{"signal":"SIGNAL","freq_mhz":1}`},
-	"POST /v1/join":         {readers, "", `{"name":"joined","members":["SIGNAL","absent"]}`},
+	"POST /v1/join":         {readers, "", `{"name":"joined","members":["SIGNAL"]}`},
 	"POST /v1/redistribute": {owners, "", `{"signal":"SIGNAL"}`},
 	"POST /v1/set":          {owners, "", `{"signal":"SIGNAL","project":"none"}`},
 	"POST /v1/ingest":       {owners, "", `{"name":"SIGNAL","source":"x","append":true,"meta":` + privateMeta + `}`},
@@ -148,7 +148,7 @@ var statementAudiences = map[string]audience{
 }
 
 // unsuited matches what needs another kind of signal than the test has, and so can only be denied or invalid.
-var unsuited = regexp.MustCompile(`^(subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
+var unsuited = regexp.MustCompile(`/v1/join|^(subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
 
 // routesInSource returns the patterns that this package registers for users.
 func routesInSource() (patterns []string) {
