@@ -25,8 +25,8 @@ func init() {
 			"cluster's directory, in which it adds the users bench-0, bench-1 and so on.",
 		Args: cobra.NoArgs,
 		RunE: benchmarking(func(ctx context.Context, admin *client.Client) error {
-			if users < 1 || stream.Signals < 1 || stream.Duration <= 0 || stream.Warmup < 0 || log2 < 20 || log2 > 40 {
-				return errs.Invalid.Errorf("--users, --signals, --for and --warmup must be positive, and --log2 between 20 and 40")
+			if users < 1 || stream.Signals < 1 || stream.Duration <= 0 || stream.Warmup < 0 || log2 < 12 || log2 > 40 {
+				return errs.Invalid.Errorf("--users, --signals, --for and --warmup must be positive, and --log2 between 12 and 40")
 			}
 			cores, err := coresUp(ctx)
 			if err != nil {
