@@ -280,5 +280,10 @@ func callAsOfNow[Out any](ctx context.Context, c *Client, r request) (out Out, _
 	if err != nil {
 		return out, err
 	}
-	return call[Out](ctx, c, brief, r.with("revision", page.Revision).once())
+	return callAsOf[Out](ctx, c, page.Revision, r)
+}
+
+// callAsOf is callAsOfNow for a caller that has just read the revision.
+func callAsOf[Out any](ctx context.Context, c *Client, revision int64, r request) (Out, error) {
+	return call[Out](ctx, c, brief, r.with("revision", revision).once())
 }

@@ -51,13 +51,8 @@ func (c *Client) Remake(ctx context.Context, name string) (Job, error) {
 // ends after an error.
 func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, error] {
 	return func(yield func(Signal, error) bool) {
-		for after := r.After; ; {
-			query := url.Values{
-				"name": {r.Name}, "prefix": {r.Prefix}, "after": {after},
-				"trash": {strconv.FormatBool(r.Trash)}, "versions": {strconv.FormatBool(r.Versions)}, "limit": {strconv.Itoa(r.Limit)},
-			}
-			maps.Copy(query, r.Query())
-			page, err := call[api.SignalList](ctx, c, brief, get("/v1/signals?"+query.Encode()))
+		for r := r; ; {
+			page, err := c.page(ctx, r)
 			if err != nil {
 				yield(Signal{}, err)
 				return
@@ -67,11 +62,20 @@ func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, erro
 					return
 				}
 			}
-			if after = page.Next; after == "" {
+			if r.After = page.Next; r.After == "" {
 				return
 			}
 		}
 	}
+}
+
+func (c *Client) page(ctx context.Context, r ListRequest) (api.SignalList, error) {
+	query := url.Values{
+		"name": {r.Name}, "prefix": {r.Prefix}, "after": {r.After},
+		"trash": {strconv.FormatBool(r.Trash)}, "versions": {strconv.FormatBool(r.Versions)}, "limit": {strconv.Itoa(r.Limit)},
+	}
+	maps.Copy(query, r.Query())
+	return call[api.SignalList](ctx, c, brief, get("/v1/signals?"+query.Encode()))
 }
 
 // Drop removes NAME@VERSION, or every version of NAME. Recordings go to the trash. It
@@ -94,10 +98,10 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 	for try := 1; ; try++ {
 		// The request names the last version it means. Repeated, or acted on late by
 		// a paused node, it then spares whatever has taken the name since.
-		last, err := c.newest(ctx, ref, false)
+		last, seen, err := c.newest(ctx, ref, false)
 		var trashed Signal
 		if err == nil && purge {
-			trashed, err = c.newest(ctx, ref, true)
+			trashed, seen, err = c.newest(ctx, ref, true)
 		}
 		if err != nil {
 			return Dropped{}, err
@@ -106,7 +110,7 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 		if through == 0 {
 			return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
 		}
-		dropped, err := callAsOfNow[Dropped](ctx, c, remove(named("/v1/signal", name)).with("through", through).with("purge", purge))
+		dropped, err := callAsOf[Dropped](ctx, c, seen, remove(named("/v1/signal", name)).with("through", through).with("purge", purge))
 		// A recording that is still growing changes by itself. The trash keeps it, whatever else has happened.
 		if !errors.Is(err, errs.Conflict) || !last.Open || purge || try == tries {
 			return dropped, err
@@ -121,21 +125,22 @@ func (c *Client) DropLabel(ctx context.Context, label string) ([]Ref, error) {
 	return reply.Dropped, err
 }
 
-// newest returns the highest version that ref covers, outside the trash or in it. Its number is 0 if there is none.
-func (c *Client) newest(ctx context.Context, ref Ref, trash bool) (newest Signal, _ error) {
+// newest returns the highest version that ref covers, outside the trash or in it, and the revision at which it last looked.
+// The version's number is 0 if there is none.
+func (c *Client) newest(ctx context.Context, ref Ref, trash bool) (newest Signal, revision int64, _ error) {
 	versions := ListRequest{Name: ref.Name, Versions: true, Trash: trash}
 	if ref.Version > 0 {
 		versions.After, versions.Limit = Ref{Name: ref.Name, Version: ref.Version - 1}.String(), 1
 	}
-	for s, err := range c.List(ctx, versions) {
-		if err != nil || ref.Version > 0 && s.Version != ref.Version {
-			return Signal{}, err
+	for {
+		page, err := c.page(ctx, versions)
+		if n := len(page.Signals); n > 0 && (ref.Version == 0 || page.Signals[0].Version == ref.Version) {
+			newest = page.Signals[n-1]
 		}
-		if newest = s; ref.Version > 0 {
-			break
+		if versions.After = page.Next; err != nil || ref.Version > 0 || page.Next == "" {
+			return newest, page.Revision, err
 		}
 	}
-	return newest, nil
 }
 
 // Undrop brings NAME@VERSION, or every version of NAME, back from the trash.

@@ -137,6 +137,7 @@ func validate(conds []Cond, ops []Op) error {
 }
 
 func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	defer aheadIn(ctx).discard()
 	if size := int64(min(sizeOf(conds, ops), bulkRoom)); size > bulkBytes {
 		if err := c.slots.bulk.Acquire(ctx, size); err != nil {
 			return 0, err

@@ -14,7 +14,7 @@ func (c *Catalog) ListMany(ctx context.Context, prefixes ...string) ([][]Entry, 
 		from, to := span(prefix)
 		ranges = append(ranges, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: from, RangeEnd: to}}})
 	}
-	answers, err := c.read(ctx, ranges)
+	answers, _, err := c.read(ctx, ranges)
 	if err != nil {
 		return nil, err
 	}

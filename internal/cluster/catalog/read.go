@@ -32,6 +32,8 @@ type ListOptions struct {
 	Large bool
 	// Rev reads the catalog as of an earlier call, at most a few minutes old; 0 means ReadsAt.
 	Rev int64
+	// Beside is some other keys, to be read in the same call as each page.
+	Beside []string
 }
 
 // Get returns a key's entry, with Rev 0 if it is absent.
@@ -48,11 +50,18 @@ func (c *Catalog) GetMany(ctx context.Context, keys ...string) ([]Entry, error) 
 	if t, ok := ctx.Value(tracerKey{}).(Tracer); ok {
 		t.Get(slices.Clone(keys))
 	}
+	if ahead := aheadIn(ctx); ahead != nil && ReadsAt(ctx) == 0 && len(keys)+len(ahead.expected) <= MaxOps {
+		return ahead.get(keys, func(keys []string) ([]Entry, error) { return c.getMany(ctx, keys) })
+	}
+	return c.getMany(ctx, keys)
+}
+
+func (c *Catalog) getMany(ctx context.Context, keys []string) ([]Entry, error) {
 	var gets []*pb.RequestOp
 	for _, key := range keys {
 		gets = append(gets, get(key))
 	}
-	answers, err := c.read(ctx, gets)
+	answers, _, err := c.read(ctx, gets)
 	if err != nil {
 		return nil, err
 	}
@@ -63,22 +72,34 @@ func (c *Catalog) GetMany(ctx context.Context, keys ...string) ([]Entry, error) 
 	return entries, nil
 }
 
-// read answers some ranges at one moment.
-func (c *Catalog) read(ctx context.Context, ranges []*pb.RequestOp) ([]*pb.ResponseOp, error) {
+// read answers some ranges at one revision, which it returns.
+func (c *Catalog) read(ctx context.Context, ranges []*pb.RequestOp) ([]*pb.ResponseOp, int64, error) {
+	defer aheadIn(ctx).discard()
 	for _, op := range ranges {
-		r := op.GetRequestRange()
-		r.Revision = cmp.Or(r.Revision, ReadsAt(ctx))
+		op.GetRequestRange().Revision = ReadsAt(ctx)
 	}
 	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(conn).Txn(ctx, &pb.TxnRequest{Success: ranges})
 	})
-	return resp.GetResponses(), err
+	if err != nil {
+		return nil, 0, err
+	}
+	return resp.Responses, cmp.Or(ReadsAt(ctx), resp.GetHeader().GetRevision()), nil
 }
 
 // List returns the entries under prefix in key order, and the revision they were read at.
 func (c *Catalog) List(ctx context.Context, prefix string, o ListOptions) ([]Entry, int64, error) {
+	page, err := c.Page(ctx, prefix, o)
+	return page.Entries, page.Rev, err
+}
+
+// Page is List, with the keys that o asks for beside the listing.
+func (c *Catalog) Page(ctx context.Context, prefix string, o ListOptions) (Page, error) {
+	if o.Rev != 0 {
+		ctx = ReadingAt(ctx, o.Rev)
+	}
 	from, to := span(prefix)
-	req := &pb.RangeRequest{Key: from, RangeEnd: to, Limit: int64(o.Limit), KeysOnly: o.KeysOnly, Revision: cmp.Or(o.Rev, ReadsAt(ctx))}
+	req := &pb.RangeRequest{Key: from, RangeEnd: to, Limit: int64(o.Limit), KeysOnly: o.KeysOnly}
 	switch {
 	case o.Descending:
 		// A member loads the whole range to sort it, so ask for keys first and values afterwards.
@@ -89,14 +110,15 @@ func (c *Catalog) List(ctx context.Context, prefix string, o ListOptions) ([]Ent
 	case o.After >= string(from):
 		req.Key = []byte(o.After + "\x00")
 	}
-	entries, rev, err := c.fetch(ctx, req)
-	if err != nil || req.KeysOnly == o.KeysOnly || len(entries) == 0 {
-		return entries, rev, err
+	page, err := c.fetch(ctx, req, o.Beside)
+	if err != nil || req.KeysOnly == o.KeysOnly || len(page.Entries) == 0 {
+		return page, err
 	}
-	entries, _, err = c.fetch(ctx, &pb.RangeRequest{
-		Key: []byte(entries[len(entries)-1].Key), RangeEnd: []byte(entries[0].Key + "\x00"), Revision: rev})
-	slices.Reverse(entries)
-	return entries, rev, err
+	values, err := c.fetch(ReadingAt(ctx, page.Rev), &pb.RangeRequest{
+		Key: []byte(page.Entries[len(page.Entries)-1].Key), RangeEnd: []byte(page.Entries[0].Key + "\x00")}, nil)
+	page.Entries = values.Entries
+	slices.Reverse(page.Entries)
+	return page, err
 }
 
 // All is List in pages, all at one revision. It ends at the first error.
@@ -119,6 +141,8 @@ func (c *Catalog) All(ctx context.Context, prefix string, o ListOptions) iter.Se
 type Page struct {
 	Entries []Entry
 	Rev     int64
+	// Beside has the entries of ListOptions.Beside.
+	Beside []Entry
 }
 
 // Pages is All, a page at a time. It yields at least one, which may be empty, and ends at the first error.
@@ -132,34 +156,38 @@ func (c *Catalog) Pages(ctx context.Context, prefix string, o ListOptions) iter.
 			if page.Limit = size; o.Limit > 0 {
 				page.Limit = min(size, o.Limit-given)
 			}
-			entries, rev, err := c.List(ctx, prefix, page)
-			if !yield(Page{entries, rev}, err) || err != nil || len(entries) < page.Limit {
+			got, err := c.Page(ctx, prefix, page)
+			entries := got.Entries
+			if !yield(got, err) || err != nil || len(entries) < page.Limit {
 				return
 			}
 			if given += len(entries); o.Large {
 				largest := slices.MaxFunc(entries, func(a, b Entry) int { return len(a.Value) - len(b.Value) })
 				size = min(1+largePageBytes/(1+len(largest.Value)), mostLarge)
 			}
-			page.After, page.Rev = entries[len(entries)-1].Key, rev
+			page.After, page.Rev = entries[len(entries)-1].Key, got.Rev
 		}
 	}
 }
 
-func (c *Catalog) fetch(ctx context.Context, req *pb.RangeRequest) ([]Entry, int64, error) {
-	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.RangeResponse, error) {
-		return pb.NewKVClient(conn).Range(ctx, req)
-	})
+func (c *Catalog) fetch(ctx context.Context, req *pb.RangeRequest, beside []string) (Page, error) {
+	ranges := []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: req}}}
+	for _, key := range beside {
+		ranges = append(ranges, get(key))
+	}
+	answers, rev, err := c.read(ctx, ranges)
 	if err != nil {
-		return nil, 0, err
+		return Page{}, err
 	}
-	entries := make([]Entry, len(resp.Kvs))
-	for i, kv := range resp.Kvs {
-		entries[i] = entry(kv)
+	kvs := answers[0].GetResponseRange().GetKvs()
+	page := Page{Entries: make([]Entry, len(kvs)), Rev: rev}
+	for i, kv := range kvs {
+		page.Entries[i] = entry(kv)
 	}
-	if req.Revision != 0 {
-		return entries, req.Revision, nil
+	for i, key := range beside {
+		page.Beside = append(page.Beside, found(key, answers[1+i]))
 	}
-	return entries, resp.Header.Revision, nil
+	return page, nil
 }
 
 func entry(kv *mvccpb.KeyValue) Entry {

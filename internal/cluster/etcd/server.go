@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -130,9 +129,8 @@ func answer(ctx context.Context, s *etcdserver.EtcdServer, req any, handle grpc.
 			return nil, err
 		}
 	}
-	// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
-	if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
-		if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {
+	if read, ok := req.(*pb.TxnRequest); ok && isPage(read) {
+		if resp, err := readPage(ctx, s, read); err == nil {
 			return resp, nil
 		} // the usual way gives the error in its proper form
 	}

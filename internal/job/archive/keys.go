@@ -117,3 +117,9 @@ func (a Archive) rewrite(ctx context.Context, entries []catalog.Entry, change fu
 	}
 	return nil
 }
+
+// BucketOf returns the key of the catalog that Key reads.
+func BucketOf(user, key string) string {
+	bucketKey, _ := locate(user, key)
+	return bucketKey
+}

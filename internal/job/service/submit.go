@@ -104,6 +104,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	d := &draft{record: &record{Caller: caller, Job: api.Job{
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
+	ctx = catalog.Expecting(ctx, s.keysOfDraft(caller.Name, request)...)
 	inputs, err := s.openInputs(ctx, caller, request)
 	if err != nil {
 		return nil, err
@@ -231,7 +232,7 @@ func (r *record) nameResults(rec *recipe.Recipe) error {
 		if result.Meta.Kind.Detected() {
 			args.Output = result.Meta.Kind // as when a filterbank's spectrum is transformed back
 		}
-		name := recipe.Target(strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, args, i, r.User)
+		name := resultName(r.Request.Into, r.Refs[0].Name, args, i, r.User)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
 		}

@@ -31,7 +31,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/signals", urgently(fairly(priority.Read, s.listSignals)))
 	s.forUsers("GET /v1/signal", fairly(priority.Read, s.signalInfo))
 	s.forUsers("GET /v1/signal/request", s.signalRequest)
-	s.forUsers("DELETE /v1/signal", s.once(s.dropSignal))
+	s.forUsers("DELETE /v1/signal", s.readingAhead(s.once(s.dropSignal)))
 	s.forUsers("DELETE /v1/results", s.once(s.dropResults))
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))
 	s.forUsers("GET /v1/weights", urgently(s.readWeights))

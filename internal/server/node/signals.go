@@ -86,6 +86,14 @@ func (s *services) checkSignal(c *call) (any, error) {
 	return snapshot.Check(c.ctx)
 }
 
+// readingAhead has a handler's first read of the catalog also fetch the signal that the call names.
+func (s *services) readingAhead(h handler) handler {
+	return func(c *call) (any, error) {
+		c.ctx = s.store.Expecting(c.ctx, c.query.Get("name"))
+		return h(c)
+	}
+}
+
 func (s *services) dropSignal(c *call) (any, error) {
 	through, drop := c.number("through", 0), s.store.Drop
 	if c.flag("purge") {

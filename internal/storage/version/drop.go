@@ -97,12 +97,16 @@ func (s *Store) dropAll(ctx context.Context, caller api.Caller, all []Doomed, fi
 
 // condemn returns the changes that drop a version for good.
 func (v *Record) condemn() []catalog.Op {
-	timer := expiryKey(v)
+	ops := []catalog.Op{catalog.Put(RefKey(dropPrefix, v.Ref()), nil)}
 	if v.InTrash {
-		timer = trashKey(v)
+		ops = append(ops, catalog.Delete(trashKey(v)))
+	} else if !v.Expires.IsZero() {
+		ops = append(ops, catalog.Delete(expiryKey(v)))
+	}
+	if v.InTrash || v.Ingest != nil { // a large drop may have listed it there, and then been abandoned
+		ops = append(ops, catalog.Delete(RefKey(trashedPrefix, v.Ref())))
 	}
 	v.Dropped, v.InTrash = true, false
-	ops := []catalog.Op{catalog.Put(RefKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer), catalog.Delete(RefKey(trashedPrefix, v.Ref()))}
 	if v.Charge.Bytes > 0 {
 		ops, v.Charge = append(ops, v.Charge.enter(-v.Charge.Bytes)), Charge{}
 	}

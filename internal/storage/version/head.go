@@ -36,12 +36,14 @@ var numberEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Head reads a name's head.
 func (s *Store) Head(ctx context.Context, name string) (Head, error) {
-	entries, err := s.getMany(ctx, headPrefix+name, catalog.RestoredKey)
+	entries, err := s.getMany(ctx, headKeys(name)...)
 	if err != nil {
 		return Head{}, err
 	}
 	return decodeHead(entries[0], entries[1])
 }
+
+func headKeys(name string) []string { return []string{headPrefix + name, catalog.RestoredKey} }
 
 func decodeHead(e, restored catalog.Entry) (Head, error) {
 	h := Head{Same: e.Same(), name: strings.TrimPrefix(e.Key, headPrefix), restored: catalog.LastRestore(restored)}

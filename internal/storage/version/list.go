@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -37,7 +35,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 	if r.Trash {
 		index = trashedPrefix
 	}
-	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1}
+	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1, Beside: []string{decidedKey, access.LastChangeKey}}
 	if r.Name != "" {
 		prefix = index + r.Name + " "
 	}
@@ -50,30 +48,18 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
-	if catalog.ReadsAt(ctx) == 0 {
-		var err error
-		if ctx, err = s.ReadingNow(ctx); err != nil {
-			return list, err
-		}
-	}
-	var changes *access.View
-	var decided catalog.Entry
-	var beside errgroup.Group // the first page
-	beside.Go(func() (err error) {
-		decided, err = s.Catalog.Get(ctx, decidedKey)
-		return err
-	})
-	beside.Go(func() error {
-		end, err := s.Catalog.Get(ctx, access.LastChangeKey)
-		if err == nil {
-			changes, err = s.changes.At(ctx, end)
-		}
-		return err
-	})
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
 	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
-		entries, _, err := s.Catalog.List(ctx, prefix, page)
-		if err := cmp.Or(beside.Wait(), err); err != nil {
+		got, err := s.Catalog.Page(ctx, prefix, page)
+		if err != nil {
+			return list, err
+		}
+		if catalog.ReadsAt(ctx) == 0 { // the first page fixes the revision
+			ctx = catalog.ReadingAt(ctx, got.Rev)
+		}
+		entries, decided := got.Entries, got.Beside[0]
+		changes, err := s.changes.At(ctx, got.Beside[1])
+		if err != nil {
 			return list, err
 		}
 		if more = len(entries) == page.Limit; more {
@@ -149,6 +135,9 @@ func supersedes(later, earlier catalog.Entry) bool {
 
 // recordsOf returns the records of the versions that some keys name, without those that have gone.
 func (s *Store) recordsOf(ctx context.Context, named []catalog.Entry) ([]catalog.Entry, error) {
+	if len(named) == 0 {
+		return nil, nil
+	}
 	keys := make([]string, len(named))
 	for i, e := range named {
 		keys[i] = RefKey(RecordPrefix, RefIn(e.Key))

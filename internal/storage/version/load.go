@@ -26,8 +26,12 @@ func (s *Store) LoadRecord(ctx context.Context, ref signal.Ref) (*Version, error
 	return s.record(ctx, ref)
 }
 
+func recordKeys(ref signal.Ref) []string {
+	return []string{RefKey(RecordPrefix, ref), EpochKey, access.LastChangeKey, catalog.ClosedKey}
+}
+
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
-	entries, err := s.getMany(ctx, RefKey(RecordPrefix, ref), EpochKey, access.LastChangeKey, catalog.ClosedKey)
+	entries, err := s.getMany(ctx, recordKeys(ref)...)
 	if err != nil {
 		return nil, err
 	}
@@ -141,12 +145,14 @@ func (s *Store) Resolve(ctx context.Context, text string) (*Version, error) {
 // find reads a version that has not been dropped: the latest, if it has no number.
 func (s *Store) find(ctx context.Context, asked signal.Ref, read func(context.Context, signal.Ref) (*Version, error)) (v *Version, err error) {
 	err = UntilSettled(ctx, func() error {
-		ref := asked
+		ref, ctx := asked, ctx
 		if ref.Version == 0 {
+			ctx = catalog.Expecting(ctx, s.keysOf(asked)...)
 			h, err := s.Head(ctx, ref.Name)
 			if ref.Version = h.Latest; err != nil || h.Latest == 0 {
 				return cmp.Or(err, NotFound(asked))
 			}
+			s.noteLatest(ref.Name, ref.Version)
 		}
 		v, err = read(ctx, ref)
 		switch {

@@ -117,6 +117,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 				return err
 			}
 		}
+		ctx := s.expectingLatest(ctx, results)
 		entries, err := s.getMany(ctx, keys...)
 		if err != nil {
 			return err
@@ -193,6 +194,9 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	if err != nil {
 		turn.leave(ctx)
 		return nil, err
+	}
+	for i, r := range results {
+		s.noteLatest(r.Name, versions[i])
 	}
 	return versions, nil
 }

@@ -46,15 +46,20 @@ func (s *Store) ReadingNow(ctx context.Context) (context.Context, error) {
 	return catalog.ReadingAt(ctx, rev), err
 }
 
-// getMany is catalog.GetMany, with the records and heads as a decided drop leaves them.
-func (s *Store) getMany(ctx context.Context, keys ...string) ([]catalog.Entry, error) {
-	asked := append(slices.Clip(keys), decidedKey)
+// withStaged returns some keys, then decidedKey, and then the keys of any changes that may be staged for them.
+func withStaged(keys []string) []string {
+	all := append(slices.Clip(keys), decidedKey)
 	for _, key := range keys {
 		if nameIn(key) != "" {
-			asked = append(asked, stagedKeyOf(key))
+			all = append(all, stagedKeyOf(key))
 		}
 	}
-	found, err := s.Catalog.GetMany(ctx, asked...)
+	return all
+}
+
+// getMany is catalog.GetMany, with the records and heads as a decided drop leaves them.
+func (s *Store) getMany(ctx context.Context, keys ...string) ([]catalog.Entry, error) {
+	found, err := s.Catalog.GetMany(ctx, withStaged(keys)...)
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +69,11 @@ func (s *Store) getMany(ctx context.Context, keys ...string) ([]catalog.Entry, e
 
 // all is catalog.All for records or heads, as a decided drop leaves them.
 func (s *Store) all(ctx context.Context, prefix string, o catalog.ListOptions) iter.Seq2[catalog.Entry, error] {
+	o.Beside = []string{decidedKey}
 	return func(yield func(catalog.Entry, error) bool) {
 		for page, err := range s.Catalog.Pages(ctx, prefix, o) {
-			if then := catalog.ReadingAt(ctx, page.Rev); err == nil && len(page.Entries) > 0 {
-				var decided catalog.Entry
-				if decided, err = s.Catalog.Get(then, decidedKey); err == nil {
-					err = s.overlayPage(then, page.Entries, decided)
-				}
+			if err == nil && len(page.Entries) > 0 {
+				err = s.overlayPage(catalog.ReadingAt(ctx, page.Rev), page.Entries, page.Beside[0])
 			}
 			if err != nil {
 				yield(catalog.Entry{}, err)

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -69,10 +70,13 @@ type Store struct {
 	sizingTrash singleflight.Group
 	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.
 	mayBeClosed atomic.Bool
+	// lastSeen has names' latest numbers, as this node last saw them.
+	lastSeen *lru.Cache[string, int64]
 }
 
 // New returns a Store without asking the catalog.
 func New(c Config) *Store {
 	c.Leaf = cmp.Or(c.Leaf, defaultLeaf)
-	return &Store{Config: c, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1)}
+	lastSeen, _ := lru.New[string, int64](namesRemembered) // only a size below 1 is refused
+	return &Store{Config: c, lastSeen: lastSeen, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1)}
 }
