@@ -14,6 +14,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
+const (
+	// shortTimeline is the most bytes of a timeline that is committed with its job's results. A longer one would delay them.
+	shortTimeline = 8 << 10
+	// slowCommit is the most that a job's recorded time may lack. The transaction that records it can't include its own length.
+	slowCommit = time.Second
+)
+
 // commit checks the job's proofs, then publishes its results and ends it in one
 // transaction.
 func (d *driver) commit(ctx context.Context, gather gatherer) error {
@@ -32,6 +39,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}
+	var hasTimeline bool
 	//guard:job-commit-record r.unchanged()
 	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
 		for i, version := range versions {
@@ -40,6 +48,10 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 		job.JobResult = job.Results[0]
 		stopClock()
 		d.offered = job.Seconds
+		timeline := d.putTimeline()
+		if hasTimeline = len(timeline.Value()) <= shortTimeline; hasTimeline {
+			return append(r.ending(job), timeline)
+		}
 		return r.ending(job)
 	})
 	if err != nil {
@@ -47,6 +59,9 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	}
 	stopClock()
 	d.conclude(job)
+	if !hasTimeline || job.Seconds-d.offered > slowCommit.Seconds() {
+		d.completeRecord(job)
+	}
 	return nil
 }
 
@@ -64,9 +79,15 @@ func (d *driver) conclude(job api.Job) {
 	close(d.published)
 	d.dismiss()
 	slog.Info("job committed", "job", d.id, "user", d.record.User, "signal", job.Signal, "version", job.Version, "seconds", job.Seconds)
+}
 
-	// The committed record's time lacks the transaction itself.
-	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job), catalog.PutPacked(timelinePrefix+d.id, d.tracker.timeline())); err != nil {
+func (d *driver) putTimeline() catalog.Op {
+	return catalog.PutPacked(timelinePrefix+d.id, d.tracker.timeline())
+}
+
+// completeRecord gives a committed job its timeline, and the time that its transaction took.
+func (d *driver) completeRecord(job api.Job) {
+	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job), d.putTimeline()); err != nil {
 		slog.Warn("a job's timeline was not kept", "job", d.id, "cause", err)
 	}
 }
@@ -79,5 +100,6 @@ func (d *driver) checkCommit(ctx context.Context) {
 	}
 	if entry, err := d.Catalog.Get(ctx, endedPrefix+d.id); err == nil && entry.Decode(&job) == nil && job.State == api.Done && job.Seconds == d.offered {
 		d.conclude(job)
+		d.completeRecord(job)
 	}
 }
