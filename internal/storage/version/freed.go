@@ -15,19 +15,34 @@ const freedBuckets, freedInBucket = 1 << 14, 64
 
 func freedKey(owner uint64) string { return fmt.Sprintf("%s%04x", freedPrefix, owner%freedBuckets) }
 
-// noteFreed returns the part of a transaction that notes an owner.
-func (s *Store) noteFreed(ctx context.Context, owner uint64) ([]catalog.Cond, []catalog.Op, error) {
-	e, err := s.Catalog.Get(ctx, freedKey(owner))
-	if err != nil {
-		return nil, nil, err
+func freedKeys(owners []uint64) (keys []string) {
+	for _, owner := range owners {
+		keys = append(keys, freedKey(owner))
 	}
-	var owners []uint64
-	if err := e.Decode(&owners); err != nil || slices.Contains(owners, owner) {
-		return nil, nil, err
+	return keys
+}
+
+// noteFreed returns the part of a transaction that notes some owners.
+func (s *Store) noteFreed(ctx context.Context, owners ...uint64) (conds []catalog.Cond, ops []catalog.Op, _ error) {
+	keys := freedKeys(owners)
+	buckets, err := s.Catalog.GetMany(ctx, slices.Compact(slices.Sorted(slices.Values(keys)))...)
+	for _, e := range buckets {
+		var noted []uint64
+		if err := e.Decode(&noted); err != nil {
+			return nil, nil, err
+		}
+		before := len(noted)
+		for i, owner := range owners {
+			if keys[i] == e.Key && !slices.Contains(noted, owner) {
+				noted = append(noted, owner)
+			}
+		}
+		if len(noted) > before {
+			//guard:freed-bucket e.Same()
+			conds, ops = append(conds, e.Same()), append(ops, catalog.PutJSON(e.Key, noted[max(0, len(noted)-freedInBucket):]))
+		}
 	}
-	owners = append(owners[max(0, len(owners)+1-freedInBucket):], owner)
-	//guard:freed-bucket e.Same()
-	return []catalog.Cond{e.Same()}, []catalog.Op{catalog.PutJSON(e.Key, owners)}, nil
+	return conds, ops, err
 }
 
 // Freed returns those of up to 1,000 owners that are known to have had a holding deleted.
@@ -35,11 +50,7 @@ func (s *Store) Freed(ctx context.Context, owners []uint64) (map[uint64]bool, er
 	if len(owners) == 0 {
 		return nil, nil
 	}
-	keys := make([]string, len(owners))
-	for i, owner := range owners {
-		keys[i] = freedKey(owner)
-	}
-	entries, err := s.Catalog.GetMany(ctx, keys...)
+	entries, err := s.Catalog.GetMany(ctx, freedKeys(owners)...)
 	freed := map[uint64]bool{}
 	for i, e := range entries {
 		var noted []uint64

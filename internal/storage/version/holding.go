@@ -122,6 +122,18 @@ func (h *Holding) Release() []catalog.Op {
 	return []catalog.Op{h.Put(), catalog.PutJSON(h.ID.key(freePrefix), h.ID)}
 }
 
+// standsAlone reports whether a holding has one reference, and none of its own that free would have to give up.
+func (h *Holding) standsAlone() bool {
+	return h.Refs == 1 && h.Parent == HoldingID{} && h.OldNames == ""
+}
+
+// deletion returns the changes that delete a holding, and the keys that belong to it.
+func (h *Holding) deletion() []catalog.Op {
+	return []catalog.Op{
+		catalog.Delete(h.Same.Key), catalog.Delete(h.ID.key(commonPrefix)), catalog.DeletePrefix(TailOf(h.ID.Owner)), catalog.DeletePrefix(notesOf(h.ID.Owner)),
+	}
+}
+
 // free deletes a holding that nothing refers to, and then each ancestor that this leaves so.
 func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 	var id HoldingID
@@ -140,8 +152,7 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		}
 		//guard:free-holding h.Same
 		conds = append(conds, h.Same)
-		ops = append(ops, catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.Delete(id.key(commonPrefix)),
-			catalog.DeletePrefix(TailOf(id.Owner)), catalog.DeletePrefix(notesOf(id.Owner)), SweepNotice([]uint64{id.Owner}))
+		ops = append(append(ops, h.deletion()...), catalog.Delete(id.key(freePrefix)), SweepNotice([]uint64{id.Owner}))
 		if h.OldNames != "" {
 			if err := s.forgetOldNames(ctx, h.OldNames); err != nil {
 				return err

@@ -44,26 +44,27 @@ func addUp[T comparable](ctx context.Context, s *Store, ledger string, add func(
 		}
 		all = append(all, e)
 	}
+	var p part
 	for user, entries := range byUser(all) {
-		if entries = entries[:min(len(entries), catalog.MaxOps/2)]; len(entries) == 1 {
+		if entries = entries[:min(len(entries), catalog.MaxOps/2-1)]; len(entries) == 1 {
 			continue
 		}
 		sum, err := sumOf(entries, add)
 		if err != nil {
 			return err
 		}
-		var conds []catalog.Cond
-		var ops []catalog.Op
 		for _, e := range entries {
 			//guard:ledger-entry e.Same()
-			conds, ops = append(conds, e.Same()), append(ops, catalog.Delete(e.Key))
+			p.add([]catalog.Cond{e.Same()}, catalog.Delete(e.Key))
 		}
 		if sum != *new(T) {
-			ops = append(ops, newEntry(ledger, user, sum))
+			p.add(nil, newEntry(ledger, user, sum))
 		}
-		if err := s.Commit(ctx, conds, ops...); err != nil {
-			return err
+		if p.full() {
+			if err := p.flush(ctx, s); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return p.flush(ctx, s)
 }

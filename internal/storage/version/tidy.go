@@ -20,9 +20,7 @@ func (s *Store) Tidy(ctx context.Context) error {
 		s.EachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
 		s.EachKey(ctx, oldPrefix, timeKey(oldPrefix, now), s.expireOldNames),
-		s.EachKey(ctx, dropPrefix, "", func(ctx context.Context, e catalog.Entry) error {
-			return UntilSettled(ctx, func() error { return s.purge(ctx, e) }) // the branches of a recording share its extent
-		}),
+		s.purgeDropped(ctx),
 		s.EachKey(ctx, freePrefix, "", s.free),
 		s.EachKey(ctx, namelessPrefix+ForLoad.prefix(), "", s.freeAbandoned),
 		s.EachKey(ctx, namelessPrefix+ForJob.prefix(), "", s.freeAbandoned),
