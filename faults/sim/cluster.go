@@ -38,6 +38,8 @@ type cluster struct {
 	life    context.Context
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
+	// overhear, if set, is given each call to the catalog.
+	overhear atomic.Pointer[func(s step, request any)]
 
 	mu       sync.Mutex
 	machines []*machine

@@ -41,6 +41,9 @@ func (m *member) answer(ctx context.Context, request any, info *grpc.UnaryServer
 	from, _ := peer.FromContext(ctx)
 	s := step{name: describe(request, info.FullMethod), caller: machineAt(from.Addr.String()), callee: m.process}
 	s.id = func() string { return fmt.Sprint(s.caller, request) }
+	if overhear := m.overhear.Load(); overhear != nil {
+		(*overhear)(s, request)
+	}
 	type outcome struct {
 		reply any
 		err   error
