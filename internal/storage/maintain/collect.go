@@ -53,7 +53,7 @@ func (c *collector) step(ctx context.Context) error {
 		c.failed = nil
 	}
 	waiting := slices.DeleteFunc(c.unlabelled(), func(owner uint64) bool { return c.failed[owner] })
-	failed, err := c.settle(ctx, append(waiting, c.doubted.take(4*ownersAtOnce)...), c.ticks%labelPaces == 0)
+	failed, err := c.settleBy(ctx, c.askJanitor, append(waiting, c.doubted.take(4*ownersAtOnce)...), c.ticks%labelPaces == 0)
 	for _, owner := range failed {
 		if c.failed == nil {
 			c.failed = map[uint64]bool{}
@@ -111,6 +111,10 @@ type held struct {
 // settle labels or deletes the files of some owners, and returns those with which it failed.
 // Unless open is set, it leaves alone the open holdings that are still being added to.
 func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
+	return k.settleBy(ctx, k.askCatalog, owners, open)
+}
+
+func (k *Keeper) settleBy(ctx context.Context, ask inquirer, owners []uint64, open bool) (failed []uint64, failure error) {
 	//guard:collect-unclaimed owner == segment.Unclaimed
 	owners = slices.DeleteFunc(owners, func(owner uint64) bool { return owner == segment.Unclaimed })
 	slices.Sort(owners)
@@ -132,26 +136,21 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 		if len(files) == 0 {
 			continue
 		}
-		// One call a tick: each job leaves files on many nodes, and all of them ask the one leader.
-		states, err := k.versions.Owners(ctx, slices.Collect(maps.Keys(files)), false)
-		if err != nil {
-			fail(err, ids...)
-		}
-		freed, err := k.versions.Freed(ctx, orphaning(states, files))
+		findings, err := ask(ctx, inquiryAbout(files))
 		if err != nil {
 			fail(err, ids...)
 			continue
 		}
 		var group errgroup.Group
 		group.SetLimit(8)
-		for _, o := range states {
-			own := files[o.ID]
+		for id, found := range findings {
+			o, own := found.Owner, files[id]
 			//guard:collect-skips-live o.Live
 			if o.Live && (!open || !o.Open()) || len(own) == 0 {
 				continue
 			}
 			group.Go(func() error {
-				if err := k.settleOwner(ctx, o, own, freed[o.ID]); err != nil {
+				if err := k.settleOwner(ctx, o, own, found.Freed); err != nil {
 					fail(err, o.ID)
 				}
 				return nil
@@ -168,14 +167,15 @@ func isOrphan(f held, o *version.Owner) bool {
 	return labelled && o.Holdings[l.holding()] == nil || version.IsNote(f.Name) && len(o.Holdings) == 0
 }
 
-// orphaning returns the owners that have an orphan among some files.
-func orphaning(owners []*version.Owner, files map[uint64][]held) (ids []uint64) {
-	for _, o := range owners {
-		if slices.ContainsFunc(files[o.ID], func(f held) bool { return isOrphan(f, o) }) {
-			ids = append(ids, o.ID)
+// inquiryAbout returns what must be known to settle some files, which are given by owner.
+func inquiryAbout(files map[uint64][]held) (q inquiry) {
+	for id, own := range files {
+		q.Owners = append(q.Owners, id)
+		if slices.ContainsFunc(own, func(f held) bool { return isOrphan(f, &version.Owner{}) }) { // if no holding were left
+			q.Committed = append(q.Committed, id)
 		}
 	}
-	return ids
+	return q
 }
 
 // settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.

@@ -267,7 +267,7 @@ func (k *Keeper) offerFurther(ctx context.Context, sh share, place placement.Pla
 
 // AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
 func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
-	_, _, failure := k.decideNeeds(ctx)
+	_, _, failure := k.decideNeeds(ctx, k.askCatalog)
 	if groups, err := k.versions.Groups(ctx); err == nil { // or the fillers report it
 		failure = errors.Join(failure, (&reclaimer{Keeper: k}).round(ctx, groups))
 	}

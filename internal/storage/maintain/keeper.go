@@ -77,6 +77,7 @@ type Keeper struct {
 	copied *lru.Cache[replica.Copy, segment.Name]
 	// lostTops has what the top pages in lost+found were found to list.
 	lostTops  *lru.Cache[segment.Name, rowsOf]
+	inquiries inquiryPool
 	repairer  repairer
 	fillers   map[segment.Need]*filler
 	reclaimer reclaimer
@@ -119,6 +120,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
 	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
+	mux.Handle("POST "+inquiryPath, rpc.JSON(k.inquireHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
 	mux.Handle("POST "+unclaimedPath, rpc.JSON(k.unclaimedHere))
 	mux.Handle("POST "+claimPath, rpc.JSON(k.claimHere))
@@ -148,10 +150,9 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("examining files that the catalog does not know", k.examineUnclaimed)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
-	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })
-	tasks.Go(func() { k.repeat(ctx, s.Pace*slack*slack, "collecting files", (&collector{Keeper: k}).step) })
+	tasks.Go(func() { k.repeat(ctx, k.collectEvery(), "collecting files", (&collector{Keeper: k}).step) })
 	for _, f := range k.fillers {
 		tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "making further copies", f.step) })
 	}

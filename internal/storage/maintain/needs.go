@@ -34,7 +34,7 @@ func (d *decider) step(ctx context.Context) error {
 	if d.rest--; d.rest > 0 {
 		return nil
 	}
-	some, left, err := d.decideNeeds(ctx)
+	some, left, err := d.decideNeeds(ctx, d.askJanitor)
 	if !some && left {
 		d.rest = retryPaces
 	}
@@ -42,16 +42,19 @@ func (d *decider) step(ctx context.Context) error {
 }
 
 // decideNeeds reports whether it decided any, and whether there were any to decide.
-func (k *Keeper) decideNeeds(ctx context.Context) (some, left bool, failure error) {
+func (k *Keeper) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
 	var all []uint64
 	for _, seg := range k.files.Local() {
 		all = union(all, seg.Undecided(decidedAtOnce))
 	}
 	for ids := range slices.Chunk(all, ownersAtOnce) {
-		owners, err := k.versions.Owners(ctx, ids, false)
+		findings, err := ask(ctx, inquiry{Owners: ids})
 		failure = cmp.Or(failure, err)
-		for _, o := range slices.DeleteFunc(owners, (*version.Owner).Open) {
-			decided, err := k.decideOwner(ctx, o)
+		for _, found := range findings {
+			if found.Open() {
+				continue
+			}
+			decided, err := k.decideOwner(ctx, found.Owner)
 			some, failure = some || decided, cmp.Or(failure, err)
 		}
 	}

@@ -1,0 +1,129 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A wide job leaves files on hundreds of nodes, and each must learn when those are committed, and again when they are freed.
+// So collectors ask the janitor, which reads the catalog once for all who have asked in half a round.
+//
+// Invariant: the reading that answers an inquiry begins after the inquiry has arrived. It is then as good as the collector's own,
+// whichever node makes it and however late the answer comes.
+
+const inquiryPath = "/node/maintain/inquiry"
+
+// inquiry is a collector's question about files that it has already listed.
+type inquiry struct {
+	Owners []uint64 `json:"owners"`
+	// Committed is those of them whose files show that they have had a holding.
+	Committed []uint64 `json:"committed,omitempty"`
+}
+
+// finding is the answer about one owner.
+type finding struct {
+	*version.Owner
+	// Holdings stands for the Owner's in JSON. Nothing can be committed on them, since they lose their revisions.
+	Holdings []*version.Holding
+	// Freed says that the catalog has deleted a holding of an owner that was said to be committed.
+	Freed bool
+}
+
+// inquirer answers an inquiry, with a finding for each owner.
+type inquirer func(context.Context, inquiry) (map[uint64]finding, error)
+
+// askCatalog is the inquirer that answers at once.
+func (k *Keeper) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
+	findings := map[uint64]finding{}
+	for ids := range slices.Chunk(union(q.Owners), ownersAtOnce) {
+		owners, err := k.versions.Owners(ctx, ids, false)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range owners {
+			findings[o.ID] = finding{Owner: o, Holdings: slices.Collect(maps.Values(o.Holdings))}
+		}
+	}
+	for ids := range slices.Chunk(union(q.Committed), ownersAtOnce) { // afterwards, so that a holding which has gone has been noted
+		freed, err := k.versions.Freed(ctx, ids)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			findings[id] = finding{findings[id].Owner, findings[id].Holdings, freed[id]}
+		}
+	}
+	return findings, nil
+}
+
+// askJanitor is the inquirer that spares the catalog, for as long as there is a janitor that answers.
+func (k *Keeper) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
+	if janitor, elected := k.Janitor(); !elected || k.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
+		return k.askCatalog(ctx, q)
+	}
+	for _, f := range findings {
+		f.Owner.Holdings = map[version.HoldingID]*version.Holding{}
+		for _, h := range f.Holdings {
+			f.Owner.Holdings[h.ID] = h
+		}
+	}
+	return findings, nil
+}
+
+// collectEvery is the time between a collector's rounds.
+func (k *Keeper) collectEvery() time.Duration {
+	return k.versions.Pace * time.Duration(k.versions.Catalog.Timeouts().Slack)
+}
+
+func (k *Keeper) inquireHere(ctx context.Context, q inquiry) (map[uint64]finding, error) {
+	return k.inquiries.join(ctx, q, k.collectEvery()/2, k.askCatalog)
+}
+
+// inquiryPool joins inquiries into one.
+type inquiryPool struct {
+	mu   sync.Mutex
+	open *jointInquiry // the one whose reading has yet to begin, if any
+}
+
+type jointInquiry struct {
+	inquiry
+	answered chan struct{}
+	findings map[uint64]finding
+	err      error
+}
+
+// join answers an inquiry together with all that arrive within some time of the first.
+func (p *inquiryPool) join(ctx context.Context, q inquiry, within time.Duration, ask inquirer) (map[uint64]finding, error) {
+	p.mu.Lock()
+	joint := p.open
+	if joint == nil {
+		joint = &jointInquiry{answered: make(chan struct{})}
+		p.open = joint
+		time.AfterFunc(within, func() {
+			p.mu.Lock()
+			//guard:inquiry-closed nil => joint
+			p.open = nil
+			p.mu.Unlock()
+			joint.findings, joint.err = ask(context.WithoutCancel(ctx), joint.inquiry)
+			close(joint.answered)
+		})
+	}
+	joint.Owners, joint.Committed = append(joint.Owners, q.Owners...), append(joint.Committed, q.Committed...)
+	p.mu.Unlock()
+
+	select {
+	case <-joint.answered:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	findings := map[uint64]finding{}
+	for _, id := range q.Owners {
+		findings[id] = joint.findings[id]
+	}
+	return findings, joint.err
+}
