@@ -46,6 +46,9 @@ func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed fun
 			if due = due.Add(share); !sleep.For(ctx, min(rest, time.Until(due))) {
 				return
 			}
+			if seg.Unlisted(name) { // it has been collected meanwhile, which is no damage
+				continue
+			}
 			began := monotonic.Now()
 			_ = seg.Scrub(ctx, name, size) // the segment reports damage
 			rest = max(s.pace, restsPerRead*time.Since(began))

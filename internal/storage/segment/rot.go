@@ -126,3 +126,12 @@ func (s *Segment) ScrubLinks(ctx context.Context, names []Name) {
 		}
 	}
 }
+
+// Unlisted reports whether the index is known to lack a file, as it does once that has been removed.
+func (s *Segment) Unlisted(name Name) bool {
+	listed, err := withIndex(s, func(db *database) (listed bool, err error) {
+		err = db.between(name, name, func(Entry) { listed = true })
+		return listed, err
+	})
+	return err == nil && !listed
+}
