@@ -45,7 +45,7 @@ func (f Form) code(block []byte, x *[numbers]float32, peak float64) bool {
 	for _, v := range x {
 		energy += float64(v) * float64(v)
 	}
-	if energy == 0 {
+	if energy == 0 || !(energy < math.Inf(1)) { // no step fits what is not finite, and the self-check will refuse it
 		return false
 	}
 	plain, allowed := peak/f.fullScale(), mostCrest*math.Sqrt(energy/numbers)/f.fullScale()
