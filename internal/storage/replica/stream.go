@@ -20,8 +20,10 @@ type Writer struct {
 	rows   rowSummer
 	filled int // bytes passed on
 	given  int // bytes that Next has returned
-	cancel context.CancelFunc
-	begin  func() // starts the copies, unless it has already
+	// cleared is how far the room has been zeroed, which brings it into the cache without reading it from memory.
+	cleared int
+	cancel  context.CancelFunc
+	begin   func() // starts the copies, unless it has already
 
 	done  chan struct{} // guards the rest, and is closed only after begin
 	piece Piece
@@ -76,13 +78,16 @@ func (w *Writer) Next(n int) ([]byte, error) {
 		}
 	default:
 	}
-	w.given += n
+	if w.given += n; w.given > w.cleared {
+		w.cleared = min(w.given+leastStep, int(w.feed.imageOf))
+		clear(w.feed.data[w.given:w.cleared])
+	}
 	return w.feed.data[w.given-n : w.given : w.given], nil
 }
 
 const (
 	// leastStep is the fewest bytes that are worth summing. They are then still in a near cache.
-	leastStep = 64 << 10
+	leastStep = segment.CoverStep
 	// feedStep is the fewest that are worth waking the copies' threads for, which interrupt the arithmetic.
 	feedStep = 2 << 20
 )

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -35,6 +36,9 @@ const (
 	stripePages = 128
 	stripeSize  = stripePages * PageSize
 	parityPages = 2
+	// A run of pages is encoded in one pass, with the sums in registers. It is no part of the format.
+	runPages = 8
+	runSize  = runPages * PageSize
 )
 
 // code makes the first parity page the sum of a stripe's pages in GF(256), and
@@ -42,10 +46,24 @@ const (
 var code = sync.OnceValue(func() reedsolomon.Encoder { return codeFor(stripePages) })
 
 // codeFor returns the code of a stripe of so many pages. It gives the same parity as code does with zeros for the rest.
-func codeFor(count int) reedsolomon.Encoder {
+func codeFor(count int) reedsolomon.Encoder { return codeFrom(0, count) }
+
+// runCodes give the terms that each run of a stripe adds to its parity, and runTerms has room for those.
+var (
+	runCodes = sync.OnceValue(func() (codes []reedsolomon.Encoder) {
+		for first := 0; first < stripePages; first += runPages {
+			codes = append(codes, codeFrom(first, runPages))
+		}
+		return codes
+	})
+	runTerms = sync.Pool{New: func() any { return new([parityPages * PageSize]byte) }}
+)
+
+// codeFrom returns the code of so many pages of a stripe, from number first on.
+func codeFrom(first, count int) reedsolomon.Encoder {
 	weights := [][]byte{make([]byte, count), make([]byte, count)}
 	for i := range count {
-		weights[0][i], weights[1][i] = 1, byte(i+1)
+		weights[0][i], weights[1][i] = 1, byte(first+i+1)
 	}
 	encoder, err := reedsolomon.New(count, parityPages,
 		reedsolomon.WithCustomMatrix(weights), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
@@ -119,17 +137,44 @@ func newTrailer(name Name, l layout, room []byte) trailer {
 // from returns the trailer from an offset in the file.
 func (t trailer) from(at int64) []byte { return t.Bytes[at-int64(t.layout):] }
 
-// add takes in whole pages of the data, each once. A page is summed and encoded while it is in the nearest cache.
+// add takes in whole pages of the data, each once. A page is summed and encoded while it is in cache.
 func (t trailer) add(data []byte, at int64) {
-	var parity [parityPages][]byte
+	for len(data) > 0 {
+		n := min(len(data), PageSize)
+		if at%runSize == 0 && len(data) >= runSize {
+			n = runSize
+		}
+		t.addSums(data[:n], at)
+		t.addParity(data[:n], at)
+		data, at = data[n:], at+int64(n)
+	}
+}
+
+func (t trailer) addSums(data []byte, at int64) {
 	for page := range slices.Chunk(data, PageSize) {
 		binary.LittleEndian.PutUint64(t.Bytes[at/PageSize*sumSize:], t.name.sum(page, at))
-		start, length := t.layout.parity(at - at%stripeSize)
-		for i := range parity {
-			parity[i] = t.from(start + int64(i)*length)[:len(page)]
-		}
-		_ = code().EncodeIdx(page, int(at%stripeSize/PageSize), parity[:]) // it fails only for lengths that differ
 		at += PageSize
+	}
+}
+
+// addParity takes one page, or one run. The encoders fail only for pages whose lengths differ.
+func (t trailer) addParity(data []byte, at int64) {
+	var parity [parityPages][]byte
+	start, length := t.layout.parity(at - at%stripeSize)
+	for i := range parity {
+		parity[i] = t.from(start + int64(i)*length)[:min(len(data), PageSize)]
+	}
+	if len(data) < runSize {
+		_ = code().EncodeIdx(data, int(at%stripeSize/PageSize), parity[:])
+		return
+	}
+	terms := runTerms.Get().(*[parityPages * PageSize]byte)
+	defer runTerms.Put(terms)
+	shards := slices.AppendSeq(make([][]byte, 0, runPages+parityPages), slices.Chunk(data, PageSize))
+	shards = slices.AppendSeq(shards, slices.Chunk(terms[:], PageSize))
+	_ = runCodes()[at%stripeSize/runSize].Encode(shards)
+	for i, term := range shards[runPages:] {
+		subtle.XORBytes(parity[i], parity[i], term)
 	}
 }
 

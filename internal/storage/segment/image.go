@@ -24,12 +24,15 @@ func NewImage(name Name, size int64) *Image {
 	return &Image{Buffer: buffer, trailer: newTrailer(name, layout(size), buffer.Bytes[size:])}
 }
 
+// CoverStep is how many bytes Cover takes in at a time.
+const CoverStep = runSize
+
 // Cover takes in the data, now that n bytes of it are made. It returns how many bytes of
 // the image will no longer change, which is all of them once the data is whole.
 func (i *Image) Cover(n int) int {
 	whole := n == int(i.trailer.layout)
 	if !whole {
-		n -= n % PageSize
+		n -= n % CoverStep
 	}
 	i.trailer.add(i.Bytes[i.covered:n], int64(i.covered))
 	if i.covered = n; whole {
