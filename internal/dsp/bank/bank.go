@@ -13,6 +13,8 @@ const (
 	Batch = 64
 	// BatchVecs is the number of Vecs in a batch of one series.
 	BatchVecs = Batch / fft.Lanes
+	// PackedBytes is the size of a packed batch of one series: three bytes for each real number, and a scale that they share.
+	PackedBytes = fft.PackedBytes
 
 	batchBytes = BatchVecs * fft.VecBytes
 	// history is how many earlier frames add to the samples of a frame, in a join.

@@ -117,10 +117,10 @@ func TestSplitMatchesItsDefinition(t *testing.T) {
 				}
 				splitter.SplitPacked(packed, 1, src)
 				for s := range packed {
-					if Pack(packed[s], series[s][1:]); string(packed[s][:PackedBytes]) != string(packed[s][PackedBytes:]) {
+					if fft.Pack(packed[s:s+1], 0, series[s][1:], []int32{0}); string(packed[s][:PackedBytes]) != string(packed[s][PackedBytes:]) {
 						t.Fatalf("%s: series %d is packed otherwise by SplitPacked", name, s)
 					}
-					Unpack(unpacked, packed[s])
+					fft.UnpackRun(unpacked, packed[s])
 					for f := range Batch {
 						packing.add(frame(unpacked, f), frame(series[s], 16+f))
 					}

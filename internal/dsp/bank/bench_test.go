@@ -85,8 +85,8 @@ func BenchmarkFilter(b *testing.B) {
 		run := func(name string, step func()) {
 			b.Run(fmt.Sprint(name, "/", n), func(b *testing.B) { timeEach(b, n, func(int) { step() }) })
 		}
-		run("pack", func() { Pack(packed, src) })
-		run("unpack", func() { Unpack(dst, packed) })
+		run("pack", func() { fft.Pack([][]byte{packed}, 0, src, []int32{0}) })
+		run("unpack", func() { fft.UnpackRun(dst, packed) })
 		chirp := newChirp(phase)
 		run("multipliers", func() { shape.multipliers(h, 0, &chirp) })
 		run("dechirp", func() { c.Dechirp(dst, src, work, shape, phase) })

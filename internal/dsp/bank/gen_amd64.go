@@ -395,6 +395,17 @@ func unfold(dst, frames, g unsafe.Pointer, back int) {
 	}
 }
 
+func keepHistory(column unsafe.Pointer) {
+	switch fft.Width() {
+	case 16:
+		keepHistoryx16(column)
+	case 8:
+		keepHistoryx8(column)
+	default:
+		keepHistoryx1(column)
+	}
+}
+
 type vf16 = archsimd.Float32x16
 
 type vu16 = archsimd.Uint32x16
@@ -3127,6 +3138,20 @@ func unfoldx16(dst, frames, g unsafe.Pointer, back int) {
 		(*(*vf16)(v642)), (*(*vf16)(unsafe.Add(v642, 64))) = v644, v646
 		dst = unsafe.Add(dst, -8*back)
 		frames = unsafe.Add(frames, 256)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func keepHistoryx16(column unsafe.Pointer) {
+	for range 5 {
+		for n, p := 19, column; n > 0; n-- {
+			v1, v2 := (*(*vf16)(unsafe.Add(p, 8192))), (*(*vf16)(unsafe.Add(p, 8256)))
+			(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v1, v2
+			p = unsafe.Add(p, 128)
+		}
+		column = unsafe.Add(column, 10624)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -6060,6 +6085,20 @@ func unfoldx8(dst, frames, g unsafe.Pointer, back int) {
 		(*(*vf8)(v1436)), (*(*vf8)(unsafe.Add(v1436, 32))) = v1439, v1440
 		dst = unsafe.Add(dst, -16*back)
 		frames = unsafe.Add(frames, 256)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func keepHistoryx8(column unsafe.Pointer) {
+	for range 5 {
+		for n, p := 19, column; n > 0; n-- {
+			v1, v2 := (*(*vf8)(unsafe.Add(p, 4096))), (*(*vf8)(unsafe.Add(p, 4128)))
+			(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v1, v2
+			p = unsafe.Add(p, 64)
+		}
+		column = unsafe.Add(column, 5312)
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -150,6 +150,10 @@ func unfold(dst, frames, g unsafe.Pointer, back int) {
 	unfoldx4(dst, frames, g, back)
 }
 
+func keepHistory(column unsafe.Pointer) {
+	keepHistoryx4(column)
+}
+
 type vf4 = archsimd.Float32x4
 
 type vd4 = archsimd.Float64x2
@@ -2720,6 +2724,19 @@ func unfoldx4(dst, frames, g unsafe.Pointer, back int) {
 		(*(*vf4)(v1406)), (*(*vf4)(unsafe.Add(v1406, 16))) = v1407, v1408
 		dst = unsafe.Add(dst, -16*back)
 		frames = unsafe.Add(frames, 128)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func keepHistoryx4(column unsafe.Pointer) {
+	for range 5 {
+		for n, p := 19, column; n > 0; n-- {
+			v1, v2 := (*(*vf4)(unsafe.Add(p, 2048))), (*(*vf4)(unsafe.Add(p, 2064)))
+			(*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))) = v1, v2
+			p = unsafe.Add(p, 32)
+		}
+		column = unsafe.Add(column, 2656)
 	}
 }
 

@@ -147,3 +147,7 @@ func foldChannelsReal(dst, x, g, w unsafe.Pointer) {
 func unfold(dst, frames, g unsafe.Pointer, back int) {
 	unfoldx1(dst, frames, g, back)
 }
+
+func keepHistory(column unsafe.Pointer) {
+	keepHistoryx1(column)
+}

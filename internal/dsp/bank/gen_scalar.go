@@ -2526,6 +2526,19 @@ func unfoldx1(dst, frames, g unsafe.Pointer, back int) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
+func keepHistoryx1(column unsafe.Pointer) {
+	for range 5 {
+		for n, p := 19, column; n > 0; n-- {
+			v1, v2 := (*(*vf1)(unsafe.Add(p, 512))), (*(*vf1)(unsafe.Add(p, 516)))
+			(*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))) = v1, v2
+			p = unsafe.Add(p, 8)
+		}
+		column = unsafe.Add(column, 664)
+	}
+}
+
 var constantsx1 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x30000000, 0x40000000, 0x80000000,
 })[0])

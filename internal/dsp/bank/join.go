@@ -36,17 +36,13 @@ func (j *Joiner) Join(dst []complex64, src [][]fft.Vec, frame int) {
 	j.locate(src, frame)
 	fetchEach(src, frame)
 	j.transform(history, true, func(p unsafe.Pointer, slot int) { gather(p, j.slots[slot:]) })
-	partBytes := partRows * rowBytes
 	for c := range j.columns {
 		frames := unsafe.Add(j.column(c), history*rowBytes)
-		unacross5(frames, unsafe.Add(address(j.first), (c*j.parts+1)*rowBytes), -partBytes)
+		unacross5(frames, unsafe.Add(address(j.first), (c*j.parts+1)*rowBytes), -partRows*rowBytes)
 		if dst != nil {
 			samples := front(dst, Batch*j.Step)[c*fft.Width():]
 			unfold(address(samples), frames, address(j.window[c*len(j.window)/j.columns:]), -j.columns*rowBytes)
 		}
-		for part := range j.parts {
-			rows := unsafe.Slice((*byte)(unsafe.Add(j.column(c), part*partBytes)), partBytes)
-			copy(rows, rows[Batch*rowBytes:])
-		}
+		keepHistory(j.column(c))
 	}
 }

@@ -105,7 +105,7 @@ func untangleEnds(dst, sums []fft.Vec) {
 	}
 }
 
-// SplitPacked is Split followed by Pack. It writes batch number batch of each dst[series].
+// SplitPacked is Split followed by fft.PackBlocks. It writes batch number batch of each dst[series].
 func (s *Splitter) SplitPacked(dst [][]byte, batch int, src []byte) {
 	s.foldColumns(src)
 	for i, series := range front(dst, s.Bands) {

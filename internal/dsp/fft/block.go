@@ -38,8 +38,21 @@ type BlockPair struct{ Packed, Vecs unsafe.Pointer }
 // PackBlocks packs up to 16 blocks, each of whose Vecs are stride bytes apart. It checks no bounds.
 func PackBlocks(blocks []BlockPair, stride int) { packBlocks(blocks, -stride) }
 
-// UnpackBlocks undoes PackBlocks.
-func UnpackBlocks(blocks []BlockPair, stride int) { unpackBlocks(blocks, -stride) }
+// UnpackRun fills dst, which is whole blocks, from packed blocks that lie end to end.
+func UnpackRun(dst []Vec, src []byte) {
+	blocks := len(dst) / 4
+	if len(dst)%4 != 0 || len(src) < blocks*PackedBytes {
+		panic(fmt.Sprintf("fft: %d Vecs do not match %d packed bytes", len(dst), len(src)))
+	}
+	unpackRun(address(dst), address(src), blocks)
+}
+
+// InnerPacked returns the sum of the real numbers in a few packed blocks, each times the weight in its place in a block w.
+func InnerPacked(w []Vec, src []byte) float64 {
+	var total [4]float32
+	innerPacked(&total, address(front(w, 4)), address(src), len(src)/PackedBytes)
+	return float64(total[0])
+}
 
 // PackNarrow is PackBlocks at 16 or 8 bits a number, for Vecs that lie end to end. For each block,
 // it returns the largest number, and the sum of the numbers' squares in units of its step.

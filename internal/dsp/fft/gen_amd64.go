@@ -339,6 +339,28 @@ func unpackBlocks(blocks []BlockPair, back int) {
 	}
 }
 
+func unpackRun(dst, src unsafe.Pointer, n int) {
+	switch Width() {
+	case 16:
+		unpackRunx16(dst, src, n)
+	case 8:
+		unpackRunx8(dst, src, n)
+	default:
+		unpackRunx1(dst, src, n)
+	}
+}
+
+func innerPacked(total *[4]float32, w, src unsafe.Pointer, n int) {
+	switch Width() {
+	case 16:
+		innerPackedx16(total, w, src, n)
+	case 8:
+		innerPackedx8(total, w, src, n)
+	default:
+		innerPackedx1(total, w, src, n)
+	}
+}
+
 func packNarrow16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
 	switch Width() {
 	case 16:
@@ -1632,45 +1654,143 @@ func unpackBlocksx16(blocks []BlockPair, back int) {
 		v11 := v10.ShiftAllLeft(16)
 		v12, v13 := v9.Or(v11), v7.ShiftAllLeft(24)
 		v14, v15, v16, v17 := v12.Or(v13), v5.And(v2), v6.And(v2), v7.And(v2)
-		v18 := v15.BitsToInt32().ConvertToFloat32()
-		v19 := v18.Mul(v1)
-		v20 := v19.Mul(v4)
-		(*(*vf16)(dst)) = v20
-		v21 := v16.BitsToInt32().ConvertToFloat32()
-		v22 := v21.Mul(v1)
-		v23, v24 := v22.Mul(v4), unsafe.Add(dst, -back)
-		(*(*vf16)(v24)) = v23
-		v25 := v17.BitsToInt32().ConvertToFloat32()
-		v26 := v25.Mul(v1)
-		v27, v28 := v26.Mul(v4), unsafe.Add(v24, -back)
-		(*(*vf16)(v28)) = v27
-		v29 := v14.BitsToInt32().ConvertToFloat32()
-		v30 := v29.Mul(v1)
-		v31, v32 := v30.Mul(v4), unsafe.Add(v28, -back)
-		(*(*vf16)(v32)) = v31
+		v18, v19, v20 := v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32(), v17.BitsToInt32().ConvertToFloat32()
+		v21, v22 := v14.BitsToInt32().ConvertToFloat32(), v18.Mul(v1)
+		v23 := v22.Mul(v4)
+		(*(*vf16)(dst)) = v23
+		v24, v25 := unsafe.Add(dst, -back), v19.Mul(v1)
+		v26 := v25.Mul(v4)
+		(*(*vf16)(v24)) = v26
+		v27, v28 := unsafe.Add(v24, -back), v20.Mul(v1)
+		v29 := v28.Mul(v4)
+		(*(*vf16)(v27)) = v29
+		v30, v31 := unsafe.Add(v27, -back), v21.Mul(v1)
+		v32 := v31.Mul(v4)
+		(*(*vf16)(v30)) = v32
 		v33, v34, v35 := (*(*vu16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(src, 192))), (*(*vu16)(unsafe.Add(src, 320)))
 		v36 := v33.And(v3)
 		v37, v38 := v36.ShiftAllLeft(8), v34.And(v3)
 		v39 := v38.ShiftAllLeft(16)
 		v40, v41 := v37.Or(v39), v35.ShiftAllLeft(24)
 		v42, v43, v44, v45 := v40.Or(v41), v33.And(v2), v34.And(v2), v35.And(v2)
-		v46 := v43.BitsToInt32().ConvertToFloat32()
-		v47 := v46.Mul(v1)
-		v48 := v47.Mul(v4)
-		(*(*vf16)(unsafe.Add(dst, 64))) = v48
-		v49 := v44.BitsToInt32().ConvertToFloat32()
-		v50 := v49.Mul(v1)
-		v51, v52 := v50.Mul(v4), unsafe.Add(dst, -back)
-		(*(*vf16)(unsafe.Add(v52, 64))) = v51
-		v53 := v45.BitsToInt32().ConvertToFloat32()
-		v54 := v53.Mul(v1)
-		v55, v56 := v54.Mul(v4), unsafe.Add(v52, -back)
-		(*(*vf16)(unsafe.Add(v56, 64))) = v55
-		v57 := v42.BitsToInt32().ConvertToFloat32()
-		v58 := v57.Mul(v1)
-		v59, v60 := v58.Mul(v4), unsafe.Add(v56, -back)
-		(*(*vf16)(unsafe.Add(v60, 64))) = v59
+		v46, v47, v48 := v43.BitsToInt32().ConvertToFloat32(), v44.BitsToInt32().ConvertToFloat32(), v45.BitsToInt32().ConvertToFloat32()
+		v49, v50 := v42.BitsToInt32().ConvertToFloat32(), v46.Mul(v1)
+		v51 := v50.Mul(v4)
+		(*(*vf16)(unsafe.Add(dst, 64))) = v51
+		v52, v53 := unsafe.Add(dst, -back), v47.Mul(v1)
+		v54 := v53.Mul(v4)
+		(*(*vf16)(unsafe.Add(v52, 64))) = v54
+		v55, v56 := unsafe.Add(v52, -back), v48.Mul(v1)
+		v57 := v56.Mul(v4)
+		(*(*vf16)(unsafe.Add(v55, 64))) = v57
+		v58, v59 := unsafe.Add(v55, -back), v49.Mul(v1)
+		v60 := v59.Mul(v4)
+		(*(*vf16)(unsafe.Add(v58, 64))) = v60
 	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func unpackRunx16(dst, src unsafe.Pointer, n int) {
+	constants := constantsx16
+	const back = -VecBytes
+	v1, v2, v3 := *(*vf16)(unsafe.Add(constants, 6656)), *(*vu16)(unsafe.Add(constants, 6528)), *(*vu16)(unsafe.Add(constants, 6592))
+	for ; n > 0; n-- {
+		v4, v5, v6, v7 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 3*VecBytes))), (*(*vu16)(src)), (*(*vu16)(unsafe.Add(src, 128))), (*(*vu16)(unsafe.Add(src, 256)))
+		v8 := v5.And(v3)
+		v9, v10 := v8.ShiftAllLeft(8), v6.And(v3)
+		v11 := v10.ShiftAllLeft(16)
+		v12, v13 := v9.Or(v11), v7.ShiftAllLeft(24)
+		v14, v15, v16, v17 := v12.Or(v13), v5.And(v2), v6.And(v2), v7.And(v2)
+		v18, v19, v20 := v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32(), v17.BitsToInt32().ConvertToFloat32()
+		v21, v22 := v14.BitsToInt32().ConvertToFloat32(), v18.Mul(v1)
+		v23 := v22.Mul(v4)
+		(*(*vf16)(dst)) = v23
+		v24, v25 := unsafe.Add(dst, -back), v19.Mul(v1)
+		v26 := v25.Mul(v4)
+		(*(*vf16)(v24)) = v26
+		v27, v28 := unsafe.Add(v24, -back), v20.Mul(v1)
+		v29 := v28.Mul(v4)
+		(*(*vf16)(v27)) = v29
+		v30, v31 := unsafe.Add(v27, -back), v21.Mul(v1)
+		v32 := v31.Mul(v4)
+		(*(*vf16)(v30)) = v32
+		v33, v34, v35 := (*(*vu16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(src, 192))), (*(*vu16)(unsafe.Add(src, 320)))
+		v36 := v33.And(v3)
+		v37, v38 := v36.ShiftAllLeft(8), v34.And(v3)
+		v39 := v38.ShiftAllLeft(16)
+		v40, v41 := v37.Or(v39), v35.ShiftAllLeft(24)
+		v42, v43, v44, v45 := v40.Or(v41), v33.And(v2), v34.And(v2), v35.And(v2)
+		v46, v47, v48 := v43.BitsToInt32().ConvertToFloat32(), v44.BitsToInt32().ConvertToFloat32(), v45.BitsToInt32().ConvertToFloat32()
+		v49, v50 := v42.BitsToInt32().ConvertToFloat32(), v46.Mul(v1)
+		v51 := v50.Mul(v4)
+		(*(*vf16)(unsafe.Add(dst, 64))) = v51
+		v52, v53 := unsafe.Add(dst, -back), v47.Mul(v1)
+		v54 := v53.Mul(v4)
+		(*(*vf16)(unsafe.Add(v52, 64))) = v54
+		v55, v56 := unsafe.Add(v52, -back), v48.Mul(v1)
+		v57 := v56.Mul(v4)
+		(*(*vf16)(unsafe.Add(v55, 64))) = v57
+		v58, v59 := unsafe.Add(v55, -back), v49.Mul(v1)
+		v60 := v59.Mul(v4)
+		(*(*vf16)(unsafe.Add(v58, 64))) = v60
+		src = unsafe.Add(src, PackedBytes)
+		dst = unsafe.Add(dst, 512)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func innerPackedx16(total *[4]float32, w, src unsafe.Pointer, n int) {
+	constants := constantsx16
+	v1, v2, v3 := *(*vf16)(unsafe.Add(constants, 6656)), *(*vu16)(unsafe.Add(constants, 6528)), *(*vu16)(unsafe.Add(constants, 6592))
+	var sum vf16
+	for ; n > 0; n-- {
+		var block vf16
+		v4, v5, v6 := (*(*vu16)(src)), (*(*vu16)(unsafe.Add(src, 128))), (*(*vu16)(unsafe.Add(src, 256)))
+		v7 := v4.And(v3)
+		v8, v9 := v7.ShiftAllLeft(8), v5.And(v3)
+		v10 := v9.ShiftAllLeft(16)
+		v11, v12 := v8.Or(v10), v6.ShiftAllLeft(24)
+		v13, v14, v15, v16 := v11.Or(v12), v4.And(v2), v5.And(v2), v6.And(v2)
+		v17, v18, v19 := v14.BitsToInt32().ConvertToFloat32(), v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32()
+		v20, v21 := v13.BitsToInt32().ConvertToFloat32(), (*(*vf16)(w))
+		v22, v23 := v17.Mul(v21), (*(*vf16)(unsafe.Add(w, 128)))
+		v24, v25 := v18.MulAdd(v23, v22), (*(*vf16)(unsafe.Add(w, 256)))
+		v26, v27 := v19.MulAdd(v25, v24), (*(*vf16)(unsafe.Add(w, 384)))
+		v28 := v20.MulAdd(v27, v26)
+		v29 := block.Add(v28)
+		block = v29
+		v30, v31, v32 := (*(*vu16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(src, 192))), (*(*vu16)(unsafe.Add(src, 320)))
+		v33 := v30.And(v3)
+		v34, v35 := v33.ShiftAllLeft(8), v31.And(v3)
+		v36 := v35.ShiftAllLeft(16)
+		v37, v38 := v34.Or(v36), v32.ShiftAllLeft(24)
+		v39, v40, v41, v42 := v37.Or(v38), v30.And(v2), v31.And(v2), v32.And(v2)
+		v43, v44, v45 := v40.BitsToInt32().ConvertToFloat32(), v41.BitsToInt32().ConvertToFloat32(), v42.BitsToInt32().ConvertToFloat32()
+		v46, v47 := v39.BitsToInt32().ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 64)))
+		v48, v49 := v43.Mul(v47), (*(*vf16)(unsafe.Add(w, 192)))
+		v50, v51 := v44.MulAdd(v49, v48), (*(*vf16)(unsafe.Add(w, 320)))
+		v52, v53 := v45.MulAdd(v51, v50), (*(*vf16)(unsafe.Add(w, 448)))
+		v54 := v46.MulAdd(v53, v52)
+		v55 := block.Add(v54)
+		block = v55
+		v56, v57 := block.Mul(v1), archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 3*VecBytes)))
+		v58 := v56.MulAdd(v57, sum)
+		sum = v58
+		src = unsafe.Add(src, PackedBytes)
+	}
+	v59, v60 := sum.GetLo(), sum.GetHi()
+	v61 := v59.Add(v60)
+	v62, v63 := v61.GetLo(), v61.GetHi()
+	v64 := v62.Add(v63)
+	v65, v66 := v64.ToBits().InterleaveLo(v64.ToBits()).BitsToFloat32(), v64.ToBits().InterleaveHi(v64.ToBits()).BitsToFloat32()
+	v67 := v65.Add(v66)
+	v68, v69 := v67.ToBits().InterleaveLo(v67.ToBits()).BitsToFloat32(), v67.ToBits().InterleaveHi(v67.ToBits()).BitsToFloat32()
+	v70 := v68.Add(v69)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(total))) = v70
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -3675,48 +3795,153 @@ func unpackBlocksx8(blocks []BlockPair, back int) {
 			v11 := v10.ShiftAllLeft(16)
 			v12, v13 := v9.Or(v11), v7.ShiftAllLeft(24)
 			v14, v15, v16, v17 := v12.Or(v13), v5.And(v2), v6.And(v2), v7.And(v2)
-			v18 := v15.BitsToInt32().ConvertToFloat32()
-			v19 := v18.Mul(v1)
-			v20 := v19.Mul(v4)
-			(*(*vf8)(dst)) = v20
-			v21 := v16.BitsToInt32().ConvertToFloat32()
-			v22 := v21.Mul(v1)
-			v23, v24 := v22.Mul(v4), unsafe.Add(dst, -back)
-			(*(*vf8)(v24)) = v23
-			v25 := v17.BitsToInt32().ConvertToFloat32()
-			v26 := v25.Mul(v1)
-			v27, v28 := v26.Mul(v4), unsafe.Add(v24, -back)
-			(*(*vf8)(v28)) = v27
-			v29 := v14.BitsToInt32().ConvertToFloat32()
-			v30 := v29.Mul(v1)
-			v31, v32 := v30.Mul(v4), unsafe.Add(v28, -back)
-			(*(*vf8)(v32)) = v31
+			v18, v19, v20 := v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32(), v17.BitsToInt32().ConvertToFloat32()
+			v21, v22 := v14.BitsToInt32().ConvertToFloat32(), v18.Mul(v1)
+			v23 := v22.Mul(v4)
+			(*(*vf8)(dst)) = v23
+			v24, v25 := unsafe.Add(dst, -back), v19.Mul(v1)
+			v26 := v25.Mul(v4)
+			(*(*vf8)(v24)) = v26
+			v27, v28 := unsafe.Add(v24, -back), v20.Mul(v1)
+			v29 := v28.Mul(v4)
+			(*(*vf8)(v27)) = v29
+			v30, v31 := unsafe.Add(v27, -back), v21.Mul(v1)
+			v32 := v31.Mul(v4)
+			(*(*vf8)(v30)) = v32
 			v33, v34, v35 := (*(*vu8)(unsafe.Add(src, 64))), (*(*vu8)(unsafe.Add(src, 192))), (*(*vu8)(unsafe.Add(src, 320)))
 			v36 := v33.And(v3)
 			v37, v38 := v36.ShiftAllLeft(8), v34.And(v3)
 			v39 := v38.ShiftAllLeft(16)
 			v40, v41 := v37.Or(v39), v35.ShiftAllLeft(24)
 			v42, v43, v44, v45 := v40.Or(v41), v33.And(v2), v34.And(v2), v35.And(v2)
-			v46 := v43.BitsToInt32().ConvertToFloat32()
-			v47 := v46.Mul(v1)
-			v48 := v47.Mul(v4)
-			(*(*vf8)(unsafe.Add(dst, 64))) = v48
-			v49 := v44.BitsToInt32().ConvertToFloat32()
-			v50 := v49.Mul(v1)
-			v51, v52 := v50.Mul(v4), unsafe.Add(dst, -back)
-			(*(*vf8)(unsafe.Add(v52, 64))) = v51
-			v53 := v45.BitsToInt32().ConvertToFloat32()
-			v54 := v53.Mul(v1)
-			v55, v56 := v54.Mul(v4), unsafe.Add(v52, -back)
-			(*(*vf8)(unsafe.Add(v56, 64))) = v55
-			v57 := v42.BitsToInt32().ConvertToFloat32()
-			v58 := v57.Mul(v1)
-			v59, v60 := v58.Mul(v4), unsafe.Add(v56, -back)
-			(*(*vf8)(unsafe.Add(v60, 64))) = v59
+			v46, v47, v48 := v43.BitsToInt32().ConvertToFloat32(), v44.BitsToInt32().ConvertToFloat32(), v45.BitsToInt32().ConvertToFloat32()
+			v49, v50 := v42.BitsToInt32().ConvertToFloat32(), v46.Mul(v1)
+			v51 := v50.Mul(v4)
+			(*(*vf8)(unsafe.Add(dst, 64))) = v51
+			v52, v53 := unsafe.Add(dst, -back), v47.Mul(v1)
+			v54 := v53.Mul(v4)
+			(*(*vf8)(unsafe.Add(v52, 64))) = v54
+			v55, v56 := unsafe.Add(v52, -back), v48.Mul(v1)
+			v57 := v56.Mul(v4)
+			(*(*vf8)(unsafe.Add(v55, 64))) = v57
+			v58, v59 := unsafe.Add(v55, -back), v49.Mul(v1)
+			v60 := v59.Mul(v4)
+			(*(*vf8)(unsafe.Add(v58, 64))) = v60
 			dst = unsafe.Add(dst, 32)
 			src = unsafe.Add(src, 32)
 		}
 	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func unpackRunx8(dst, src unsafe.Pointer, n int) {
+	constants := constantsx8
+	const back = -VecBytes
+	v1, v2, v3 := *(*vf8)(unsafe.Add(constants, 1408)), *(*vu8)(unsafe.Add(constants, 1344)), *(*vu8)(unsafe.Add(constants, 1376))
+	for ; n > 0; n-- {
+		v4 := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 3*VecBytes)))
+		for left, dst, src := 2, dst, src; left > 0; left-- {
+			v5, v6, v7 := (*(*vu8)(src)), (*(*vu8)(unsafe.Add(src, 128))), (*(*vu8)(unsafe.Add(src, 256)))
+			v8 := v5.And(v3)
+			v9, v10 := v8.ShiftAllLeft(8), v6.And(v3)
+			v11 := v10.ShiftAllLeft(16)
+			v12, v13 := v9.Or(v11), v7.ShiftAllLeft(24)
+			v14, v15, v16, v17 := v12.Or(v13), v5.And(v2), v6.And(v2), v7.And(v2)
+			v18, v19, v20 := v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32(), v17.BitsToInt32().ConvertToFloat32()
+			v21, v22 := v14.BitsToInt32().ConvertToFloat32(), v18.Mul(v1)
+			v23 := v22.Mul(v4)
+			(*(*vf8)(dst)) = v23
+			v24, v25 := unsafe.Add(dst, -back), v19.Mul(v1)
+			v26 := v25.Mul(v4)
+			(*(*vf8)(v24)) = v26
+			v27, v28 := unsafe.Add(v24, -back), v20.Mul(v1)
+			v29 := v28.Mul(v4)
+			(*(*vf8)(v27)) = v29
+			v30, v31 := unsafe.Add(v27, -back), v21.Mul(v1)
+			v32 := v31.Mul(v4)
+			(*(*vf8)(v30)) = v32
+			v33, v34, v35 := (*(*vu8)(unsafe.Add(src, 64))), (*(*vu8)(unsafe.Add(src, 192))), (*(*vu8)(unsafe.Add(src, 320)))
+			v36 := v33.And(v3)
+			v37, v38 := v36.ShiftAllLeft(8), v34.And(v3)
+			v39 := v38.ShiftAllLeft(16)
+			v40, v41 := v37.Or(v39), v35.ShiftAllLeft(24)
+			v42, v43, v44, v45 := v40.Or(v41), v33.And(v2), v34.And(v2), v35.And(v2)
+			v46, v47, v48 := v43.BitsToInt32().ConvertToFloat32(), v44.BitsToInt32().ConvertToFloat32(), v45.BitsToInt32().ConvertToFloat32()
+			v49, v50 := v42.BitsToInt32().ConvertToFloat32(), v46.Mul(v1)
+			v51 := v50.Mul(v4)
+			(*(*vf8)(unsafe.Add(dst, 64))) = v51
+			v52, v53 := unsafe.Add(dst, -back), v47.Mul(v1)
+			v54 := v53.Mul(v4)
+			(*(*vf8)(unsafe.Add(v52, 64))) = v54
+			v55, v56 := unsafe.Add(v52, -back), v48.Mul(v1)
+			v57 := v56.Mul(v4)
+			(*(*vf8)(unsafe.Add(v55, 64))) = v57
+			v58, v59 := unsafe.Add(v55, -back), v49.Mul(v1)
+			v60 := v59.Mul(v4)
+			(*(*vf8)(unsafe.Add(v58, 64))) = v60
+			dst = unsafe.Add(dst, 32)
+			src = unsafe.Add(src, 32)
+		}
+		src = unsafe.Add(src, PackedBytes)
+		dst = unsafe.Add(dst, 512)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func innerPackedx8(total *[4]float32, w, src unsafe.Pointer, n int) {
+	constants := constantsx8
+	v1, v2, v3 := *(*vf8)(unsafe.Add(constants, 1408)), *(*vu8)(unsafe.Add(constants, 1344)), *(*vu8)(unsafe.Add(constants, 1376))
+	var sum vf8
+	for ; n > 0; n-- {
+		var block vf8
+		for left, w, src := 2, w, src; left > 0; left-- {
+			v4, v5, v6 := (*(*vu8)(src)), (*(*vu8)(unsafe.Add(src, 128))), (*(*vu8)(unsafe.Add(src, 256)))
+			v7 := v4.And(v3)
+			v8, v9 := v7.ShiftAllLeft(8), v5.And(v3)
+			v10 := v9.ShiftAllLeft(16)
+			v11, v12 := v8.Or(v10), v6.ShiftAllLeft(24)
+			v13, v14, v15, v16 := v11.Or(v12), v4.And(v2), v5.And(v2), v6.And(v2)
+			v17, v18, v19 := v14.BitsToInt32().ConvertToFloat32(), v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32()
+			v20, v21 := v13.BitsToInt32().ConvertToFloat32(), (*(*vf8)(w))
+			v22, v23 := v17.Mul(v21), (*(*vf8)(unsafe.Add(w, 128)))
+			v24, v25 := v18.MulAdd(v23, v22), (*(*vf8)(unsafe.Add(w, 256)))
+			v26, v27 := v19.MulAdd(v25, v24), (*(*vf8)(unsafe.Add(w, 384)))
+			v28 := v20.MulAdd(v27, v26)
+			v29 := block.Add(v28)
+			block = v29
+			v30, v31, v32 := (*(*vu8)(unsafe.Add(src, 64))), (*(*vu8)(unsafe.Add(src, 192))), (*(*vu8)(unsafe.Add(src, 320)))
+			v33 := v30.And(v3)
+			v34, v35 := v33.ShiftAllLeft(8), v31.And(v3)
+			v36 := v35.ShiftAllLeft(16)
+			v37, v38 := v34.Or(v36), v32.ShiftAllLeft(24)
+			v39, v40, v41, v42 := v37.Or(v38), v30.And(v2), v31.And(v2), v32.And(v2)
+			v43, v44, v45 := v40.BitsToInt32().ConvertToFloat32(), v41.BitsToInt32().ConvertToFloat32(), v42.BitsToInt32().ConvertToFloat32()
+			v46, v47 := v39.BitsToInt32().ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 64)))
+			v48, v49 := v43.Mul(v47), (*(*vf8)(unsafe.Add(w, 192)))
+			v50, v51 := v44.MulAdd(v49, v48), (*(*vf8)(unsafe.Add(w, 320)))
+			v52, v53 := v45.MulAdd(v51, v50), (*(*vf8)(unsafe.Add(w, 448)))
+			v54 := v46.MulAdd(v53, v52)
+			v55 := block.Add(v54)
+			block = v55
+			w = unsafe.Add(w, 32)
+			src = unsafe.Add(src, 32)
+		}
+		v56, v57 := block.Mul(v1), archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 3*VecBytes)))
+		v58 := v56.MulAdd(v57, sum)
+		sum = v58
+		src = unsafe.Add(src, PackedBytes)
+	}
+	v59, v60 := sum.GetLo(), sum.GetHi()
+	v61 := v59.Add(v60)
+	v62, v63 := v61.ToBits().InterleaveLo(v61.ToBits()).BitsToFloat32(), v61.ToBits().InterleaveHi(v61.ToBits()).BitsToFloat32()
+	v64 := v62.Add(v63)
+	v65, v66 := v64.ToBits().InterleaveLo(v64.ToBits()).BitsToFloat32(), v64.ToBits().InterleaveHi(v64.ToBits()).BitsToFloat32()
+	v67 := v65.Add(v66)
+	(*(*archsimd.Float32x4)(unsafe.Pointer(total))) = v67
 	archsimd.ClearAVXUpperBits()
 }
 

@@ -128,6 +128,14 @@ func unpackBlocks(blocks []BlockPair, back int) {
 	unpackBlocksx1(blocks, back)
 }
 
+func unpackRun(dst, src unsafe.Pointer, n int) {
+	unpackRunx1(dst, src, n)
+}
+
+func innerPacked(total *[4]float32, w, src unsafe.Pointer, n int) {
+	innerPackedx1(total, w, src, n)
+}
+
 func packNarrow16(blocks []BlockPair, scalesOut, energies *[blockRun]float32) {
 	packNarrow16x1(blocks, scalesOut, energies)
 }

@@ -1299,48 +1299,145 @@ func unpackBlocksx1(blocks []BlockPair, back int) {
 			v11 := v10.ShiftAllLeft(16)
 			v12, v13 := v9|v11, v7.ShiftAllLeft(24)
 			v14, v15, v16, v17 := v12|v13, v5&v2, v6&v2, v7&v2
-			v18 := v15.BitsToInt32().ConvertToFloat32()
-			v19 := v18 * v1
-			v20 := v19 * v4
-			(*(*vf1)(dst)) = v20
-			v21 := v16.BitsToInt32().ConvertToFloat32()
-			v22 := v21 * v1
-			v23, v24 := v22*v4, unsafe.Add(dst, -back)
-			(*(*vf1)(v24)) = v23
-			v25 := v17.BitsToInt32().ConvertToFloat32()
-			v26 := v25 * v1
-			v27, v28 := v26*v4, unsafe.Add(v24, -back)
-			(*(*vf1)(v28)) = v27
-			v29 := v14.BitsToInt32().ConvertToFloat32()
-			v30 := v29 * v1
-			v31, v32 := v30*v4, unsafe.Add(v28, -back)
-			(*(*vf1)(v32)) = v31
+			v18, v19, v20 := v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32(), v17.BitsToInt32().ConvertToFloat32()
+			v21, v22 := v14.BitsToInt32().ConvertToFloat32(), v18*v1
+			v23 := v22 * v4
+			(*(*vf1)(dst)) = v23
+			v24, v25 := unsafe.Add(dst, -back), v19*v1
+			v26 := v25 * v4
+			(*(*vf1)(v24)) = v26
+			v27, v28 := unsafe.Add(v24, -back), v20*v1
+			v29 := v28 * v4
+			(*(*vf1)(v27)) = v29
+			v30, v31 := unsafe.Add(v27, -back), v21*v1
+			v32 := v31 * v4
+			(*(*vf1)(v30)) = v32
 			v33, v34, v35 := (*(*vu1)(unsafe.Add(src, 64))), (*(*vu1)(unsafe.Add(src, 192))), (*(*vu1)(unsafe.Add(src, 320)))
 			v36 := v33 & v3
 			v37, v38 := v36.ShiftAllLeft(8), v34&v3
 			v39 := v38.ShiftAllLeft(16)
 			v40, v41 := v37|v39, v35.ShiftAllLeft(24)
 			v42, v43, v44, v45 := v40|v41, v33&v2, v34&v2, v35&v2
-			v46 := v43.BitsToInt32().ConvertToFloat32()
-			v47 := v46 * v1
-			v48 := v47 * v4
-			(*(*vf1)(unsafe.Add(dst, 64))) = v48
-			v49 := v44.BitsToInt32().ConvertToFloat32()
-			v50 := v49 * v1
-			v51, v52 := v50*v4, unsafe.Add(dst, -back)
-			(*(*vf1)(unsafe.Add(v52, 64))) = v51
-			v53 := v45.BitsToInt32().ConvertToFloat32()
-			v54 := v53 * v1
-			v55, v56 := v54*v4, unsafe.Add(v52, -back)
-			(*(*vf1)(unsafe.Add(v56, 64))) = v55
-			v57 := v42.BitsToInt32().ConvertToFloat32()
-			v58 := v57 * v1
-			v59, v60 := v58*v4, unsafe.Add(v56, -back)
-			(*(*vf1)(unsafe.Add(v60, 64))) = v59
+			v46, v47, v48 := v43.BitsToInt32().ConvertToFloat32(), v44.BitsToInt32().ConvertToFloat32(), v45.BitsToInt32().ConvertToFloat32()
+			v49, v50 := v42.BitsToInt32().ConvertToFloat32(), v46*v1
+			v51 := v50 * v4
+			(*(*vf1)(unsafe.Add(dst, 64))) = v51
+			v52, v53 := unsafe.Add(dst, -back), v47*v1
+			v54 := v53 * v4
+			(*(*vf1)(unsafe.Add(v52, 64))) = v54
+			v55, v56 := unsafe.Add(v52, -back), v48*v1
+			v57 := v56 * v4
+			(*(*vf1)(unsafe.Add(v55, 64))) = v57
+			v58, v59 := unsafe.Add(v55, -back), v49*v1
+			v60 := v59 * v4
+			(*(*vf1)(unsafe.Add(v58, 64))) = v60
 			dst = unsafe.Add(dst, 4)
 			src = unsafe.Add(src, 4)
 		}
 	}
+}
+
+//go:norace
+//go:nocheckptr
+func unpackRunx1(dst, src unsafe.Pointer, n int) {
+	constants := constantsx1
+	const back = -VecBytes
+	v1, v2, v3 := vf1(4.656615e-10), *(*vu1)(unsafe.Add(constants, 20)), *(*vu1)(unsafe.Add(constants, 24))
+	for ; n > 0; n-- {
+		v4 := vf1(*(*float32)(unsafe.Add(src, 3*VecBytes)))
+		for left, dst, src := 16, dst, src; left > 0; left-- {
+			v5, v6, v7 := (*(*vu1)(src)), (*(*vu1)(unsafe.Add(src, 128))), (*(*vu1)(unsafe.Add(src, 256)))
+			v8 := v5 & v3
+			v9, v10 := v8.ShiftAllLeft(8), v6&v3
+			v11 := v10.ShiftAllLeft(16)
+			v12, v13 := v9|v11, v7.ShiftAllLeft(24)
+			v14, v15, v16, v17 := v12|v13, v5&v2, v6&v2, v7&v2
+			v18, v19, v20 := v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32(), v17.BitsToInt32().ConvertToFloat32()
+			v21, v22 := v14.BitsToInt32().ConvertToFloat32(), v18*v1
+			v23 := v22 * v4
+			(*(*vf1)(dst)) = v23
+			v24, v25 := unsafe.Add(dst, -back), v19*v1
+			v26 := v25 * v4
+			(*(*vf1)(v24)) = v26
+			v27, v28 := unsafe.Add(v24, -back), v20*v1
+			v29 := v28 * v4
+			(*(*vf1)(v27)) = v29
+			v30, v31 := unsafe.Add(v27, -back), v21*v1
+			v32 := v31 * v4
+			(*(*vf1)(v30)) = v32
+			v33, v34, v35 := (*(*vu1)(unsafe.Add(src, 64))), (*(*vu1)(unsafe.Add(src, 192))), (*(*vu1)(unsafe.Add(src, 320)))
+			v36 := v33 & v3
+			v37, v38 := v36.ShiftAllLeft(8), v34&v3
+			v39 := v38.ShiftAllLeft(16)
+			v40, v41 := v37|v39, v35.ShiftAllLeft(24)
+			v42, v43, v44, v45 := v40|v41, v33&v2, v34&v2, v35&v2
+			v46, v47, v48 := v43.BitsToInt32().ConvertToFloat32(), v44.BitsToInt32().ConvertToFloat32(), v45.BitsToInt32().ConvertToFloat32()
+			v49, v50 := v42.BitsToInt32().ConvertToFloat32(), v46*v1
+			v51 := v50 * v4
+			(*(*vf1)(unsafe.Add(dst, 64))) = v51
+			v52, v53 := unsafe.Add(dst, -back), v47*v1
+			v54 := v53 * v4
+			(*(*vf1)(unsafe.Add(v52, 64))) = v54
+			v55, v56 := unsafe.Add(v52, -back), v48*v1
+			v57 := v56 * v4
+			(*(*vf1)(unsafe.Add(v55, 64))) = v57
+			v58, v59 := unsafe.Add(v55, -back), v49*v1
+			v60 := v59 * v4
+			(*(*vf1)(unsafe.Add(v58, 64))) = v60
+			dst = unsafe.Add(dst, 4)
+			src = unsafe.Add(src, 4)
+		}
+		src = unsafe.Add(src, PackedBytes)
+		dst = unsafe.Add(dst, 512)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func innerPackedx1(total *[4]float32, w, src unsafe.Pointer, n int) {
+	constants := constantsx1
+	v1, v2, v3 := vf1(4.656615e-10), *(*vu1)(unsafe.Add(constants, 20)), *(*vu1)(unsafe.Add(constants, 24))
+	var sum vf1
+	for ; n > 0; n-- {
+		var block vf1
+		for left, w, src := 16, w, src; left > 0; left-- {
+			v4, v5, v6 := (*(*vu1)(src)), (*(*vu1)(unsafe.Add(src, 128))), (*(*vu1)(unsafe.Add(src, 256)))
+			v7 := v4 & v3
+			v8, v9 := v7.ShiftAllLeft(8), v5&v3
+			v10 := v9.ShiftAllLeft(16)
+			v11, v12 := v8|v10, v6.ShiftAllLeft(24)
+			v13, v14, v15, v16 := v11|v12, v4&v2, v5&v2, v6&v2
+			v17, v18, v19 := v14.BitsToInt32().ConvertToFloat32(), v15.BitsToInt32().ConvertToFloat32(), v16.BitsToInt32().ConvertToFloat32()
+			v20, v21 := v13.BitsToInt32().ConvertToFloat32(), (*(*vf1)(w))
+			v22, v23 := v17*v21, (*(*vf1)(unsafe.Add(w, 128)))
+			v24, v25 := v18*v23+v22, (*(*vf1)(unsafe.Add(w, 256)))
+			v26, v27 := v19*v25+v24, (*(*vf1)(unsafe.Add(w, 384)))
+			v28 := v20*v27 + v26
+			v29 := block + v28
+			block = v29
+			v30, v31, v32 := (*(*vu1)(unsafe.Add(src, 64))), (*(*vu1)(unsafe.Add(src, 192))), (*(*vu1)(unsafe.Add(src, 320)))
+			v33 := v30 & v3
+			v34, v35 := v33.ShiftAllLeft(8), v31&v3
+			v36 := v35.ShiftAllLeft(16)
+			v37, v38 := v34|v36, v32.ShiftAllLeft(24)
+			v39, v40, v41, v42 := v37|v38, v30&v2, v31&v2, v32&v2
+			v43, v44, v45 := v40.BitsToInt32().ConvertToFloat32(), v41.BitsToInt32().ConvertToFloat32(), v42.BitsToInt32().ConvertToFloat32()
+			v46, v47 := v39.BitsToInt32().ConvertToFloat32(), (*(*vf1)(unsafe.Add(w, 64)))
+			v48, v49 := v43*v47, (*(*vf1)(unsafe.Add(w, 192)))
+			v50, v51 := v44*v49+v48, (*(*vf1)(unsafe.Add(w, 320)))
+			v52, v53 := v45*v51+v50, (*(*vf1)(unsafe.Add(w, 448)))
+			v54 := v46*v53 + v52
+			v55 := block + v54
+			block = v55
+			w = unsafe.Add(w, 4)
+			src = unsafe.Add(src, 4)
+		}
+		v56, v57 := block*v1, vf1(*(*float32)(unsafe.Add(src, 3*VecBytes)))
+		v58 := v56*v57 + sum
+		sum = v58
+		src = unsafe.Add(src, PackedBytes)
+	}
+	(*(*vf1)(unsafe.Pointer(total))) = sum
 }
 
 //go:norace

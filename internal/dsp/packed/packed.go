@@ -119,11 +119,11 @@ func (f Form) packRun(dst []byte, src []complex64) (peaks, energies [runBlocks]f
 }
 
 func (f Form) unpackRun(dst []complex64, src []byte) {
-	run, blocks := f.pairs(src, dst), len(dst)/Block
 	if f == Default {
-		fft.UnpackBlocks(run[:blocks], fft.VecBytes)
+		fft.UnpackRun(fft.Vecs(signal.As[byte](dst)), src)
 		return
 	}
+	run, blocks := f.pairs(src, dst), len(dst)/Block
 	fft.UnpackNarrow(run[:blocks], int(f))
 	for i := range blocks {
 		if block := f.block(src, i); isCoded(block) {

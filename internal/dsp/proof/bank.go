@@ -130,6 +130,11 @@ func (s *Split) Series(series int, frames []fft.Vec) {
 	s.difference -= sum * float64(s.factors[series])
 }
 
+// Packed is Series for a few packed batches.
+func (s *Split) Packed(series int, packed []byte) {
+	s.difference -= fft.InnerPacked(s.Frames, packed) * float64(s.factors[series])
+}
+
 // Sums enters one batch of every series, as the inner products of its values with those of Frames.
 func (s *Split) Sums(bySeries []float32) {
 	sum, _ := fft.Inner(s.factors, signal.As[byte](bySeries), signal.Float32)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -87,6 +88,31 @@ func TestASplitChecksItself(t *testing.T) {
 			return check.Settle()
 		}, "a sample", "a frame", "series swapped")
 	}
+}
+
+func TestAPackedSplitChecksItself(t *testing.T) {
+	const batches = 3
+	b := bank.New(bank.Voltages, 80)
+	splitter := b.NewSplitter(signal.Complex64, fft.Aligned[byte](b.SplitterBytes()))
+	judge(t, func(seed uint64, fault string) error {
+		check, x := NewSplit(b, signal.Complex64, seed), bankSignal(seed, batches*b.Reach())
+		series := slices.Collect(slices.Chunk(make([]byte, b.Bands*batches*bank.PackedBytes), batches*bank.PackedBytes))
+		for i := range batches {
+			src := signal.As[byte](x[i*bank.Batch*b.Step:][:b.Reach()])
+			check.Samples(src)
+			splitter.SplitPacked(series, i, src)
+		}
+		switch s := int(seed) % 79; fault {
+		case "the last batch's scale":
+			series[s][len(series[s])-2] ^= 0x80
+		case "series swapped":
+			series[s], series[s+1] = series[s+1], series[s]
+		}
+		for s := range series {
+			check.Packed(s, series[s])
+		}
+		return check.Settle()
+	}, "the last batch's scale", "series swapped")
 }
 
 func TestAJoinChecksItself(t *testing.T) {

@@ -16,16 +16,21 @@ const SealBytes = 8
 // Seal writes, at the start of a tile, a hash of the rest of it and of the
 // labels that say where it belongs.
 func Seal(tile []byte, labels ...int) {
-	binary.LittleEndian.PutUint64(tile, mix(xxh3.Hash(tile[SealBytes:]), labels))
+	binary.LittleEndian.PutUint64(tile, sealOf(tile, labels))
 }
 
 // Open returns what follows the seal, if the tile was sealed with these labels
 // and has not changed since.
 func Open(tile []byte, labels ...int) ([]byte, error) {
-	if len(tile) < SealBytes || binary.LittleEndian.Uint64(tile) != mix(xxh3.Hash(tile[SealBytes:]), labels) {
+	if len(tile) < SealBytes || binary.LittleEndian.Uint64(tile) != sealOf(tile, labels) {
 		return nil, Failed("a tile was damaged or misplaced")
 	}
 	return tile[SealBytes:], nil
+}
+
+// sealOf mixes the labels apart from the hash, so that the processor does both at once.
+func sealOf(tile []byte, labels []int) uint64 {
+	return mix(0, labels) ^ xxh3.Hash(tile[SealBytes:])
 }
 
 // Store is env.Store for rows that no later sum will cover. It fails if they

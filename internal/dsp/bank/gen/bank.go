@@ -156,6 +156,19 @@ func (g gen) untangle() {
 	})
 }
 
+// keepHistory emits the kernel that moves the last frames of each part of a column to before its first.
+func (g gen) keepHistory(d design) {
+	g.Kernel("keepHistory", "column unsafe.Pointer", func() {
+		g.Block(fmt.Sprint("for range ", d.parts), func() {
+			g.Block(fmt.Sprintf("for n, p := %d, column; n > 0; n--", partRows-batch), func() {
+				g.Store(g.Row("p", 0), g.Load(g.Row("p", batch)))
+				g.Step(g.rowBytes(), "p")
+			})
+			g.Step(partRows*g.rowBytes(), "column")
+		})
+	})
+}
+
 // unfold emits the last step of the join, for one column of a batch. Rows of the result are -back bytes apart.
 //
 //	row hop*t+r of the result = the sum of g[i] (part i%parts of frame t - i/hop) for all i that are r modulo hop

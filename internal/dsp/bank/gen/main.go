@@ -38,6 +38,7 @@ func main() {
 			g.fold(channels, windows)
 		}
 		g.unfold(voltages)
+		g.keepHistory(voltages)
 	})
 }
 

@@ -74,24 +74,75 @@ func (g gen) packBlocks() {
 	})
 }
 
-// unpackBlocks emits the inverse of packBlocks.
+// unpackBlocks emits the inverse of packBlocks, for a list of blocks and for n that lie end to end.
 func (g gen) unpackBlocks() {
 	g.Kernel("unpackBlocks", "blocks []BlockPair, back int", func() {
-		unit, high, low := g.Splat(1.0/fullScale), g.Word(high), g.Word(0xff)
+		g.unpackingConstants()
 		g.Block("for _, block := range blocks", func() {
 			g.Line("dst, src := block.Vecs, block.Packed")
-			scale := g.Let("BroadcastVf(*(*float32)(unsafe.Add(src, 3*VecBytes)))")
-			g.eachPart(func(offset int) {
-				a, b, c := g.words("src", offset), g.words("src", offset+vecBytes), g.words("src", offset+2*vecBytes)
-				d := g.Op("Or", g.Op("ShiftAllLeft", g.Op("And", a, low), "8"), g.Op("ShiftAllLeft", g.Op("And", b, low), "16"))
-				d = g.Op("Or", d, g.Op("ShiftAllLeft", c, "24"))
-				leg := g.Legs("dst", "back")
-				for i, whole := range []string{g.Op("And", a, high), g.Op("And", b, high), g.Op("And", c, high), d} {
-					x := g.Op("Mul", g.Op("Mul", g.Let("%s.BitsToInt32().ConvertToFloat32()", whole), unit), scale)
-					g.Line("%s = %s", emit.Mem("Vf", leg(i), offset), x)
-				}
-			}, "dst", "src")
+			g.unpackBlock()
 		})
+	})
+	g.Kernel("unpackRun", "dst, src unsafe.Pointer, n int", func() {
+		g.Line("const back = -VecBytes")
+		g.unpackingConstants()
+		g.Block("for ; n > 0; n--", func() {
+			g.unpackBlock()
+			g.Step("PackedBytes", "src")
+			g.Step(4*vecBytes, "dst")
+		})
+	})
+}
+
+// unpackingConstants keeps its values in registers, if it is first called outside the loops.
+func (g gen) unpackingConstants() (unit, highBytes, lowByte string) {
+	return g.Splat(1.0 / fullScale), g.Word(high), g.Word(0xff)
+}
+
+// scale loads that of the packed block at src.
+func (g gen) scale() string { return g.Let("BroadcastVf(*(*float32)(unsafe.Add(src, 3*VecBytes)))") }
+
+// unscaled loads a vector from each Vec of the packed block at src.
+func (g gen) unscaled(offset int) (x [4]string) {
+	_, high, low := g.unpackingConstants()
+	a, b, c := g.words("src", offset), g.words("src", offset+vecBytes), g.words("src", offset+2*vecBytes)
+	d := g.Op("Or", g.Op("ShiftAllLeft", g.Op("And", a, low), "8"), g.Op("ShiftAllLeft", g.Op("And", b, low), "16"))
+	d = g.Op("Or", d, g.Op("ShiftAllLeft", c, "24"))
+	for i, whole := range []string{g.Op("And", a, high), g.Op("And", b, high), g.Op("And", c, high), d} {
+		x[i] = g.Let("%s.BitsToInt32().ConvertToFloat32()", whole)
+	}
+	return x
+}
+
+func (g gen) unpackBlock() {
+	unit, _, _ := g.unpackingConstants()
+	scale := g.scale()
+	g.eachPart(func(offset int) {
+		leg := g.Legs("dst", "back")
+		for i, x := range g.unscaled(offset) {
+			g.Line("%s = %s", emit.Mem("Vf", leg(i), offset), g.Op("Mul", g.Op("Mul", x, unit), scale))
+		}
+	}, "dst", "src")
+}
+
+// innerPacked emits InnerPacked, for n blocks.
+func (g gen) innerPacked() {
+	g.Kernel("innerPacked", "total *[4]float32, w, src unsafe.Pointer, n int", func() {
+		unit, _, _ := g.unpackingConstants()
+		g.Line("var sum Vf")
+		g.Block("for ; n > 0; n--", func() {
+			g.Line("var block Vf")
+			g.eachPart(func(offset int) {
+				var sum string
+				for i, x := range g.unscaled(offset) {
+					sum = g.AddProduct(sum, x, g.floats("w", offset+i*vecBytes))
+				}
+				g.Line("block = %s", g.Op("Add", "block", sum))
+			}, "w", "src")
+			g.Line("sum = %s", g.Op("MulAdd", g.Op("Mul", "block", unit), g.scale(), "sum"))
+			g.Step("PackedBytes", "src")
+		})
+		g.StoreTotal("unsafe.Pointer(total)", "sum")
 	})
 }
 

@@ -28,6 +28,7 @@ func main() {
 		g.transpose()
 		g.packBlocks()
 		g.unpackBlocks()
+		g.innerPacked()
 		for _, bits := range []int{16, 8} {
 			g.packNarrow(bits)
 			g.unpackNarrow(bits)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,6 +37,28 @@ func TestSelfCheckStopsDamageToWhatAnyTaskFetches(t *testing.T) {
 					if !errors.Is(err, errs.Corrupt) {
 						t.Errorf("%s, %s in task %d of %s: got %v, want a failed check", output, name, i, stage.Name, err)
 					}
+				}
+			}
+		}
+	}
+}
+
+// Only one twin opens the seals of its series.
+func TestDamageToEitherTwinsSeriesStopsTheJob(t *testing.T) {
+	for _, bits := range []int{24, 8} {
+		p, in := smallJobOf(t, signal.ComplexInt8, recipe.Args{Bits: bits}, true)
+		twice := flow.Twice(p)
+		for _, index := range []int{0, twice.Stages()[p.voltageStage].Twin(0)} {
+			for _, junk := range []byte{0x3c, 0x7f, 0xff} { // as a scale: small, near the greatest, and NaN
+				spoil := func(task flow.Task, _ []flow.Part, data [][]byte) {
+					if task == (flow.Task{Stage: p.voltageStage, Index: index}) {
+						part := data[len(data)/2]
+						copy(part, slices.Repeat([]byte{junk}, len(part)))
+					}
+				}
+				_, err := flowtest.Run(twice, []flowtest.Signal{in}, []signal.Meta{p.Results[0].Meta}, flowtest.Tamper{Fetched: spoil})
+				if !errors.Is(err, errs.Corrupt) {
+					t.Errorf("%d bits, with %#x in a series of join %d: got %v, want a failed check", bits, junk, index, err)
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package subbands
 
 import (
+	"iter"
 	"math"
 	"sync"
 
@@ -10,13 +11,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
+// innerFilters is the period with which the centres of the series repeat, modulo a cycle a frame, and so their filters.
+const innerFilters = 5
+
 // tables are what a job's split and join tasks share.
 type tables struct {
-	bank  *bank.Bank
-	split proof.Split
-	join  proof.Join
-	// The centres of the series repeat, modulo a cycle a frame, and so do their filters.
-	inner        [5]*proof.Filter
+	bank         *bank.Bank
+	split        proof.Split
+	join         proof.Join
+	inner        [innerFilters]*proof.Filter
 	bottom, top  *proof.Filter // for the two halves of series 0
 	interpolator interpolator
 }
@@ -62,6 +65,19 @@ type subband struct {
 	// first + i on. The block then has a batch of history, and those frames.
 	first, overlap int64
 	phase          bank.Phase
+}
+
+// byFilter yields the sub-bands that share a filter one after another, so that its tables stay in cache.
+func byFilter(plan []subband) iter.Seq2[int, subband] {
+	return func(yield func(int, subband) bool) {
+		for first := range innerFilters {
+			for s := first; s < len(plan); s += innerFilters {
+				if !yield(s, plan[s]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // subbands fills dst for a box whose first sample is at a time.

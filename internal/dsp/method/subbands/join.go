@@ -42,14 +42,14 @@ func (p *program) runJoin(ctx context.Context, part part, env flow.Env, out *out
 	if part.from == part.to {
 		return nil
 	}
-	t := &joinTask{program: p, part: part, out: out, plans: make([][]subband, len(p.Results)), edges: make([][][]byte, len(p.Results))}
+	t := &joinTask{program: p, part: part, out: out, checks: !flow.TwinChecks(ctx), plans: make([][]subband, len(p.Results)), edges: make([][][]byte, len(p.Results))}
 	if err := t.gather(ctx, env); err != nil {
 		return err
 	}
 	// Working space is taken only now, so that tasks which are still fetching hold none.
 	b, edgeVecs := p.tables().bank, int(p.edgeBlock()/fft.Lanes)
 	t.joiner, t.check = b.NewJoiner(env.Scratch(b.JoinerBytes())), unchecked[[]complex64]{}
-	if t.checks = !flow.TwinChecks(ctx); t.checks {
+	if t.checks {
 		t.check = new(p.tables().join)
 	}
 	t.filtered, t.room = scratchRows(env, p.series(), p.filteredVecs()), scratchVecs(env, edgeVecs+2*granuleVecs)
@@ -150,7 +150,7 @@ func (t *joinTask) askForSeries(parts []flow.Part) []flow.Part {
 	t.plan(t.part.channel)
 	for r, plan := range t.plans {
 		for pol := 0; pol < t.part.streams && plan != nil; pol++ {
-			f := &fetched{stream: t.part.stream + pol, runs: make([][]stretch, t.series())}
+			f := &fetched{checks: t.checks, stream: t.part.stream + pol, runs: make([][]stretch, t.series())}
 			ask := func(sub subband) {
 				parts = f.ask(t.cut, parts, t.part.group, sub.series, sub.first, sub.first+t.framesFor(sub, t.part.Box(r)))
 			}
@@ -188,7 +188,7 @@ func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.
 		return err
 	}
 	t.check.Series(0, t.filtered[0][:vecs])
-	for s, sub := range t.plans[result] {
+	for s, sub := range byFilter(t.plans[result]) {
 		n, dst := t.framesFor(sub, box), t.filtered[sub.series]
 		block, err := from.frames(t.room, sub.series, sub.first+done, n)
 		if err != nil {

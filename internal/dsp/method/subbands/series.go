@@ -70,8 +70,8 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 	for pol := range sizes {
 		sizes[pol] = p.series() * p.seriesBytes()
 	}
-	packed, unpacked := make([][]byte, p.series()), scratchVecs(env, granuleVecs)
-	checks := p.checksSplits(ctx)
+	packed := make([][]byte, p.series())
+	check, checks := s.check.(*proof.Split)
 	for pol, tile := range env.Keep(sizes) {
 		for i := range int(p.splitFrames / granule) {
 			frame := w.from/p.step + int64(i)*granule
@@ -85,8 +85,7 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 			for series := range packed {
 				proof.Seal(sealed(series), splitStage, w.stream+pol, series, int(frame))
 				if checks {
-					bank.Unpack(unpacked, packed[series])
-					s.check.Series(series, unpacked)
+					check.Packed(series, packed[series])
 				}
 			}
 			if err := s.check.Settle(); err != nil {
@@ -102,6 +101,7 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 
 // fetched is a source whose series were kept by split tasks.
 type fetched struct {
+	checks bool // the seals. Otherwise damage shows when the result is compared with a twin's.
 	stream int
 	runs   [][]stretch // by series
 }
@@ -147,11 +147,12 @@ func (f *fetched) frames(room []fft.Vec, series int, from, n int64) ([]fft.Vec, 
 		sealed := r.sealed[(at-r.from)/granule*granuleBytes : (end-r.from)/granule*granuleBytes]
 		bank.Fetch(unsafe.Pointer(&sealed[0]), len(sealed))
 		for ; at < end; at, sealed = at+granule, sealed[granuleBytes:] {
-			packed, err := proof.Open(sealed[:granuleBytes], splitStage, f.stream, series, int(at))
-			if err != nil {
-				return nil, err
+			if f.checks {
+				if _, err := proof.Open(sealed[:granuleBytes], splitStage, f.stream, series, int(at)); err != nil {
+					return nil, err
+				}
 			}
-			bank.Unpack(room[(at-first)/fft.Lanes:][:granuleVecs], packed)
+			fft.UnpackRun(room[(at-first)/fft.Lanes:][:granuleVecs], sealed[proof.SealBytes:])
 		}
 	}
 	return room[(from-first)/fft.Lanes:], nil
