@@ -1,6 +1,9 @@
 package signal
 
-import "iter"
+import (
+	"iter"
+	"math"
+)
 
 // Box selects the same samples from each of some consecutive streams: either
 // all of [From, To), or, when Stride is set, those samples i of that range
@@ -84,17 +87,55 @@ func (b Box) SharedStreams(o Box) (from, to int) {
 	return from, max(from, min(b.Stream+b.Streams, o.Stream+o.Streams))
 }
 
-// SharedRuns yields the runs of samples that both boxes select, in order.
-func (b Box) SharedRuns(o Box) iter.Seq2[int64, int64] {
-	return func(yield func(int64, int64) bool) {
-		for from, to := range b.Clip(o.From, o.To).Runs() {
-			for from, to := range o.Clip(from, to).Runs() {
-				if !yield(from, to) {
-					return
-				}
-			}
+// A Stretch is N samples that are consecutive in the rows of two boxes, from index At of one and OtherAt of the other.
+type Stretch struct{ At, OtherAt, N int64 }
+
+// Stretches yields the samples of a stream that both boxes select, in order, and in as few stretches as can be.
+func (b Box) Stretches(o Box) iter.Seq[Stretch] {
+	return func(yield func(Stretch) bool) {
+		both := b.Clip(o.From, o.To)
+		if b.sameStripe(o) {
+			_ = both.Len() > 0 && yield(Stretch{b.Index(both.From), o.Index(both.From), both.Len()})
+			return
 		}
+		var s Stretch
+		origin, otherOrigin := b.rank(b.From), o.rank(o.From)
+		for at := both.From; at < both.To; {
+			from, to, rank := b.nextRun(at)
+			otherFrom, otherTo, otherRank := o.nextRun(from)
+			if at = otherFrom; from < otherFrom || from >= both.To {
+				continue
+			}
+			at = min(to, otherTo, both.To)
+			next := Stretch{rank - origin, otherRank - otherOrigin, at - from}
+			if s.At+s.N == next.At && s.OtherAt+s.N == next.OtherAt {
+				s.N += next.N
+				continue
+			}
+			if s.N > 0 && !yield(s) {
+				return
+			}
+			s = next
+		}
+		_ = s.N > 0 && yield(s)
 	}
+}
+
+// sameStripe reports whether two boxes select the same samples wherever their ranges meet, by having the same runs.
+func (b Box) sameStripe(o Box) bool {
+	return b.Stride == o.Stride && (b.Stride == 0 || b.Run == o.Run && (b.Offset-o.Offset)%b.Stride == 0)
+}
+
+// nextRun returns the first selected samples from i on, and the rank of the first of them. It ignores From and To.
+func (b Box) nextRun(i int64) (from, to, rank int64) {
+	if b.Stride == 0 {
+		return i, math.MaxInt64, i
+	}
+	period, within := b.locate(i)
+	if within >= b.Run {
+		i, period, within = i-within+b.Stride, period+1, 0
+	}
+	return i, i - within + b.Run, period*b.Run + within
 }
 
 // Overlap returns how many samples, over all streams, both boxes select.
@@ -125,12 +166,11 @@ func (b Box) Overlap(o Box) int64 {
 func Copy(dst []byte, to Box, src []byte, from Box, size int64) {
 	first, end := to.SharedStreams(from)
 	toLen, fromLen := to.Len(), from.Len()
-	for a, b := range to.SharedRuns(from) {
-		toAt, fromAt := to.Index(a), from.Index(a)
+	for shared := range to.Stretches(from) {
 		for s := first; s < end; s++ {
-			d := (int64(s-to.Stream)*toLen + toAt) * size
-			o := (int64(s-from.Stream)*fromLen + fromAt) * size
-			copy(dst[d:d+(b-a)*size], src[o:])
+			d := (int64(s-to.Stream)*toLen + shared.At) * size
+			o := (int64(s-from.Stream)*fromLen + shared.OtherAt) * size
+			copy(dst[d:d+shared.N*size], src[o:])
 		}
 	}
 }

@@ -53,6 +53,29 @@ func TestCopyMovesExactlyTheSharedSamples(t *testing.T) {
 	}
 }
 
+func TestStretchesAreTheFewestThatHoldTheSharedSamples(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 3))
+	for i := range 5000 {
+		a, b := randomBox(r), randomBox(r)
+		a.Stream, a.Streams, b.Stream, b.Streams = 0, 1, 0, 1
+		if i%2 == 0 {
+			b.Stride, b.Run, b.Offset = a.Stride, a.Run, a.Offset+(r.Int64N(5)-2)*a.Stride
+		}
+		var want []Stretch
+		for at, sample := range members(a) {
+			next, last := Stretch{int64(at), int64(slices.Index(members(b), sample)), 1}, len(want)-1
+			if last >= 0 && want[last].At+want[last].N == next.At && want[last].OtherAt+want[last].N == next.OtherAt {
+				want[last].N++
+			} else if next.OtherAt >= 0 {
+				want = append(want, next)
+			}
+		}
+		if got := slices.Collect(a.Stretches(b)); !slices.Equal(got, want) {
+			t.Fatalf("%+v and %+v: got %v, want %v", a, b, got, want)
+		}
+	}
+}
+
 func TestTilesAcceptsOnlyExactCovers(t *testing.T) {
 	r := rand.New(rand.NewPCG(2, 2))
 	for range 2000 {

@@ -157,29 +157,22 @@ type run struct {
 }
 
 func (sel selection) runs() []run {
-	type shared struct{ from, to, n int64 }
-	var row []shared
-	for a, b := range sel.Piece.Clip(sel.From, sel.To).SharedRuns(sel.Want) {
-		next := shared{sel.Piece.Index(a), sel.Want.Index(a), b - a}
-		if i := len(row) - 1; i >= 0 && row[i].from+row[i].n == next.from && row[i].to+row[i].n == next.to {
-			row[i].n += next.n
-		} else {
-			row = append(row, next)
-		}
-	}
+	row := slices.Collect(sel.Piece.Clip(sel.From, sel.To).Stretches(sel.Want))
+	before := sel.Piece.Index(sel.From)
 	first, end := sel.Piece.SharedStreams(sel.Want)
 	rowSize, rowLen, wantLen := sel.Size/int64(sel.Piece.Streams), sel.Piece.Len(), sel.Want.Len()
 	runs := make([]run, 0, len(row)*(end-first))
 	for stream := first; stream < end; stream++ {
 		for _, r := range row {
-			bit := r.from * sel.Bits
-			from, to, skip := bit/8, (bit+r.n*sel.Bits+7)/8, bit%8
+			at := before + r.At
+			bit := at * sel.Bits
+			from, to, skip := bit/8, (bit+r.N*sel.Bits+7)/8, bit%8
 			if sel.Form != 0 {
-				from, to = sel.Form.Span(r.from, r.from+r.n, rowLen)
-				skip = r.from
+				from, to = sel.Form.Span(at, at+r.N, rowLen)
+				skip = at
 			}
 			start := int64(stream-sel.Piece.Stream) * rowSize
-			runs = append(runs, run{segment.Span{From: start + from, To: start + to}, skip, int64(stream-sel.Want.Stream)*wantLen + r.to, r.n})
+			runs = append(runs, run{segment.Span{From: start + from, To: start + to}, skip, int64(stream-sel.Want.Stream)*wantLen + r.OtherAt, r.N})
 		}
 	}
 	return runs

@@ -24,8 +24,8 @@ func (c *cut) tiles() int { return c.streams.parts() * c.columns.parts() }
 
 // walk visits the runs into which the stripes cut one stream of a box.
 func (c *cut) walk(box signal.Box, visit func(part, bytes int)) {
-	if c.columns.parts() == 1 {
-		visit(0, int(box.Len())*c.size)
+	if part, ok := c.onlyPart(box); ok {
+		visit(part, int(box.Len())*c.size)
 		return
 	}
 	for from, to := range box.Runs() {
@@ -39,6 +39,17 @@ func (c *cut) walk(box signal.Box, visit func(part, bytes int)) {
 			}
 		}
 	}
+}
+
+// onlyPart returns the part that has all of a box, if there is one part or the box is a stripe within one.
+// A stored spectrum usually has such boxes, whose runs are too short to be copied one by one.
+func (c *cut) onlyPart(box signal.Box) (part int, ok bool) {
+	total, width := int64(c.columns.total), int64(c.columns.width)
+	if box.Stride != total || c.columns.parts() == 1 {
+		return 0, c.columns.parts() == 1
+	}
+	first := (box.Offset%total + total) % total
+	return int(first / width), first%width+box.Run <= width && first+box.Run <= total
 }
 
 // sizes returns the size of each tile of a box.
@@ -94,6 +105,9 @@ func (t *task) collect(c *cut, group int, from flow.Need, boxOf func(task int) s
 			}
 			tile = nth(tile, stream-first, len(tile)/(end-first))
 			missing -= len(tile)
+			if int(stripe.Index(box.To)-stripe.Index(box.From))*c.size == len(tile) {
+				box.Stride = 0 // the stripe has nothing between its runs
+			}
 			for from, to := range box.Runs() { // what the stripe has of one run is unbroken in it
 				at, end := int(stripe.Index(from))*c.size, int(stripe.Index(to))*c.size
 				put(at, tile[:end-at])
