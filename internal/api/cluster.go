@@ -167,6 +167,8 @@ type StorageHealth struct {
 	BytesByMargin map[int]int64 `json:"bytes_by_margin,omitempty"`
 	// BytesShort is those of them that should have three copies, and have fewer within reach.
 	BytesShort int64 `json:"bytes_without_third_copy"`
+	// Weakened counts the versions that lack some file, but can still lose a node.
+	Weakened int `json:"weakened,omitempty"`
 	// Unsealed is zero if the cluster is too small for stripes.
 	Unsealed Unsealed `json:"unsealed,omitzero"`
 	// Converting says that versions of an earlier release have yet to be converted.

@@ -29,6 +29,7 @@ var Known = []string{
 	"further-copies",
 	"drained-disks",
 	"joins",
+	"stripes",
 	"pages",
 }
 

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -124,7 +125,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	}
 	ops = append(ops, v.Put(), h.Put(), held.Put(), catalog.DeletePrefix(version.TailOf(owner)), catalog.Delete(live.Key),
 		event.OfSignal(ctx, "close", v.Ref(), fmt.Sprintf("%d samples, checksum %s", v.Samples, v.Checksum)))
-	ops = append(ops, version.EndNotes(owner)...)
+	ops = slices.Concat(ops, version.EndNotes(owner), s.AskSeal(&v.Record))
 	//guard:close-extent same
 	return s.Commit(ctx, append(conds, same...), ops...)
 }

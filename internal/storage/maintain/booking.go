@@ -123,11 +123,16 @@ func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Pl
 	// Only need puts two homes in one rack, since they would be parted again.
 	needed := short || place.Homes.Any(s.View(roster).Unfit)
 	to, disks := replica.Target{Within: within, Not: not}, map[int][]string{}
-	others := goal.Without(slot)
+	choose := func() (replica.Site, bool) {
+		if r.Group.K == 0 {
+			return k.files.ChooseBeside(to, slot, goal.Without(slot).Sites())
+		}
+		site := placement.Housed{Group: r.Group, Place: place}.Rehome(roster, s.View(roster), []int{slot}, to.Not).At(slot)
+		return site, site != place.Homes.At(slot) && site != goal.At(slot)
+	}
 	for range mostAsked {
-		site, ok := k.files.ChooseBeside(to, slot, others.Sites())
-		near := func(other replica.Site) bool { return !roster.Apart(site.Node, other.Node) }
-		if !ok || !k.files.Reachable(roster, site.Node) || !needed && others.Any(near) {
+		site, ok := choose()
+		if !ok || !k.files.Reachable(roster, site.Node) || !needed && r.Group.Crowds(roster, goal.With(slot, site), slot) {
 			break
 		}
 		reply, _ := k.askRoom(ctx, site, r) // one that does not answer has no room

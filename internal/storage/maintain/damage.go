@@ -68,7 +68,8 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 		if need.Further() {
 			further = groups.FurtherCopies(p)
 		}
-		homes := groups.Locate(p).Copies
+		located := groups.Locate(p)
+		homes := located.Copies
 		for _, c := range slices.Concat(homes, further) {
 			if c.Node != k.versions.Node || !names[c.File] {
 				continue
@@ -77,7 +78,7 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 				continue // it has given way, or is about to
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
-			if k.restore(ctx, c, p.Size, homes, further) != nil && !slices.Contains(further, c) { // the homes offer those again
+			if k.restore(ctx, c, offered{label: labelOf(p, id), Sources: placesOf(located), Further: further}, p.Role) != nil && !slices.Contains(further, c) { // the homes offer those again
 				unmended = append(unmended, c.File)
 				hurt = append(hurt, o.Holdings[id])
 			}

@@ -101,9 +101,15 @@ func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref
 	if base == nil {
 		return err
 	}
+	m := rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}
+	if old.Seal != nil {
+		if m.code = base.Code(); m.code.IsCopies() {
+			return nil // it is safer in the stripes that it has
+		}
+	}
 	next := old.Record
 	next.OnlyRebased()
-	return (&rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, &base.Record)
+	return m.replace(ctx, old, &next, &base.Record)
 }
 
 // movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.
@@ -154,7 +160,7 @@ func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.V
 			break
 		}
 		err = k.survey(ctx, base.Groups, k.filesOf(ctx, base), replica.ByName, func(chunk surveyed) error {
-			if slices.ContainsFunc(chunk.found, func(found []replica.Condition) bool { return replica.ReadableCopies(found) < replica.Copies }) {
+			if slices.ContainsFunc(chunk.found, func(found []replica.Condition) bool { return replica.ReadableCopies(found) < len(found) }) {
 				return errs.Unavailable.Errorf("%s lacks copies", base.Ref())
 			}
 			return nil

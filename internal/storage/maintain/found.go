@@ -334,21 +334,9 @@ type rowsOf struct{ name, checksum string }
 
 // ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does.
 func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
-	files, _, err := k.lostEverywhere(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	wanted := rowsOf{r.Name, r.Checksum}
-	for name, file := range files {
-		if known, ok := k.lostTops.Get(name); ok && known != wanted || version.IsNote(name) {
-			continue
-		}
-		src, err := k.readFound(ctx, file)
+	for src, err := range k.lostFormsOf(ctx, r) {
 		if err != nil {
-			continue
-		}
-		if k.lostTops.Add(name, rowsOf{src.Name, src.Checksum}); (rowsOf{src.Name, src.Checksum}) != wanted {
-			continue
+			return nil, err
 		}
 		var pieces []replica.Piece
 		for p, unread := range src.page.All(k.openAnywhere(ctx, src.groups)) {

@@ -99,7 +99,7 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 			continue
 		}
 		if place.Lead(here, view) && len(places) < movesTogether && (!state.shown && f.ticks >= state.due || place.Further.Any(view.GivenUp)) {
-			if next := f.appointed(place, place.Further); next.Further != place.Further {
+			if next := f.appointed(sh.group, place, place.Further); next.Further != place.Further {
 				places[sh.group] = next
 				continue
 			}
@@ -214,7 +214,7 @@ func (f *filler) fill(ctx context.Context, sh share, state *fillState) error {
 
 // seekRoom gives a group other further homes, if some have twice the room that a share needs. With less it might go to and fro.
 func (f *filler) seekRoom(ctx context.Context, sh share, now standing, view placement.View) error {
-	next := f.appointed(now.place, placement.Slots{})
+	next := f.appointed(sh.group, now.place, placement.Slots{})
 	if next.Further == now.place.Further || next.Further.Len() == 0 || !now.place.Lead(f.site(sh.segment), view) {
 		return nil
 	}
@@ -226,9 +226,9 @@ func (f *filler) seekRoom(ctx context.Context, sh share, now standing, view plac
 }
 
 // appointed returns a place with the further homes that it should have, if it is to keep some where it can.
-func (k *Keeper) appointed(place placement.Place, keep placement.Slots) placement.Place {
+func (k *Keeper) appointed(g placement.Group, place placement.Place, keep placement.Slots) placement.Place {
 	roster := k.files.Roster()
-	return place.WithFurther(placement.Appoint(roster, k.versions.View(roster), place.Homes, keep))
+	return place.WithFurther(placement.Appoint(roster, k.versions.View(roster), place.Homes, keep, max(placement.FurtherHomes, g.Further.Len())))
 }
 
 // askFurther compares some sites' files of one need with a digest. It returns the least that any of them says.

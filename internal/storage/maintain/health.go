@@ -40,6 +40,9 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
 	health.BytesByMargin, health.BytesShort = d.margins.Bytes, d.margins.Short
 	health.LostAndFound = unknown.pending() || d.unclaimed
+	if health.Unsealed, err = k.unsealed(ctx); err != nil {
+		return health, err
+	}
 	hurt, _, err := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
 	if err != nil {
 		return health, err
@@ -143,6 +146,8 @@ func (a assessment) addTo(health *api.StorageHealth) {
 	case a.SingleRows+a.UnavailableRows == 0:
 		if a.shortNotes || a.unnoted {
 			health.Unnoted = append(health.Unnoted, a.String())
+		} else if len(a.Nodes) > 0 {
+			health.Weakened++
 		}
 	case purpose == "":
 		health.AtRisk = append(health.AtRisk, a.AtRisk)
@@ -166,7 +171,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 		some := replica.Assess(ref, pieces, found)
 		risk.Nodes = slices.Compact(slices.Sorted(slices.Values(append(risk.Nodes, some.Nodes...))))
 		for i, p := range pieces {
-			if slot := slices.Index(found[i], replica.Gone); slot >= 0 && !slices.Contains(risk.lacking, p.Copies[slot].Node) {
+			if slot := slices.Index(found[i][:len(p.Copies)], replica.Gone); slot >= 0 && !slices.Contains(risk.lacking, p.Copies[slot].Node) {
 				risk.lacking = append(risk.lacking, p.Copies[slot].Node)
 			}
 		}
@@ -198,6 +203,15 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 	err = look.all(ctx, v.Groups, v.All().Under(open, pages), replica.ByName, func(chunk surveyed) error {
 		some := add(chunk.pieces, chunk.found)
 		risk.SingleRows, risk.UnavailableRows = risk.SingleRows+some.SingleRows, risk.UnavailableRows+some.UnavailableRows
+		var companions []replica.Piece
+		for _, p := range chunk.listed {
+			companions = append(companions, p.Companions()...)
+		}
+		companions, found, err := look(ctx, v.Groups, companions, replica.ByName)
+		if err != nil {
+			return err
+		}
+		add(companions, found) // which have no rows
 		if files += len(chunk.pieces); files >= limit {
 			return errEnough
 		}

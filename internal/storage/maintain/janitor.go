@@ -97,23 +97,23 @@ func (j *janitor) endAudits(ctx context.Context) error {
 
 // mendHurt tries each hurt version.
 func (j *janitor) mendHurt(ctx context.Context) error {
-	return j.eachMarked(ctx, version.HurtPrefix, "a version lacks copies and can't be mended yet", j.mend)
+	return j.eachMarked(ctx, version.HurtPrefix, "", "a version lacks copies and can't be mended yet", j.mend)
 }
 
 // followAppends has each append that has closed take up the files of any move that it missed.
 func (j *janitor) followAppends(ctx context.Context) error {
-	return j.eachMarked(ctx, version.BehindPrefix, "an append can't yet share the files of a version that has moved", j.catchUp)
+	return j.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", j.catchUp)
 }
 
-// eachMarked works on the versions that have a key under a prefix, unless that has just failed, and deletes the keys of those that are done.
-func (j *janitor) eachMarked(ctx context.Context, prefix, warning string, work func(context.Context, signal.Ref) error) error {
-	return j.versions.EachKey(ctx, prefix, "", func(ctx context.Context, e catalog.Entry) error {
+// eachMarked works on the versions that have a key under a prefix and before any end, unless that has just failed, and deletes the keys of those that are done.
+func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
+	return j.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
 		last, failedBefore := j.tried.Load(e.Key)
 		if failedBefore && time.Since(last.(time.Time)) < retryPaces*j.versions.Pace {
 			return nil
 		}
 		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); err != nil {
-			if j.tried.Store(e.Key, monotonic.Now()); !failedBefore && !errors.Is(err, errOpen) {
+			if j.tried.Store(e.Key, monotonic.Now()); !failedBefore && !errors.Is(err, errOpen) && !errors.Is(err, errUnasked) {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil
@@ -140,6 +140,9 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	}
 	if v.Held != nil && v.Held.Dissolved {
 		return k.finishDissolving(ctx, v.Held)
+	}
+	if err := k.takeUpStripes(ctx, v); err != nil {
+		return err
 	}
 	_, notes, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
 	if err != nil {
@@ -184,7 +187,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 				return err
 			}
 			for slot, c := range p.Copies {
-				if found := chunk.found[i][slot]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, links[i])) {
+				if found := chunk.found[i][slot]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, offered{Sources: links[i]})) {
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
 				}
 			}
@@ -213,12 +216,16 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 	return k.versions.Resettle(ctx, group, v.OnSegments)
 }
 
-func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, links []replica.Copy) bool {
+// mendCopy has the home of one of a piece's copies make that again. file has any sources that the group's place does not give.
+func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, file offered) bool {
 	home := groups.Locate(p).Copies[slot].Site
+	if p.Stripe != nil {
+		slot = p.Role
+	}
 	if k.versions.Unfit(k.files.Roster(), home) {
 		return false
 	}
-	file := offered{label: labelOf(p, version.HoldingID{}), Sources: append(groups.Anywhere(p).Copies, links...), Bare: true}
+	file.label, file.Sources, file.Bare = labelOf(p, version.HoldingID{}), append(placesOf(groups.Anywhere(p)), file.Sources...), true
 	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

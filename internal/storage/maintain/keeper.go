@@ -22,10 +22,12 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -70,6 +72,9 @@ type Keeper struct {
 	peers     *rpc.Peers
 	decodeTop TopDecoder
 
+	// SealsUnasked has the janitor seal every recording. Without it, only `chirpdb seal` does. Set it before Run.
+	SealsUnasked bool
+
 	doubted inbox[uint64] // owners that may have files to delete here
 	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
 	hopeless *lru.Cache[segment.Name, time.Time]
@@ -87,6 +92,8 @@ type Keeper struct {
 	gifts     sync.Map      // of share to gift: those that a move has no more need of, or no room for
 	booked    sync.Map      // of replica.Store.DiskOf to *bookings
 	tidying   chan struct{} // full during a round
+
+	lastRestore atomic.Pointer[catalog.Entry] // see restoredEntry
 }
 
 // New returns a Keeper, which does no background work until Run.
@@ -163,10 +170,11 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k}
+		sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
 		all := Duties{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
-			"adopting files into lost+found": (&adopter{Keeper: k}).step,
+			"adopting files into lost+found": (&adopter{Keeper: k}).step, "sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
 		}
 		maps.Copy(all, janitors)
 		var leading sync.WaitGroup

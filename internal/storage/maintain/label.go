@@ -3,6 +3,7 @@ package maintain
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -11,8 +12,24 @@ import (
 )
 
 // label is what a segment keeps beside a committed file, so that its group can be copied without
-// reading a manifest. All copies of a piece have the same.
+// reading a manifest. All copies of a piece have the same, and so have all the files of a stripe.
 type label struct {
+	labelHead
+	// K and Members are set for a stripe, whose Names and Size are those of its first parity.
+	K       int           `json:"k,omitempty"`
+	Members []labelMember `json:"members,omitempty"`
+}
+
+// labelMember is a replica.Member without its site, which the group's place gives.
+type labelMember struct {
+	Name segment.Name `json:"name"`
+	Size int64        `json:"size"`
+	Sum  uint64       `json:"sum"`
+	Rows bool         `json:"rows,omitempty"`
+}
+
+// labelHead is the part that every label has.
+type labelHead struct {
 	// Names are the files' names on the group's first and second homes. They come first, for segment.Label.Piece.
 	Names [replica.Copies]segment.Name `json:"names"`
 	// Size is the manifest's. The file's own may be less, if a crash tore it.
@@ -27,17 +44,34 @@ type label struct {
 var oldLabel = segment.Label{Group: "old", Data: "old"}
 
 func labelOf(p replica.Piece, id version.HoldingID) label {
-	return label{[replica.Copies]segment.Name{p.Copies[0].File, p.Copies[1].File}, p.Size, int32(id.Index), segment.Undecided}
+	l := label{labelHead: labelHead{Size: p.Size, Index: int32(id.Index)}}
+	if p.Stripe == nil {
+		l.Names = [...]segment.Name{p.Copies[0].File, p.Copies[1].File}
+		return l
+	}
+	for _, m := range p.Stripe.Members {
+		l.Members = append(l.Members, labelMember{m.File, m.Size, m.Sum, m.Rows})
+	}
+	l.K, l.Names, l.Size = p.Stripe.K, [...]segment.Name{placement.KeyOf(p), placement.KeyOf(p)}, l.Members[p.Stripe.K].Size
+	return l
 }
 
 func (l label) in(g placement.Group) segment.Label {
-	data, _ := binary.Append(nil, binary.LittleEndian, l) // its size is fixed
+	data, _ := binary.Append(nil, binary.LittleEndian, l.labelHead) // its size is fixed
+	if l.K > 0 {
+		data, _ = binary.Append(append(data, byte(l.K)), binary.LittleEndian, l.Members) // and so is each of theirs
+	}
 	return segment.Label{Group: g.Whole().String(), Data: string(data)}.With(l.Need)
 }
 
 // parseLabel reports whether a file is in a group.
 func parseLabel(stored segment.Label) (l label, ok bool) {
-	_, err := binary.Decode(append([]byte(stored.Data), byte(segment.Undecided)), binary.LittleEndian, &l)
+	n, err := binary.Decode(append([]byte(stored.Data), byte(segment.Undecided)), binary.LittleEndian, &l.labelHead)
+	if err == nil && n < len(stored.Data) {
+		members := []byte(stored.Data[n+1:])
+		l.K, l.Members = int(stored.Data[n]), make([]labelMember, len(members)/binary.Size(labelMember{}))
+		_, err = binary.Decode(members, binary.LittleEndian, l.Members)
+	}
 	return l, err == nil
 }
 
@@ -45,7 +79,65 @@ func parseLabel(stored segment.Label) (l label, ok bool) {
 const furtherSlot = 0
 
 // nameIn returns the file's name in a slot of its group.
-func (l label) nameIn(slot int) segment.Name { return l.Names[slot] }
+func (l label) nameIn(slot int) segment.Name {
+	if l.K > 0 {
+		return l.Members[slot].Name
+	}
+	return l.Names[slot]
+}
+
+// roleOf returns that of a file in its stripe, or 0 for a whole copy.
+func roleOf(e segment.Entry) int {
+	l, _ := parseLabel(e.Label)
+	return max(0, slices.IndexFunc(l.Members, func(m labelMember) bool { return m.Name == e.Name }))
+}
+
+// fileIn describes the file of a slot, given where to look for it. For a stripe, sources must list a place for every member.
+func (l label) fileIn(slot int, sources []replica.Copy) replica.Piece {
+	if l.K == 0 {
+		file := replica.Blob(l.Size)
+		for _, c := range sources {
+			if !slices.Contains(file.Copies, c) {
+				file.Copies = append(file.Copies, c)
+			}
+		}
+		return file
+	}
+	stripe := &replica.Stripe{K: l.K, Elsewhere: sources}
+	for _, m := range l.Members {
+		first := slices.IndexFunc(sources, func(c replica.Copy) bool { return c.File == m.Name })
+		stripe.Members = append(stripe.Members, replica.Member{Copy: sources[first], Size: m.Size, Sum: m.Sum, Rows: m.Rows})
+	}
+	file := stripe.File(slot)
+	file.Copies = stripe.CopiesOf(slot)
+	return file
+}
+
+// placesOf returns the copies of a piece, and those of the other files in any stripe that it is in.
+func placesOf(p replica.Piece) []replica.Copy {
+	places := slices.Clone(p.Copies)
+	for _, file := range siblingsOf(p) {
+		places = append(places, file.Copies...)
+	}
+	return places
+}
+
+// siblingsOf describes the other files of a piece's stripe, each as plain bytes that no decoding gives.
+func siblingsOf(p replica.Piece) (files []replica.Piece) {
+	for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
+		if role != p.Role {
+			file := p.Stripe.File(role)
+			file.Copies, file.Stripe = p.Stripe.CopiesOf(role), nil
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+// samePieces reports whether two shares of a group have the same pieces. The files of one stripe differ in size.
+func samePieces(g placement.Group, a, b segment.Digest) bool {
+	return a == b || g.K > 0 && a.Files == b.Files && a.Hash == b.Hash
+}
 
 // isMisnamed reports whether a file has the name for another slot.
 func isMisnamed(e segment.Entry, slot int) bool {

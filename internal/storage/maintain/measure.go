@@ -115,12 +115,20 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 			return w, errs.Unavailable.Errorf("a group is being split")
 		}
 		m := placement.Move{Group: g, Bytes: bytes, From: place.Homes, To: place.Goal()}
+		var inAll int64
 		for slot, site := range m.To.All() {
 			if s.Unfit(roster, m.From.At(slot)) {
 				return w, errs.Unavailable.Errorf("the copies on segment %d of node %d are being rebuilt", m.From.At(slot).Segment, m.From.At(slot).Node)
 			}
-			w.Add(site, float64(bytes))
-			w.held.Add(m.From.At(slot), float64(replies[m.From.At(slot).Node].Groups[name]))
+			has := replies[m.From.At(slot).Node].Groups[name]
+			w.held.Add(m.From.At(slot), float64(has))
+			if inAll += has; g.K == 0 { // the files of one stripe differ in size
+				has = bytes
+			}
+			w.Add(site, float64(has))
+		}
+		if g.K > 0 {
+			m.Bytes = inAll / int64(m.To.Len())
 		}
 		for _, site := range place.Further.All() {
 			has := replies[site.Node].Groups[name]

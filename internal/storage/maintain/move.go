@@ -77,7 +77,13 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 			placement.Spread(k.files.Roster(), homes)
 			place = toHomes(homes, nil)
 		}
-		return (&rowMover{Keeper: k, class: class, place: place, moved: &moved}).rewrite(ctx, old, next.Distribution)
+		m := rowMover{Keeper: k, class: class, place: place, moved: &moved}
+		if has, err := k.versions.CodeOf(ctx, &old.Record); err != nil {
+			return err
+		} else if !has.IsCopies() && placement.Sealable(&next) { // never by way of two copies
+			m.code = k.versions.CodeFor(has)
+		}
+		return m.rewrite(ctx, old, next.Distribution)
 	})
 	return moved.Load(), err
 }
@@ -89,7 +95,10 @@ type layout func(p replica.Piece, ordinal int) []placement.Placed
 func toHomes(homes []placement.Slots, within []int) layout {
 	return func(p replica.Piece, ordinal int) []placement.Placed {
 		p.Gen = placement.FirstGen(within)
-		to := replica.Target{Want: [replica.Copies]*replica.Site{new(homes[ordinal].At(0)), new(homes[ordinal].At(1))}, Within: within}
+		to := replica.Target{Within: within}
+		for slot := range min(replica.Copies, homes[ordinal].Len()) {
+			to.Want[slot] = new(homes[ordinal].At(slot))
+		}
 		return []placement.Placed{{Piece: p.Part(p.Box.Stream, p.Box.Stream+p.Box.Streams), Target: to}}
 	}
 }
@@ -107,7 +116,9 @@ func (k *Keeper) homesOf(ctx context.Context, class segment.Class, v *version.Ve
 		if err != nil {
 			return nil, k.racedOr(ctx, v, err)
 		}
-		homes = append(homes, v.Groups.Find(p).Place.Homes)
+		homes = append(homes, placement.SitesOf(v.Groups.Locate(p).Copies))
+		// Any sealed pieces come first. They have one copy, and the rest are about to.
+		homes[len(homes)-1], _ = homes[len(homes)-1].Cut(homes[0].Len())
 	}
 	return homes, nil
 }
@@ -154,6 +165,7 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 // publish is the work of replace.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
 	w.ByHand = placement.ByHand(&next.Signal)
+	w.UseCode(ctx, m.code)
 	var from int64
 	if base != nil {
 		if err := w.Extend(ctx, base.Holding); err != nil {
@@ -171,12 +183,11 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	if m.keepsOldNames {
 		w.OldNames, held.OldNames = held.OldNames, ""
 	}
-	detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
-	next.OnlyMoved()
-	w.SameRows = true
-	//guard:move-record old.Same
-	//guard:move-holding held.Same
-	return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
+	action, detail := "move", fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
+	if !m.code.IsCopies() {
+		action, detail = "seal", fmt.Sprintf("%s, %d bytes written", m.code, w.Copied)
+	}
+	return w.Replace(ctx, old, held, next, event.OfSignal(ctx, action, old.Ref(), detail))
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
@@ -256,29 +267,50 @@ type rowMover struct {
 	place       layout
 	moved       *atomic.Int64 // bytes copied
 	sameMirrors bool
+	// code is that of the stripes to move into, if any. Any base must have the same.
+	code placement.Code
+	// found, if it is set, is where the rows are read, in place of the version's own files.
+	found *source
 	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
 	keepsOldNames bool
 	ordinal       int // of the next piece
 }
 
 // piecesFrom yields a version's pieces from some sample on.
-func piecesFrom(v *version.Version, open manifest.Opener, from int64) iter.Seq2[replica.Piece, error] {
+func piecesFrom(all *manifest.Page, open manifest.Opener, from int64) iter.Seq2[replica.Piece, error] {
 	if from > 0 {
-		return v.All().During(open, from, math.MaxInt64)
+		return all.During(open, from, math.MaxInt64)
 	}
-	return v.All().All(open)
+	return all.All(open)
 }
 
 // move has w adopt a version's pieces from some sample on. It must have been given those before.
-func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) error {
-	pieces := piecesFrom(old, m.opener(ctx, m.class, w.Groups), from)
-	err := surveyor(m.versions.SurveyCopies).all(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
+func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) (err error) {
+	pieces, look := piecesFrom(old.All(), m.opener(ctx, m.class, w.Groups), from), surveyor(m.versions.SurveyCopies)
+	if m.found != nil {
+		pieces, look = piecesFrom(m.found.page, m.openAnywhere(ctx, w.Groups), from), m.surveyFound
+	}
+	if m.code.IsCopies() {
+		err = m.copy(ctx, w, pieces, look)
+	} else {
+		err = m.encode(ctx, w, pieces, old.Root.Pieces-w.Totals().Pieces, look)
+	}
+	//guard:move-checksum t.Rows != old.Root.Rows || t.Sum != old.Root.Sum
+	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
+		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
+	}
+	return err
+}
+
+// copy has w list some pieces, each with two copies.
+func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], look surveyor) error {
+	return look.all(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
 		var orders []replica.Recopy
 		roster := m.files.Roster()
 		for i, p := range chunk.pieces {
 			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
-					keep(roster, &part.Target, p.Copies[:replica.Copies], chunk.found[i], m.sameMirrors)
+					keep(roster, &part.Target, version.OnHomes(p), chunk.found[i], m.sameMirrors)
 				}
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}
@@ -288,11 +320,6 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 		defer func() { m.moved.Add(w.Copied - before) }()
 		return w.AdoptAll(ctx, orders)
 	})
-	//guard:move-checksum t.Rows != old.Root.Rows || t.Sum != old.Root.Sum
-	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
-		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
-	}
-	return err
 }
 
 // keep keeps the sound copies that are already where the target wants them. A

@@ -37,11 +37,14 @@ type offer struct {
 
 type offered struct {
 	label
+	// Sources has, for a stripe, the places of all its files.
 	Sources []replica.Copy `json:"sources"`
 	// Further are read only if the Sources fail, since they may not have been made.
 	Further []replica.Copy `json:"further,omitempty"`
 	// Bare leaves the labelling to the collector, since the holding is not known.
 	Bare bool `json:"bare,omitempty"`
+	// Wrong says that the segment's file is to be replaced, even if it seems whole.
+	Wrong bool `json:"wrong,omitempty"`
 }
 
 type taken struct {
@@ -80,7 +83,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	if o.Digest != nil {
 		sh := share{o.To.Segment, o.Group}
 		own := k.digestOfNeed(sh, o.Need)
-		return taken{Same: own == *o.Digest && k.allServe(sh, o.Slot), Bytes: own.Bytes, Spare: seg.Spare()}, nil
+		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(sh, o.Slot), Bytes: own.Bytes, Spare: seg.Spare()}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -95,7 +98,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 				}
 				defer k.doubted.add(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
 			}
-			if failures[i] = k.restore(ctx, to, f.Size, f.Sources, f.Further); failures[i] == nil && !f.Bare {
+			if failures[i] = k.restore(ctx, to, f, o.Slot); failures[i] == nil && !f.Bare {
 				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.in(o.Group)})
 			}
 			return nil
@@ -117,7 +120,8 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 func (k *Keeper) allServe(sh share, slot int) bool {
 	for entries := range k.batchesOf(sh) {
 		for _, e := range entries {
-			if isMisnamed(e, slot) || k.files.Local()[sh.segment].IsRotten(e.Name) {
+			l, _ := parseLabel(e.Label)
+			if e.Name != l.nameIn(slot) || l.K > 0 && e.Size != l.Members[slot].Size || k.files.Local()[sh.segment].IsRotten(e.Name) {
 				return false
 			}
 		}
@@ -127,7 +131,7 @@ func (k *Keeper) allServe(sh share, slot int) bool {
 
 // restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once,
 // and under several names if versions have links to it. It is copied once.
-func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sources, further []replica.Copy) error {
+func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot int) error {
 	first, done := replica.Copy{Site: to.Site, File: to.File.First()}, make(chan struct{})
 	for {
 		other, busy := k.restored.LoadOrStore(first, done)
@@ -142,35 +146,31 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sourc
 	}
 	defer close(done)
 	defer k.restored.Delete(first)
-	seg := k.files.Local()[to.Segment]
-	if seg.Has(to.File, size) {
+	seg, size := k.files.Local()[to.Segment], f.fileIn(slot, f.Sources).Size
+	has := func(name segment.Name) bool { return !f.Wrong && seg.Has(name, size) }
+	if has(to.File) {
 		return nil
 	}
 	lately, _ := k.copied.Get(first)
-	for _, twin := range append([]replica.Copy{{Site: to.Site, File: lately}, first}, sources...) {
-		if twin.Site == to.Site && twin.File.First() == first.File && seg.Has(twin.File, size) && seg.Link(twin.File, to.File.Owner) == nil && seg.Has(to.File, size) {
+	for _, twin := range append([]replica.Copy{{Site: to.Site, File: lately}, first}, f.Sources...) {
+		if twin.Site == to.Site && twin.File.First() == first.File && has(twin.File) && seg.Link(twin.File, to.File.Owner) == nil && has(to.File) {
 			return nil
 		}
 	}
-	p, roster := replica.Blob(size), k.files.Roster()
-	try := func(c replica.Copy) {
-		if !k.files.Lost(roster, c.Node) && !slices.Contains(p.Copies, c) { // a lost node would take seconds not to answer
-			p.Copies = append(p.Copies, c)
-		}
+	from := func(sources []replica.Copy, but replica.Copy) error {
+		p, roster := f.fileIn(slot, sources), k.files.Roster()
+		// A lost node would take seconds not to answer.
+		p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c == but || k.files.Lost(roster, c.Node) })
+		return k.files.Restore(ctx, segment.Background, p, to)
 	}
-	for _, c := range sources {
-		if c != to { // if it is not there, it would be reported as damaged
-			try(c)
-		}
-	}
-	err := k.files.Restore(ctx, segment.Background, p, to)
+	err := from(f.Sources, to) // if it is not there, it would be reported as damaged
 	if errors.Is(err, replica.ErrNoCopy) {
 		// If the file is here but rotten, its good pages may be the only ones. A disk from before a link was made has the first name.
-		for _, c := range append(slices.Concat(sources, further), to) {
-			try(c)
-			try(replica.Copy{Site: c.Site, File: c.File.First()})
+		all := append(slices.Concat(f.Sources, f.Further), to)
+		for _, c := range all {
+			all = append(all, replica.Copy{Site: c.Site, File: c.File.First()})
 		}
-		err = k.files.Restore(ctx, segment.Background, p, to)
+		err = from(all, replica.Copy{})
 	}
 	if err == nil {
 		k.copied.Add(first, to.File)
@@ -203,19 +203,23 @@ func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to 
 		if err := sending.Wait(); err != nil {
 			return result, err
 		}
-		var unreadable []int
-		for _, reply := range replies {
-			unreadable = append(unreadable, reply.Unreadable...)
+		unreadable := map[int][]int{} // by file, the slots
+		for slot, reply := range replies {
+			for _, i := range reply.Unreadable {
+				if len(unreadable[i]) == 0 || sh.group.K > 0 { // whole copies are alike
+					unreadable[i] = append(unreadable[i], slot)
+				}
+			}
 		}
 		var safe []held
 		var hurt []*version.Holding
 		var missed []replica.Piece
 		for i, f := range files {
-			//guard:handover-unreadable slices.Contains(unreadable, i)
-			if slices.Contains(unreadable, i) {
-				p := replica.Blob(offers[i].Size)
-				p.Copies = offers[i].Sources
-				hurt, missed = append(hurt, holdings[i]), append(missed, p)
+			//guard:handover-unreadable len(unreadable[i]) > 0
+			if len(unreadable[i]) > 0 {
+				for _, slot := range unreadable[i] {
+					hurt, missed = append(hurt, holdings[i]), append(missed, offers[i].fileIn(slot, offers[i].Sources))
+				}
 			} else {
 				safe = append(safe, f)
 			}
@@ -248,13 +252,16 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 		for slot, home := range from.Homes.All() {
 			sources = append(sources, replica.Copy{Site: home, File: l.nameIn(slot)})
 		}
-		var spares []replica.Copy
+		var further []replica.Copy
 		for _, home := range from.Further.All() {
 			if l.Need.Further() {
-				spares = append(spares, replica.Copy{Site: home, File: l.nameIn(furtherSlot)})
+				further = append(further, replica.Copy{Site: home, File: l.nameIn(furtherSlot)})
 			}
 		}
-		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources, Further: spares}), append(holdings, found[ids[i]])
+		for slot, m := range l.Members { // a whole copy there would be offered by its holder, but a decoding needs K at once
+			further = append(further, replica.Copy{Site: from.Goal().At(slot), File: m.Name}, replica.Copy{Site: cmp.Or(from.Former, &from.Homes).At(slot), File: m.Name})
+		}
+		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources, Further: further}), append(holdings, found[ids[i]])
 	}
 	return files, offers, holdings, err
 }

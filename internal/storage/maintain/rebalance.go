@@ -364,7 +364,7 @@ func (r *rebalancer) slice(ctx context.Context, w measurement, anchored anchors)
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(width)
 	for i, g := range sliced {
-		if g.Bytes >= 2*grain {
+		if g.Bytes >= 2*grain && g.Group.K == 0 { // a table has groups enough
 			asking.Go(func() error {
 				size, err := r.askSize(ctx, g.From.At(0), g.Group, grain)
 				if len(size.Slices) > 0 {

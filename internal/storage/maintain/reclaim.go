@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -77,11 +76,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 
 // giveBack hands a share over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
 func (r *reclaimer) giveBack(ctx context.Context, sh share) error {
-	restored, err := r.versions.Catalog.Get(ctx, catalog.RestoredKey)
-	if err != nil {
-		return err
-	}
-	if err := r.retrace(ctx, sh, restored.Rev, true); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
+	if err := r.repairer.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
 		return errWaiting
 	} else if err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -115,7 +114,8 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	}
 	// One new home can be filled while another is away.
 	digest, roster := k.digestOf(sh), k.files.Roster()
-	slots := place.Next.Where(func(site replica.Site) bool { return k.files.Reachable(roster, site.Node) })
+	due := placement.Housed{Group: sh.group, Place: place}.ToFill()
+	slots := slices.DeleteFunc(slices.Clone(due), func(slot int) bool { return !k.files.Reachable(roster, place.Next.At(slot).Node) })
 	var booked []int
 	for _, slot := range slots {
 		if err := k.book(ctx, sh, place, slot); err == nil {
@@ -137,8 +137,8 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	switch {
 	case err != nil:
 		return err
-	//guard:rehouse-both-reached len(slots) < place.Next.Len()
-	case len(slots) < place.Next.Len():
+	//guard:rehouse-both-reached len(slots) < len(due)
+	case len(slots) < len(due):
 		return errWaiting
 	//guard:rehouse-all-copied result.unreached > 0
 	case result.unreached > 0:

@@ -99,9 +99,9 @@ func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int)
 	return k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
 		var missing []replica.Piece
 		for i, p := range chunk.listed {
-			if chunk.pieces[i].Margin(chunk.found[i]) < replica.LeastMargin {
+			if chunk.pieces[i].Margin(chunk.found[i]) < replica.LeastMargin || !chunk.found[i][0].Readable() {
 				p = v.Groups.Everywhere(roster, p)
-				p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
+				p.Stripe, p.Copies = nil, slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
 				missing = append(missing, p)
 			}
 		}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -38,28 +40,34 @@ type repairer struct {
 	ticks int
 	tasks sync.WaitGroup
 
-	mu      sync.Mutex
-	seen    int64 // the revision up to which starts have been taken up
-	begun   bool  // it has been through the shares once
+	mu    sync.Mutex
+	seen  int64 // the revision up to which starts have been taken up
+	begun bool  // it has been through the shares once
+	// Stripes that could lose another home have a line of their own. Their shares take hours, and must not hold every worker.
+	urgent, calm line
+	states       map[share]*shareState
+}
+
+// line is some workers, and the shares that were due at the last tick and have yet to be taken up, the least margin first.
+type line struct {
 	running int
-	queue   []share // those that were due at the last tick and have yet to be taken up, the least margin first
-	// restoredAt is the revision of the last restore with loss, or 0. It is read once, since no node runs through one.
-	restoredAt int64
-	states     map[share]*shareState
+	queue   []share
 }
 
 type shareState struct {
 	// doubts counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
 	doubts, compared int
-	standing         // at the last tick
-	busy             bool
-	untraced         bool // it was here at the start, and may be where a forgotten move left it
-	failures         int
-	failure          error // of the last try
-	marked           bool  // the last try failed only for files that can't be read, whose versions are now marked as hurt
-	waiting          bool  // the last try ended in errWaiting
-	waits            int   // such tries since the place last changed
-	due              time.Time
+	// comparedInReach counts those dealt with among the homes of stripes that were not out.
+	comparedInReach int
+	standing        // at the last tick
+	busy            bool
+	untraced        bool // it was here at the start, and may be where a forgotten move left it
+	failures        int
+	failure         error // of the last try
+	marked          bool  // the last try failed only for files that can't be read, whose versions are now marked as hurt
+	waiting         bool  // the last try ended in errWaiting
+	waits           int   // such tries since the place last changed
+	due             time.Time
 }
 
 func (r *repairer) step(ctx context.Context) (err error) {
@@ -67,13 +75,6 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	epochs, err := s.Catalog.FollowShared(ctx, version.EpochKey)
 	if err != nil {
 		return err
-	}
-	if !r.begun {
-		restored, err := s.Catalog.Get(ctx, catalog.RestoredKey)
-		if err != nil {
-			return err
-		}
-		r.restoredAt = restored.Rev
 	}
 	started, seen := map[int]bool{}, r.seen
 	for _, e := range epochs.Entries() {
@@ -105,7 +106,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		place, state := now.place, r.states[sh]
 		if state == nil {
 			if state = (&shareState{}); !r.begun {
-				state.doubts, state.untraced = 1, r.restoredAt != 0
+				state.doubts, state.untraced = 1, true
 			}
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
@@ -179,44 +180,63 @@ func (k *Keeper) troubled() map[int]replica.Absence {
 
 // startDue starts workers for the shares that need one. r.mu must be held.
 func (r *repairer) startDue(ctx context.Context) {
-	view, margins := r.versions.View(r.files.Roster()), map[share]int{}
+	type ranked struct {
+		share
+		margin int
+		draw   uint64 // the same on every node, so that a group's homes come to it together
+	}
+	view := r.versions.View(r.files.Roster())
+	var due []ranked
 	for sh, state := range r.states {
 		if !state.busy && monotonic.Now().After(state.due) && r.needsWork(view, sh, state) {
-			margins[sh] = sh.group.Margin(state.place.Homes, view.Out)
+			due = append(due, ranked{sh, sh.group.Margin(state.place.Homes, view.Out), xxh3.HashString(sh.group.String())})
 		}
 	}
-	r.queue = slices.SortedFunc(maps.Keys(margins), func(a, b share) int { return margins[a] - margins[b] })
-	for n := len(r.queue); n > 0 && r.running < repairWidth; n-- {
-		r.running++
-		r.tasks.Go(func() {
-			for sh, ok := r.nextDue(); ok; sh, ok = r.nextDue() {
-				r.work(ctx, sh)
-			}
-		})
+	slices.SortFunc(due, func(a, b ranked) int { return cmp.Or(a.margin-b.margin, cmp.Compare(a.draw, b.draw)) })
+	r.urgent.queue, r.calm.queue = nil, nil
+	for _, sh := range due {
+		if sh.group.K > 0 && sh.margin >= replica.LeastMargin {
+			r.calm.queue = append(r.calm.queue, sh.share)
+		} else {
+			r.urgent.queue = append(r.urgent.queue, sh.share)
+		}
+	}
+	for _, l := range []*line{&r.urgent, &r.calm} {
+		for n := len(l.queue); n > 0 && l.running < repairWidth; n-- {
+			l.running++
+			r.tasks.Go(func() {
+				for sh, ok := r.nextDue(l); ok; sh, ok = r.nextDue(l) {
+					r.work(ctx, sh)
+				}
+			})
+		}
 	}
 }
 
-// hasQueue reports whether some shares wait for a worker.
+// hasQueue reports whether some urgent shares wait for a worker.
 func (r *repairer) hasQueue() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.queue) > 0
+	return len(r.urgent.queue) > 0
 }
 
-// nextDue takes the first share from the queue. If there is none, the worker that asked must end.
-func (r *repairer) nextDue() (sh share, ok bool) {
+// nextDue takes the first urgent share, or else the first of a worker's own line. If there is none, that worker must end.
+func (r *repairer) nextDue(own *line) (sh share, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.queue) == 0 {
-		r.running--
-		return sh, false
+	for _, l := range []*line{&r.urgent, own} {
+		if len(l.queue) > 0 {
+			sh, l.queue = l.queue[0], l.queue[1:]
+			return sh, true
+		}
 	}
-	sh, r.queue = r.queue[0], r.queue[1:]
-	return sh, true
+	own.running--
+	return sh, false
 }
 
 func (r *repairer) needsWork(view placement.View, sh share, state *shareState) bool {
-	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, state.compared == state.doubts)
+	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.place.Homes.Any(view.Out)
+	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, compared)
 	return step != placement.Rest && step != placement.Wait
 }
 
@@ -228,23 +248,18 @@ func (r *repairer) work(ctx context.Context, sh share) {
 		return
 	}
 	doubts, digest := state.doubts, state.digest
-	untraced, patient := state.untraced, state.failures < retraceTries
 	state.busy = true
 	r.mu.Unlock()
 
 	err := version.UntilSettled(ctx, func() error {
-		if untraced {
-			if err := r.retrace(ctx, sh, r.restoredAt, patient); err != nil {
-				return err
-			}
-			untraced = false
+		if err := r.retraceOnce(ctx, sh); err != nil {
+			return err
 		}
 		return r.repair(ctx, sh, digest)
 	})
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	state.untraced = untraced
 	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
 	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
 		state.waits++
@@ -280,7 +295,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
 	}
 	h, view := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster())
-	if place.Needless(view) {
+	if k.isNeedless(ctx, sh, place, view) {
 		return moveTo(place.Homes)
 	}
 	step := h.Next(k.site(sh.segment), view, false)
@@ -289,20 +304,25 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return errWaiting
 	case placement.Rehouse:
 		if k.awaitsRack(ctx, h, view) {
-			return errWaiting
+			return cmp.Or(k.compareInReach(ctx, sh, place, digest), errWaiting)
 		}
-		if goal, ok := s.ReplaceSites(place, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
-			return cmp.Or(s.SetPlace(ctx, sh.group, place.Rehoused(goal, view)), version.ErrRaced)
+		if goal, ok := s.ReplaceSites(h, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
+			return cmp.Or(s.SetPlace(ctx, sh.group, h.Rehoused(goal, view)), version.ErrRaced)
 		}
-		k.freeRoom(ctx)
-		return k.stay(ctx, sh, place, digest, errNoNode)
+		if !h.MayMoveInPart(view) {
+			k.freeRoom(ctx)
+			return k.stay(ctx, sh, place, digest, errNoNode)
+		}
+		fallthrough
 	case placement.Give:
 		if err = k.finishMoveQuickly(ctx, sh, place); errors.Is(err, errNoRoom) {
 			return k.stay(ctx, sh, place, digest, err)
 		}
 		return cmp.Or(err, version.ErrRaced)
 	case placement.Compare, placement.HandOver:
-		if goal, ok := s.PartRacks(place, within); ok {
+		if place.Homes.Any(view.Out) {
+			return cmp.Or(k.compareInReach(ctx, sh, place, digest), errWaiting)
+		} else if goal, ok := s.PartRacks(h, within); ok {
 			return moveTo(goal)
 		} else if step == placement.Compare {
 			if err := k.compare(ctx, sh, place, digest); err != nil {
@@ -332,7 +352,7 @@ func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, dige
 		}
 	}
 	if homes.Any(k.versions.View(roster).Out) {
-		return errs.Unavailable.Errorf("%w", stuck)
+		return cmp.Or(k.compareInReach(ctx, sh, place, digest), errs.Unavailable.Errorf("%w", stuck))
 	}
 	if err := k.compare(ctx, sh, place, digest); err != nil {
 		return fmt.Errorf("%w, and %w", stuck, err)
@@ -367,6 +387,38 @@ func ignore([]held) error { return nil }
 
 // compare gives a group's homes whatever they lack of a share's files.
 func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+	return k.compareWith(ctx, sh, place, digest, anySite)
+}
+
+// compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
+func (k *Keeper) compareInReach(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+	if sh.group.K == 0 {
+		return nil
+	}
+	view := k.versions.View(k.files.Roster())
+	return k.repairer.oncePerDoubt(sh, func() error {
+		return k.compareWith(ctx, sh, place, digest, func(home replica.Site) bool { return !view.Out(home) })
+	})
+}
+
+func (r *repairer) oncePerDoubt(sh share, compare func() error) error {
+	r.mu.Lock()
+	state := cmp.Or(r.states[sh], &shareState{doubts: 1})
+	doubts, done := state.doubts, state.doubts == max(state.compared, state.comparedInReach)
+	r.mu.Unlock()
+	if done {
+		return nil
+	} else if err := compare(); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state.comparedInReach = doubts
+	return nil
+}
+
+// compareWith is compare for only some homes.
+func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Place, digest segment.Digest, with func(replica.Site) bool) error {
 	here, homes := k.site(sh.segment), place.Homes
 	digests := map[segment.Need]segment.Digest{}
 	if homes.Has(here) {
@@ -376,7 +428,7 @@ func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, d
 		maps.DeleteFunc(digests, func(_ segment.Need, d segment.Digest) bool { return d.Files == 0 })
 	}
 	var differing []int
-	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here }) {
+	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here && with(home) }) {
 		same := len(digests) > 0
 		for need, digest := range digests {
 			reply, err := k.send(ctx, offer{Group: sh.group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})

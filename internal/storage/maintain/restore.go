@@ -13,22 +13,30 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
+// restoredEntry returns the entry of catalog.RestoredKey. It is read once, since no node runs through a restore.
+func (k *Keeper) restoredEntry(ctx context.Context) (catalog.Entry, error) {
+	if known := k.lastRestore.Load(); known != nil {
+		return *known, nil
+	}
+	e, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+	if err == nil {
+		k.lastRestore.Store(&e)
+	}
+	return e, err
+}
+
 // sorter sets aside, for lost+found, the files that a catalog restored with loss does not need.
 type sorter struct {
 	*Keeper
-	restored *catalog.Entry // read once, since no node runs through a restore
+	restored catalog.Entry
 }
 
 func (s *sorter) step(ctx context.Context) (failure error) {
-	if s.restored == nil {
-		restored, err := s.versions.Catalog.Get(ctx, catalog.RestoredKey)
-		if err != nil {
-			return err
-		}
-		s.restored = &restored
+	if s.restored, failure = s.restoredEntry(ctx); failure != nil {
+		return failure
 	}
 	for _, seg := range s.files.Local() {
-		unsorted, err := seg.Unsorted(catalog.LastRestore(*s.restored))
+		unsorted, err := seg.Unsorted(catalog.LastRestore(s.restored))
 		for ids := range slices.Chunk(unsorted, ownersAtOnce) {
 			owners, unread := s.versions.Owners(ctx, ids, false)
 			if unread != nil {
@@ -57,7 +65,9 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 	o = again[0]
 	listed := map[segment.Name]bool{}
 	unread := s.eachFile(ctx, o, func(p replica.Piece, _ version.HoldingID, _ segment.Need) {
-		listed[p.Copies[0].File], listed[p.Copies[1].File] = true, true
+		for _, c := range p.Copies {
+			listed[c.File] = true
+		}
 	})
 	if unread != nil && !s.lacksPage(ctx, o) {
 		return unread

@@ -17,6 +17,25 @@ import (
 // retraceTries is how many tries at a share wait for nodes that are late to start. They take about retryPaces.
 const retraceTries = 5
 
+// retraceOnce is retrace for a share that was here at the start, until that has succeeded. It comes before any other work on a share.
+func (r *repairer) retraceOnce(ctx context.Context, sh share) error {
+	r.mu.Lock()
+	state := cmp.Or(r.states[sh], &shareState{untraced: !r.begun})
+	untraced, patient := state.untraced, state.failures < retraceTries
+	r.mu.Unlock()
+	if !untraced {
+		return nil
+	}
+	restored, err := r.restoredEntry(ctx)
+	if err == nil && restored.Rev != 0 {
+		err = r.retrace(ctx, sh, restored.Rev, patient)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state.untraced = state.untraced && err != nil
+	return err
+}
+
 // retrace begins those moves for a share's group, if its place is from before the restore, and then returns ErrRaced.
 // If patient is set, it fails while a node that is not lost does not answer.
 func (k *Keeper) retrace(ctx context.Context, sh share, restoredAt int64, patient bool) error {

@@ -98,7 +98,7 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 
 // salvagePiece writes what is left of a piece as a new one, with gaps for the rest. It reports whether there are any such.
 func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal, listed replica.Piece) (made replica.Piece, lost bool, _ error) {
-	p, err := k.remainsOf(ctx, sig.Ref(), listed)
+	p, err := k.remainsOf(ctx, sig, listed)
 	if err != nil {
 		return made, false, err
 	}
@@ -110,12 +110,13 @@ func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal,
 		} else if err != nil {
 			return err
 		}
-		if _, err := k.remainsOf(ctx, sig.Ref(), listed); err != nil { // a disk that has just gone seems to lack every file
+		if _, err := k.remainsOf(ctx, sig, listed); err != nil { // a disk that has just gone seems to lack every file
 			return err
 		}
 		for _, hole := range holes {
 			p.Gaps = append(p.Gaps, gapsOf(p, hole, sig.Coding.SampleBits())...)
 		}
+		p.Stripe, p.Role, p.Spare = nil, 0, nil
 		p.Gaps, lost = disjoint(p.Gaps), len(holes) > 0
 		made, err = k.files.Write(ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{Within: sig.OnSegments})
 		return err
@@ -124,24 +125,38 @@ func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal,
 }
 
 // remainsOf returns a piece with every copy of which something may be read. It fails unless each node that may have one has answered, or been removed.
-func (k *Keeper) remainsOf(ctx context.Context, ref signal.Ref, listed replica.Piece) (p replica.Piece, _ error) {
+func (k *Keeper) remainsOf(ctx context.Context, sig api.Signal, listed replica.Piece) (p replica.Piece, _ error) {
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return p, err
 	}
 	roster := k.files.Roster()
 	p, everywhere := groups.Anywhere(listed), groups.Everywhere(roster, listed)
-	found, err := k.files.Survey(ctx, []replica.Piece{everywhere}, replica.ByName, replica.EveryNode)
+	if sig.Seal != nil && !sig.Seal.SpareUntil.IsZero() {
+		everywhere.Copies = append(everywhere.Copies, listed.Spare...)
+	}
+	found, err := k.conditionsOf(ctx, []replica.Piece{everywhere})
 	if err != nil {
 		return p, err
 	}
-	for i, c := range everywhere.Copies {
-		switch condition := found[0][i]; {
+	for _, c := range placesOf(everywhere) {
+		switch condition := found[c]; {
 		case condition == replica.Away || condition == replica.Stranded:
 			return p, errs.Conflict.Errorf("samples %d to %d of %s may still be on segment %d of node %d, which is out of reach: bring it back. If it is gone for good, "+
-				"replace the disk or the node, or retire the node with `chirpdb cluster remove %[5]d --accept-loss`", p.Box.From, p.Box.To, ref, c.Segment, c.Node)
+				"replace the disk or the node, or retire the node with `chirpdb cluster remove %[5]d --accept-loss`", p.Box.From, p.Box.To, sig.Ref(), c.Segment, c.Node)
+		case condition.Readable() && !slices.Contains(everywhere.Copies, c):
+			p.Stripe.Elsewhere = append(p.Stripe.Elsewhere, c)
 		case condition.Readable() && !slices.Contains(p.Copies, c):
 			p.Copies = append(p.Copies, c)
+		}
+	}
+	for _, c := range listed.Spare { // which a repair may have moved
+		seen, err := k.where(ctx, []sought{{c.File, p.Size}})
+		if err != nil {
+			return p, err
+		}
+		for _, s := range seen[0] {
+			p.Copies = append(p.Copies, s.Copy)
 		}
 	}
 	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return roster.Is(c.Node, member.Removed) })

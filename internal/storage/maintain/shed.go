@@ -1,12 +1,14 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -41,6 +43,12 @@ func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) erro
 			if now.Rev != place.Rev {
 				return version.ErrRaced
 			}
+			if sh.group.K > 0 { // they are another home's files, and no copies of this one's
+				result, err := k.spread(ctx, sh, now, now.Homes, now.Homes.Where(func(home replica.Site) bool { return home != k.site(sh.segment) }), func(files []held) error {
+					return discard(slices.DeleteFunc(files, func(f held) bool { return !isMisnamed(f.Entry, slot) }))
+				})
+				return cmp.Or(err, result.err())
+			}
 			return discard(slices.DeleteFunc(doubles, func(f held) bool {
 				l, _ := parseLabel(f.Label)
 				//guard:double-has-own !seg.Has(l.nameIn(slot), l.Size)
@@ -66,7 +74,7 @@ func (k *Keeper) passOn(ctx context.Context, sh share, place placement.Place, fi
 	if len(entries) == 0 || place.Further.Has(k.site(sh.segment)) {
 		return nil
 	}
-	if next := k.appointed(place, place.Further); next.Further != place.Further {
+	if next := k.appointed(sh.group, place, place.Further); next.Further != place.Further {
 		return errors.Join(k.versions.SetPlace(ctx, sh.group, next), version.ErrRaced)
 	}
 	if err := k.offerFurther(ctx, sh, place, entries); !errors.Is(err, errs.Overloaded) {

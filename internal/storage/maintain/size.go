@@ -56,7 +56,7 @@ func (k *Keeper) slicesOf(sh share, grain int64) []placement.Slice {
 	var files []placement.Slice
 	for entries := range k.batchesOf(sh) {
 		for _, e := range entries {
-			files = append(files, placement.Slice{From: e.Label.Piece(), Bytes: e.Size, Room: e.Room()})
+			files = append(files, placement.Slice{From: e.Label.Piece(), Bytes: e.Size, Room: e.Room(), Role: roleOf(e)})
 		}
 	}
 	return placement.Gather(files, grain)
@@ -78,5 +78,10 @@ func (k *Keeper) sizeOfGroup(ctx context.Context, sh share, homes placement.Slot
 			largest = sizes[slot]
 		}
 	}
-	return largest, slices.ContainsFunc(sizes, func(size shareSize) bool { return size.Bytes < largest.Bytes })
+	return largest, slices.ContainsFunc(sizes, func(size shareSize) bool {
+		if sh.group.K > 0 { // the files of one stripe differ in size
+			return size.Files < max(own.Files, largest.Files)
+		}
+		return size.Bytes < largest.Bytes
+	})
 }

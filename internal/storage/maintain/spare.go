@@ -106,15 +106,13 @@ func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal
 
 // spareOfUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
 func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
-	onlyOnNode := func(p replica.Piece, found []replica.Condition) (mayHave bool) {
-		left := slices.Clone(found)
-		for i, c := range p.Copies {
-			if c.Node == node || slices.Contains(away, c.Node) {
-				left[i] = replica.Away
-			}
-			mayHave = mayHave || found[i] != replica.Gone && c.Node == node
+	onlyOnNode := func(p replica.Piece, found map[replica.Copy]replica.Condition) bool {
+		mayHave := func(c replica.Copy) bool { return c.Node == node && found[c] != replica.Gone }
+		stays := func(c replica.Copy) bool {
+			return c.Node != node && !slices.Contains(away, c.Node) && found[c].Readable()
 		}
-		return mayHave && p.Margin(left) < 0
+		left := slices.DeleteFunc(siblingsOf(p), func(file replica.Piece) bool { return !slices.ContainsFunc(file.Copies, stays) })
+		return slices.ContainsFunc(p.Copies, mayHave) && !slices.ContainsFunc(p.Copies, stays) && (p.Stripe == nil || len(left) < p.Stripe.K)
 	}
 	for ref, err := range k.hurt(ctx, d) {
 		if err != nil {
@@ -130,7 +128,7 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away
 }
 
 // spareOfHurt returns errEnough if a version has a file that is at stake.
-func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, []replica.Condition) bool) error {
+func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err
@@ -142,17 +140,38 @@ func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(r
 		for i, p := range files {
 			files[i] = v.Groups.Anywhere(p)
 		}
-		found, err := k.files.Survey(ctx, files, replica.ByName, replica.EveryNode)
+		found, err := k.conditionsOf(ctx, files)
 		if err != nil {
 			return err
 		}
-		for i, p := range files {
-			if atStake(p, found[i]) {
+		for _, p := range files {
+			if atStake(p, found) {
 				return errEnough
 			}
 		}
 	}
 	return nil
+}
+
+// conditionsOf returns that of each of the placesOf some pieces.
+func (k *Keeper) conditionsOf(ctx context.Context, pieces []replica.Piece) (map[replica.Copy]replica.Condition, error) {
+	conditions := map[replica.Copy]replica.Condition{}
+	var files []replica.Piece
+	for _, p := range pieces {
+		for _, file := range append(siblingsOf(p), p) {
+			if _, listed := conditions[file.Copies[0]]; !listed {
+				file.Stripe, conditions[file.Copies[0]] = nil, replica.Away
+				files = append(files, file)
+			}
+		}
+	}
+	found, err := k.files.Survey(ctx, files, replica.ByName, replica.EveryNode)
+	for i, file := range files {
+		for j, c := range file.Copies {
+			conditions[c] = found[i][j]
+		}
+	}
+	return conditions, err
 }
 
 // filesInReach is filesOf, but passes over whatever is under a page that can't be read.

@@ -30,8 +30,11 @@ type vouchRequest struct {
 	Reread  bool            `json:"reread,omitempty"`
 }
 
-// dropSurplus deletes the files of a stray share that have two sound copies elsewhere.
+// dropSurplus deletes the files of a stray share that have two sound copies elsewhere. No file of a stripe has that.
 func (k *Keeper) dropSurplus(ctx context.Context, sh share) error {
+	if sh.group.K > 0 {
+		return nil
+	}
 	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
 		witnesses := k.witnessesOf(ctx, sh, place)
 		for entries := range k.batchesOf(sh) {

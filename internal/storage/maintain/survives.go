@@ -30,16 +30,40 @@ type Gauge struct {
 	// doubted and failed are the nodes and segments whose files can't be vouched for, and hurt the versions. hurt is nil until they have been read.
 	doubted, failed []int
 	hurt            map[signal.Ref]bool
+	// pagesShort says that some page may lack a further copy.
+	pagesShort bool
 }
 
 // NewGauge returns a Gauge without asking any node.
 func (k *Keeper) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, keeper: k} }
 
-// Survives returns the least margin of a version's pages and rows, or -1 if some are out of reach.
-func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (margin int, _ error) {
-	if g.asked++; g.asked > surveyedFirst && !placement.ByHand(sig) {
-		if err := g.readDoubts(ctx); err != nil || len(g.doubted)+len(g.failed) == 0 && !g.hurt[sig.Ref()] {
-			return replica.LeastMargin, err
+// Survives returns the least margin of the pages and rows of a version, and of any members, or -1 if some are out of reach.
+func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (int, error) {
+	least, err := g.ownMargin(ctx, sig)
+	for _, m := range sig.Members {
+		member, unread := g.keeper.versions.Load(ctx, m.Ref)
+		margin := -1
+		if unread == nil {
+			margin, unread = g.Survives(ctx, &member.Signal)
+		}
+		if least = min(least, margin); !errors.Is(unread, errs.NotFound) {
+			err = cmp.Or(err, unread)
+		}
+	}
+	return least, err
+}
+
+// ownMargin returns the least of those of a version's own pages and rows.
+func (g *Gauge) ownMargin(ctx context.Context, sig *api.Signal) (margin int, _ error) {
+	if g.asked++; g.asked > surveyedFirst && !placement.ByHand(sig) && !sig.IsJoin() {
+		switch err := g.readDoubts(ctx); {
+		case err != nil:
+			return 0, err
+		case len(g.doubted)+len(g.failed) > 0 || g.hurt[sig.Ref()]:
+		case sig.Seal == nil:
+			return replica.LeastMargin, nil
+		case sig.Seal.Proven && !g.pagesShort:
+			return sig.Seal.Parity, nil
 		}
 	}
 	err := version.UntilSettled(ctx, func() error {
@@ -75,6 +99,7 @@ func (g *Gauge) readDoubts(ctx context.Context) error {
 		}
 	}
 	g.doubted, g.failed, g.hurt = union(d.down, d.removed, d.unproven()), d.failed, hurt
+	g.pagesShort = d.margins.Short > 0
 	return nil
 }
 
@@ -83,6 +108,10 @@ func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
 	s, least := g.keeper.versions, replica.LeastMargin
 	if placement.ByHand(&v.Signal) && v.All().Totals().Pieces > 0 {
 		least += placement.FurtherHomes
+	} else if v.Seal != nil {
+		least = v.Seal.Parity
+	} else if v.IsJoin() {
+		least += len(v.Root.File.Further)
 	}
 	large := v.All().Totals().Pieces > g.MostSurveyed
 	if large {
@@ -127,7 +156,7 @@ func (g *Gauge) marginOfGroups(ctx context.Context, v *version.Version, open man
 	inDoubt := func(site replica.Site) bool {
 		return slices.Contains(g.doubted, site.Node) || slices.Contains(g.failed, site.Segment)
 	}
-	least := replica.LeastMargin + placement.FurtherHomes
+	least := replica.LeastMargin + v.Code().FurtherHomes()
 	for _, sh := range tally.Finish(math.MaxInt64).Shares {
 		place, _ := v.Groups.Of(sh.Group) // it has counted by these groups
 		margin := sh.Group.Margin(place.Homes, inDoubt)
@@ -176,7 +205,12 @@ func (r *repairer) margins() (all margins) {
 	view := r.versions.View(roster)
 	for sh, state := range r.states {
 		place, here := state.place, r.site(sh.segment)
-		if !place.Lead(here, view) {
+		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
+			data, _ := place.Homes.Cut(sh.group.K)
+			counted := data.Where(func(home replica.Site) bool { return home == here || view.Out(home) && place.Lead(here, view) })
+			all.add(margins{Bytes: map[int]int64{sh.group.Margin(place.Homes, view.Out): int64(len(counted)) * state.digest.Bytes}})
+			continue
+		} else if !place.Lead(here, view) {
 			continue
 		}
 		var wanted, copied int64
@@ -197,7 +231,7 @@ func (r *repairer) margins() (all margins) {
 		if margin >= replica.LeastMargin { // with a home out, a further copy is only the second
 			wanted = max(0, wanted-copied)
 		}
-		all.add(margins{map[int]int64{margin: state.digest.Bytes - copied, margin + placement.FurtherHomes: copied}, wanted})
+		all.add(margins{map[int]int64{margin: state.digest.Bytes - copied, margin + max(placement.FurtherHomes, place.Further.Len()): copied}, wanted})
 	}
 	return all
 }

@@ -12,7 +12,17 @@ import (
 // awaitsRack reports whether a group's rebuild is to be put off.
 func (k *Keeper) awaitsRack(ctx context.Context, h placement.Housed, view placement.View) bool {
 	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Unfit)
-	return h.MayAwaitRack(view) && len(left) > 0 && k.furtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
+	return h.MayAwaitRack(view) && len(left) > 0 && (h.Group.K > 0 || k.furtherHaveAll(ctx, h.Group, left[0], h.Place.Further))
+}
+
+// isNeedless reports whether a share's move is to be called off. That of stripes goes on if a home has come back without
+// its files, since one node would take far longer to decode them all than the whole cluster does.
+func (k *Keeper) isNeedless(ctx context.Context, sh share, place placement.Place, view placement.View) bool {
+	if !place.Needless(view) || sh.group.K == 0 {
+		return place.Needless(view)
+	}
+	_, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
+	return !short
 }
 
 // finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.

@@ -87,21 +87,27 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 
 // lostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
 // may list files that an earlier restore set aside, or that the lost history kept only under the names of a move or a conversion.
+// For a sealed piece it also returns those of any spare, wherever they have been moved to.
 func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
+	spared := false
 	for i, p := range chunk.pieces {
+		if !replica.AllGone(chunk.found[i]) {
+			continue
+		}
 		for _, c := range p.Copies {
-			if replica.AllGone(chunk.found[i]) {
-				files, pieceOf = append(files, sought{c.File.As(segment.Unclaimed), p.Size}), append(pieceOf, i)
-			}
+			files, pieceOf = append(files, sought{c.File.As(segment.Unclaimed), p.Size}), append(pieceOf, i)
+		}
+		for _, c := range p.Spare {
+			files, pieceOf, spared = append(files, sought{c.File, p.Size}), append(pieceOf, i), true
 		}
 	}
 	links := make([][]replica.Copy, len(chunk.pieces))
 	if len(files) == 0 {
 		return links, nil
 	}
-	if ever, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 {
+	if ever, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 && !spared {
 		return links, err
 	}
 	sightings, err := k.where(ctx, files)
@@ -116,10 +122,43 @@ func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Cop
 }
 
 // locate leaves each piece with the copies of it that can be read, which may be none. It looks on their groups' homes first.
+// A sealed piece that can only be decoded is left with the copy that it lacks.
 func (k *Keeper) locate(ctx context.Context, groups *placement.Groups, pieces []replica.Piece) error {
+	files, at := make([]replica.Piece, len(pieces)), map[segment.Name]int{} // of the stripes' files
 	for i, p := range pieces {
 		pieces[i] = groups.Anywhere(p)
+		files[i], at[p.Copies[0].File] = pieces[i], i
+		files[i].Stripe = nil
 	}
+	for _, p := range pieces {
+		for _, file := range siblingsOf(p) {
+			if _, listed := at[file.Copies[0].File]; !listed {
+				at[file.Copies[0].File], files = len(files), append(files, file)
+			}
+		}
+	}
+	err := k.locateFiles(ctx, files)
+	for i, p := range pieces {
+		if pieces[i].Copies = files[i].Copies; p.Stripe == nil {
+			continue
+		}
+		stripe, known := p.Stripe.At(p.Stripe.Sites()), 0
+		for role, m := range stripe.Members {
+			if copies := files[at[m.File]].Copies; len(copies) > 0 {
+				stripe.Members[role].Copy, stripe.Elsewhere, known = copies[0], append(stripe.Elsewhere, copies[1:]...), known+1
+			} else if role < stripe.K && !m.Rows {
+				known++ // a filler
+			}
+		}
+		if pieces[i].Stripe = stripe; len(pieces[i].Copies) == 0 && known >= stripe.K {
+			pieces[i].Copies = p.Copies[:1]
+		}
+	}
+	return err
+}
+
+// locateFiles leaves each file with those of its copies that can be read, or failing those with any that some node has.
+func (k *Keeper) locateFiles(ctx context.Context, pieces []replica.Piece) error {
 	found, err := k.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
 		return err

@@ -71,7 +71,15 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 	pass(NoOvershoot, false)
 	pass(EvenDisks, false)
 	if !s.NodesEven() {
+		// The nodes may be as even as whole pieces allow, so the last resort is kept only if it gains something.
+		before, were := s.Clone(), make([][]Slots, len(goals))
+		for i := range goals {
+			were[i] = slices.Clone(goals[i])
+		}
 		pass(EvenDisks, true)
+		if s.nodesOver() > before.nodesOver()-evenNodes/4 {
+			*s, goals = *before, were
+		}
 		pass(EvenNodesSingly, false)
 	}
 	for i, g := range groups {

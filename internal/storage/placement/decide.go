@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -54,6 +56,22 @@ func (h Housed) Unwanted(view View) []int {
 	})
 }
 
+// ToFill returns the slots of a group's goal that must have every file before its move ends. With whole copies that is all.
+// With stripes it is those that change, so a move can end though another home is lost, and no node is left to take its place.
+func (h Housed) ToFill() (slots []int) {
+	for slot, site := range h.Place.Goal().All() {
+		if h.Group.K == 0 || site != h.Place.Homes.At(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// MayMoveInPart reports whether a group's move should go on, although no sites can be found for its Unwanted slots.
+func (h Housed) MayMoveInPart(view View) bool {
+	return h.Place.Next != nil && !slices.ContainsFunc(h.Unwanted(view), func(slot int) bool { return slices.Contains(h.ToFill(), slot) })
+}
+
 // Step is what a segment is to do with its files of a group.
 type Step int
 
@@ -77,7 +95,12 @@ func (h Housed) Next(here replica.Site, view View, compared bool) Step {
 		return Rehouse
 	case h.Place.Next != nil:
 		return Give
-	case homes.Any(view.Out) || view(here).Failed:
+	case view(here).Failed:
+		return Wait
+	case homes.Any(view.Out):
+		if h.Group.K > 0 && homes.Has(here) && !compared { // the rest of a stripe's homes can mend each other meanwhile
+			return Compare
+		}
 		return Wait
 	case !homes.Has(here) && !h.Place.Further.Has(here):
 		return HandOver

@@ -72,7 +72,7 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 			step, belongs := h.Next(here, view, compared), homes.And(h.Place.Further).Has(here)
 			if seen[step] = true; !map[Step]bool{
 				Rest:     whole && belongs && compared,
-				Compare:  whole && belongs && !compared,
+				Compare:  !compared && (whole && belongs || h.Group.K > 0 && settled && homes.Has(here) && !view(here).Failed),
 				HandOver: whole && !belongs,
 				Wait:     settled && !whole,
 				Give:     h.Place.Next != nil && !goal.Any(view.Unfit) && !goal.Any(unfillable),
@@ -138,8 +138,8 @@ func TestFurtherHomesAreFitApartAndStay(t *testing.T) {
 		}
 		r.Sites = rapid.SliceOfDistinct(anySite, rapid.ID).Draw(t, "active")
 		homes, has := drawSlots(t, 2), drawSlots(t, rapid.IntRange(0, 1).Draw(t, "further"))
-		got := Appoint(r, view, homes, has)
-		if again := Appoint(r, view, homes, got); again != got || got.Any(view.Unfit) || (Group{}).Margin(homes.And(got), func(replica.Site) bool { return false }) != 1+got.Len() {
+		got := Appoint(r, view, homes, has, FurtherHomes)
+		if again := Appoint(r, view, homes, got, FurtherHomes); again != got || got.Any(view.Unfit) || (Group{}).Margin(homes.And(got), func(replica.Site) bool { return false }) != 1+got.Len() {
 			t.Fatalf("it appoints %v, and then %v", got, again)
 		}
 		inRack := func(site replica.Site) bool {

@@ -17,19 +17,19 @@ func ByHand(sig *api.Signal) bool {
 	return sig.Made == nil && (sig.Key == api.ByScan || sig.Key == api.ByStream || len(sig.OnSegments) > 0 || sig.Mirrors == api.Paired)
 }
 
-// Appoint returns the further homes that a group on some homes should have, given those that it has.
+// Appoint returns the n further homes that a group on some homes should have, given those that it has.
 //
-// Invariant: they are fit or are awaited with their rack, and are on other nodes than the homes and each other. There are FurtherHomes of them if so many nodes
+// Invariant: they are fit or are awaited with their rack, and are on other nodes than the homes and each other. There are fewer only if too few nodes
 // can take one. One that it has gives way only to a site with room to spare in a rack that has no copy, so appointing again changes nothing.
 // Among equals a hash of the homes decides. So all nodes agree, and the pieces that share their homes also share a group.
-func Appoint(r *replica.Roster, view View, homes, has Slots) Slots {
+func Appoint(r *replica.Roster, view View, homes, has Slots, n int) Slots {
 	const (
 		inRack = 1 << iota
 		tight
 		barred
 	)
 	taken := homes
-	for range FurtherHomes {
+	for range n {
 		cost := func(site replica.Site) (c int) {
 			if taken.Any(func(other replica.Site) bool { return r.SameRack(other.Node, site.Node) }) {
 				c |= inRack

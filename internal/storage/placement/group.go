@@ -47,7 +47,26 @@ func (g Group) ConfinedTo(within []int) bool { return g.Gen-g.Gen%gensPerList ==
 
 // FirstGroup returns the whole group that a manifest's piece was written to.
 func FirstGroup(p replica.Piece) Group {
+	if s := p.Stripe; s != nil {
+		return Group{First: SlotsOf(s.Sites()...), K: s.K, Gen: p.Gen}
+	}
 	return Group{First: SitesOf(p.Copies), Further: SlotsOf(p.Further...), Gen: p.Gen}
+}
+
+// KeyOf returns the name by which a manifest's piece lies in a range of its group. All the files of a stripe have the same.
+func KeyOf(p replica.Piece) segment.Name {
+	if s := p.Stripe; s != nil {
+		return s.Members[s.K].File
+	}
+	return p.Copies[0].File
+}
+
+// Code returns that of the group's stripes, if it has any.
+func (g Group) Code() Code {
+	if g.K == 0 {
+		return Code{}
+	}
+	return Code{g.K, g.First.Len() - g.K}
 }
 
 // Whole returns the group as it was before any split.
@@ -214,7 +233,7 @@ func (gs *Groups) part(whole Group, name segment.Name) Housed {
 
 // Find returns the present group of a manifest's piece, and its place.
 func (gs *Groups) Find(p replica.Piece) Housed {
-	return gs.part(FirstGroup(p), p.Copies[0].File.First())
+	return gs.part(FirstGroup(p), KeyOf(p).First())
 }
 
 // Of returns a group's place, or false if there is no such group, as once it has split.
@@ -238,8 +257,12 @@ func (gs *Groups) Enter(pieces []replica.Piece) {
 
 // Locate returns a manifest's piece with its copies where they are now. The result has no group.
 func (gs *Groups) Locate(p replica.Piece) replica.Piece {
-	if gs.Moved(FirstGroup(p)) {
-		p.Copies = gs.Find(p).Place.Homes.copies(p)
+	if !gs.AnyMoved() || !gs.Moved(FirstGroup(p)) {
+		return p
+	}
+	homes := gs.Find(p).Place.Homes
+	if p.Copies = homes.copies(p); p.Stripe != nil {
+		p.Stripe = p.Stripe.At(homes.Sites())
 	}
 	return p
 }
@@ -260,38 +283,56 @@ func (gs *Groups) FurtherCopies(p replica.Piece) []replica.Copy {
 
 // Anywhere is Locate, but also lists where copies may be that the homes have yet to be given.
 func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
-	place := gs.Find(p).Place
-	var all []replica.Copy
-	for _, c := range slices.Concat(place.Homes.copies(p), place.Goal().copies(p), cmp.Or(place.Former, &place.Homes).copies(p), p.Copies,
-		place.Further.furtherCopies(p), SlotsOf(p.Further...).furtherCopies(p)) {
+	return gs.sought(p, gs.Find(p).Place.anywhere)
+}
+
+// sought returns a manifest's piece with the copies that a search lists, of its own file and of the others in its stripe.
+func (gs *Groups) sought(listed replica.Piece, search func(replica.Piece) []replica.Copy) replica.Piece {
+	p := gs.Locate(listed)
+	if p.Copies = search(listed); p.Stripe != nil {
+		p.Stripe = &replica.Stripe{K: p.Stripe.K, Members: p.Stripe.Members}
+		for role := range p.Stripe.Members {
+			p.Stripe.Elsewhere = append(p.Stripe.Elsewhere, search(listed.Stripe.File(role))[1:]...) // the first is on its home
+		}
+	}
+	return p
+}
+
+func (p Place) anywhere(file replica.Piece) (all []replica.Copy) {
+	for _, c := range slices.Concat(p.Homes.copies(file), p.Goal().copies(file), cmp.Or(p.Former, &p.Homes).copies(file), file.Copies,
+		p.Further.furtherCopies(file), SlotsOf(file.Further...).furtherCopies(file)) {
 		if !slices.Contains(all, c) {
 			all = append(all, c)
 		}
 	}
-	p.Copies = all
-	return p
+	return all
 }
 
 // Everywhere is Anywhere for a search that must miss nothing. A disk from before a link was made has the file under its
 // first name. And a place keeps only the last homes, so a group that has moved may have left files on any segment.
 func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
-	all := gs.Anywhere(p)
-	known := all.Copies
-	if gs.Find(p).Place.Former != nil {
+	place := gs.Find(p).Place
+	return gs.sought(p, func(file replica.Piece) []replica.Copy { return place.everywhere(r, file) })
+}
+
+func (p Place) everywhere(r *replica.Roster, file replica.Piece) []replica.Copy {
+	all := p.anywhere(file)
+	known := all
+	if p.Former != nil {
 		for node, n := range r.Nodes {
 			for _, segment := range n.Segments {
 				site := replica.Site{Segment: segment, Node: node}
-				for _, c := range slices.Compact(SlotsOf(slices.Repeat([]replica.Site{site}, len(p.Copies))...).copies(p)) {
+				for _, c := range slices.Compact(SlotsOf(slices.Repeat([]replica.Site{site}, p.Homes.Len())...).copies(file)) {
 					if !slices.Contains(known, c) {
-						all.Copies = append(all.Copies, c)
+						all = append(all, c)
 					}
 				}
 			}
 		}
 	}
-	for _, c := range all.Copies {
+	for _, c := range all {
 		if first := c.File.First(); first != c.File {
-			all.Copies = append(all.Copies, replica.Copy{Site: c.Site, File: first})
+			all = append(all, replica.Copy{Site: c.Site, File: first})
 		}
 	}
 	return all

@@ -24,8 +24,10 @@ func (p Place) unfitOnlyBy(least replica.Absence, view View) bool {
 func (p Place) InOutage(view View) bool { return p.unfitOnlyBy(replica.WithOthers, view) }
 
 // Rehoused returns the place with a goal that has other sites in the Unwanted slots.
-func (p Place) Rehoused(goal Slots, view View) Place {
-	p.Provisional, p.Next = p.Provisional || p.Next == nil && p.InOutage(view), &goal
+// A stripe's rebuild reads K times what it writes, so that is provisional even if only one node is away.
+func (h Housed) Rehoused(goal Slots, view View) Place {
+	p := h.Place
+	p.Provisional, p.Next = p.Provisional || p.Next == nil && (p.InOutage(view) || h.Group.K > 0), &goal
 	return p
 }
 

@@ -32,7 +32,7 @@ func TestOnlyAnOutageHoldsARebuildBack(t *testing.T) {
 			t.Fatal("a drain, a failed disk or a lone loss counts as an outage")
 		}
 		allBack := func(replica.Site) Fitness { return Fitness{} }
-		moving := p.Rehoused(p.Homes.With(0, replica.Site{Segment: 100}), view)
+		moving := Housed{Place: p}.Rehoused(p.Homes.With(0, replica.Site{Segment: 100}), view)
 		if moving.Needless(allBack) != (p.Next == nil && p.InOutage(view)) || moving.Needless(view) || moving.MovedTo(moving.Goal()).Provisional {
 			t.Fatalf("the move %+v is called off wrongly, or not at all", moving)
 		}

@@ -21,7 +21,7 @@ func Spread(r *replica.Roster, goals []Slots) {
 			disks = append(disks, Disk{Site: site, Capacity: 1})
 		}
 	}
-	for slot := 0; slot < replica.Copies && len(disks) > 0; slot++ {
+	for slot := 0; len(disks) > 0 && len(goals) > 0 && slot < goals[0].Len(); slot++ {
 		s, held := NewUsage(disks), count(goals, slot)
 		if slot > 0 && len(goals) < leastRun*len(s.nodes) {
 			return

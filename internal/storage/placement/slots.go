@@ -152,6 +152,9 @@ func (s Slots) compare(o Slots) int {
 
 // copies returns a piece's files in the slots. A copy keeps its name wherever it goes.
 func (s Slots) copies(piece replica.Piece) []replica.Copy {
+	if piece.Stripe != nil {
+		return []replica.Copy{{Site: s.At(piece.Role), File: piece.Copies[0].File}}
+	}
 	copies := make([]replica.Copy, s.Len())
 	for slot, site := range s.All() {
 		copies[slot] = replica.Copy{Site: site, File: piece.Copies[slot].File}

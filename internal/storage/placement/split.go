@@ -16,6 +16,8 @@ type Slice struct {
 	// Bytes counts every link to a file, as a segment does. Room is what the files take on a disk.
 	Bytes int64 `json:"bytes"`
 	Room  int64 `json:"room"`
+	// Role is that of the first file in its stripe, if it is in one.
+	Role int `json:"role,omitempty"`
 }
 
 // Gather sorts a group's files, each given as a slice, and joins them into slices of at least grain bytes, or else into one.
@@ -26,7 +28,7 @@ func Gather(files []Slice, grain int64) (all []Slice) {
 		if i > 0 && f.From == files[i-1].From {
 			f.Room = 0 // a link
 		} else if i == 0 || all[len(all)-1].Bytes >= grain && left >= grain {
-			all = append(all, Slice{From: f.From})
+			all = append(all, Slice{From: f.From, Role: f.Role})
 		}
 		last := &all[len(all)-1]
 		last.Bytes, last.Room, left = last.Bytes+f.Bytes, last.Room+f.Room, left-f.Bytes

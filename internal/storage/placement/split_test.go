@@ -20,7 +20,7 @@ var names = rapid.Custom(func(t *rapid.T) segment.Name {
 var files = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Slice {
 	name := names.Draw(t, "name")
 	size := 1 + int64(name.Serial*name.Serial*name.Owner%97)
-	return Slice{name, size, size + 2}
+	return Slice{name, size, size + 2, 0}
 }), 1, 200)
 
 func TestGatherKeepsLinksTogetherAndCountsTheirRoomOnce(t *testing.T) {

@@ -99,10 +99,22 @@ func (s *Usage) Even() bool {
 	return s.NodesEven() && disks <= 0.1
 }
 
+// nodesOver adds up how much too full the nodes are, as shares of the mean.
+func (s *Usage) nodesOver() (over float64) {
+	level := s.level()
+	for _, p := range s.nodes {
+		over += max(0, p.fill(0)/level-1)
+	}
+	return over
+}
+
+// evenNodes is the most Spread of nodes that are even.
+const evenNodes = 0.04
+
 // NodesEven is Even for the nodes' totals alone.
 func (s *Usage) NodesEven() bool {
 	nodes, _ := s.Spread()
-	return nodes <= 0.04
+	return nodes <= evenNodes
 }
 
 type filler interface{ fill(more float64) float64 }

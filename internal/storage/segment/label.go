@@ -13,7 +13,7 @@ import (
 // set, and on a failed disk they find nothing.
 
 // Label is what the caller knows of a committed file. A file that loses its label is only labelled again.
-// Data begins with the name of its piece's first copy, as three little-endian numbers. Any Need is the byte at needAt.
+// Data begins with the name of its piece's first copy, as three little-endian numbers. Any Need is the byte at needAt, and the caller may add more after that.
 type Label struct{ Group, Data string }
 
 // Need says whether a file is also to be on the further homes of its group.
@@ -44,8 +44,9 @@ func (l Label) Need() Need {
 
 // With returns the label with another need.
 func (l Label) With(n Need) Label {
-	if l.Data = l.Data[:min(len(l.Data), needAt)]; n != Undecided {
-		l.Data += string(rune(n))
+	rest := l.Data[min(len(l.Data), needAt+1):]
+	if l.Data = l.Data[:min(len(l.Data), needAt)]; n != Undecided || rest != "" {
+		l.Data += string(rune(n)) + rest
 	}
 	return l
 }

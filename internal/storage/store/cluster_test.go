@@ -65,7 +65,8 @@ type cluster struct {
 	routes  []atomic.Pointer[http.ServeMux]
 	halts   []func()
 
-	twoCopies bool // no disk has room to spare for further copies of rows
+	unasked   *bool // whether the janitor seals, if not as by default
+	twoCopies bool  // no disk has room to spare for further copies of rows
 
 	root      string       // of the segments' directories, which only a cache needs
 	scratches atomic.Int64 // the nameless files that are open
@@ -119,6 +120,7 @@ func (c *cluster) boot(node int) {
 			seg.Reclaim(time.Hour)
 		}
 	}
+	s.SealsUnasked = *cmp.Or(c.unasked, &s.SealsUnasked)
 	mux := http.NewServeMux()
 	s.Routes(mux)
 	clock.Routes(mux, wall)
@@ -442,7 +444,7 @@ func (c *cluster) kept() (files []replica.Piece, _ error) {
 }
 
 // safe returns an error unless every file in the catalog has two whole copies on
-// two nodes, none of them the nodes given. It returns the files, but for notes.
+// two nodes or is in a whole stripe, none of them the nodes given. It returns the files, but for notes.
 func (c *cluster) safe(without ...int) (map[replica.Copy]bool, error) {
 	s, files := c.stores[0], map[replica.Copy]bool{}
 	kept, err := c.kept()
@@ -455,11 +457,13 @@ func (c *cluster) safe(without ...int) (map[replica.Copy]bool, error) {
 	}
 	for i, p := range kept {
 		barred := slices.ContainsFunc(without, func(node int) bool { return replica.OnNode(p.Copies, node) })
-		if replica.ReadableCopies(found[i]) != replica.Copies || p.Copies[0].Node == p.Copies[1].Node || barred {
+		if p.Margin(found[i]) != max(replica.Copies, len(found[i]))-1 || barred {
 			return nil, fmt.Errorf("box %+v has copies %v, which are %v", p.Box, p.Copies, found[i])
 		}
-		if !version.IsNote(p.Copies[0].File) {
-			files[p.Copies[0]], files[p.Copies[1]] = true, true
+		for _, file := range p.Copies {
+			if !version.IsNote(file.File) {
+				files[file] = true
+			}
 		}
 	}
 	return files, nil

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -89,7 +88,9 @@ func TestARebalanceKeepsAScanWithThirdCopiesTogether(t *testing.T) {
 	c.run().rebalance()
 	info, err := c.stores[0].Info(c.ctx, "scan")
 	c.must(err)
-	knownbug.Expect(t, "A rebalance can split a scan that has third copies", errIf(len(info.Segments) != 1))
+	if len(info.Segments) != 1 {
+		t.Errorf("the scan is on %+v", info.Segments)
+	}
 }
 
 func TestARebalanceMovesNoWholeGroupThatWouldSplitAScan(t *testing.T) {

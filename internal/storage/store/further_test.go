@@ -63,7 +63,10 @@ func (c *cluster) furtherCopies() (map[replica.Copy]bool, error) {
 			if err != nil {
 				return nil, err
 			} else if name := p.Copies[0].File; name.Owner == h.ID.Owner && (byHand || len(p.Further) > 0 || pages[name]) {
-				files[append(groups.FurtherCopies(p), replica.Copy{Site: replica.Site{Segment: -1}, File: name})[0]] = true
+				further := groups.FurtherCopies(p)
+				for _, file := range append(further, replica.Copy{Site: replica.Site{Segment: -1}, File: name})[:max(1, len(further))] {
+					files[file] = true
+				}
 			}
 		}
 	}

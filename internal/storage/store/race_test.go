@@ -194,7 +194,9 @@ func (c *cluster) expectConsistent() {
 		if h, err := s.Holding(c.ctx, r.Holding); err != nil || h.Open != r.Open {
 			c.t.Fatalf("the holding of %s is %+v, %v", r.Ref(), h, err)
 		}
-		refs[r.Holding]++
+		if refs[r.Holding]++; r.HasSpare() {
+			refs[r.Spare]++
+		}
 		if !r.Dropped {
 			latest[r.Name] = r.Signal
 		}

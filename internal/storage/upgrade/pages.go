@@ -143,6 +143,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		if v.Checksum != o.Checksum || v.Rows != o.Rows {
 			return errs.Corrupt.Errorf("the list of the rows of %s does not match its record", v.Ref())
 		}
+		ops = append(ops, u.versions.AskSeal(&v.Record)...)
 	}
 	held := v.NewHolding()
 	if v.Open {

@@ -43,6 +43,8 @@ var table = []Migration{
 	{Name: "drained-disks"},
 	// An earlier build would find no rows in a join, and would purge its members.
 	{Name: "joins"},
+	// An earlier build could not read the pages that list stripes, and would take a stripe's files for copies of each other.
+	{Name: "stripes"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -10,10 +10,18 @@ import (
 
 // Enter puts pieces whose copies have just been made in groups. With further, it first names their further homes, and writes nothing there.
 func (s *Store) Enter(groups *placement.Groups, pieces []replica.Piece, further bool) {
+	if further {
+		s.enter(groups, pieces, placement.FurtherHomes)
+	} else {
+		s.enter(groups, pieces, 0)
+	}
+}
+
+func (s *Store) enter(groups *placement.Groups, pieces []replica.Piece, further int) {
 	r := s.Files.Roster()
 	for i := range pieces {
-		if pieces[i].Further = nil; further {
-			pieces[i].Further = append(pieces[i].Further, placement.Appoint(r, s.View(r), placement.SitesOf(pieces[i].Copies), placement.Slots{}).Sites()...)
+		if pieces[i].Further = nil; further > 0 {
+			pieces[i].Further = append(pieces[i].Further, placement.Appoint(r, s.View(r), placement.SitesOf(pieces[i].Copies), placement.Slots{}, further).Sites()...)
 		}
 	}
 	groups.Enter(pieces)
@@ -41,7 +49,7 @@ func (s *Store) SurveyCopies(ctx context.Context, groups *placement.Groups, list
 	}
 	further := slices.Clone(listed)
 	for i, p := range listed {
-		further[i].Copies = groups.FurtherCopies(p)
+		further[i].Copies, further[i].Stripe = groups.FurtherCopies(p), nil
 	}
 	for depth := replica.ByName; depth <= d; depth++ { // to read one that has yet to be made would report it as damaged
 		seen, err := s.Files.Survey(ctx, further, depth, replica.EveryNode)

@@ -105,7 +105,7 @@ func (s *Store) Groups(ctx context.Context) (*placement.Groups, error) {
 func (s *Store) SurveyHomes(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
 	pieces := groups.LocateAll(listed)
 	found, err := s.Files.Survey(ctx, pieces, d, replica.EveryNode)
-	short := func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) < replica.Copies }
+	short := func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) < len(copies) }
 	if err != nil || !slices.ContainsFunc(found, short) {
 		return pieces, found, err
 	}
@@ -173,29 +173,28 @@ func (s *Store) View(r *replica.Roster) placement.View {
 	}
 }
 
-// PartRacks returns a group's homes with one moved out of another's rack, if any is in one and can be.
-func (s *Store) PartRacks(place placement.Place, within []int) (_ placement.Slots, ok bool) {
-	r, homes := s.Files.Roster(), place.Homes
+// PartRacks returns a group's homes with one moved out of a rack that the group could not lose, if any is in one and can be.
+func (s *Store) PartRacks(h placement.Housed, within []int) (_ placement.Slots, ok bool) {
+	r, homes, crowds := s.Files.Roster(), h.Place.Homes, h.Group.Crowds
 	for slot := homes.Len() - 1; slot > 0; slot-- {
 		if !crowds(r, homes, slot) {
 			continue
 		}
-		if parted, ok := s.ReplaceSites(place, []int{slot}, replica.Target{Within: within}); ok && !crowds(r, parted, slot) && !s.Files.Maintained(r, parted.At(slot).Node) {
+		if parted, ok := s.ReplaceSites(h, []int{slot}, replica.Target{Within: within}); ok && !crowds(r, parted, slot) && !s.Files.Maintained(r, parted.At(slot).Node) {
 			return parted, true
 		}
 	}
 	return homes, false
 }
 
-// crowds reports whether the site in one slot should be further from another.
-func crowds(r *replica.Roster, homes placement.Slots, slot int) bool {
-	return homes.Without(slot).Any(func(other replica.Site) bool { return !r.Apart(other.Node, homes.At(slot).Node) })
-}
-
 // ReplaceSites returns a group's goal with other sites, chosen by a target, in some slots. ok is false if there are too few nodes for that.
-// A further home takes a slot only if no other node will do as well, since the group then has a copy fewer.
-func (s *Store) ReplaceSites(place placement.Place, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
-	r, elsewhere := s.Files.Roster(), to
+// A further home takes a slot only if no other node will do as well, since the group then has a copy fewer. Stripes take as many sites as there are.
+func (s *Store) ReplaceSites(h placement.Housed, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
+	r, place, crowds, elsewhere := s.Files.Roster(), h.Place, h.Group.Crowds, to
+	if h.Group.K > 0 {
+		goal := h.Rehome(r, s.View(r), slots, to.Not)
+		return goal, goal != place.Goal()
+	}
 	elsewhere.Not = slices.Concat(to.Not, slices.DeleteFunc(slices.Clone(r.Sites), func(site replica.Site) bool { return !place.Further.HasNode(site.Node) }))
 	goal, ok := s.chooseSites(place.Goal(), slots, elsewhere)
 	isListed := func(site replica.Site) bool { return len(to.Within) == 0 || slices.Contains(to.Within, site.Segment) }
@@ -236,9 +235,9 @@ func (s *Store) chooseSites(goal placement.Slots, slots []int, to replica.Target
 func (s *Store) Resettle(ctx context.Context, h placement.Housed, within []int) error {
 	r, g, place := s.Files.Roster(), h.Group, h.Place
 	gone := place.Homes.Where(func(site replica.Site) bool { return s.Unfit(r, site) || !r.IsLive(site.Node) })
-	homes, ok := s.ReplaceSites(placement.Place{Homes: place.Homes, Further: place.Further}, gone, replica.Target{Within: within})
-	if !ok {
-		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
+	homes, ok := s.ReplaceSites(placement.Housed{Group: g, Place: placement.Place{Homes: place.Homes, Further: place.Further}}, gone, replica.Target{Within: within})
+	if !ok && len(gone) > 0 {
+		return errs.Unavailable.Errorf("there are too few nodes to store the lost rows on: start more nodes")
 	}
 	if homes == place.Homes {
 		return nil
@@ -259,7 +258,7 @@ func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.S
 	}
 	r := s.Files.Roster()
 	leaving := place.Goal().Where(func(site replica.Site) bool { return site == full || s.Unfit(r, site) })
-	goal, ok := s.ReplaceSites(place, leaving, replica.Target{Within: within, Not: []replica.Site{full}})
+	goal, ok := s.ReplaceSites(placement.Housed{Group: g, Place: place}, leaving, replica.Target{Within: within, Not: []replica.Site{full}})
 	if !ok || goal == place.Goal() {
 		return nil
 	}

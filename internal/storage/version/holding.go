@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -37,6 +38,8 @@ type Holding struct {
 	Parent HoldingID `json:"parent,omitzero"`
 	// OnSegments is the version's, for the repair of its groups.
 	OnSegments []int `json:"on_segments,omitempty"`
+	// Code is that of its stripes, if all the rows that it lists are in some.
+	Code placement.Code `json:"code,omitzero"`
 	// Appended is set once a holding has been a parent.
 	Appended bool `json:"appended,omitempty"`
 
@@ -59,7 +62,7 @@ type Holding struct {
 
 // NewHolding returns the holding of a version that is about to be committed.
 func (r *Record) NewHolding() *Holding {
-	h := &Holding{ID: r.Holding, Ref: r.Ref(), Refs: 1, Open: r.Open, OnSegments: r.OnSegments}
+	h := &Holding{ID: r.Holding, Ref: r.Ref(), Refs: 1, Open: r.Open, OnSegments: r.OnSegments, Code: r.Code()}
 	if !r.Open {
 		h.Tree = []manifest.Child{r.Root}
 	}

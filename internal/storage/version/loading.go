@@ -230,6 +230,7 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 		held.Trimmed = true // of its earlier pages, and of pieces that were sent twice or written anew
 		ops = append(ops, v.Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
 		ops = append(ops, held.Put(), catalog.Delete(have.Same.Key), catalog.DeletePrefix(TailOf(l.Writer)), SweepNotice([]uint64{l.Writer}))
+		ops = append(ops, s.AskSeal(v)...)
 		//guard:load-live catalog.Exists(LiveKey(l.Writer))
 		//guard:load-tree have.Held.Same
 		//guard:load-epoch InEpoch(groups)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -29,10 +30,14 @@ type Mover struct {
 	ByHand bool
 	// OldNames is for the holding that Publish makes.
 	OldNames string
-	// SameRows says that Publish replaces a version's record with one of the same rows, on the condition that it has not changed.
-	SameRows bool
+	// Code is that of the stripes that it lists, if it lists nothing else. UseCode sets it.
+	Code placement.Code
 
 	store *Store
+	// These are set by Replace, for the record that Publish saves.
+	sameRows bool
+	seal     *api.Seal
+	spare    HoldingID
 	// handedOn is set once a commit has deleted its live key, or given that to an ingest.
 	handedOn   bool
 	registered int64    // the revision of its live key
@@ -86,6 +91,7 @@ func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.P
 	var copying []replica.Recopy
 	var at []int
 	for i, o := range orders {
+		o.Part.Stripe, o.Part.Role, o.Part.Spare = nil, 0, nil
 		for role, c := range o.To.Kept {
 			if c == nil {
 				continue
@@ -173,8 +179,8 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 
 // fit reports whether a piece of the mover's may be committed, given the condition of its copies.
 func (w *Mover) fit(p replica.Piece, found []replica.Condition) bool {
-	files := w.store.Files
-	return replica.AllSound(found) && !files.BothMaintained(files.Roster(), p.Copies[0].Node, p.Copies[1].Node)
+	g := placement.FirstGroup(p)
+	return replica.AllSound(found) && g.Margin(g.First, w.store.View(w.store.Files.Roster()).Maintained) >= 0
 }
 
 // Publish commits v as a closed version of the pieces that have been added, and ends the mover.
@@ -194,18 +200,20 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	if err := v.Finish(w.Builder); err != nil {
 		return nil, nil, nil, err
 	}
+	v.Seal, v.Spare = w.seal, w.spare
 	conds, ops, err := w.store.Grow(ctx, v, v.Bytes)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	if w.SameRows && v.Bytes == counted && len(ops) == 0 {
+	if w.sameRows && v.Bytes == counted && len(ops) == 0 {
 		conds = nil // it leaves the usage alone, so it need not lose a race to each append that closes
 	}
-	if v.IsJoin() && !w.SameRows {
+	if v.IsJoin() && !w.sameRows {
 		if conds, ops, err = w.store.enlist(ctx, v); err != nil {
 			return nil, nil, nil, err
 		}
 	}
+	ops = append(ops, w.store.AskSeal(v)...)
 	held := v.NewHolding()
 	held.OldNames = w.OldNames
 	if base := w.base; base != nil {
@@ -225,10 +233,13 @@ func (w *Mover) AdoptAll(ctx context.Context, orders []replica.Recopy) error {
 	return w.Add(pieces...)
 }
 
+// OnHomes returns the copies of a piece from SurveyCopies that are not further ones.
+func OnHomes(p replica.Piece) []replica.Copy { return p.Copies[:min(len(p.Copies), replica.Copies)] }
+
 // InPlace returns the order that keeps a piece's sound copies on their homes. A further copy is only read.
 func InPlace(p replica.Piece, found []replica.Condition, class segment.Class) replica.Recopy {
 	o := replica.Recopy{From: p, Part: p, Class: class}
-	for role, c := range p.Copies[:replica.Copies] {
+	for role, c := range OnHomes(p) {
 		if found[role] == replica.Sound {
 			o.To.Kept[role] = &c
 		}

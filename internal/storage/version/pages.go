@@ -82,15 +82,15 @@ func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placeme
 
 // NewBuilder returns a builder whose pages belong to a live owner, and enter groups.
 func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.Groups) *manifest.Builder {
-	return s.newBuilder(ctx, segment.Interactive, owner, groups)
+	return s.newBuilder(ctx, segment.Interactive, owner, groups, placement.FurtherHomes)
 }
 
 // UseReserve lets a mover that has added nothing yet write its pages on full disks.
 func (w *Mover) UseReserve(ctx context.Context) {
-	w.Builder = w.store.newBuilder(ctx, segment.Essential, w.Owner, w.Groups)
+	w.Builder = w.store.newBuilder(ctx, segment.Essential, w.Owner, w.Groups, placement.FurtherHomes)
 }
 
-func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint64, groups *placement.Groups) *manifest.Builder {
+func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint64, groups *placement.Groups, further int) *manifest.Builder {
 	return &manifest.Builder{Leaf: s.Leaf, Open: s.Opener(ctx, segment.Interactive, groups), Write: func(data []byte, top bool) (replica.Piece, error) {
 		name := replica.NewName(owner)
 		if top {
@@ -101,7 +101,7 @@ func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint6
 			return file, err
 		}
 		files := []replica.Piece{file}
-		s.Enter(groups, files, true)
+		s.enter(groups, files, further)
 		return files[0], nil
 	}}
 }

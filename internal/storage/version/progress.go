@@ -61,7 +61,7 @@ func (s *Store) commitProgress(ctx context.Context, p Progress, owner uint64, gr
 	if err != nil {
 		return err
 	}
-	b := s.newBuilder(ctx, segment.Job, owner, groups)
+	b := s.newBuilder(ctx, segment.Job, owner, groups, placement.FurtherHomes)
 	file, err := b.Write(data, false)
 	if err != nil {
 		return err

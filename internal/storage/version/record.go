@@ -115,6 +115,7 @@ func Count(sig *api.Signal, t manifest.Totals) {
 // The page repeats the record, so that a version which the catalog has lost can be brought back.
 func (r *Record) Finish(b *manifest.Builder) error {
 	r.Format, r.Root, r.Common = Format, manifest.Child{}, nil
+	r.Seal, r.Spare = nil, HoldingID{} // those of any manifest that it had before
 	Count(&r.Signal, b.Totals())
 	listed := r.Rows
 	if r.IsJoin() {

@@ -50,6 +50,9 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
 	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
+	if s.AskSeal(&v.Record) != nil {
+		ops = append(ops, catalog.Delete(RefKey(UnsealedPrefix, ref)))
+	}
 	if v.IsJoin() {
 		ops = append(ops, v.delist()...)
 	} else if v.Ingest != nil {
@@ -69,6 +72,15 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	if err != nil {
 		return err
 	}
+	//guard:purge-awaits-proof held.Refs > 1
+	if v.IsUnproven() && held.Refs > 1 {
+		return nil // an append has these stripes, and may yet need the spare
+	}
+	same, released, err := s.releaseSpare(ctx, &v.Record)
+	if err != nil {
+		return err
+	}
+	conds, ops = append(conds, same...), append(ops, released...)
 	marked, marks, err := s.PassOnHurt(ctx, ref, func() ([]signal.Ref, error) { return s.Users(ctx, held, catalog.MaxOps/2) })
 	if err != nil {
 		return err

@@ -79,6 +79,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 		}
 		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
 		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}
+		ops = append(ops, s.AskSeal(v)...)
 		//guard:undrop-record e.Same()
 		conds, ops, size, reply.Versions = append(conds, e.Same()), append(ops, v.Put()), size+len(e.Value), append(reply.Versions, v.Version)
 	}

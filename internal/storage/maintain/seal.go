@@ -1,0 +1,187 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A seal is a move into stripes (stripes.go). They are then proven (proof.go), and later the old copies are freed.
+// This file does that on request, and sealer.go unasked.
+
+// Seal puts a recording into the best stripes that the cluster has nodes for, unless it is in those, and returns once they are proven.
+func (k *Keeper) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (api.Sealed, error) {
+	v, err := k.versions.Resolve(ctx, r.Signal)
+	if err != nil {
+		return api.Sealed{}, err
+	}
+	var written atomic.Int64
+	if err := k.sealNow(ctx, caller, v, r.FreeSpare, &written); err != nil {
+		return api.Sealed{}, err
+	}
+	info, err := k.reader.Info(ctx, v.Ref().String())
+	return api.Sealed{SignalInfo: info, WrittenBytes: written.Load()}, err
+}
+
+// sealNow is Seal for a version, or for each member of a join.
+func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Version, freeSpare bool, written *atomic.Int64) error {
+	for _, m := range v.Members {
+		member, err := k.versions.Load(ctx, m.Ref)
+		if err == nil {
+			err = k.sealNow(ctx, caller, member, freeSpare, written)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for try := 1; !v.IsJoin(); try++ {
+		err := k.recode(ctx, v.Ref(), written, func(v *version.Version, has placement.Code) (placement.Code, error) {
+			code := k.versions.CodeFor(has)
+			if err := version.MustOwn(caller, v.Owner, v.Name); err != nil {
+				return code, err
+			}
+			return code, k.whyUnsealable(v, code)
+		})
+		if err == nil {
+			err = version.UntilSettled(ctx, func() error { return k.proveChain(ctx, v.Ref(), freeSpare) })
+		}
+		if !errors.Is(err, errUnproven) || try == retryPaces || !sleep.For(ctx, k.versions.Pace) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
+	switch {
+	case v.Dropped:
+		return errs.NotFound.Errorf("%s has been dropped", v.Ref())
+	case v.Made != nil:
+		return errs.Invalid.Errorf("%s is a result, and keeps two copies: only recordings are sealed, since `chirpdb remake` can make a result again", v.Ref())
+	case v.Open:
+		return errs.Conflict.Errorf("%s is still being ingested: seal it when that has finished", v.Ref())
+	case placement.ByHand(&v.Signal):
+		return errs.Invalid.Errorf("%s was placed by hand, and has three copies instead of stripes: to seal it, first run `chirpdb redistribute %[1]s --distributed-by block --mirrors scattered`", v.Ref())
+	case !v.Sealable():
+		return errs.Invalid.Errorf("%s has no rows of its own to seal", v.Ref())
+	case code.IsCopies():
+		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes, and 2 outside the largest rack. This cluster has %d in use: add nodes",
+			v.Ref(), placement.LeastNodes, len(k.versions.NodesForStripes()))
+	}
+	return nil
+}
+
+// recode moves a version's rows into the code that choose gives, unless they are all in that. It waits for any other recoding of the name.
+func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(v *version.Version, has placement.Code) (placement.Code, error)) error {
+	var release func()
+	err := version.UntilSettled(ctx, func() error {
+		v, err := k.versions.Load(ctx, ref)
+		if err != nil {
+			return err
+		}
+		has, err := k.versions.CodeOf(ctx, &v.Record)
+		if err != nil {
+			return err
+		}
+		code, err := choose(v, has)
+		if err != nil || code == has && code == v.Code() {
+			return err
+		}
+		if release == nil {
+			if release, err = k.versions.AwaitSealing(ctx, ref.Name); err != nil {
+				return err
+			}
+			return version.ErrRaced
+		}
+		chain, base, err := k.toRecode(ctx, v, code)
+		if err != nil {
+			return err
+		}
+		m := rowMover{Keeper: k, class: segment.Background, moved: written, sameMirrors: true, code: code}
+		for _, old := range chain {
+			next := old.Record
+			next.OnlyRebased()
+			m.place = inPlace(old.OnSegments)
+			if err := m.replace(ctx, old, &next, base); err != nil {
+				return err
+			}
+			base = &next
+		}
+		return k.follow(ctx, segment.Background, chain, written)
+	})
+	if release != nil {
+		release()
+	}
+	return err
+}
+
+// toRecode returns the versions that must move for all of one's rows to be in a code, the oldest first, and any base that they continue.
+// Each holding is sealed alone, so that no stripe spans two, and an append does not encode the earlier rows again.
+func (k *Keeper) toRecode(ctx context.Context, v *version.Version, code placement.Code) (chain []*version.Version, base *version.Record, _ error) {
+	for {
+		chain = slices.Insert(chain, 0, v)
+		var nearest *version.Version
+		for a, err := range k.ancestors(ctx, v) {
+			if err != nil {
+				return nil, nil, err
+			}
+			nearest = a.Version
+			break
+		}
+		if base, err := k.sealedParent(ctx, v, code); err != nil || base != nil && (nearest == nil || nearest.Samples < base.Samples) {
+			return chain, base, err
+		} else if nearest == nil || !code.IsCopies() && !nearest.Sealable() {
+			return chain, base, nil
+		}
+		if has, err := k.versions.CodeOf(ctx, &nearest.Record); err != nil || has == code && nearest.Code() == code {
+			return chain, &nearest.Record, err
+		}
+		v = nearest
+	}
+}
+
+// sealedParent describes the holding that a version continues, if that has stripes of some code. Its own version may have gone.
+func (k *Keeper) sealedParent(ctx context.Context, v *version.Version, code placement.Code) (base *version.Record, _ error) {
+	held, err := k.versions.Holding(ctx, v.Holding)
+	if err != nil || code.IsCopies() || held.Parent == (version.HoldingID{}) {
+		return nil, err
+	}
+	if held, err = k.versions.Holding(ctx, held.Parent); err == nil && held.Code == code {
+		base = &version.Record{Holding: held.ID}
+		base.Samples = (&manifest.Page{Children: held.Tree}).Totals().To
+	}
+	return base, err
+}
+
+// proveChain proves a sealed version and those that it continues, and if asked frees their spares.
+func (k *Keeper) proveChain(ctx context.Context, ref signal.Ref, free bool) error {
+	last, err := k.versions.Load(ctx, ref)
+	if err != nil {
+		return err
+	} else if last.Seal == nil {
+		return errs.Unavailable.Errorf("%s has just been moved, and %w", ref, errUnproven)
+	}
+	chain, err := k.chainOf(ctx, last)
+	for _, v := range chain {
+		if !v.HasSpare() {
+			continue
+		} else if err := k.prove(ctx, v.Ref()); err != nil {
+			return err
+		} else if !free {
+			continue
+		} else if err := k.freeSpare(ctx, v.Ref()); err != nil {
+			return err
+		}
+	}
+	return err
+}

@@ -1,0 +1,168 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const (
+	// sealedForKey holds the shape of the cluster for which every recording that needs a seal has been marked.
+	sealedForKey = "table/sealed-for"
+	// sealWidth is how many recordings the janitor seals at once. Each keeps about one stripe in hand on every node.
+	sealWidth = 2
+)
+
+// shape is what decides the codes of a cluster's recordings.
+type shape struct {
+	Code placement.Code `json:"code"`
+	// Widest is the most homes that a stripe can have.
+	Widest int `json:"widest"`
+	// Day has the walk repeated, for a recording that closed on a node which had yet to hear that the cluster had grown.
+	Day int `json:"day"`
+}
+
+// sealer is the janitor's part in sealing: it seals and proves the recordings that are marked, narrows the stripes for which a drain
+// leaves too few nodes, and frees the spares.
+type sealer struct {
+	*janitor
+	turns *semaphore.Weighted
+}
+
+func (s *sealer) step(ctx context.Context) error {
+	if err := s.markAll(ctx); err != nil {
+		return err
+	}
+	return s.eachMarked(ctx, version.UnsealedPrefix, "", "a recording can't be sealed yet", s.seal)
+}
+
+// markAll walks the versions when the cluster's shape has changed. That also finds those of earlier releases.
+func (s *sealer) markAll(ctx context.Context) error {
+	now := shape{s.versions.CodeFor(placement.Code{}), min(len(s.versions.NodesForStripes()), placement.Widest), s.versions.Clock.Now().YearDay()}
+	var was shape
+	e, err := s.versions.Catalog.Get(ctx, sealedForKey)
+	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now || e.Rev == 0 && now.Code.IsCopies() {
+		return err
+	}
+	marked := map[signal.Ref]bool{} // which keep their times
+	for ref, err := range s.versions.RefsUnder(ctx, version.UnsealedPrefix) {
+		if marked[ref] = was.Code == now.Code && was.Widest == now.Widest; err != nil {
+			return err
+		}
+	}
+	var marks []catalog.Op
+	for r, err := range s.versions.Records(ctx, "") {
+		if err != nil {
+			return err
+		}
+		due := r.Sealable() && r.Seal == nil && !r.Dropped && !now.Code.IsCopies()
+		if !due && now.Widest < placement.Widest {
+			has, err := s.versions.CodeOf(ctx, r)
+			if due = has.Width() > now.Widest || errors.Is(err, version.ErrRaced); err != nil && !due {
+				return err
+			}
+		}
+		if due && !marked[r.Ref()] {
+			marks = append(marks, s.versions.MarkUnsealed(r))
+		}
+		if len(marks) == catalog.MaxOps/2 {
+			if err := s.versions.Commit(ctx, nil, marks...); err != nil {
+				return err
+			}
+			marks = nil
+		}
+	}
+	return s.versions.Commit(ctx, nil, append(marks, catalog.PutJSON(sealedForKey, now))...)
+}
+
+// errUnasked keeps the mark of a recording that is left for `chirpdb seal`.
+var errUnasked = errors.New("nobody has asked for its seal")
+
+// seal does what a marked version needs.
+func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
+	if err := s.turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.turns.Release(1)
+	// The name's last takes the earlier ones with it. In the other order, each would have all the later ones rebased.
+	last, _, err := s.versions.Catalog.List(ctx, version.UnsealedPrefix+ref.Name+" ", catalog.ListOptions{Limit: 1, KeysOnly: true, Descending: true})
+	if err != nil {
+		return err
+	}
+	var written atomic.Int64
+	for _, e := range last {
+		if _, failed := s.tried.Load(e.Key); !failed && version.RefIn(e.Key) != ref {
+			_ = s.recode(ctx, version.RefIn(e.Key), &written, s.choose) // it has a mark of its own
+		}
+	}
+	if err = s.recode(ctx, ref, &written, s.choose); err == nil || errors.Is(err, errEnough) {
+		err = s.prove(ctx, ref)
+	}
+	return s.unlessPurged(ctx, ref, err)
+}
+
+// unlessPurged returns the error of some work on a version, or nil if that has gone.
+func (k *Keeper) unlessPurged(ctx context.Context, ref signal.Ref, err error) error {
+	if errors.Is(err, errs.NotFound) {
+		if _, unread := k.versions.Load(ctx, ref); errors.Is(unread, errs.NotFound) {
+			return nil
+		}
+	}
+	return err
+}
+
+// choose returns the code that a marked version is to have, or errEnough if it may stay as it is.
+func (s *sealer) choose(v *version.Version, has placement.Code) (code placement.Code, _ error) {
+	if v.Sealable() {
+		code = s.versions.CodeFor(has)
+	}
+	switch {
+	case has.Width() > len(s.versions.NodesForStripes()) && (!v.Dropped || v.InTrash):
+		if v.Open {
+			return code, errOpen
+		}
+	case v.Dropped || v.Seal != nil || code.IsCopies():
+		return code, errEnough
+	case !s.SealsUnasked:
+		return code, errUnasked
+	}
+	return code, nil
+}
+
+// freeSpares frees those whose time is up, or all that are proven if the disks are short of room.
+func (s *sealer) freeSpares(ctx context.Context) error {
+	end := version.SparesDueBy(s.versions.Clock.Now())
+	if roster := s.files.Roster(); len(roster.Full) > 0 || 4*len(roster.Tight) > len(roster.Sites) {
+		end = ""
+	}
+	return s.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
+		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref))
+	})
+}
+
+// unsealed counts the versions that have yet to be sealed or proven.
+func (k *Keeper) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
+	if k.versions.CodeFor(placement.Code{}).IsCopies() {
+		return all, nil
+	}
+	for e, err := range k.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {
+		var u version.Unsealed
+		if err := cmp.Or(err, e.Decode(&u)); err != nil {
+			return all, err
+		}
+		if all.Versions, all.Bytes = all.Versions+1, all.Bytes+u.Bytes; all.Versions == 1 || u.Since.Before(all.Oldest) {
+			all.Oldest = u.Since
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,140 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// This file writes a mover's stripes.
+
+const (
+	// mostPasses bounds the times that a seal goes through its pieces. The commit then judges.
+	mostPasses = 8
+	// lapTries is how often, a tick apart, the stripes that failed are dealt again, as when a node has just gone.
+	lapTries = 5
+)
+
+// encode has w list so many pieces in new stripes. A long seal meets repairs and rebalances, and a group that has moved takes no
+// new stripe. So it then goes through its own list, and writes afresh only the stripes that could not be committed.
+func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], count int64, look surveyor) error {
+	size, placesRev := placement.Lap(len(m.files.Roster().Nodes), count, w.Code), w.Groups.Rev
+	for pass := 1; ; pass++ {
+		for lap, err := range manifest.Chunks(pieces, size) {
+			if err == nil {
+				err = m.encodeLap(ctx, w, lap, look)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		groups, err := m.versions.Groups(ctx)
+		if err != nil || groups.Rev == placesRev || pass == mostPasses {
+			return err
+		}
+		if pieces, err = w.StartOver(ctx, groups); err != nil {
+			return err
+		}
+		placesRev = groups.Rev
+	}
+}
+
+// encodeLap has w list some pieces, all in sound stripes of its own.
+func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replica.Piece, look surveyor) error {
+	wanted := make([]replica.Site, len(lap))
+	for i, p := range lap {
+		if wanted[i] = p.Copies[0].Site; p.Copies[0].File.Owner != w.Owner {
+			wanted[i] = *m.place(w.Groups.Locate(p), m.ordinal)[0].Want[0]
+			m.ordinal++
+		}
+	}
+	for try := 1; ; try++ {
+		err := m.encodeRest(ctx, w, lap, wanted, look)
+		if err == nil {
+			return w.Builder.Add(lap...)
+		} else if try == lapTries || !errors.Is(err, errs.Unavailable) || !sleep.For(ctx, m.versions.Pace) {
+			return err
+		}
+	}
+}
+
+// encodeRest replaces each piece of a lap that is not yet in a stripe which w could commit.
+func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []replica.Piece, wanted []replica.Site, look surveyor) error {
+	groups, err := m.versions.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	located, found, err := look(ctx, groups, lap, replica.ByName)
+	if err != nil {
+		return err
+	}
+	var at []int // in the lap
+	var stays []placement.Slots
+	for i, p := range lap { // the pieces of one stripe all fare alike
+		if p.Copies[0].File.Owner != w.Owner || groups.Moved(placement.FirstGroup(p)) || !replica.AllSound(found[i]) {
+			others := slices.DeleteFunc(slices.Clone(located[i].Copies), func(c replica.Copy) bool { return c.Node == wanted[i].Node })
+			at, stays = append(at, i), append(stays, placement.SlotsOf(wanted[i]).And(placement.SitesOf(others)))
+		}
+	}
+	if len(at) == 0 {
+		return nil
+	}
+	stripes, err := m.deal(w.Code, stays)
+	if err != nil {
+		return err
+	}
+	orders := make([]replica.Sealing, len(stripes))
+	for i, stripe := range stripes {
+		orders[i] = replica.Sealing{Pieces: make([]replica.Piece, w.Code.K), Homes: stripe.Homes.Sites(), Owner: w.Owner, Class: m.class}
+		for role, piece := range stripe.Rows {
+			orders[i].Pieces[role] = located[at[piece]]
+		}
+	}
+	made, failures := m.files.SealAll(ctx, orders)
+	for i, stripe := range stripes {
+		if failures[i] != nil {
+			continue
+		}
+		for role, piece := range stripe.Rows {
+			lap[at[piece]] = withSpare(made[i].Pieces[role], located[at[piece]])
+			lap[at[piece]].Gen = 0
+			groups.Enter(lap[at[piece]:][:1])
+		}
+		w.Copied += made[i].Copied
+		m.moved.Add(made[i].Copied)
+	}
+	return cmp.Or(failures...)
+}
+
+// withSpare has a sealed piece name the copies that it had before.
+func withSpare(sealed, was replica.Piece) replica.Piece {
+	if sealed.Spare = was.Spare; was.Stripe == nil {
+		sealed.Spare = version.OnHomes(was)
+	}
+	return sealed
+}
+
+// deal plans the stripes of some pieces, given where each may stay.
+func (k *Keeper) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
+	roster := k.files.Roster()
+	view := k.versions.View(roster)
+	table := placement.Table(roster, code, func(site replica.Site) bool {
+		f := view(site)
+		return !f.Unfit && !f.Out() && !f.Full && !f.Maintained
+	})
+	if len(table) == 0 {
+		return nil, errs.Unavailable.Errorf("stripes of %s need %d nodes that are up, have room and are not under maintenance, with at most %d in a rack: see `chirpdb cluster status`",
+			code, code.Width(), code.M)
+	}
+	return placement.Deal(roster, code, table, stays, rand.Uint64()), nil
+}

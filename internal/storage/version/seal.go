@@ -1,0 +1,234 @@
+package version
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// A seal gives a version a holding of stripes, and the version keeps its reference to the old one, which is then its spare.
+// That stays an ordinary holding, so it is repaired and drained as before, and a backup from before the seal finds it whole.
+//
+// Invariants:
+//  1. A spare is given up only once the stripes have been proven, or when nothing needs those any more.
+//  2. No margin counts a spare.
+//  3. A recording that is to be sealed, or is sealed and not proven, has a key under UnsealedPrefix.
+
+// spareTime is how long the copies from before a seal are kept.
+const spareTime = 7 * 24 * time.Hour
+
+// Unsealed is the value of a key under UnsealedPrefix.
+type Unsealed struct {
+	Bytes int64     `json:"bytes"` // but for those of the version that it continues
+	Since time.Time `json:"since"`
+}
+
+// Code returns that of the version's stripes, if all its rows are in some.
+func (r *Record) Code() placement.Code {
+	if r.Seal == nil {
+		return placement.Code{}
+	}
+	return placement.Code{K: r.Seal.Data, M: r.Seal.Parity}
+}
+
+// Sealable reports whether the version has rows that are to be kept in stripes, on a cluster that is large enough.
+func (r *Record) Sealable() bool {
+	return r.Ingest != nil && placement.Sealable(&r.Signal) && r.Root.Pieces > 0
+}
+
+// AskSeal returns the changes that have the janitor seal a version and prove it, if it is Sealable and the cluster has ever had nodes enough.
+// Commit them with the record of any new manifest.
+func (s *Store) AskSeal(r *Record) []catalog.Op {
+	if !r.Sealable() || !r.IsUnproven() && (r.Seal != nil || len(s.Files.Roster().Nodes) < placement.LeastNodes) {
+		return nil
+	}
+	return []catalog.Op{s.MarkUnsealed(r)}
+}
+
+// MarkUnsealed has the janitor look at a version's code.
+func (s *Store) MarkUnsealed(r *Record) catalog.Op {
+	u := Unsealed{r.Bytes, s.Clock.Now()}
+	if r.Ingest != nil && r.Samples > 0 {
+		u.Bytes -= int64(float64(r.Bytes) * float64(r.Ingest.Base) / float64(r.Samples))
+	}
+	return catalog.PutJSON(RefKey(UnsealedPrefix, r.Ref()), u)
+}
+
+func spareKey(r *Record) string { return RefKey(timeKey(SparePrefix, r.Seal.SpareUntil), r.Ref()) }
+
+// SparesDueBy returns the end of the keys under SparePrefix whose time has come.
+func SparesDueBy(now time.Time) string { return timeKey(SparePrefix, now) }
+
+// IsUnproven reports whether the version has stripes that have yet to be proven.
+func (r *Record) IsUnproven() bool { return r.Seal != nil && !r.Seal.Proven }
+
+// HasSpare reports whether the version still keeps its holding from before a seal.
+func (r *Record) HasSpare() bool { return r.Spare != HoldingID{} }
+
+// releaseSpare returns the part of a transaction that gives up a version's spare, if it has one. That must also replace or delete the record.
+func (s *Store) releaseSpare(ctx context.Context, r *Record) ([]catalog.Cond, []catalog.Op, error) {
+	if !r.HasSpare() {
+		return nil, nil, nil
+	}
+	spare, err := s.Holding(ctx, r.Spare)
+	if err != nil {
+		return nil, nil, err
+	}
+	//guard:spare-holding spare.Same
+	return []catalog.Cond{spare.Same}, append(spare.Release(), catalog.Delete(spareKey(r))), nil
+}
+
+// Replace publishes next in place of a version with the same rows. Stripes keep a spare, and copies do not.
+func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *Record, with catalog.Op) error {
+	s := w.store
+	next.OnlyMoved()
+	w.sameRows = true
+	//guard:move-record old.Same
+	//guard:move-holding held.Same
+	conds, ops := []catalog.Cond{old.Same, held.Same}, []catalog.Op{with}
+	if !w.Code.IsCopies() {
+		w.spare, w.seal = old.Holding, &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: s.Clock.Now()}
+		//guard:reseal-keeps-spare old.IsUnproven()
+		if old.IsUnproven() {
+			w.spare, w.seal.SpareUntil = old.Spare, old.Seal.SpareUntil
+		} else if old.Seal == nil { // older stripes speed no job, and go at the proof
+			w.seal.SpareUntil = w.seal.SpareUntil.Add(spareTime)
+		}
+	}
+	if w.spare == held.ID {
+		ops = append(ops, held.Put())
+	} else {
+		ops = append(ops, held.Release()...)
+	}
+	if w.spare != old.Spare {
+		same, released, err := s.releaseSpare(ctx, &old.Record)
+		if err != nil {
+			return err
+		}
+		conds, ops = append(conds, same...), append(ops, released...)
+	}
+	return w.Publish(ctx, next, conds, ops...)
+}
+
+// Prove records that every file of a sealed version has been read from its device since v was loaded.
+func (s *Store) Prove(ctx context.Context, v *Version) error {
+	next := v.resealed()
+	next.Seal.Proven = true
+	//guard:prove-record v.Same
+	return s.Commit(ctx, []catalog.Cond{v.Same}, next.Put(), catalog.Delete(RefKey(UnsealedPrefix, v.Ref())), catalog.Put(spareKey(next), nil))
+}
+
+// FreeSpare gives up the spare of a version, if it has one and is proven.
+func (s *Store) FreeSpare(ctx context.Context, v *Version) error {
+	//guard:spare-after-proof !v.Seal.Proven
+	if !v.HasSpare() || !v.Seal.Proven {
+		return nil
+	}
+	conds, ops, err := s.releaseSpare(ctx, &v.Record)
+	if err != nil {
+		return err
+	}
+	next := v.resealed()
+	next.Spare, next.Seal.SpareUntil = HoldingID{}, time.Time{}
+	//guard:spare-record v.Same
+	return s.Commit(ctx, append(conds, v.Same), append(ops, next.Put())...)
+}
+
+// resealed returns a copy of the record, in which only the Seal is to change.
+func (r *Record) resealed() *Record {
+	next := *r
+	next.Seal = new(*r.Seal)
+	next.OnlyMoved()
+	next.OnlyRebased()
+	return &next
+}
+
+// CodeOf returns that of a version's stripes, or of those that it shares with the versions that it continues.
+func (s *Store) CodeOf(ctx context.Context, r *Record) (placement.Code, error) {
+	if r.Seal != nil || r.Ingest == nil || r.Ingest.Scan == 0 {
+		return r.Code(), nil
+	}
+	for id := r.Holding; ; {
+		held, err := s.Holding(ctx, id)
+		if err != nil {
+			return placement.Code{}, err
+		}
+		if id = held.Parent; !held.Code.IsCopies() || id == (HoldingID{}) {
+			return held.Code, nil
+		}
+	}
+}
+
+// CodeFor returns the code that a recording should have, given the one that it has.
+func (s *Store) CodeFor(has placement.Code) placement.Code {
+	return placement.CodeFor(s.Files.Roster(), s.NodesForStripes(), has)
+}
+
+// NodesForStripes returns the nodes that stripes can count on. One that is merely away is among them, unless it is lost and a drain needs its place.
+func (s *Store) NodesForStripes() (nodes []int) {
+	r := s.Files.Roster()
+	view, draining := s.View(r), slices.ContainsFunc(r.Nodes, func(n member.Node) bool { return n.State == member.Draining })
+	for _, site := range r.Sites {
+		if !draining || !view.GivenUp(site) {
+			nodes = append(nodes, site.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// AwaitSealing returns once no other node or request is sealing a name, and keeps them off until release. That only saves work.
+func (s *Store) AwaitSealing(ctx context.Context, name string) (release func(), _ error) {
+	prefix := sealingPrefix + name + " "
+	key := prefix + rand.Text()
+	release = func() {
+		if s.Commit(ctx, nil, catalog.Delete(key)) != nil {
+			s.deleteSoon(catalog.Delete(key))
+		}
+	}
+	for {
+		//guard:sealing-alone catalog.Empty(prefix)
+		err := s.Commit(ctx, []catalog.Cond{catalog.Empty(prefix)}, catalog.Put(key, nil).InSession())
+		if err == nil {
+			return release, nil
+		} else if !errors.Is(err, ErrRaced) {
+			release() // its outcome is unknown
+			return nil, err
+		} else if !sleep.For(ctx, s.Pace/4) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// UseCode has a mover that has added nothing yet list stripes.
+func (w *Mover) UseCode(ctx context.Context, code placement.Code) {
+	w.Code = code
+	w.Builder = w.store.newBuilder(ctx, segment.Interactive, w.Owner, w.Groups, code.FurtherHomes())
+}
+
+// StartOver empties the mover's list, but for any base, and yields the pieces that were in it. Its new pages enter some later groups.
+func (w *Mover) StartOver(ctx context.Context, groups *placement.Groups) (iter.Seq2[replica.Piece, error], error) {
+	tree, err := w.Flush()
+	if err != nil {
+		return nil, err
+	}
+	page, open := &manifest.Page{Children: tree}, w.store.Opener(ctx, segment.Background, groups)
+	w.Builder = w.store.newBuilder(ctx, segment.Interactive, w.Owner, groups, w.Code.FurtherHomes())
+	if w.base == nil {
+		return page.All(open), nil
+	}
+	return page.During(open, (&manifest.Page{Children: w.base.Tree}).Totals().To, math.MaxInt64), w.Continue(w.base.Tree)
+}
