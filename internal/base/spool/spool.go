@@ -57,6 +57,9 @@ func NewBudget(size int64, dirs []string, scratch disk.Scratch) *Budget {
 	return &Budget{size: size, dirs: dirs, scratch: scratch, room: semaphore.NewWeighted(size), again: semaphore.NewWeighted(1)}
 }
 
+// Size returns all of the budget.
+func (b *Budget) Size() int64 { return b.size }
+
 // With runs use with size bytes, once they fit. It is for work that waits on no client.
 func (b *Budget) With(ctx context.Context, size int64, use func([]byte) error) error {
 	t := &transfer{budget: b, size: size}

@@ -82,22 +82,30 @@ func (s *Store) sealHere(ctx context.Context, o Sealing) (sealReply, error) {
 	for _, m := range st.Members {
 		longest = max(longest, m.Size)
 	}
-	allParity, window := int64(st.Parity())*longest, min(longest, codeWindow)
-	err = s.WithCopyBuffer(ctx, allParity+int64(len(st.Members))*window, func(room []byte) error {
-		parity := slices.Collect(slices.Chunk(room[:allParity], int(longest)))
-		if err := s.makeParity(ctx, o, st, parity, room[allParity:]); err != nil {
+	atOnce := int(max(1, s.copyRoom.Size()/longest)) // a node with little memory reads large pieces more than once
+	for first := st.K; first < len(st.Members) && err == nil; first += atOnce {
+		err = s.writeParity(ctx, o, st, first, min(atOnce, len(st.Members)-first), longest)
+	}
+	return sealReply{st, copied + int64(st.Parity())*longest}, err
+}
+
+// writeParity stores so many roles from a first one on, each of some size.
+func (s *Store) writeParity(ctx context.Context, o Sealing, st *Stripe, first, roles int, size int64) error {
+	all, windows := int64(roles)*size, int64(len(st.Members)+st.Parity())*min(size, codeWindow)
+	return s.WithCopyBuffer(ctx, all+windows, func(room []byte) error {
+		parity := slices.Collect(slices.Chunk(room[:all], int(size)))
+		if err := s.makeParity(ctx, o, st, first, parity, room[all:]); err != nil {
 			return err
 		}
 		var writes errgroup.Group
 		for i, data := range parity {
 			writes.Go(func() (err error) {
-				st.Members[st.K+i], err = s.putMember(ctx, o, st.K+i, data)
+				st.Members[first+i], err = s.putMember(ctx, o, first+i, data)
 				return err
 			})
 		}
 		return writes.Wait()
 	})
-	return sealReply{st, copied + allParity}, err
 }
 
 // placeData gives each data role a file of the order's owner on its home, and returns the bytes that it had to copy.
@@ -135,18 +143,21 @@ func (s *Store) putMember(ctx context.Context, o Sealing, role int, data []byte)
 	return m, s.putWhole(ctx, o.Class, m.Copy, false, data)
 }
 
-// makeParity fills parity, and gives each piece's member its sum. room has a window for each member.
-func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, parity [][]byte, room []byte) error {
+// makeParity fills that of the roles from a first one on, and gives each piece's member its sum.
+// room has a window for each member, and a second for each of parity.
+func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, first int, parity [][]byte, room []byte) error {
 	asRows, asBlob := make([]rowSummer, st.K), make([]rowSummer, st.K)
 	for role, p := range o.Pieces {
 		asRows[role].piece, asBlob[role].piece = p, Blob(p.Size)
 	}
-	window, shards := len(room)/len(st.Members), make([][]byte, len(st.Members))
+	window, shards := len(room)/(len(st.Members)+st.Parity()), make([][]byte, len(st.Members))
 	for from := 0; from < len(parity[0]); from += window {
 		size := min(window, len(parity[0])-from)
+		for role := range shards {
+			shards[role] = room[role*window:][:size]
+		}
 		var reads errgroup.Group
 		for role := range st.K {
-			shards[role] = room[role*window:][:size]
 			reads.Go(func() error {
 				stored, err := s.fetchShard(ctx, o.Class, st, role, int64(from), shards[role], nil)
 				if len(stored) > 0 {
@@ -159,9 +170,9 @@ func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, parity []
 			return fmt.Errorf("reading rows to seal them: %w", err)
 		}
 		for i := range parity {
-			shards[st.K+i] = parity[i][from:][:size]
+			shards[first+i] = parity[i][from:][:size]
 		}
-		if err := st.encode(shards, from/window, room[st.K*window:]); err != nil {
+		if err := st.encode(shards, from/window, room[len(shards)*window:]); err != nil {
 			return err
 		}
 	}
