@@ -44,6 +44,7 @@ type Mixed struct {
 	Flood    int              // jobs that a flood keeps submitted
 	Workers  int              // chains kept going at full load
 	Method   string
+	Sealed   bool // as in Observation
 	// Hog is a shell command that loads this machine. In each phase that has jobs, it rests and runs in turns of HogTurn.
 	Hog     string
 	HogTurn time.Duration
@@ -117,6 +118,7 @@ func (m *Mixed) ingest(ctx context.Context) error {
 		if s.Distribution, err = Distribution(s.layout, nodes, packedOn); err != nil {
 			return err
 		}
+		s.Sealed = m.Sealed
 		stored, err := s.Ingest(ctx, c, nil)
 		if err != nil {
 			return err

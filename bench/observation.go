@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/generate"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 )
 
 // Band is what a receiver records. The zero Band is one stream of 400 MHz at 1400 MHz.
@@ -49,6 +50,8 @@ type Observation struct {
 	Seed    uint64
 	Name    string // a new one, if empty
 	client.Distribution
+	// Sealed has it sealed, and its spare freed, unless it is placed by hand.
+	Sealed bool
 }
 
 func (o Observation) generator() (*generate.Pulsar, error) {
@@ -80,6 +83,12 @@ func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(cl
 			return to - from, nil, pulsar.Read(ctx, meta.Range(from, to), dst[:int64(meta.Streams())*meta.Coding.Bytes(to-from)])
 		},
 	}, client.IngestOptions{Distribution: o.Distribution, Saved: saved})
+	if err == nil && o.Sealed && placement.Sealable(&info.Signal) {
+		var sealed client.Sealed
+		if sealed, err = c.Seal(ctx, client.SealRequest{Signal: info.Ref().String(), FreeSpare: true}); err == nil {
+			info = sealed.SignalInfo
+		}
+	}
 	return &Stored{info.Signal, o.DM, o.Band, info, pulsar}, err
 }
 

@@ -194,3 +194,8 @@ func (c *Client) Check(ctx context.Context, name string) (Check, error) {
 func (c *Client) Redistribute(ctx context.Context, r RedistributeRequest) (Redistributed, error) {
 	return setting[Redistributed](ctx, c, post("/v1/redistribute", r))
 }
+
+// Seal puts a recording into stripes, unless it is in them already, and returns when those are proven.
+func (c *Client) Seal(ctx context.Context, r SealRequest) (Sealed, error) {
+	return setting[Sealed](ctx, c, post("/v1/seal", r))
+}

@@ -39,6 +39,9 @@ type (
 	LoadOptions         = api.LoadOptions
 	Redistributed       = api.Redistributed
 	RedistributeRequest = api.RedistributeRequest
+	Seal                = api.Seal
+	Sealed              = api.Sealed
+	SealRequest         = api.SealRequest
 	Signal              = api.Signal
 	SignalInfo          = api.SignalInfo
 	Where               = api.Where

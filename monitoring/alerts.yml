@@ -39,6 +39,22 @@ groups:
           summary: "Some manifests, or recordings that were placed by hand, would not survive two lost nodes."
           description: "Third copies of rows go only on disks that are over a quarter free. Bring back any node that is down, drop some signals, or add nodes."
 
+      - alert: ChirpDBMarginLow
+        expr: max by (job) (chirpdb_versions_weakened) > 0
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "For a day, some stripes have lacked files, and so would survive fewer lost nodes than they should."
+          description: "`chirpdb cluster status` gives the bytes at each margin. If they do not change, look for nodes that are down and for full disks."
+
+      - alert: ChirpDBRecordingsUnsealed
+        expr: time() - (max by (job) (chirpdb_unsealed_oldest_timestamp_seconds) > 0) > 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A recording has waited over a day to be sealed, so two lost nodes could still take some of it."
+          description: "`chirpdb seal NAME` seals it, or says what is in the way. In SQL, `versions` has the column `sealed`."
+
       - alert: ChirpDBNodeDown
         expr: max by (job) (chirpdb_nodes{state="down"}) > 0
         for: 5m

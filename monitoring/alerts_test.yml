@@ -41,6 +41,27 @@ tests:
       - {expr: *firing, eval_time: 700m, exp_samples: []}
       - {expr: *firing, eval_time: 770m, exp_samples: [{labels: '{alertname="ChirpDBThirdCopiesMissing"}', value: 1}]}
 
+  - name: a recording that stays unsealed for a day
+    interval: 1m
+    input_series:
+      - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1x3000'}
+      - {series: 'chirpdb_survey_age_seconds{job="chirpdb",instance="a"}', values: '1x3000'}
+      - {series: 'chirpdb_unsealed_oldest_timestamp_seconds{job="chirpdb",instance="a"}', values: '0x1499 90000x1500'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1490m, exp_samples: []}
+      - {expr: *firing, eval_time: 2930m, exp_samples: []}
+      - {expr: *firing, eval_time: 2960m, exp_samples: [{labels: '{alertname="ChirpDBRecordingsUnsealed"}', value: 1}]}
+
+  - name: stripes that stay short for a day
+    interval: 1m
+    input_series:
+      - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1x1500'}
+      - {series: 'chirpdb_survey_age_seconds{job="chirpdb",instance="a"}', values: '1x1500'}
+      - {series: 'chirpdb_versions_weakened{job="chirpdb",instance="a"}', values: '0x20 3x1480'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1450m, exp_samples: []}
+      - {expr: *firing, eval_time: 1480m, exp_samples: [{labels: '{alertname="ChirpDBMarginLow"}', value: 1}]}
+
   - name: maintenance hides no loss
     interval: 1m
     input_series:

@@ -79,6 +79,7 @@ func init() {
 	f.IntVar(&mixed.Flood, "flood", 70, "jobs in a flood")
 	f.IntVar(&mixed.Workers, "workers", 16, "jobs kept going at full load")
 	f.StringVar(&mixed.Method, "method", "", "force subbands or transpose")
+	f.BoolVar(&mixed.Sealed, "sealed", false, "seal the even signals and free their spares, which takes 8 nodes")
 	f.StringVar(&mirrors, "mirrors", "paired", "of packed signals: scattered or paired")
 	f.StringSliceVar(&layouts, "layouts", nil, "of each size's signals in turn, the most popular first: even, hashed, paired or scattered (default: every fourth is packed)")
 	f.Float64SliceVar(&sweeps, "sweeps", nil, "give each signal a further job with each of these sweeps, as shares of its length")

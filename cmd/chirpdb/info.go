@@ -83,9 +83,15 @@ func describe(w io.Writer, s client.SignalInfo) {
 	describeGaps(w, s)
 	fmt.Fprintf(w, "rows\t%d, %s, checksum %s\n", s.Rows, sizeText(s.Bytes), s.Checksum)
 	fmt.Fprintf(w, "first copies\t%s\n", spreadText(s.Segments))
-	fmt.Fprintf(w, "second copies\t%s\n", spreadText(s.MirrorSegments))
+	if s.Seal != nil {
+		fmt.Fprintf(w, "sealed\t%s\n", s.Seal)
+	} else if len(s.MirrorSegments) > 0 || !s.IsJoin() {
+		fmt.Fprintf(w, "second copies\t%s\n", spreadText(s.MirrorSegments))
+	}
 	if len(s.ThirdSegments) > 0 {
 		fmt.Fprintf(w, "third copies\t%s\n", spreadText(s.ThirdSegments))
+	} else if s.Seal == nil && s.Made == nil && !s.IsJoin() {
+		fmt.Fprintf(w, "sealed\tno\n")
 	}
 	if s.Survives != nil {
 		fmt.Fprintf(w, "survives\t%s\n", survivesText(s))

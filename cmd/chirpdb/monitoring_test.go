@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -172,15 +173,41 @@ func (s *site) ruin(size int64) {
 	}
 }
 
+// patientSite is one on which no rebuild ends a fault before it has been seen.
+func patientSite(t *testing.T, nodes int) *site {
+	local := config.Local{Memory: clustertest.Memory, RepairAfter: time.Hour, Tick: clustertest.Tick}
+	dir, err := config.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, 1, clustertest.ReservePorts(t, nodes*config.PortsPerNode), local)
+	succeed(t, err)
+	c := clustertest.Run(t, dir)
+	return &site{c, t, c.Client(), t.TempDir()}
+}
+
+// fireStripeAlerts takes homes from a sealed recording, until too few are left to seal another.
+func fireStripeAlerts(t *testing.T, program string, seen map[string]bool) {
+	s := patientSite(t, 8)
+	p := startPrometheus(s, program, "> 0) > 86400", "> 0) > 1")
+	p.seen = seen
+	s.run(true, "generate", "-o", "raw.dada", "--samples", "1000000", "--bw", "16", "--dm", "1")
+	s.run(true, "ingest", "raw", "raw.dada")
+	sealed, err := s.admin.Seal(t.Context(), client.SealRequest{Signal: "raw", FreeSpare: true})
+	succeed(t, err)
+	home := sealed.Segments[len(sealed.Segments)-1].Node
+	s.Kill(home)
+	p.fire("MarginLow")
+	for _, node := range slices.DeleteFunc([]int{7, 6, 5}, func(node int) bool { return node == home })[:2] {
+		s.Kill(node)
+	}
+	s.run(true, "ingest", "later", "raw.dada")
+	p.fire("RecordingsUnsealed")
+	s.Restart()
+	s.run(true, "seal", "later")
+	p.await(`count(chirpdb_survey_age_seconds) == 8 unless on () ALERTS{alertname=~"ChirpDB(MarginLow|RecordingsUnsealed)"}`)
+}
+
 func TestEachAlertFiresAndClears(t *testing.T) {
 	t.Parallel()
 	program := installed(t, "prometheus")
-	// No rebuild may end a fault before it has been seen.
-	local := config.Local{Memory: clustertest.Memory, RepairAfter: time.Hour, Tick: clustertest.Tick}
-	dir, err := config.InitLocal(filepath.Join(t.TempDir(), "cluster"), 3, 1, clustertest.ReservePorts(t, 3*config.PortsPerNode), local)
-	succeed(t, err)
-	c := clustertest.Run(t, dir)
-	s, ctx := &site{c, t, c.Client(), t.TempDir()}, t.Context()
+	s, ctx := patientSite(t, 3), t.Context()
 	var disk syscall.Statfs_t
 	succeed(t, syscall.Statfs(s.Dir, &disk))
 	const full = 4 << 20 // bytes in a segment
@@ -211,7 +238,7 @@ func TestEachAlertFiresAndClears(t *testing.T) {
 	p.fire("CatalogNearlyFull")
 
 	long, _ := recording(1, 8_000_000)
-	_, err = s.admin.Ingest(ctx, "long", long, client.IngestOptions{})
+	_, err := s.admin.Ingest(ctx, "long", long, client.IngestOptions{})
 	succeed(t, err)
 	p.fire("DiskNearlyFull")
 	jobs := make([]client.Job, 12)
@@ -266,6 +293,7 @@ func TestEachAlertFiresAndClears(t *testing.T) {
 	}
 	p.quiet("CatalogNearlyFull")
 
+	t.Run("of stripes", func(t *testing.T) { fireStripeAlerts(t, program, p.seen) })
 	for _, alert := range regexp.MustCompile(`alert: ChirpDB(\w+)`).FindAllStringSubmatch(shipped(t, "alerts.yml"), -1) {
 		if !p.seen[alert[1]] || !strings.Contains(shipped(t, "alerts_test.yml"), alert[1]) {
 			t.Errorf("the alert %s needs a fault here, and a case in alerts_test.yml", alert[1])

@@ -220,10 +220,15 @@ func (s clusterStatus) print(w io.Writer) {
 		fmt.Fprintf(w, "The files of nodes %v are still being compared with the catalog.\n", s.Storage.Auditing)
 	case s.Storage.Converting:
 		fmt.Fprintln(w, "Versions of an earlier release are still being converted.")
+	case s.Storage.Clear() && len(s.Nodes) >= leastForStripes:
+		fmt.Fprintln(w, "Every row has two copies. Or it is sealed, and at least as safe.")
 	case s.Storage.Clear():
 		fmt.Fprintln(w, "Every row has two copies.")
 	}
 }
+
+// leastForStripes is the fewest nodes on which a recording can be sealed.
+const leastForStripes = 8
 
 func describeMargins(w io.Writer, h *api.StorageHealth) {
 	var parts []string
@@ -232,6 +237,12 @@ func describeMargins(w io.Writer, h *api.StorageHealth) {
 	}
 	if len(parts) > 0 {
 		fmt.Fprintf(w, "Margin, in nodes that may yet be lost: %s.\n", strings.Join(parts, ", "))
+	}
+	if h.Weakened > 0 {
+		fmt.Fprintf(w, "%d versions lack some of their files, but could still lose a node.\n", h.Weakened)
+	}
+	if u := h.Unsealed; u.Versions > 0 {
+		fmt.Fprintf(w, "Not yet sealed: %s, in %d versions of recordings. The first has waited since %s.\n", sizeText(u.Bytes), u.Versions, timeText(u.Oldest))
 	}
 	if h.BytesShort > 0 {
 		fmt.Fprintf(w, "Third copies of %s are out of reach, or yet to be made. They need a disk that is over a quarter free.\n", sizeText(h.BytesShort))

@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Seal describes the stripes that a recording is sealed into.
 type Seal struct {
@@ -11,6 +14,17 @@ type Seal struct {
 	Proven bool `json:"proven"`
 	// SpareUntil is when the copies from before the seal are to be freed. It is zero once they have been.
 	SpareUntil time.Time `json:"spare_until,omitzero"`
+}
+
+func (s Seal) String() string {
+	switch code := fmt.Sprintf("%d+%d", s.Data, s.Parity); {
+	case !s.Proven:
+		return code + ", but not yet proven"
+	case s.SpareUntil.IsZero():
+		return code + ", proven, with no spare"
+	default:
+		return code + ", proven, with a spare until " + s.SpareUntil.UTC().Format(time.DateOnly)
+	}
 }
 
 // SealRequest seals a version of a recording, and waits until its stripes are proven.

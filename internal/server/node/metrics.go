@@ -19,8 +19,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 type metrics struct {
@@ -68,6 +66,7 @@ func (s *services) collect(metrics chan<- prometheus.Metric) {
 	out, status, report := emitter(metrics), s.status(), s.monitor.Report()
 	out.gauge("build_info", "Always 1. The label is the program's release.", 1, "release", api.Release)
 	out.emit(prometheus.CounterValue, "wire_bytes_total", "Bodies of this node's calls to others, both ways.", float64(s.peers.WireBytes()))
+	out.emit(prometheus.CounterValue, "decoded_bytes_total", "Files that this node has made from the rest of their stripes.", float64(s.store.Files.Decoded()))
 	out.emit(prometheus.CounterValue, "jobs_failed_total", "Jobs that failed while this node drove them.", float64(s.jobs.Failures()))
 	out.gauge("nodes_up", "Nodes that this one takes to be up, itself included.", float64(status.Sees))
 	out.gauge("upgrading", "1 while this node serves only administration, because of an upgrade.", oneIf(status.Upgrading))
@@ -123,13 +122,18 @@ func (s *services) collectCluster(out emitter, v survey) {
 	out.gauge("unsound_parts", "Nodes, links and disks that are slow, flapping or cut off.", float64(unsound))
 	out.gauge("versions_at_risk", "Versions with rows that have only one copy within reach.", float64(v.AtRisk.Versions))
 	out.gauge("rows_at_risk", "Rows with only one copy within reach.", float64(v.AtRisk.Rows))
+	out.gauge("versions_weakened", "Versions that lack some file, but could still lose a node.", float64(v.Weakened))
 	out.gauge("versions_unavailable", "Versions with rows that have no copy within reach.", float64(v.Unavailable.Versions))
 	out.gauge("rows_unavailable", "Rows with no copy within reach.", float64(v.Unavailable.Rows))
 	out.gauge("margin", "How many more nodes may be lost with no row lost, or -1 if some are out of reach.", float64(v.Margin))
-	for margin := range replica.Copies + placement.FurtherHomes {
+	const widestMargin = 3 // that of 9+3
+	for margin := range widestMargin + 1 {
 		out.gauge("margin_bytes", "One copy of what is within reach, by how many more nodes it may lose.", float64(v.BytesByMargin[margin]), "margin", strconv.Itoa(margin))
 	}
 	out.gauge("third_copies_missing_bytes", "Manifests, and rows that were placed by hand, with no third copy within reach.", float64(v.BytesShort))
+	out.gauge("unsealed_versions", "Closed recordings that could be sealed, and are not yet sealed and proven.", float64(v.Unsealed.Versions))
+	out.gauge("unsealed_bytes", "One copy of those.", float64(v.Unsealed.Bytes))
+	out.gauge("unsealed_oldest_timestamp_seconds", "Since when the first of those has waited, or 0.", float64(max(0, v.Unsealed.Oldest.Unix())))
 	out.gauge("survey_partial", "1 if more rows may lack copies than were counted.", oneIf(v.Partial))
 	out.gauge("survey_may_be_unavailable", "1 if rows that were not counted may have no copy within reach.", oneIf(v.Unsure))
 	out.gauge("survey_age_seconds", "The age of the figures of the whole cluster.", v.Age)

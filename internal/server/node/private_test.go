@@ -90,6 +90,7 @@ var routeAudiences = map[string]struct {
 	"POST /v1/amend":        {owners, "", `{"signal":"SIGNAL","freq_mhz":1}`},
 	"POST /v1/join":         {readers, "", `{"name":"joined","members":["SIGNAL"]}`},
 	"POST /v1/redistribute": {owners, "", `{"signal":"SIGNAL"}`},
+	"POST /v1/seal":         {owners, "", `{"signal":"SIGNAL"}`},
 	"POST /v1/set":          {owners, "", `{"signal":"SIGNAL","project":"none"}`},
 	"POST /v1/ingest":       {owners, "", `{"name":"SIGNAL","source":"x","append":true,"meta":` + privateMeta + `}`},
 	"POST /v1/ingest/batch": {owners, "", `{"name":"private","version":1,"samples":4,"again":{}}` + "\n" + privateSamples},

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -31,9 +32,11 @@ const (
 type survey struct {
 	Age                 float64
 	AtRisk, Unavailable tally
+	Weakened            int
 	Margin              int
 	BytesByMargin       map[int]int64
 	BytesShort          int64
+	Unsealed            api.Unsealed
 	Partial, Unsure     bool
 	Queue               service.Queue
 	Catalog             catalog.Status
@@ -51,6 +54,7 @@ func (s *services) takeSurvey(ctx context.Context) (v survey, _ error) {
 	}
 	v.Partial, v.Unsure = health.Partial || len(health.AtRisk) == 0 && !health.Clear(), health.MayBeUnavailable
 	v.Margin, v.BytesByMargin, v.BytesShort = health.Margin, health.BytesByMargin, health.BytesShort
+	v.Weakened, v.Unsealed = health.Weakened, health.Unsealed
 	for _, r := range health.AtRisk {
 		v.AtRisk.add(r.SingleRows)
 		v.Unavailable.add(r.UnavailableRows)

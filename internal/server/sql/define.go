@@ -26,6 +26,8 @@ func (p *parser) alter() *Statement {
 		return p.amend(name)
 	} else if p.Accept("accept", "loss") {
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
+	} else if p.Accept("seal") {
+		return p.seal(name)
 	}
 	if p.Expect("set"); p.Sees("(") {
 		return p.setTerms(name)
@@ -40,6 +42,17 @@ func (p *parser) alter() *Statement {
 		set(params, fields(&request.Distribution))
 		done, err := p.Store.Redistribute(ctx, p.caller, request)
 		return fmt.Sprintf("%s: moved %s", done.Ref(), humanize.IBytes(uint64(done.MovedBytes))), err
+	})
+}
+
+func (p *parser) seal(name func(params []any) string) *Statement {
+	fields := func(r *api.SealRequest) options { return options{"free_spare": &r.FreeSpare} }
+	set := p.with(fields(new(api.SealRequest)))
+	return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
+		request := api.SealRequest{Signal: name(params)}
+		set(params, fields(&request))
+		done, err := p.Store.Seal(ctx, p.caller, request)
+		return fmt.Sprintf("%s is sealed %s", done.Ref(), done.Seal), err
 	})
 }
 

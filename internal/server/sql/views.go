@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"math"
@@ -91,7 +92,11 @@ func versionsView() *view {
 	}
 	described := within(signalColumns().and(op).and(made...).and(observationColumns()...).and(maker), func(g gauged) s { return g.Signal })
 	survives := integer("survives", func(g gauged) int { return g.survives }).unless(func(g gauged) bool { return g.gone })
-	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, described.and(survives), func(r *reader, request query.Request, each func(gauged) bool) error {
+	seal := columns[gauged]{
+		boolean("sealed", func(g gauged) bool { return g.Seal != nil && g.Seal.Proven }),
+		timestamp("spare_until", func(g gauged) time.Time { return cmp.Or(g.Seal, &api.Seal{}).SpareUntil }),
+	}
+	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, described.and(survives).and(seal...), func(r *reader, request query.Request, each func(gauged) bool) error {
 		var failure error
 		gauge := r.Store.NewGauge()
 		err := r.versions(request, func(sig s) bool {

@@ -122,6 +122,14 @@ class Client:
         """Read every row from disk, and return what `chirpdb check --json` prints."""
         return dict(self._cluster.call("POST", "/v1/check", name=reference_to(signal)))
 
+    def seal(self, signal: str | Signal, *, free_spare: bool = False) -> Signal:
+        """Seal a recording into stripes now, and return it once those are proven.
+
+        With `free_spare` its old copies are freed then, and not a week later.
+        """
+        request = {"signal": reference_to(signal), "free_spare": free_spare}
+        return Signal(self._cluster, self._setting("POST", "/v1/seal", request))
+
     def drop(self, signal: str | Signal, *, purge: bool = False) -> None:
         """Remove every version of NAME, or the one that NAME@VERSION or a Signal means.
 

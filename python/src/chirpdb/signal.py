@@ -63,6 +63,8 @@ class Signal:
         self.public_from: str | None = info.get("public_from")
         self.open: bool = info["open"]
         """Whether this is an unfinished ingest, of which the unbroken prefix can be read."""
+        self.sealed: bool = info.get("seal", {}).get("proven", False)
+        """Whether it was in proven stripes when it was opened."""
 
     @property
     def ref(self) -> str:
