@@ -69,6 +69,7 @@ func (s *Searcher) Search(batch recipe.Batch, block int64) (found Findings, _ er
 			return found, err
 		}
 		if genuine {
+			s.extend(&best, block)
 			found.Pulses = append(found.Pulses, best)
 			hits = slices.DeleteFunc(hits, func(h Hit) bool { return explains(s.PulseSearch, best, h) })
 		} else {
@@ -83,8 +84,33 @@ func (s *Searcher) Search(batch recipe.Batch, block int64) (found Findings, _ er
 	return found, nil
 }
 
+// extend sets how far a pulse goes on, if it may be wider than any boxcar. That is as far
+// as its own can slide, within the block, and keep half of its sum, less half of its width.
+func (s *Searcher) extend(h *Hit, block int64) {
+	if 2*int(h.Width) <= s.Widest {
+		return
+	}
+	series, start := s.directSum(int(h.Trial), block), int32(h.Time-block)
+	first, last := start, start
+	for sum := h.Sum; first > 0; first-- {
+		if sum += series[first-1] - series[first-1+h.Width]; sum < h.Sum/2 {
+			break
+		}
+	}
+	for sum := h.Sum; last < recipe.SearchBlock-1; last++ {
+		if sum += series[last+h.Width] - series[last]; sum < h.Sum/2 {
+			break
+		}
+	}
+	beyond := func(slid int32) int32 { return max(0, min(slid-h.Width/2, int32(mostBeyond(s.PulseSearch)))) }
+	h.Before, h.After = beyond(start-first), beyond(last-start)
+}
+
 // NoiseHash returns a hash of a block's undispersed series, which only those who have the samples can know.
 func (s *Searcher) NoiseHash(block int64) uint64 {
+	if block < 0 {
+		return 0
+	}
 	first, _ := s.NeedsUndispersed()
 	return xxh3.Hash(signal.As[byte](s.undispersed[block-first : min(block+recipe.SearchBlock, s.Samples)-first]))
 }

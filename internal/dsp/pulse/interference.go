@@ -1,6 +1,7 @@
 package pulse
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
@@ -11,7 +12,7 @@ import (
 //
 //   - the times of any undispersed pulse that is about as bright, and narrow enough to explain it, which is called glare;
 //   - the channels that stand far above their neighbours;
-//   - a narrow band that holds much of it, and shows no dispersion.
+//   - the band in which it is brightest, if that is a small part of the whole, and shows no dispersion.
 //
 // It is genuine if what is left still passes the threshold, and is half of its sum or more.
 
@@ -26,8 +27,8 @@ const (
 	// A channel stands out if its sum is over outlierDeviations, plus outlierRatio times the median of the
 	// channels within neighbours of it.
 	outlierDeviations, outlierRatio, neighbours = 5, 4, 4
-	// A narrow band has one of so many parts of the live channels.
-	narrowBands = 32
+	// A band has at least 1/narrowestBand of the live channels. One with over 1/widestBand is never left out.
+	narrowestBand, widestBand = 32, 2
 )
 
 func (w Work) widestGlare() int { return glareWidths * w.Widest }
@@ -41,7 +42,9 @@ type judge struct {
 	glareFrom int64
 	// glares has findGlare's answers, by the number of widths.
 	glares map[int][]float64
-	sums   []int32 // by channel
+	// The candidate's sum and its first sample, by channel.
+	sums   []int32
+	starts []int64
 }
 
 func (s *Searcher) newJudge(block Work, b *boxcars) *judge {
@@ -124,23 +127,32 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 	}
 	var all int32
 	glares := j.glareFor(*h)
-	j.sums = j.sums[:0]
+	j.sums, j.starts = j.sums[:0], j.starts[:0]
 	for sample, levels := range j.track(int(h.Trial), h.Time) {
-		glare, sum := glares[min(sample-j.glareFrom, int64(len(glares))):], int32(0)
+		var sum int32
 		for t, level := range levels[:h.Width] {
 			all += int32(level)
 			h.Giant = h.Giant || level > recipe.MostLevel/2
-			if t >= len(glare) || glare[t] < blinding {
+			if at := int(sample-j.glareFrom) + t; at < 0 || at >= len(glares) || glares[at] < blinding {
 				sum += int32(level)
 			}
 		}
-		j.sums = append(j.sums, sum)
+		j.sums, j.starts = append(j.sums, sum), append(j.starts, sample)
 	}
 	if all != h.Sum {
 		return false, proof.Failed("a boxcar's sum is %d, and the direct sum of its levels is %d", h.Sum, all)
 	}
-	left := j.withoutNarrowBand(*h, withoutOutliers(j.sums, outlierDeviations*j.deviation(1, int(h.Width))))
-	return j.KeepInterference || left >= j.least[slices.Index(j.widths, int(h.Width))] && left >= h.Sum/2, nil
+	if j.KeepInterference {
+		return true, nil
+	}
+	sums, least := withoutOutliers(j.sums, outlierDeviations*j.deviation(1, int(h.Width))), max(j.least[slices.Index(j.widths, int(h.Width))], h.Sum/2)
+	for {
+		band, left := j.brightestBand(sums)
+		if left < least || widestBand*band.channels > j.live || j.dispersed(*h, band) || j.tilted(*h, band, sums) {
+			return left >= least, nil
+		}
+		clear(sums[band.first:][:band.channels])
+	}
 }
 
 // withoutOutliers returns the channels' sums with 0 for those that stand out, given how far noise may lift one.
@@ -159,33 +171,86 @@ func withoutOutliers(sums []int32, noise float64) []int32 {
 	return kept
 }
 
-// withoutNarrowBand adds up a candidate's sums. It leaves out the brightest narrow band if that holds over a third of
-// the candidate, and keeps over half of its own sum when each of its groups is summed with no slope.
-func (j *judge) withoutNarrowBand(h Hit, sums []int32) int32 {
-	n, first := j.live/narrowBands, 0
-	var all, band, brightest int32
+// band is some neighbouring channels, and a candidate's sum in them.
+type band struct {
+	first, channels int
+	sum             int32
+}
+
+// brightestBand returns the one in which some sums have the highest S/N, and their total.
+func (j *judge) brightestBand(sums []int32) (best band, all int32) {
+	totals := make([]int32, len(sums)+1)
 	for c, sum := range sums {
-		all, band = all+sum, band+sum
-		if c >= n {
-			band -= sums[c-n]
+		totals[c+1] = totals[c] + sum
+	}
+	best = band{0, len(sums), totals[len(sums)]}
+	snr := func(b band) float64 { return float64(b.sum) / math.Sqrt(float64(b.channels)) }
+	for _, n := range recipe.Boxcars(len(sums)) {
+		if narrowestBand*n < j.live {
+			continue
 		}
-		if c >= n-1 && band > brightest {
-			first, brightest = c-n+1, band
+		b := band{channels: n}
+		for first, after := range totals[n:] {
+			if sum := after - totals[first]; sum > b.sum {
+				b.first, b.sum = first, sum
+			}
+		}
+		if snr(b) > snr(best) {
+			best = b
 		}
 	}
-	if brightest <= h.Sum/3 {
-		return all
-	}
-	var flat int32
-	for c, size := first, GroupSize(j.PulseSearch); c < first+n; c++ {
-		g := &j.groups[c/size]
-		offset, slope := g.line(j.DMs[h.Trial])
-		for _, level := range g.from(c%size, h.Time+int64(offset+slope/2))[:h.Width] {
-			flat += int32(level)
+	return best, totals[len(sums)]
+}
+
+// dispersed reports whether a candidate is clearly brighter in a band than any undispersed boxcar that crosses it there.
+// The narrowest band must lose half of its sum, and one k times as wide 1/k² of that. It must also lose more than noise would take.
+func (j *judge) dispersed(h Hit, b band) bool {
+	const crossings, noiseDeviations = 4, 2
+	width := int64(h.Width)
+	k := float64(narrowestBand*b.channels) / float64(j.live)
+	for i := range crossings + 1 {
+		at := j.starts[b.first+i*(b.channels-1)/crossings]
+		var flat, moved int64
+		for c := b.first; c < b.first+b.channels; c++ {
+			// A whole width takes a boxcar off a pulse, so it need go no further.
+			shift := max(-width, min(at-j.starts[c], width))
+			moved += max(shift, -shift)
+			flat += j.sum(c, j.starts[c]+shift, width)
+		}
+		noise := noiseDeviations * recipe.LevelsPerDeviation * math.Sqrt(float64(2*moved))
+		if float64(int64(b.sum)-flat) <= max(noise, float64(b.sum)/(2*k*k)) {
+			return false
 		}
 	}
-	if flat > brightest/2 {
-		return all - brightest
+	return true
+}
+
+// tilted reports whether a candidate comes later at the bottom of a band than at the top. Where its sweep is less than its width, that shows
+// dispersion better: the tilt grows with the sweep, and the loss only with its square. The noise is taken from the channels themselves.
+func (j *judge) tilted(h Hit, b band, sums []int32) bool {
+	const leastDeviations = 3
+	top, bottom, width := j.starts[b.first], j.starts[b.first+b.channels-1], int64(h.Width)
+	if bottom-top+2*rounding > width {
+		return false
 	}
-	return all
+	var moment int64
+	for c, sum := range sums[b.first:][:b.channels] {
+		moment += int64(c) * int64(sum)
+	}
+	var tilt, variance float64
+	for c, middle := 0, top+(bottom-top+width)/2; c < b.channels; c++ {
+		later := j.sum(b.first+c, middle, width) - j.sum(b.first+c, middle-width, width)
+		term := (float64(c) - float64(moment)/float64(b.sum)) * float64(later)
+		tilt, variance = tilt+term, variance+term*term
+	}
+	return tilt > leastDeviations*math.Sqrt(variance)
+}
+
+// sum adds up some levels of one channel.
+func (j *judge) sum(channel int, from, n int64) (sum int64) {
+	size := len(j.groups[0].unitDelays)
+	for _, level := range j.groups[channel/size].from(channel%size, from)[:n] {
+		sum += int64(level)
+	}
+	return sum
 }

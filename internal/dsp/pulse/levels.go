@@ -34,9 +34,9 @@ func (c *Channel) live(s *recipe.PulseSearch, cell int64) (Moments, bool) {
 	return m, m.Weight >= leastCellWeight*float64(to-from) && m.Mean > s.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
 }
 
-// MakeLevels fills the Levels of every channel, given the number of their first sample. It sets
+// MakeLevels fills the Levels of every channel, given the number of their first sample, and their marks. It sets
 // undispersed to their sum at each time, before any mean is subtracted.
-func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, undispersed []int32) error {
+func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, marks []byte, undispersed []int32) error {
 	clear(undispersed)
 	for from, n := int64(0), int64(len(undispersed)); from < n; {
 		// Take what lies in one half of one cell.
@@ -65,6 +65,9 @@ func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, undisper
 			}
 			if err := c.quantise(own.Mean+slope*(float64(first+from)-own.Time), slope, recipe.LevelsPerDeviation/own.deviation()); err != nil {
 				return err
+			}
+			if own.Marked > 0 {
+				clearMarked(c.Levels, marks[from:to])
 			}
 			addUp(undispersed[from:to], c.Levels)
 			if s.ZeroDM {

@@ -64,10 +64,12 @@ type Moments struct {
 	Time    float64 // the weighted mean of the samples' numbers
 	Mean    float64 // and of their power
 	Squares float64 // the weighted sum of squared differences from that
+	Marked  float64 // how many other samples were left out for their marks
 }
 
 // Add makes m describe some other samples as well.
 func (m *Moments) Add(o Moments) {
+	m.Marked += o.Marked
 	if o.Weight == 0 {
 		return
 	}

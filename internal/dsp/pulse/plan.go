@@ -80,16 +80,18 @@ func (w Work) reach(early, late float64) (from, to int64) {
 }
 
 // Needs returns the samples whose levels the work needs in a group. They may go beyond the filterbank's ends.
+// A candidate is also summed up to its width off its track.
 func (w Work) Needs(group int) (from, to int64) {
 	u := delaysOf(w.PulseSearch, group)
-	return w.reach(u[0], u[len(u)-1])
+	from, to = w.reach(u[0], u[len(u)-1])
+	return from - int64(w.Widest), to + int64(w.Widest)
 }
 
 // NeedsUndispersed is Needs for the sums over all channels.
 func (w Work) NeedsUndispersed() (from, to int64) {
 	from, to = w.reach(0, w.Delays[len(w.Delays)-1])
 	margin := int64(w.widestGlare())
-	return max(0, from-margin), min(to+margin, w.Samples)
+	return max(0, from-margin), max(0, min(to+margin, w.Samples))
 }
 
 // seriesLength returns the length of a block's series, which has room for the boxcars at its last start.

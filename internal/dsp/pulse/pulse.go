@@ -1,6 +1,6 @@
 // Package pulse finds dispersed pulses in a filterbank, by the definition in docs/search.md.
 //
-// Each channel's noise is measured in cells (moments.go), and its power becomes small whole numbers, the
+// Each channel's noise is measured in cells (moments.go) without sparks and dropouts (marks.go), and its power becomes small whole numbers, the
 // levels (levels.go). Every later sum is of integers, so it is the same however the work is cut and whichever
 // kernels run. Levels are summed along each trial DM in two stages (plan.go, series.go). The boxcars of a series that pass
 // the threshold are its hits (block.go). Those that aren't interference (interference.go) are sifted to one for each pulse,
@@ -24,12 +24,14 @@ const vectorUnit = 32
 
 // Hit is a boxcar that passed the threshold.
 type Hit struct {
-	// Time is its first sample in the highest channel.
+	// Time is its first sample in the highest channel. That may be before the filterbank starts.
 	Time         int64
 	SNR          float64
 	Trial, Width int32
 	Sum          int32 // of its levels
-	Crowded      bool  // its block was
+	// Before and After are how far a wide pulse goes on beyond its boxcar.
+	Before, After int32
+	Crowded       bool // its block was
 	// Giant says that its levels may have met their limit. It can then look brighter at other DMs than its S/N would allow.
 	Giant bool
 }

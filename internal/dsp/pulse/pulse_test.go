@@ -101,14 +101,38 @@ func (f filterbank) levels(t testing.TB, each int64) reference.Levels {
 }
 
 func (f filterbank) fillLevels(t testing.TB, l reference.Levels, each int64) {
-	channels := make([]Channel, len(f.power))
+	// measure fills the cells, from parts of at most each samples.
+	measure := func(cells []Moments, cell int64, part func(from, to int64) Moments) {
+		cells[cell] = Moments{}
+		for from, end := f.CellSamples(cell); from < end; from += each {
+			cells[cell].Add(part(from, min(end, from+each)))
+		}
+	}
+	first, channels, marks := make([]Channel, len(f.power)), make([]Channel, len(f.power)), make([]byte, f.Samples)
 	for c, p := range f.power {
-		channels[c].Cells = make([]Moments, f.Cells())
-		for from := int64(0); from < f.Samples; {
-			_, to := f.CellSamples(f.CellOf(from))
-			to = min(to, from+each)
-			channels[c].Cells[f.CellOf(from)].Add(Measure(p.Part(from, to), from))
-			from = to
+		first[c] = Channel{Power: p, Cells: make([]Moments, f.Cells())}
+		for cell := range f.Cells() {
+			measure(first[c].Cells, cell, func(from, to int64) Moments { return Measure(p.Part(from, to), from) })
+		}
+		channels[c].Cells = slices.Clone(first[c].Cells)
+	}
+	for cell := range f.Cells() {
+		disturbed := Disturbed(f.PulseSearch, first, cell)
+		if from, to := f.CellSamples(cell); len(disturbed) > 0 {
+			Mark(f.PulseSearch, first, disturbed, cell, from, marks[from:to])
+		}
+		for c := range f.power {
+			if first[c].Silent(f.PulseSearch, cell) {
+				channels[c].Cells[cell] = Moments{}
+			} else if slices.Contains(disturbed, c) {
+				var quiet Quiet
+				measure(channels[c].Cells, cell, func(from, to int64) Moments {
+					all, part := first[c].Remeasure(f.PulseSearch, from, from, marks[from:to])
+					quiet.Add(part)
+					return all
+				})
+				channels[c].Cells[cell] = quiet.Noise(channels[c].Cells[cell])
+			}
 		}
 	}
 	for from := int64(0); from < f.Samples; from += each {
@@ -116,7 +140,7 @@ func (f filterbank) fillLevels(t testing.TB, l reference.Levels, each int64) {
 		for c, p := range f.power {
 			channels[c].Power, channels[c].Levels = p.Part(from, to), l.Channels[c][from:to]
 		}
-		if err := MakeLevels(f.PulseSearch, channels, from, l.Undispersed[from:to]); err != nil {
+		if err := MakeLevels(f.PulseSearch, channels, from, marks[from:to], l.Undispersed[from:to]); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -129,7 +153,7 @@ func searcher(w Work, l reference.Levels, scratch func(int) []byte) *Searcher {
 	s := NewSearcher(w, scratch)
 	for i := range s.groups {
 		from, to := w.Needs(i)
-		from, to = min(max(from, 0), w.Samples), min(to, w.Samples)
+		from, to = min(max(from, 0), w.Samples), min(max(to, 0), w.Samples)
 		first, end := GroupChannels(w.PulseSearch, i)
 		for c, z := range l.Channels[first:end] {
 			g := &s.groups[i]
@@ -144,7 +168,7 @@ func searcher(w Work, l reference.Levels, scratch func(int) []byte) *Searcher {
 func search(t testing.TB, s *recipe.PulseSearch, l reference.Levels, blocks int64, scratch func(int) []byte) ([]signal.Pulse, recipe.Unlisted) {
 	var unlisted recipe.Unlisted
 	sifter, each := NewSifter(s), blocks*recipe.SearchBlock
-	for from := int64(0); from < s.Samples; from += each {
+	for from := -s.Lead; from < s.Samples; from += each {
 		w := searcher(Work{s, recipe.Batch{To: len(s.DMs)}, from, from + each}, l, scratch)
 		for block := from; block < min(from+each, s.Samples); block += recipe.SearchBlock {
 			for _, batch := range s.Batches {
@@ -203,7 +227,18 @@ func awkward(t *testing.T) map[string]filterbank {
 			p.Values[start+int(24*crowded.Delays[c]+0.5)] *= 3
 		}
 	}
+	sparks := troubled(recipe.Args{DMRange: "0:200:2", Channels: 64, Average: 64, Searching: recipe.Searching{MaxWidth: 0.001}}, 21000, func(m *signal.Meta) { m.Coding = signal.Complex64 })
+	sparks.scale(func(c, t int) float64 {
+		switch {
+		case t > 3500 && t < 8300:
+			return 1e-12
+		case t%700 < 3, t > 17000 && t%1900 < 9 && c > 40:
+			return 20
+		}
+		return 1
+	})
 	return map[string]filterbank{
+		"sparks and a dropout":   sparks,
 		"plain":                  troubled(recipe.Args{DMRange: "0:200:2", Channels: 64, Average: 64, Searching: recipe.Searching{MaxWidth: 0.004}}, 13000),
 		"zero DM":                troubled(recipe.Args{DMRange: "0:60:1.5", Channels: 128, Average: 16, Searching: recipe.Searching{MaxWidth: 0.001, ZeroDM: true}}, 8301),
 		"batches":                troubled(recipe.Args{DMRange: "5:40:0.03", Channels: 16, Average: 16, Searching: recipe.Searching{MaxWidth: 1e-5, CoherentStep: 20}}, 4500),
@@ -218,21 +253,31 @@ func awkward(t *testing.T) map[string]filterbank {
 func TestLevelsAreTheRoundedOnesOfFloat64(t *testing.T) {
 	for name, f := range awkward(t) {
 		f.ZeroDM = false
-		got := f.levels(t, 1000)
-		for c, p := range f.power {
-			power, weights := make([]float64, f.Samples), slices.Repeat([]float64{1}, int(f.Samples))
-			for i, v := range p.Values {
-				if power[i] = float64(v); p.Weights != nil {
-					weights[i] = float64(p.Weights[i])
+		got, marker := f.levels(t, 1000), reference.NewMarker(f.PulseSearch)
+		each := func(take func(c int, power, weights []float64)) {
+			for c, p := range f.power {
+				power, weights := make([]float64, f.Samples), slices.Repeat([]float64{1}, int(f.Samples))
+				for i, v := range p.Values {
+					if power[i] = float64(v); p.Weights != nil {
+						weights[i] = float64(p.Weights[i])
+					}
 				}
+				take(c, power, weights)
 			}
-			want, _ := reference.UnroundedLevels(f.PulseSearch, power, weights)
+		}
+		each(marker.Measure)
+		if marker.Disturbed() {
+			each(marker.Add)
+		}
+		marker.Mark()
+		each(func(c int, power, weights []float64) {
+			want, _ := marker.UnroundedLevels(c, power, weights)
 			for i, z := range got.Channels[c] {
 				if math.Abs(float64(z)-want[i]) > 0.501 {
 					t.Fatalf("%s: level %d of channel %d is %d, want %g", name, i, c, z, want[i])
 				}
 			}
-		}
+		})
 	}
 }
 
@@ -387,14 +432,8 @@ func TestADropoutOfZerosHasNoLevels(t *testing.T) {
 			args := recipe.Args{DMRange: "0:10:1", Channels: 64, Average: 4, Searching: recipe.Searching{MaxWidth: 0.0005}}
 			f := noise(newSearch(t, args, 5*4096, func(m *signal.Meta) { m.Coding = coding }), 5)
 			f.scale(func(_, t int) float64 { return map[bool]float64{true: 1e-12, false: 1}[t >= 4000 && t < 17000] })
-			var wrong error
-			if slices.ContainsFunc(f.levels(t, 4096).Channels[7][4096:4*4096], func(level int16) bool { return level != 0 }) {
-				wrong = errors.New("the dropout has levels")
-			}
-			if coding.Bits == 32 {
-				knownbug.Expect(t, "a search takes the rounding amid zeros in floats for noise", wrong)
-			} else if wrong != nil {
-				t.Error(wrong)
+			if slices.ContainsFunc(f.levels(t, 4096).Channels[7][4000:17000], func(level int16) bool { return level != 0 }) {
+				t.Error("the dropout has levels")
 			}
 		})
 	}
@@ -408,54 +447,117 @@ func TestANarrowBandIsListedIfItIsDispersed(t *testing.T) {
 	}
 }
 
-func TestWhatInterferenceStillCosts(t *testing.T) {
+func TestStrongOrLongInterferenceLeavesOnlyTheBurst(t *testing.T) {
 	const channels = 256
-	for bug, spoil := range map[string]func(filterbank){
-		"a train of impulses hides faint pulses": func(f filterbank) {
-			for start := 0; start < 8192; start += 156 {
-				f.add(start, 0, 2, 400, 0, channels)
+	every := func(step, width int, snr float64, first, end int) func(filterbank) {
+		return func(f filterbank) {
+			for start := 200 % step; start < 8000; start += step {
+				f.add(start, 0, width, snr, first, end)
 			}
-		},
-		"one bright spark hides faint pulses": func(f filterbank) { f.add(1000, 0, 16, 3000, 0, channels) },
-		"long interference in a tenth of the band is listed": func(f filterbank) {
-			for start := 200; start < 8000; start += 500 {
-				f.add(start, 0, 150, 9, 100, 126)
-			}
+		}
+	}
+	for name, spoil := range map[string]func(filterbank){
+		"a train of impulses":          every(156, 2, 400, 0, channels),
+		"a train in half the band":     every(156, 2, 400, 0, channels/2),
+		"a weaker train":               every(156, 2, 40, 0, channels),
+		"one bright spark":             func(f filterbank) { f.add(1000, 0, 16, 3000, 0, channels) },
+		"a spark across the burst":     func(f filterbank) { f.add(3500, 0, 16, 3000, 0, channels) },
+		"a spark in half the band":     func(f filterbank) { f.add(1000, 0, 16, 3000, 0, channels/2) },
+		"long, in a tenth of the band": every(500, 150, 9, 100, 126),
+		"long, in a fifth of the band": every(500, 150, 9, 100, 151),
+		"long, in a third of the band": every(500, 150, 9, 100, 185),
+		"long, in half of the band":    every(500, 150, 9, 100, 228),
+		"long, in two bands":           func(f filterbank) { every(500, 150, 9, 20, 40)(f); every(700, 100, 9, 200, 220)(f) },
+		"sparks in different bands":    func(f filterbank) { f.add(500, 0, 16, 3000, 0, 100); f.add(1500, 0, 4, 3000, 80, channels) },
+		"a dropout": func(f filterbank) {
+			f.scale(func(_, t int) float64 { return map[bool]float64{true: 1e-12, false: 1}[t/300 == 4] })
 		},
 	} {
-		t.Run(bug, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f := noise(newSearch(t, recipe.Args{DMRange: "0:300:1", Channels: channels, Average: 4, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 300}}, 8192), 5)
 			spoil(f)
 			f.add(3000, 200, 8, 15, 0, channels)
+			if got, unlisted := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 200 {
+				t.Errorf("found %d: %+v and %+v, want only the burst", len(got), got, unlisted)
+			}
+		})
+	}
+}
+
+func TestWhatBrightNeighboursStillHide(t *testing.T) {
+	for bug, spoil := range map[string]func(filterbank){
+		"trains of impulses in different bands hide faint pulses": func(f filterbank) {
+			for start := 0; start < 8000; start += 156 {
+				f.add(start, 0, 2, 400, 0, 32)
+				f.add(start+70, 0, 2, 400, 32, 64)
+			}
+		},
+		"a giant pulse hides faint ones during its sweep": func(f filterbank) { f.add(2600, 200, 16, 3000, 0, 64) },
+	} {
+		t.Run(bug, func(t *testing.T) {
+			f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
+			spoil(f)
+			f.add(3000, 200, 8, 15, 0, 64)
 			var wrong error
-			if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 200 {
-				wrong = fmt.Errorf("found %+v, want only the burst", got)
+			if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); !slices.ContainsFunc(got, func(p signal.Pulse) bool { return p.DM == 200 && p.SNR < 20 }) {
+				wrong = fmt.Errorf("found %+v, without the faint burst", got)
 			}
 			knownbug.Expect(t, bug, wrong)
 		})
 	}
 }
 
-func TestAPulseWiderThanTheWidestBoxcarIsListedOnce(t *testing.T) {
-	const channels = 128
-	f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 600}}, 8192), 5)
-	f.add(3000, 300, 200, 300, 0, channels)
-	var wrong error
-	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 {
-		wrong = fmt.Errorf("found %+v, want one row", got)
+func TestAGiantPulseHidesNoFaintOneInItsCell(t *testing.T) {
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
+	f.add(1000, 200, 16, 3000, 0, 64)
+	f.add(2500, 200, 8, 15, 0, 64)
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 1000), 8, dirty); len(got) != 2 || got[0].DM != 200 || got[1].DM != 200 || got[1].SNR < 12 {
+		t.Errorf("found %+v, want both", got)
 	}
-	knownbug.Expect(t, "a bright, wide pulse is listed more than once", wrong)
 }
 
-func TestAPulseCutByTheStartIsListedAtItsDMOrNotAtAll(t *testing.T) {
-	const channels = 128
-	f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 600}}, 4096), 5)
-	f.add(-100, 300, 16, 100, 0, channels)
-	var wrong error
-	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); slices.ContainsFunc(got, func(p signal.Pulse) bool { return math.Abs(p.DM-300) > 8 }) {
-		wrong = fmt.Errorf("found %+v, want DM 300 or nothing", got)
+func TestAWidePulseInANarrowBandIsListedIfItIsTilted(t *testing.T) {
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:1", Channels: 256, Average: 4, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 300}}, 8192), 5)
+	for width := 30; width < 400; width += 30 { // with no sharp edges, it loses little when it is straightened
+		f.add(3000-width/2, 20, width, 3, 100, 164)
 	}
-	knownbug.Expect(t, "a pulse that the recording's start cuts is listed at too low a DM", wrong)
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM == 0 {
+		t.Errorf("found %+v", got)
+	}
+}
+
+func TestABrightSparkIsListedIfInterferenceIsKept(t *testing.T) {
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:10", Channels: 64, Average: 16, Searching: recipe.Searching{MaxWidth: 0.001, KeepInterference: true}}, 4096), 5)
+	f.add(1000, 0, 16, 3000, 0, 64)
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 0 {
+		t.Errorf("found %+v", got)
+	}
+}
+
+func TestAPulseWiderThanTheWidestBoxcarIsListedOnce(t *testing.T) {
+	const channels = 128
+	for _, c := range []struct {
+		start, width int
+		snr          float64
+	}{{3000, 200, 300}, {4000, 200, 300}, {3000, 400, 40}, {3900, 400, 3000}} {
+		f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 600}}, 8192), 5)
+		f.add(c.start, 300, c.width, c.snr, 0, channels)
+		if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 {
+			t.Errorf("%+v gives %+v, want one row", c, got)
+		}
+	}
+}
+
+func TestAPulseCutByTheStartIsListedAtItsDM(t *testing.T) {
+	const channels = 128
+	for _, start := range []int{-10, -100, -500} {
+		f := noise(newSearch(t, recipe.Args{DMRange: "0:600:4", Channels: channels, Average: 32, Searching: recipe.Searching{MaxWidth: 0.004, CoherentStep: 600}}, 4096), 5)
+		f.add(start, 300, 16, 100, 0, channels)
+		if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 300 {
+			t.Errorf("a pulse from sample %d gives %+v, want DM 300", start, got)
+		}
+	}
 }
 
 func TestASifterGivesWhatSiftingAllAtOnceDoes(t *testing.T) {

@@ -81,11 +81,16 @@ func copyShared[T any](dst []T, dstFirst int64, src []T, srcFirst int64) {
 // SearchBlock + Widest of its samples count. One trial's series is checked against a direct sum of the levels.
 func (s *Searcher) Series(batch recipe.Batch, block int64, use func(trial int, series []int32)) error {
 	const scatter = 7919 // a prime, so that blocks check different trials
-	checked := batch.From + int(block/recipe.SearchBlock*scatter%int64(batch.To-batch.From))
-	starts := make([]int, roundUp(len(s.groups), 2)) // an odd group is paired with the row of zeros
+	checked := batch.From + int(max(block, -block)/recipe.SearchBlock*scatter%int64(batch.To-batch.From))
+	var groups []*group // that are not wholly beyond an end
+	for k := range s.groups {
+		if from, to := (Work{s.PulseSearch, batch, block, block + recipe.SearchBlock}).Needs(k); to > 0 && from < s.Samples {
+			groups = append(groups, &s.groups[k])
+		}
+	}
+	starts := make([]int, roundUp(max(1, len(groups)), 2)) // an odd group is paired with the row of zeros
 	for trial := batch.From; trial < batch.To; trial++ {
-		for k := range s.groups {
-			g := &s.groups[k]
+		for k, g := range groups {
 			taken := g.uses[trial-s.Batch.From]
 			place := int(taken.row) % rowsAtOnce
 			if set := (rowSet{block, int(taken.row) - place}); set != g.madeFor {
@@ -121,12 +126,18 @@ func (g *group) makeRows(rows []row, block int64) {
 
 // agrees reports whether the series in hand equals a trial's direct sum.
 func (s *Searcher) agrees(trial int, block int64) bool {
+	direct := s.directSum(trial, block)
+	return slices.Equal(direct, s.series[:len(direct)])
+}
+
+// directSum returns the samples that count of a trial's series. They last until the next call.
+func (s *Searcher) directSum(trial int, block int64) []int32 {
 	direct := s.direct[:recipe.SearchBlock+s.Widest]
 	clear(direct)
 	for _, levels := range s.track(trial, block) {
 		addUp(direct, levels)
 	}
-	return slices.Equal(direct, s.series[:len(direct)])
+	return direct
 }
 
 // track yields, for each channel in turn, the sample at which a trial's track from some start crosses it, and its levels from there on.

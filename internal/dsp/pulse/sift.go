@@ -10,21 +10,28 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
+// extent returns the first sample of a hit, and its length, with all that it goes on for.
+func (h Hit) extent() (first, length float64) {
+	return float64(h.Time - int64(h.Before)), float64(h.Before + h.Width + h.After)
+}
+
 // touch reports whether two hits' tracks meet at some frequency. It also returns how many samples their sweeps differ by.
 func touch(s *recipe.PulseSearch, bright, faint Hit) (smear float64, _ bool) {
-	dm, lag, width := s.DMs[faint.Trial]-s.DMs[bright.Trial], float64(faint.Time-bright.Time), float64(bright.Width)
+	first, width := bright.extent()
+	faintFirst, faintWidth := faint.extent()
+	dm, lag := s.DMs[faint.Trial]-s.DMs[bright.Trial], faintFirst-first
 	early, late := float64(dm*s.TopDelay), float64(dm*s.BottomDelay)
 	if dm < 0 {
 		early, late = late, early
 	}
-	return late - early, lag+late >= -float64(faint.Width)-width/2-rounding && lag+early <= 1.5*width+rounding
+	return late - early, lag+late >= -faintWidth-width/2-rounding && lag+early <= 1.5*width+rounding
 }
 
 // explains reports whether a hit may be only a view of a brighter pulse, or is that pulse. It allows for 5 deviations of
 // noise, and for a pulse that fills only a sixteenth of the band, and so is smeared that much less.
 func explains(s *recipe.PulseSearch, pulse, h Hit) bool {
 	smear, touches := touch(s, pulse, h)
-	width := float64(pulse.Width)
+	_, width := pulse.extent()
 	return touches && (pulse.Giant || h.SNR <= 5+float64(pulse.SNR*math.Sqrt(16*width/(width+smear))))
 }
 
@@ -49,13 +56,16 @@ type Sifter struct {
 	full      bool
 }
 
+// mostBeyond bounds a hit's Before and After.
+func mostBeyond(s *recipe.PulseSearch) int { return min(16*s.Widest, recipe.SearchBlock) }
+
 // byTime holds hits by their time over the reach.
 type byTime map[int64][]Hit
 
 // NewSifter returns one that has been given nothing.
 func NewSifter(s *recipe.PulseSearch) *Sifter {
 	sweep := (s.DMs[len(s.DMs)-1] - s.DMs[0]) * (s.BottomDelay - s.TopDelay)
-	return &Sifter{search: s, reach: int64(sweep) + int64(2*s.Widest+2*rounding), kept: byTime{}}
+	return &Sifter{search: s, reach: int64(sweep) + int64(2*s.Widest+3*mostBeyond(s)+2*rounding), kept: byTime{}}
 }
 
 // explainedBy reports whether a brighter one of some hits explains h.

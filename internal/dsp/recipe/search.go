@@ -52,8 +52,10 @@ const (
 	// leastSearched is the fewest samples from which a channel's noise is measured.
 	leastSearched = 256
 	// longestSweep bounds the delay across the band, in samples.
-	longestSweep          = 1 << 24
-	leastSigma, mostSigma = 4, 1000
+	longestSweep = 1 << 24
+	// No method's transform is longer than both transformSmears times a channel's smearing, and the lesser of transformFrames and transformSamples.
+	transformSmears, transformFrames, transformSamples = 8, 1 << 18, 1 << 26
+	leastSigma, mostSigma                              = 4, 1000
 
 	usualWidth, usualSigma, usualMost = 0.016, 7, 1 << 16
 	// By default there are as many channels, up to usualChannels, as give a spectrum each usualFrame seconds.
@@ -79,6 +81,12 @@ type PulseSearch struct {
 	Cell   int64
 	// LeastMean is the mean power at or under which a cell holds only rounding, as it does amid zeros.
 	LeastMean float64
+	// Echo is how many cells away a transform may carry the rounding of real samples. It is 0 if LeastMean tells that from noise.
+	Echo int64
+	// MarksSparks says that bright, undispersed samples are left out.
+	MarksSparks bool
+	// Lead is how long before the first sample boxcars start, so that a pulse whose sweep began earlier is found. It is whole blocks.
+	Lead int64
 	Noise
 	// Sample n begins Origin + n Interval seconds after the result's Start.
 	Origin, Interval float64
@@ -212,6 +220,16 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 	power.Average, power.Interference = grid.Args.Average, args.Interference
 	if power.DMs, err = s.cutBatches(whole); err != nil {
 		return nil, err
+	}
+	if s.LeastMean == 0 {
+		smear := s.highestDM() * 2 * (s.BottomDelay - s.Delays[whole.NChan-1])
+		longest := min(transformFrames/float64(grid.Args.Average), transformSamples*whole.Rate/grid.rate())
+		s.Echo = 1 + int64(max(longest, transformSmears*smear))/s.Cell
+	}
+	if sweep := int64(s.highestDM() * s.Delays[whole.NChan-1]); args.Output == signal.Pulses {
+		// With a shorter sweep, no trial could tell a wide pulse from a spark.
+		s.MarksSparks = !s.KeepInterference && sweep >= int64(s.Widest)
+		s.Lead = (sweep + SearchBlock - 1) / SearchBlock * SearchBlock
 	}
 	from, to, err := args.Samples(whole)
 	if err != nil {

@@ -33,7 +33,11 @@ type boxcar struct {
 	threshold      float64
 	least          int
 	crowded, giant bool
+	// before and after are how far a pulse goes on beyond it.
+	before, after int
 }
+
+func (b boxcar) length() float64 { return float64(b.before + b.width + b.after) }
 
 func byBrightness(a, b boxcar) int {
 	return cmp.Or(cmp.Compare(b.snr, a.snr), a.width-b.width, a.start-b.start, a.trial-b.trial)
@@ -82,8 +86,9 @@ func (s *Search) delays(trial int) (all []int) {
 func (s *Search) Series(l Levels, trial, start, n int) []int {
 	series := make([]int, n)
 	for channel, delay := range s.delays(trial) {
+		early := max(0, -start-delay)
 		for t, z := range within(l.Channels[channel], start+delay, start+delay+n) {
-			series[t] += int(z)
+			series[early+t] += int(z)
 		}
 	}
 	return series
@@ -91,7 +96,7 @@ func (s *Search) Series(l Levels, trial, start, n int) []int {
 
 // within returns those of the samples [from, to) that exist.
 func within[T any](all []T, from, to int) []T {
-	return all[min(max(0, from), len(all)):min(to, len(all))]
+	return all[min(max(0, from), len(all)):min(max(0, to), len(all))]
 }
 
 // block is the starts from one on, at the trials of one batch.
@@ -214,7 +219,7 @@ func (b *block) isGiant(h boxcar) bool {
 	return false
 }
 
-// isInterference reports whether too little of a hit is left without glare and outlying channels.
+// isInterference reports whether too little of a hit is left without glare, outlying channels and undispersed bands.
 func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 	rival := h.snr
 	if b.sweep(h.trial) <= float64(2*h.width+2) {
@@ -223,7 +228,7 @@ func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 	sums := make([]int, b.meta.NChan)
 	for channel, delay := range b.delays(h.trial) {
 		for t, z := range within(b.levels.Channels[channel], h.start+delay, h.start+delay+h.width) {
-			if glare[h.start+delay+t] < rival {
+			if glare[max(0, h.start+delay)+t] < rival {
 				sums[channel] += int(z)
 			}
 		}
@@ -236,44 +241,96 @@ func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 			kept[channel], left = sum, left+sum
 		}
 	}
-	left -= b.narrowBand(h, kept)
-	return left < h.least || left < h.sum/2
+	for left >= h.least && left >= h.sum/2 {
+		first, n, sum := b.brightestBand(kept)
+		if 2*n > b.live || b.showsDispersion(h, first, n, sum) || b.tilt(h, first, kept[first:first+n]) > 3 {
+			return false
+		}
+		clear(kept[first : first+n])
+		left -= sum
+	}
+	return true
 }
 
-// narrowBand returns the sum of a hit's brightest narrow band if that is interference, and otherwise 0.
-func (b *block) narrowBand(h boxcar, sums []int) int {
-	n, totals, delays := b.live/32, runningTotals(sums), b.delays(h.trial)
-	var best, flat int
-	for first := range len(sums) - n + 1 {
-		if totals[first+n]-totals[first] > totals[best+n]-totals[best] {
-			best = first
+// brightestBand returns the n channels, from some first, in which a hit's sums have the highest S/N, and their sum.
+func (b *block) brightestBand(sums []int) (first, n, sum int) {
+	totals := runningTotals(sums)
+	n, sum = len(sums), totals[len(sums)]
+	for _, size := range recipe.Boxcars(len(sums)) {
+		for c := 0; 32*size >= b.live && c+size < len(totals); c++ {
+			if own := totals[c+size] - totals[c]; float64(own)/math.Sqrt(float64(size)) > float64(sum)/math.Sqrt(float64(n)) {
+				first, n, sum = c, size, own
+			}
 		}
 	}
-	for channel := best; channel < best+n; channel++ {
-		first, last := b.group(channel)
-		start := h.start + (delays[first]+delays[last])/2
-		for _, z := range within(b.levels.Channels[channel], start, start+h.width) {
-			flat += int(z)
+	return first, n, sum
+}
+
+// showsDispersion reports whether a hit loses enough of its sum in a band, wherever its track there is straightened.
+func (b *block) showsDispersion(h boxcar, first, n, sum int) bool {
+	delays := b.delays(h.trial)[first : first+n]
+	for quarter := range 5 {
+		lost, moved := sum, 0.0
+		for c, delay := range delays {
+			straight := min(max(delays[quarter*(n-1)/4], delay-h.width), delay+h.width)
+			moved += math.Abs(float64(straight - delay))
+			for _, z := range within(b.levels.Channels[first+c], h.start+straight, h.start+straight+h.width) {
+				lost -= int(z)
+			}
+		}
+		if float64(lost) <= 2*recipe.LevelsPerDeviation*math.Sqrt(2*moved) || float64(lost) <= float64(sum)/(2*math.Pow(float64(32*n)/float64(b.live), 2)) {
+			return false
 		}
 	}
-	if sum := totals[best+n] - totals[best]; sum > h.sum/3 && flat > sum/2 {
-		return sum
+	return true
+}
+
+// tilt returns by how many deviations a hit comes later towards the bottom of a band, given its sums there. It is 0 unless the hit is wider than its sweep.
+func (b *block) tilt(h boxcar, first int, sums []int) float64 {
+	delays := b.delays(h.trial)[first:]
+	sweep := delays[len(sums)-1] - delays[0]
+	if sweep+4 > h.width {
+		return 0
 	}
-	return 0
+	var all, moment, tilt, variance float64
+	for c, sum := range sums {
+		all, moment = all+float64(sum), moment+float64(c*sum)
+	}
+	middle := h.start + delays[0] + (sweep+h.width)/2
+	for c := range sums {
+		var term float64
+		for t, z := range within(b.levels.Channels[first+c], middle-h.width, middle+h.width) {
+			term += (float64(c) - moment/all) * float64(z) * math.Copysign(1, float64(max(0, middle-h.width)+t-middle))
+		}
+		tilt, variance = tilt+term, variance+term*term
+	}
+	return tilt / math.Sqrt(cmp.Or(variance, 1))
+}
+
+// goesOn returns how far a pulse lasts beyond its boxcar, in the direction -1 or 1.
+func (b *block) goesOn(h boxcar, direction int) int {
+	if 2*h.width <= b.recipe.Widest {
+		return 0
+	}
+	totals, slid := runningTotals(b.Series(b.levels, h.trial, b.start, recipe.SearchBlock+h.width)), 0
+	for t := h.start - b.start + direction; 0 <= t && t < recipe.SearchBlock && totals[t+h.width]-totals[t] >= h.sum/2; t += direction {
+		slid++
+	}
+	return min(max(0, slid-h.width/2), 16*b.recipe.Widest)
 }
 
 // touch reports whether two hits' tracks meet at some frequency, and returns the difference of their sweeps.
 func (s *Search) touch(bright, faint boxcar) (smear float64, _ bool) {
 	dm := s.recipe.DMs[faint.trial] - s.recipe.DMs[bright.trial]
 	top, bottom := dm*s.edges[0], dm*s.edges[1]
-	lag, n := float64(faint.start-bright.start), float64(bright.width)
-	return math.Abs(bottom - top), lag+max(top, bottom) >= -float64(faint.width)-n/2-2 && lag+min(top, bottom) <= 1.5*n+2
+	lag, n := float64(faint.start-faint.before-bright.start+bright.before), bright.length()
+	return math.Abs(bottom - top), lag+max(top, bottom) >= -faint.length()-n/2-2 && lag+min(top, bottom) <= 1.5*n+2
 }
 
 // explains reports whether a bright hit, which is a pulse or else interference, may be the cause of a faint one.
 func (s *Search) explains(bright, faint boxcar, interference bool) bool {
 	smear, touches := s.touch(bright, faint)
-	n, m := float64(bright.width), float64(faint.width)
+	n, m := bright.length(), faint.length()
 	if interference {
 		return touches && faint.snr <= 2*bright.snr*math.Sqrt(n*m)/max(n+smear, m)
 	}
@@ -299,9 +356,9 @@ func (s *Search) sift(hits []boxcar, most int, reject func(*boxcar) bool) (pulse
 // Add searches the levels of one coherent DM.
 func (s *Search) Add(ctx context.Context, coherent int, l Levels) error {
 	batches := slices.DeleteFunc(slices.Clone(s.recipe.Batches), func(b recipe.Batch) bool { return b.Coherent != coherent })
-	blocks := int(s.meta.Samples+recipe.SearchBlock-1) / recipe.SearchBlock
+	blocks := int(s.recipe.Lead+s.meta.Samples+recipe.SearchBlock-1) / recipe.SearchBlock
 	return parallel(ctx, blocks*len(batches), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
-		b := s.newBlock(l, batches[i/blocks], i%blocks*recipe.SearchBlock)
+		b := s.newBlock(l, batches[i/blocks], i%blocks*recipe.SearchBlock-int(s.recipe.Lead))
 		glares := map[int]map[int]float64{}
 		glare := func(widths int) map[int]float64 {
 			if glares[widths] == nil {
@@ -311,7 +368,11 @@ func (s *Search) Add(ctx context.Context, coherent int, l Levels) error {
 		}
 		pulses, rejected, crowded := s.sift(b.hits(), recipe.MostInBlock, func(h *boxcar) bool {
 			h.giant = b.isGiant(*h)
-			return !s.recipe.KeepInterference && b.isInterference(*h, glare(b.rivalWidths(*h)))
+			if !s.recipe.KeepInterference && b.isInterference(*h, glare(b.rivalWidths(*h))) {
+				return true
+			}
+			h.before, h.after = b.goesOn(*h, -1), b.goesOn(*h, 1)
+			return false
 		})
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -1,9 +1,11 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -26,7 +28,7 @@ func measureCell(power, weights []float64, from, to int64) (c cellNoise) {
 	var count, weight, squares float64
 	for t := from; t < to; t++ {
 		if w := weights[t]; w > 0 {
-			count, weight, c.time, c.mean = count+1, weight+w, c.time+w*float64(t), c.mean+w*power[t]
+			count, weight, c.time, c.mean = count+min(1, 2*w/recipe.MinWeight), weight+w, c.time+w*float64(t), c.mean+w*power[t]
 		}
 	}
 	c.time, c.mean = c.time/weight, c.mean/weight
@@ -38,13 +40,27 @@ func measureCell(power, weights []float64, from, to int64) (c cellNoise) {
 	return c
 }
 
-// UnroundedLevels returns one channel's levels before they are rounded, and which of its cells are live.
-func UnroundedLevels(s *recipe.PulseSearch, power, weights []float64) (levels []float64, live []bool) {
-	cells := make([]cellNoise, s.Cells()+2) // with a dead one at each end
+func measureCells(s *recipe.PulseSearch, power, weights []float64) (cells []cellNoise) {
 	for i := range s.Cells() {
 		from, to := s.CellSamples(i)
-		cells[i+1] = measureCell(power, weights, from, to)
-		cells[i+1].live = cells[i+1].live && cells[i+1].mean > s.LeastMean
+		c := measureCell(power, weights, from, to)
+		c.live = c.live && c.mean > s.LeastMean
+		cells = append(cells, c)
+	}
+	return cells
+}
+
+// UnroundedLevels returns a measured channel's levels before they are rounded, and which of its cells are live.
+func (m *Marker) UnroundedLevels(channel int, power, weights []float64) (levels []float64, live []bool) {
+	s, first := m.search, m.cells[channel]
+	weights = m.unmarked(channel, weights)
+	cells := slices.Concat([]cellNoise{{}}, measureCells(s, power, m.withoutPeaks(channel, power, weights)), []cellNoise{{}}) // with a dead one at each end
+	// The reference's one transform spreads its own rounding over the whole signal, where a job has zeros.
+	rounding := 1e-9 * slices.MaxFunc(first, func(a, b cellNoise) int { return cmp.Compare(a.mean, b.mean) }).mean
+	for i, own := range first {
+		if own.mean < rounding || slices.ContainsFunc(within(first, i-int(s.Echo), i+int(s.Echo)+1), func(c cellNoise) bool { return own.mean < 1e-6*c.mean }) {
+			cells[i+1].live = false
+		}
 	}
 	levels = make([]float64, len(power))
 	for i := range s.Cells() {
@@ -67,18 +83,17 @@ func UnroundedLevels(s *recipe.PulseSearch, power, weights []float64) (levels []
 
 func limitLevel(z float64) float64 { return math.Copysign(min(math.Abs(z), recipe.MostLevel), z) }
 
-// searchLevels works out a search's filterbank at one coherent DM, and returns its levels.
-func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, input Reader) (Levels, error) {
+// eachChannel works out a search's filterbank at one coherent DM, and gives take its channels, several at once.
+func eachChannel(ctx context.Context, s *recipe.PulseSearch, coherent int, input Reader, take func(channel int, power, weights []float64)) error {
 	j, err := newJob(s.Filterbank, coherent, input, nil)
 	if err != nil {
-		return Levels{}, err
+		return err
 	}
+	const markerBytes = 72 // for each sample
 	m, d := j.result.Meta, j.result.Detection
-	if bytes := 2 * int64(m.NChan) * m.Samples; j.free.Add(-bytes) < 0 {
-		return Levels{}, errs.Invalid.Errorf("the reference of this search takes %d MiB, which is more than half of the free memory: verify a search of a part, made with --from and --duration", bytes>>20)
+	if bytes := (2*int64(m.NChan) + markerBytes) * m.Samples; j.free.Add(-bytes) < 0 {
+		return errs.Invalid.Errorf("the reference of this search takes %d MiB, which is more than half of the free memory: verify a search of a part, made with --from and --duration", bytes>>20)
 	}
-	l := Levels{Channels: make([][]int16, m.NChan), Undispersed: make([]int32, m.Samples)}
-	live, lowered := make([][]bool, m.NChan), make([][][]float64, m.NChan) // by cell; weights are kept only where some are not 1
 	j.takeChannel = func(channel int, sums *channelSums) {
 		if m.BWMHz > 0 {
 			channel = m.NChan - 1 - channel
@@ -88,20 +103,44 @@ func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, inpu
 				sums.powers[t] /= weight
 			}
 		}
+		take(channel, sums.powers, sums.weights)
+	}
+	return j.run(ctx, nil)
+}
+
+// searchLevels returns the levels at one coherent DM. If any cell is disturbed, it works out the filterbank three times.
+func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, input Reader) (Levels, error) {
+	m, marker := s.Filterbank.Results[coherent].Meta, NewMarker(s)
+	l := Levels{Channels: make([][]int16, m.NChan), Undispersed: make([]int32, m.Samples)}
+	live, lowered := make([][]bool, m.NChan), make([][][]float64, m.NChan) // by cell; weights are kept only where some are not 1
+	level := func(channel int, power, weights []float64) {
+		marker.Measure(channel, power, weights)
 		var unrounded []float64
-		unrounded, live[channel] = UnroundedLevels(s, sums.powers, sums.weights)
+		unrounded, live[channel] = marker.UnroundedLevels(channel, power, weights)
 		l.Channels[channel], lowered[channel] = make([]int16, m.Samples), make([][]float64, s.Cells())
 		for t, z := range unrounded {
 			l.Channels[channel][t] = int16(math.RoundToEven(z))
 		}
 		for cell := range s.Cells() {
 			from, to := s.CellSamples(cell)
-			if weights := sums.weights[from:to]; s.ZeroDM && live[channel][cell] && slices.Min(weights) < 1 {
+			if weights := weights[from:to]; s.ZeroDM && live[channel][cell] && slices.Min(weights) < 1 {
 				lowered[channel][cell] = slices.Clone(weights)
 			}
 		}
 	}
-	if err := j.run(ctx, nil); err != nil {
+	err := eachChannel(ctx, s, coherent, input, level)
+	if err == nil && marker.Disturbed() {
+		var mu sync.Mutex
+		err = eachChannel(ctx, s, coherent, input, func(channel int, power, weights []float64) {
+			mu.Lock()
+			defer mu.Unlock()
+			marker.Add(channel, power, weights)
+		})
+		if marker.Mark(); err == nil {
+			err = eachChannel(ctx, s, coherent, input, level)
+		}
+	}
+	if err != nil {
 		return l, err
 	}
 	for cell := range s.Cells() {

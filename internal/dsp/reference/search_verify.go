@@ -67,12 +67,12 @@ func (s *Search) boxcarOf(row signal.Pulse) (b boxcar, ok bool) {
 	}
 	start := (row.Time - s.time(b)) * s.meta.Rate
 	b.start = int(math.Round(start))
-	onGrid := math.Abs(start-float64(b.start)) < 0.01 && 0 <= b.start && int64(b.start) < s.meta.Samples
+	onGrid := math.Abs(start-float64(b.start)) < 0.01 && -s.recipe.Lead <= int64(b.start) && int64(b.start) < s.meta.Samples
 	return b, onGrid && b.snr > 0 && slices.Contains(recipe.Boxcars(s.recipe.Widest), b.width)
 }
 
 // sumAgain returns how far a stored pulse's S/N is from that of its boxcar in some levels, if they are those
-// of its coherent DM. It also sets the pulse's threshold.
+// of its coherent DM. It also sets the pulse's threshold and extent.
 func (s *Search) sumAgain(pulse *boxcar, coherent int, l Levels) float64 {
 	batch := s.recipe.Batches[slices.IndexFunc(s.recipe.Batches, func(b recipe.Batch) bool { return pulse.trial < b.To })]
 	if batch.Coherent != coherent {
@@ -83,8 +83,9 @@ func (s *Search) sumAgain(pulse *boxcar, coherent int, l Levels) float64 {
 		return pulse.snr
 	}
 	empty, deviation := b.boxcar(pulse.width)
-	pulse.threshold = empty.threshold
-	snr := float64(runningTotals(s.Series(l, pulse.trial, pulse.start, pulse.width))[pulse.width]) / deviation
+	pulse.threshold, pulse.sum = empty.threshold, runningTotals(s.Series(l, pulse.trial, pulse.start, pulse.width))[pulse.width]
+	pulse.before, pulse.after = b.goesOn(*pulse, -1), b.goesOn(*pulse, 1)
+	snr := float64(pulse.sum) / deviation
 	return max(math.Abs(pulse.snr-snr), pulse.threshold-snr)
 }
 

@@ -12,44 +12,27 @@ import (
 // with the levels of each group of channels, and then one with the sums over all channels.
 const slabSamples = 2048
 
-// levelTask returns the task that makes the levels of a stretch at a coherent DM.
-func (p *program) levelTask(stretch, coherent int) flow.Task {
-	return flow.Task{Stage: p.levelStage, Index: stretch*p.coherentDMs() + coherent}
-}
-
-// baselineCells returns the cells [first, end) on which a stretch's levels depend: its own, and their neighbours.
-func (p *program) baselineCells(stretch int) (first, end int64) {
-	first, end = p.cellsOver(p.stretch(stretch))
-	return max(0, first-1), min(end+1, p.Cells())
-}
-
-// baselineStretches returns the stretches [first, end) that have parts of those cells.
-func (p *program) baselineStretches(stretch int) (first, end int) {
-	firstCell, endCell := p.baselineCells(stretch)
-	from, _ := p.CellSamples(firstCell)
-	_, to := p.CellSamples(endCell - 1)
-	return p.stretchesOver(from, to)
-}
-
-// levelNeeds gives one range, which also spans the other coherent DMs. Their power is made at the same time.
 func (p *program) levelNeeds(task int) []flow.Need {
-	first, end := p.baselineStretches(task / p.coherentDMs())
-	coherent := task % p.coherentDMs()
-	return []flow.Need{{Stage: p.powerStage, From: p.powerTask(first, coherent, 0).Index, To: p.powerTask(end-1, coherent+1, 0).Index}}
+	stretch, coherent := task/p.coherentDMs(), task%p.coherentDMs()
+	first, end := p.stretchesAround(stretch, 1)
+	return []flow.Need{
+		p.powerNeed(stretch, stretch+1, coherent),
+		{Stage: p.markStage, From: p.stretchTask(p.markStage, first, coherent).Index, To: p.stretchTask(p.markStage, end-1, coherent).Index + 1},
+	}
 }
 
 func (p *program) describeLevel() flow.Stage {
-	reach, channels := p.longestStretch()+5*p.Cell, int64(p.channels())
+	channels := int64(p.channels())
 	samples, moments := p.keptBytes()
 	s := flow.Stage{Name: "level", Tasks: p.regions.TimeCuts * p.coherentDMs(), FetchBytes: 4 * p.allSamples(), KeepBytes: (2*channels + 4) * (p.allSamples() / channels)}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = (channels+1)*(samples+2*p.longestStretch()) + 2*channels*moments*min(reach/p.longestStretch()+2, int64(p.regions.TimeCuts))
+	s.Memory = (channels+1)*(samples+2*p.longestStretch()+moments) + 2*p.momentsAround(1)
 	return p.along(s, p.longestStretch())
 }
 
 func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 	stretch := t.Index / p.coherentDMs()
-	channels, err := p.fetchChannels(ctx, env, stretch, t.Index%p.coherentDMs())
+	channels, marks, err := p.fetchChannels(ctx, env, stretch, t.Index%p.coherentDMs())
 	if err != nil {
 		return err
 	}
@@ -72,7 +55,7 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 			c.Power, c.Levels = c.Part(at-from, at-from+n), signal.As[int16](tiles[i/size])[int64(i%size)*n:][:n]
 			slab[i] = c
 		}
-		if err := pulse.MakeLevels(p.PulseSearch, slab, at, signal.As[int32](tiles[groups])); err != nil {
+		if err := pulse.MakeLevels(p.PulseSearch, slab, at, marks[at-from:][:n], signal.As[int32](tiles[groups])); err != nil {
 			return err
 		}
 	}
@@ -80,68 +63,36 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 	return nil
 }
 
-// fetchChannels returns the power of every channel in a stretch, with the moments of its baselineCells.
-func (p *program) fetchChannels(ctx context.Context, env flow.Env, stretch, coherent int) ([]pulse.Channel, error) {
-	first, end := p.baselineStretches(stretch)
-	var parts []flow.Part
+// fetchChannels returns the power of every channel in a stretch, with the moments of its cells and their neighbours, and its marks.
+func (p *program) fetchChannels(ctx context.Context, env flow.Env, stretch, coherent int) ([]pulse.Channel, []byte, error) {
+	channels := p.newChannels(stretch, 1)
+	if err := p.fetchPower(ctx, env, channels, stretch, coherent); err != nil { // first, since a task waits for that without a core
+		return nil, nil, err
+	}
+	first, end := p.stretchesAround(stretch, 1)
+	parts := []flow.Part{whole(p.stretchTask(p.markStage, stretch, coherent), marksTile)}
 	for other := first; other < end; other++ {
-		for cut := range p.regions.ChannelCuts {
-			task := p.powerTask(other, coherent, cut)
-			parts = append(parts, whole(task, momentsTile))
-			if other == stretch {
-				parts = append(parts, whole(task, powerTile), whole(task, weightsTile))
-			}
-		}
+		task := p.stretchTask(p.markStage, other, coherent)
+		parts = append(parts, whole(task, momentsTile), whole(task, quietTile))
 	}
 	tiles, err := p.fetch(ctx, env, parts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	next := func() (tile []byte) {
-		tile, tiles = tiles[0], tiles[1:]
-		return tile
-	}
-	firstCell, endCell := p.baselineCells(stretch)
-	channels := make([]pulse.Channel, p.channels())
-	for i := range channels {
-		channels[i].Cells, channels[i].FirstCell = make([]pulse.Moments, endCell-firstCell), firstCell
-	}
-	for other := first; other < end; other++ {
-		for cut := range p.regions.ChannelCuts {
-			box, _ := p.regions.Of(coherent, other, cut)
-			moments := asMoments(next())
-			p.addMoments(channels, box, moments)
-			if other == stretch {
-				p.setPower(channels, box, moments, signal.As[float32](next()), signal.As[float32](next()))
-			}
+	cells := int64(len(channels[0].Cells))
+	quiet := make([]pulse.Quiet, int64(len(channels))*cells)
+	for i := range end - first {
+		from, to := p.stretch(first + i)
+		box := signal.Box{Streams: len(channels), From: from, To: to}
+		p.addMoments(channels, box, asMoments(tiles[1+2*i]))
+		if parts := recordsIn[pulse.Quiet](tiles[2+2*i]); len(parts) > 0 {
+			p.eachPart(channels, box, func(channel int, cell, part int64) { quiet[int64(channel)*cells+cell].Add(parts[part]) })
 		}
 	}
-	return channels, nil
-}
-
-// addMoments adds those of a region to the cells that the channels have.
-func (p *program) addMoments(channels []pulse.Channel, box signal.Box, moments []pulse.Moments) {
-	first, end := p.cellsOver(box.From, box.To)
-	for i := range box.Streams {
-		c := &channels[p.Stream(box.Stream+i)]
-		for cell := max(first, c.FirstCell); cell < min(end, c.FirstCell+int64(len(c.Cells))); cell++ {
-			c.Cells[cell-c.FirstCell].Add(moments[int64(i)*(end-first)+cell-first])
+	for i, c := range channels {
+		for cell, all := range c.Cells {
+			c.Cells[cell] = quiet[i*len(c.Cells)+cell].Noise(all)
 		}
 	}
-}
-
-// setPower gives the channels of a region their parts of its tiles.
-func (p *program) setPower(channels []pulse.Channel, box signal.Box, moments []pulse.Moments, power, weights []float32) {
-	n, cells := int(box.Len()), len(moments)/box.Streams
-	for i := range box.Streams {
-		c := &channels[p.Stream(box.Stream+i)]
-		c.Values = power[i*n:][:n]
-		switch weightingOf(moments[i*cells:][:cells], n) {
-		case allOnes:
-		case allZeros: // and so is its power
-			c.Weights = c.Values
-		case mixed:
-			c.Weights, weights = weights[:n], weights[n:]
-		}
-	}
+	return channels, tiles[0], nil
 }

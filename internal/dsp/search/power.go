@@ -18,9 +18,12 @@ const (
 
 const momentsBytes = int(unsafe.Sizeof(pulse.Moments{}))
 
-func asMoments(tile []byte) []pulse.Moments {
-	return unsafe.Slice((*pulse.Moments)(unsafe.Pointer(unsafe.SliceData(tile))), len(tile)/momentsBytes)
+func recordsIn[T pulse.Moments | pulse.Quiet](tile []byte) []T {
+	var record T
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(tile))), len(tile)/int(unsafe.Sizeof(record)))
 }
+
+var asMoments = recordsIn[pulse.Moments]
 
 // weighting is what a channel's weights in a stretch are like.
 type weighting int

@@ -1,9 +1,10 @@
 // Package search runs a search for pulses as a job. Package pulse has its arithmetic.
 //
 // The program is that of the search's filterbank, whose last stage keeps its power as tiles in place of
-// storing it (power.go), and three more stages:
+// storing it (power.go), and four more stages:
 //
-//	level   Turn one stretch of the power at one coherent DM into levels (level.go).
+//	mark    Measure one stretch of the power at one coherent DM again, if it has sparks or dropouts (mark.go).
+//	level   Turn that stretch into levels (level.go).
 //	search  Find the pulses of some blocks, at some trials of one coherent DM (search.go).
 //	sift    Sift the pulses of all blocks, and store the table (sift.go).
 //
@@ -36,7 +37,7 @@ type program struct {
 	seed    uint64
 	stages  []flow.Stage
 	// The numbers of the filterbank's last stage, and of those after it.
-	powerStage, levelStage, searchStage int
+	powerStage, markStage, levelStage, searchStage int
 	// A task of the search stage has so many starts, and one of these bundles of consecutive batches.
 	taskSamples int64
 	bundles     [][]recipe.Batch
@@ -49,12 +50,12 @@ func New(r *recipe.Recipe, shape flow.Shape, filterbank flow.Program, regions de
 	n := len(filterbank.Stages())
 	p := &program{
 		PulseSearch: r.Search, args: r.Args, filterbank: filterbank, regions: regions, seed: shape.Seed, storesSeries: r.Args.Output == signal.Series,
-		stages: slices.Clone(filterbank.Stages()), powerStage: n - 1, levelStage: n, searchStage: n + 1,
+		stages: slices.Clone(filterbank.Stages()), powerStage: n - 1, markStage: n, levelStage: n + 1, searchStage: n + 2,
 	}
 	p.describePower(&p.stages[p.powerStage])
 	p.cutSearch(shape)
-	p.stages = append(p.stages, p.describeLevel(), p.describeSearch())
-	for stage := p.powerStage - 1; stage <= p.levelStage; stage++ { // the sums, the power and the levels
+	p.stages = append(p.stages, p.describeMark(), p.describeLevel(), p.describeSearch())
+	for stage := p.powerStage - 1; stage <= p.levelStage; stage++ { // the sums, the power, the marks and the levels
 		p.stages[stage].Transient = true
 	}
 	if !p.storesSeries {
@@ -75,6 +76,8 @@ func (p *program) Needs(t flow.Task) []flow.Need {
 	switch {
 	case t.Stage <= p.powerStage:
 		return p.filterbank.Needs(p.inner(t))
+	case t.Stage == p.markStage:
+		return p.markNeeds(t.Index)
 	case t.Stage == p.levelStage:
 		return p.levelNeeds(t.Index)
 	case t.Stage == p.searchStage:
@@ -96,6 +99,8 @@ func (p *program) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proo
 		return p.filterbank.Run(ctx, t, env)
 	case t.Stage == p.powerStage:
 		return p.filterbank.Run(ctx, p.inner(t), &keeper{Env: env, program: p, task: t})
+	case t.Stage == p.markStage:
+		return nil, p.mark(ctx, t, env)
 	case t.Stage == p.levelStage:
 		return nil, p.level(ctx, t, env)
 	case p.storesSeries:
@@ -107,7 +112,7 @@ func (p *program) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proo
 }
 
 func (p *program) Check(proofs [][]flow.Proof) error {
-	inner := slices.Clone(proofs[:p.levelStage])
+	inner := slices.Clone(proofs[:p.markStage])
 	inner[p.powerStage] = make([]flow.Proof, len(proofs[p.powerStage]))
 	for i, one := range proofs[p.powerStage] {
 		inner[p.powerStage][p.inner(flow.Task{Stage: p.powerStage, Index: i}).Index] = one

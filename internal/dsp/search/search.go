@@ -25,16 +25,16 @@ type tally struct {
 
 var tallyBytes, hitBytes = int64(binary.Size(tally{})), int64(binary.Size(pulse.Hit{}))
 
-func (p *program) blocks() int64 { return fft.CeilDiv(p.Samples, recipe.SearchBlock) }
+func (p *program) blocks() int64 { return fft.CeilDiv(p.Lead+p.Samples, recipe.SearchBlock) }
 
 // bundleOf returns a task's batches. Tasks lie in order of time, and then of DM.
 func (p *program) bundleOf(task int) []recipe.Batch { return p.bundles[task%len(p.bundles)] }
 
 func (p *program) work(task int) pulse.Work {
-	from, bundle := int64(task/len(p.bundles))*p.taskSamples, p.bundleOf(task)
+	from, bundle := int64(task/len(p.bundles))*p.taskSamples-p.Lead, p.bundleOf(task)
 	joined := bundle[0]
 	joined.To = bundle[len(bundle)-1].To
-	return pulse.Work{PulseSearch: p.PulseSearch, Batch: joined, From: from, To: min(from+p.taskSamples, p.blocks()*recipe.SearchBlock)}
+	return pulse.Work{PulseSearch: p.PulseSearch, Batch: joined, From: from, To: min(from+p.taskSamples, p.blocks()*recipe.SearchBlock-p.Lead)}
 }
 
 // cutSearch chooses the largest tasks that fit in memory, and that are as many as the planner wants.
@@ -70,13 +70,14 @@ func (p *program) bundle(most int) {
 	}
 }
 
-// describeSearch takes the first task of each bundle to stand for all of them.
+// describeSearch takes a task of each bundle that starts with the filterbank to stand for all of them.
 func (p *program) describeSearch() flow.Stage {
-	times := fft.CeilDiv(p.Samples, p.taskSamples)
+	times := fft.CeilDiv(p.Lead+p.Samples, p.taskSamples)
 	s := flow.Stage{Name: "search", Tasks: int(times) * len(p.bundles)}
 	slab, reach := min(slabSamples, p.longestStretch()), int64(0)
 	for task := range p.bundles {
 		w := p.work(task)
+		w.From, w.To = 0, w.To-w.From
 		from, to := w.NeedsUndispersed()
 		levels := 4 * (to - from + 2*slab)
 		reach = max(reach, to-from)
@@ -109,7 +110,10 @@ func (p *program) mostFoundBytes() int64 {
 func (p *program) searchNeeds(task int) []flow.Need {
 	w := p.work(task)
 	first, end := p.stretchesOver(w.NeedsUndispersed())
-	return []flow.Need{{Stage: p.levelStage, From: p.levelTask(first, w.Batch.Coherent).Index, To: p.levelTask(end-1, w.Batch.Coherent).Index + 1}}
+	if first == end { // its tracks end before the filterbank starts
+		return nil
+	}
+	return []flow.Need{{Stage: p.levelStage, From: p.stretchTask(p.levelStage, first, w.Batch.Coherent).Index, To: p.stretchTask(p.levelStage, end-1, w.Batch.Coherent).Index + 1}}
 }
 
 func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
@@ -156,7 +160,7 @@ func (p *program) fetchLevels(ctx context.Context, env flow.Env, w pulse.Work) (
 		for stretch, end := p.stretchesOver(from, to); stretch < end; stretch++ {
 			first, after := p.stretch(stretch)
 			for slab := max(0, from-first) / slabSamples; first+slab*slabSamples < min(to, after); slab++ {
-				parts = append(parts, whole(p.levelTask(stretch, w.Batch.Coherent), int(slab)*(groups+1)+tile))
+				parts = append(parts, whole(p.stretchTask(p.levelStage, stretch, w.Batch.Coherent), int(slab)*(groups+1)+tile))
 				starts = append(starts, first+slab*slabSamples)
 			}
 		}

@@ -32,21 +32,26 @@ func TestASearchFindsItsBurstsAndAgreesWithFloat64(t *testing.T) {
 	gapped.lose(0, 0.02)
 	gapped.lose(0.15, 0.22)
 	gapped.lose(0.45, 0.4501)
+	dropped, early := record(1, 2, bursts...), burst{-0.002, 70, 256e-6, 6}
+	dropped.lose(0.12, 0.385)
 	for name, c := range map[string]struct {
 		*recording
 		change func(*recipe.Args)
 		want   []burst
 	}{
-		"fine channels":        {record(1, 2, bursts...), nil, bursts},
-		"a lower sideband":     {record(4, -2, bursts...), func(a *recipe.Args) { a.ZeroDM = true }, bursts},
-		"recorded channels":    {record(64, 2, bursts...), nil, bursts},
-		"groups of those":      {record(64, -2, bursts[:2]...), func(a *recipe.Args) { a.Channels = 32 }, bursts[:2]},
-		"coherent trials only": {record(1, 2, bursts[2]), func(a *recipe.Args) { *a = recipe.Args{DMRange: "49:51:1", Channels: 1, Average: 64} }, bursts[2:]},
-		"gaps and a zap":       {gapped, func(a *recipe.Args) { a.ZapBand, a.ZeroDM = "399.2:399.5", true }, bursts},
-		"dropped frames":       {gapped, func(a *recipe.Args) { a.ZapTime, a.ZapBy = "0.3:0.33", recipe.ByFrames }, bursts},
-		"a moment":             {record(1, 2, bursts...), func(a *recipe.Args) { a.From, a.Duration = "0.3995", 0.001 }, bursts[2:]},
-		"a part of the band":   {record(4, 2, bursts...), func(a *recipe.Args) { a.Band, a.Channels = "399.5:400.5", 32 }, bursts},
-		"noise":                {record(1, 2), nil, nil},
+		"fine channels":              {record(1, 2, bursts...), nil, bursts},
+		"a lower sideband":           {record(4, -2, bursts...), func(a *recipe.Args) { a.ZeroDM = true }, bursts},
+		"recorded channels":          {record(64, 2, bursts...), nil, bursts},
+		"groups of those":            {record(64, -2, bursts[:2]...), func(a *recipe.Args) { a.Channels = 32 }, bursts[:2]},
+		"coherent trials only":       {record(1, 2, bursts[2]), func(a *recipe.Args) { *a = recipe.Args{DMRange: "49:51:1", Channels: 1, Average: 64} }, bursts[2:]},
+		"gaps and a zap":             {gapped, func(a *recipe.Args) { a.ZapBand, a.ZeroDM = "399.2:399.5", true }, bursts},
+		"dropped frames":             {gapped, func(a *recipe.Args) { a.ZapTime, a.ZapBy = "0.3:0.33", recipe.ByFrames }, bursts},
+		"a moment":                   {record(1, 2, bursts...), func(a *recipe.Args) { a.From, a.Duration = "0.3995", 0.001 }, bursts[2:]},
+		"a part of the band":         {record(4, 2, bursts...), func(a *recipe.Args) { a.Band, a.Channels = "399.5:400.5", 32 }, bursts},
+		"sparks":                     {record(4, 2, slices.Concat(bursts, sparks)...), nil, bursts},
+		"zeros in floats":            {dropped.floats(), nil, []burst{bursts[0], bursts[2]}},
+		"a sweep that began earlier": {record(1, 2, early), nil, []burst{early}},
+		"noise":                      {record(1, 2), nil, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,7 +108,7 @@ func TestAFullTableKeepsTheBrightestAndSaysSo(t *testing.T) {
 
 func TestTheTableIsTheSameHoweverTheJobIsCut(t *testing.T) {
 	for _, channels := range []int{1, 64} {
-		r := record(channels, 2, bursts...)
+		r := record(channels, 2, slices.Concat(bursts, sparks)...)
 		r.lose(0.15, 0.16)
 		job := r.resolve(t, usual(func(a *recipe.Args) { a.Sigma, a.Most, a.DMRange = 4.2, 1000, "0:60:0.05" }))
 		want := rowsOf(t, r.run(t, job, usualShape).Results[0])

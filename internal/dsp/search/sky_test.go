@@ -30,6 +30,9 @@ const seconds = 0.524288
 
 var bursts = []burst{{0.1, 30, 256e-6, 1.2}, {0.2621, 71, 1e-3, 0.5}, {0.4, 50, 64e-6, 4}}
 
+// sparks would hide the first and the last of those, if they were taken for noise.
+var sparks = []burst{{0.05, 0, 2e-3, 40}, {0.44, 0, 1e-3, 40}}
+
 func record(channels int, bandMHz float64, bursts ...burst) *recording {
 	m := signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: int64(1 << 20 / channels), NChan: channels, NPol: 1, FreqMHz: 400, BWMHz: bandMHz, Rate: 2e6 / float64(channels)}
 	random := rand.New(rand.NewPCG(uint64(channels), 2))
@@ -70,6 +73,16 @@ func (r *recording) lose(from, to float64) {
 		clear(r.Data[2*stream*r.Meta.Samples:][2*g.From : 2*g.To])
 	}
 	r.gaps = append(r.gaps, g)
+}
+
+// floats returns a recording as small floats, whose gaps are only zeros.
+func (r *recording) floats() *recording {
+	m, values := r.Meta, make([]float32, len(r.Data))
+	for i, v := range r.Data {
+		values[i] = 1e-4 * float32(int8(v))
+	}
+	m.Coding = signal.Complex64
+	return &recording{Signal: flowtest.Signal{Meta: m, Data: signal.As[byte](values)}}
 }
 
 func (r *recording) resolve(t testing.TB, args recipe.Args) *recipe.Recipe {

@@ -1,0 +1,131 @@
+package reference
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// Marker finds the sparks and dropouts in a search's filterbank. It is given every channel twice, so that it need hold none.
+type Marker struct {
+	search *recipe.PulseSearch
+	cells  [][]cellNoise // by channel, with no sample left out
+	// disturbed has the cells that are, by number.
+	disturbed map[int64]*disturbedCell
+}
+
+// disturbedCell has sums over the disturbed channels, at each of its samples.
+type disturbedCell struct {
+	part    map[int]int // the eighth of the band that each of those is in
+	sizes   [8]float64
+	heights [][8]float64 // of the deviations, in each eighth
+	shares  []float64    // of the power over its mean
+	marked  []int64      // samples
+}
+
+// NewMarker returns one that has been given no channel.
+func NewMarker(s *recipe.PulseSearch) *Marker {
+	return &Marker{s, make([][]cellNoise, len(s.Delays)), map[int64]*disturbedCell{}}
+}
+
+// Measure is the first pass. Calls for different channels may run together.
+func (m *Marker) Measure(channel int, power, weights []float64) {
+	m.cells[channel] = measureCells(m.search, power, weights)
+}
+
+// Disturbed ends the first pass, and reports whether a second can mark anything.
+func (m *Marker) Disturbed() bool {
+	for cell := range m.search.Cells() {
+		var uneven []int
+		live := 0
+		for channel, cells := range m.cells {
+			if c := cells[cell]; c.live {
+				live++
+				if c.deviation*c.deviation > 1.1*c.mean*c.mean/m.search.Shape {
+					uneven = append(uneven, channel)
+				}
+			}
+		}
+		if len(uneven) < 8 || 8*len(uneven) < live {
+			continue
+		}
+		from, to := m.search.CellSamples(cell)
+		d := &disturbedCell{part: map[int]int{}, heights: make([][8]float64, to-from), shares: make([]float64, to-from)}
+		for part := range d.sizes {
+			for _, channel := range uneven[part*len(uneven)/8 : (part+1)*len(uneven)/8] {
+				d.part[channel] = part
+				d.sizes[part]++
+			}
+		}
+		m.disturbed[cell] = d
+	}
+	return len(m.disturbed) > 0
+}
+
+// Add is the second pass, and takes one channel at a time.
+func (m *Marker) Add(channel int, power, weights []float64) {
+	for cell, d := range m.disturbed {
+		from, to := m.search.CellSamples(cell)
+		c := m.cells[channel][cell]
+		part, disturbed := d.part[channel]
+		for t := from; t < to && disturbed; t++ {
+			d.shares[t-from] += power[t] / c.mean
+			d.heights[t-from][part] += weights[t] * (power[t] - c.mean) / c.deviation
+		}
+	}
+}
+
+// Mark ends the second pass.
+func (m *Marker) Mark() {
+	for cell, d := range m.disturbed {
+		from, to := m.search.CellSamples(cell)
+		for t := from; t < to; t++ {
+			mean, even := 0.0, true
+			for part, sum := range d.heights[t-from] {
+				mean += sum / d.sizes[part] / 8
+			}
+			for part, sum := range d.heights[t-from] {
+				even = even && sum/d.sizes[part] > mean/2
+			}
+			if d.shares[t-from]/float64(len(d.part)) < 0.01 || mean > 2 && even {
+				d.marked = append(d.marked, t)
+			}
+		}
+	}
+}
+
+// unmarked returns a channel's weights, with 0 for the samples that are marked in it so far.
+func (m *Marker) unmarked(channel int, weights []float64) []float64 {
+	weights = slices.Clone(weights)
+	for _, d := range m.disturbed {
+		if _, disturbed := d.part[channel]; disturbed {
+			for _, t := range d.marked {
+				weights[t] = 0
+			}
+		}
+	}
+	return weights
+}
+
+// withoutPeaks returns the weights by which a channel's noise is measured.
+func (m *Marker) withoutPeaks(channel int, power, weights []float64) []float64 {
+	faded := slices.Clone(weights)
+	for cell, d := range m.disturbed {
+		if _, disturbed := d.part[channel]; !disturbed {
+			continue
+		}
+		from, to := m.search.CellSamples(cell)
+		withPeaks := map[int64]bool{} // of the cell's 32nds
+		for t := from; t < to; t++ {
+			if height := (power[t]/m.cells[channel][cell].mean - 1) * math.Sqrt(m.search.Shape); height > 8 && weights[t] > 0 {
+				faded[t] *= max(0, 9-height)
+				withPeaks[32*(t-from)/(to-from)] = true
+			}
+		}
+		if len(withPeaks) > 8 {
+			copy(faded[from:to], weights[from:])
+		}
+	}
+	return faded
+}
