@@ -9,7 +9,7 @@ import (
 )
 
 // A task of the level stage cuts its stretch into slabs. For each slab in turn it keeps a tile
-// with the levels of each group of channels, and then one with the sums over all channels.
+// with the levels of each group of channels (narrow.go), and then one with the sums over all channels.
 const slabSamples = 2048
 
 func (p *program) levelNeeds(task int) []flow.Need {
@@ -26,7 +26,7 @@ func (p *program) describeLevel() flow.Stage {
 	samples, moments := p.keptBytes()
 	s := flow.Stage{Name: "level", Tasks: p.regions.TimeCuts * p.coherentDMs(), FetchBytes: 4 * p.allSamples(), KeepBytes: (2*channels + 4) * (p.allSamples() / channels)}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = (channels+1)*(samples+2*p.longestStretch()+moments) + 2*p.momentsAround(1)
+	s.Memory = (channels+1)*(samples+4*p.longestStretch()+moments) + 2*p.momentsAround(1)
 	return p.along(s, p.longestStretch())
 }
 
@@ -47,9 +47,13 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 		}
 		sizes = append(sizes, 4*n)
 	}
-	tiles, seal := p.keep(t, env, sizes...)
+	var made [][]byte
+	room := env.Scratch(int(to-from)*(2*len(channels)+4) + 64*len(sizes))
+	for _, size := range sizes {
+		made, room = append(made, room[:size]), room[(size+63)&^63:]
+	}
 	slab := make([]pulse.Channel, len(channels))
-	for at := from; at < to; at, tiles = at+slabSamples, tiles[groups+1:] {
+	for at, tiles := from, made; at < to; at, tiles = at+slabSamples, tiles[groups+1:] {
 		n := min(slabSamples, to-at)
 		for i, c := range channels {
 			c.Power, c.Levels = c.Part(at-from, at-from+n), signal.As[int16](tiles[i/size])[int64(i%size)*n:][:n]
@@ -58,6 +62,15 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 		if err := pulse.MakeLevels(p.PulseSearch, slab, at, marks[at-from:][:n], signal.As[int32](tiles[groups])); err != nil {
 			return err
 		}
+	}
+	for i, levels := range made {
+		if i%(groups+1) < groups {
+			sizes[i] = keptSize(levels)
+		}
+	}
+	tiles, seal := p.keep(t, env, sizes...)
+	for i, tile := range tiles {
+		narrow(tile, made[i])
 	}
 	seal()
 	return nil

@@ -91,7 +91,7 @@ func (p *program) describeSearch() flow.Stage {
 		if p.storesSeries {
 			made = 4 * int64(w.Batch.To-w.Batch.From) * p.taskSamples
 		}
-		s.Memory = max(s.Memory, levels+w.Memory()+made)
+		s.Memory = max(s.Memory, levels+w.Memory()+made+int64(p.slabBytes()))
 	}
 	if p.storesSeries {
 		s.Name, s.StoreBytes = "series", 4*int64(len(p.DMs))*(p.Stored.To-p.Stored.From)
@@ -101,6 +101,9 @@ func (p *program) describeSearch() flow.Stage {
 	}
 	return p.along(s, reach)
 }
+
+// slabBytes bounds the levels of a group in a slab.
+func (p *program) slabBytes() int { return 2 * slabSamples * pulse.GroupSize(p.PulseSearch) }
 
 // mostFoundBytes bounds a task's tile.
 func (p *program) mostFoundBytes() int64 {
@@ -155,13 +158,13 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 func (p *program) fetchLevels(ctx context.Context, env flow.Env, w pulse.Work) (*pulse.Searcher, error) {
 	groups := pulse.Groups(p.PulseSearch)
 	var parts []flow.Part
-	var starts []int64
+	var slabs []recipe.Range[int64]
 	want := func(tile int, from, to int64) {
 		for stretch, end := p.stretchesOver(from, to); stretch < end; stretch++ {
 			first, after := p.stretch(stretch)
 			for slab := max(0, from-first) / slabSamples; first+slab*slabSamples < min(to, after); slab++ {
 				parts = append(parts, whole(p.stretchTask(p.levelStage, stretch, w.Batch.Coherent), int(slab)*(groups+1)+tile))
-				starts = append(starts, first+slab*slabSamples)
+				slabs = append(slabs, recipe.Range[int64]{From: first + slab*slabSamples, To: min(first+(slab+1)*slabSamples, after)})
 			}
 		}
 	}
@@ -176,11 +179,15 @@ func (p *program) fetchLevels(ctx context.Context, env flow.Env, w pulse.Work) (
 		return nil, err
 	}
 	searcher := pulse.NewSearcher(w, env.Scratch)
+	room := signal.As[int16](env.Scratch(p.slabBytes()))
 	for i, tile := range tiles {
 		if group := parts[i].Tile % (groups + 1); group < groups {
-			searcher.SetLevels(group, starts[i], signal.As[int16](tile))
+			first, end := pulse.GroupChannels(p.PulseSearch, group)
+			levels := room[:int(slabs[i].To-slabs[i].From)*(end-first)]
+			widen(signal.As[byte](levels), tile)
+			searcher.SetLevels(group, slabs[i].From, levels)
 		} else {
-			searcher.SetUndispersed(starts[i], signal.As[int32](tile))
+			searcher.SetUndispersed(slabs[i].From, signal.As[int32](tile))
 		}
 	}
 	return searcher, nil
