@@ -66,8 +66,8 @@ func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, marks []
 			if err := c.quantise(own.Mean+slope*(float64(first+from)-own.Time), slope, recipe.LevelsPerDeviation/own.deviation()); err != nil {
 				return err
 			}
-			if own.Marked > 0 {
-				clearMarked(c.Levels, marks[from:to])
+			if own.Without != 0 {
+				clearMarked(c.Levels, marks[from:to], own.Without)
 			}
 			addUp(undispersed[from:to], c.Levels)
 			if s.ZeroDM {

@@ -1,7 +1,6 @@
 package pulse
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -9,10 +8,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// Sparks and dropouts are not noise, and would spoil a cell's mean and deviation. So the first measure of a cell
-// serves to find the channels that they disturb, and to mark the samples at which all of those are bright at once, or empty.
-// Those channels are measured again, and searched, without those samples. A dispersed pulse is bright in them one after another,
-// and is left out only of their measures.
+// Dropouts, sparks and giant pulses are not noise, and would spoil a cell's mean and deviation. So the first measure of a cell
+// serves to find the channels that they disturb, and to mark the samples at which all of those are empty, or bright at once.
+// Those channels are measured again, and searched, without dropouts and trains of sparks. Peaks that come seldom are left out
+// only of the measure, since a bright pulse with a short sweep looks like a spark at its middle.
+
+// The marks of a sample are bits.
+const (
+	dropout = 1 << iota
+	spark
+)
 
 const (
 	// A channel is disturbed if it varies by excessVariance times as much as noise of its mean would.
@@ -21,8 +26,10 @@ const (
 	bandParts = 8
 	// A spark is brightDeviations up in the mean channel, and half as far in every part. A dropout has emptyShare of the usual power.
 	brightDeviations, emptyShare = 2, 0.01
-	// A peak is peakDeviations over the mean, by the deviation that noise of that mean has. Peaks are not measured if they lie in up to mostPeakSlices of a cell's.
-	peakDeviations, mostPeakSlices, cellSlices = 8, 8, 32
+	// A peak is peakDeviations over the mean, by the deviation that noise of that mean has.
+	peakDeviations = 8
+	// Sparks or peaks are a train if they lie in over fewSlices of a cell's cellSlices.
+	fewSlices, cellSlices = 8, 32
 	// A cell holds only rounding if its mean is under silentShare of another's within the search's Echo.
 	silentShare = 1e-6
 )
@@ -51,7 +58,7 @@ func (c *Channel) Silent(s *recipe.PulseSearch, cell int64) bool {
 	return slices.ContainsFunc(near, func(m Moments) bool { return own < silentShare*m.Mean })
 }
 
-// Mark sets a mark to 1 for each sample of a spark or a dropout. The samples are in one cell, and begin so far into the channels' Power.
+// Mark marks the dropouts and sparks among some samples. They are in one cell, and begin so far into the channels' Power.
 func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell, from int64, marks []byte) {
 	for run := range slices.Chunk(marks, runSamples) {
 		// Means over the channels: of the power over its usual, and of the deviations in each part.
@@ -77,65 +84,83 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell, from
 			for part := range heights {
 				mean, least = mean+heights[part][t]/bandParts, min(least, heights[part][t])
 			}
-			if shares[t] < emptyShare || s.MarksSparks && mean > brightDeviations && least > mean/2 {
-				run[t] = 1
+			if shares[t] < emptyShare {
+				run[t] = dropout
+			} else if s.MarksSparks && mean > brightDeviations && least > mean/2 {
+				run[t] = spark
 			}
 		}
 		from += int64(len(run))
 	}
 }
 
-// Remeasure is Measure for some samples in one cell of a disturbed channel, without those that are marked. They begin so far into its Power.
+// Remeasure is Measure for some samples in one cell of a disturbed channel, without dropouts. They begin so far into its Power.
 func (c *Channel) Remeasure(s *recipe.PulseSearch, first, from int64, marks []byte) (all Moments, quiet Quiet) {
 	cell := s.CellOf(first)
 	start, end := s.CellSamples(cell)
 	mean := c.Cells[cell-c.FirstCell].Mean
 	deviation := mean / math.Sqrt(s.Shape)
 	limit := float32(mean + peakDeviations*deviation)
-	all.Marked = float64(bytes.Count(marks, []byte{1}))
-	quiet.Marked = all.Marked
-	var weights [runSamples]float32
+	all.Without, quiet.NoPeaks.Without, quiet.NoSparks.Without = dropout, dropout, dropout|spark
+	var weights, noPeaks, noSparks [runSamples]float32
 	for at, run := range c.Part(from, from+int64(len(marks))).runs() {
-		sample := first + int64(at)
-		run.Weights = weights[:copy(weights[:], run.Weights)]
-		clearMarked(run.Weights, marks[at:min(at+len(run.Values), len(marks))])
-		all.Add(Measure(run, sample))
-		for t, value := range run.Values {
-			if value > limit && weights[t] > 0 { // it fades out over a deviation, so that rounding makes no jump
-				weights[t] *= float32(max(0, 1-float64(value-limit)/deviation))
-				quiet.Peaks |= 1 << ((sample + int64(t) - start) * cellSlices / (end - start))
+		sample, n := first+int64(at), copy(weights[:], run.Weights)
+		noPeaks, noSparks = weights, weights
+		for t, mark := range marks[at:min(at+n, len(marks))] {
+			if mark == 0 && run.Values[t] <= limit {
+				continue
+			}
+			slice := uint32(1) << ((sample + int64(t) - start) * cellSlices / (end - start))
+			switch mark {
+			case dropout:
+				weights[t], noPeaks[t], noSparks[t] = 0, 0, 0
+			case spark:
+				noSparks[t], quiet.Sparks = 0, quiet.Sparks|slice
+			}
+			if excess := run.Values[t] - limit; excess > 0 && weights[t] > 0 { // it fades out over a deviation, so that rounding makes no jump
+				noPeaks[t] *= float32(max(0, 1-float64(excess)/deviation))
+				quiet.Peaks |= slice
 			}
 		}
-		quiet.Moments.Add(Measure(run, sample))
+		all.Add(Measure(Power{run.Values, weights[:n]}, sample))
+		quiet.NoPeaks.Add(Measure(Power{run.Values, noPeaks[:n]}, sample))
+		quiet.NoSparks.Add(Measure(Power{run.Values, noSparks[:n]}, sample))
 	}
 	return all, quiet
 }
 
-// Quiet describes some samples of a cell without their peaks, such as those of a giant pulse.
+// Quiet describes some samples of a cell without their peaks, and without their sparks.
 type Quiet struct {
-	Moments
-	Peaks uint64 // a bit for each of the cellSlices that has any
+	NoPeaks, NoSparks Moments
+	Peaks, Sparks     uint32 // a bit for each of the cellSlices that has any
 }
 
 // Add makes q describe some other samples as well.
 func (q *Quiet) Add(o Quiet) {
-	q.Moments.Add(o.Moments)
-	q.Peaks |= o.Peaks
+	q.NoPeaks.Add(o.NoPeaks)
+	q.NoSparks.Add(o.NoSparks)
+	q.Peaks, q.Sparks = q.Peaks|o.Peaks, q.Sparks|o.Sparks
 }
 
-// Noise returns the moments of a whole cell's noise, given those with its peaks. Peaks
-// that recur all through it stay in, or every wide boxcar would be lifted over the threshold.
+// Noise returns the moments of a whole cell's noise, given those of all its samples. A train
+// that is searched must stay in the mean, or every wide boxcar would be lifted over the threshold.
 func (q *Quiet) Noise(all Moments) Moments {
-	if n := bits.OnesCount64(q.Peaks); n == 0 || n > mostPeakSlices || all.Weight == 0 {
+	switch {
+	case all.Weight == 0: // it is Silent
 		return all
+	case bits.OnesCount32(q.Sparks) > fewSlices:
+		return q.NoSparks
+	case q.Peaks != 0 && bits.OnesCount32(q.Peaks) <= fewSlices:
+		return q.NoPeaks
 	}
-	return q.Moments
+	return all
 }
 
-// clearMarked sets the values to 0 whose marks are 1. Those are usually few.
-func clearMarked[T int16 | float32](values []T, marks []byte) {
-	for t := bytes.IndexByte(marks, 1); t >= 0; t = bytes.IndexByte(marks, 1) {
-		values[t] = 0
-		values, marks = values[t+1:], marks[t+1:]
+// clearMarked sets the levels to 0 that have any of some kinds of mark.
+func clearMarked(levels []int16, marks []byte, kinds uint64) {
+	for t, mark := range marks {
+		if uint64(mark)&kinds != 0 {
+			levels[t] = 0
+		}
 	}
 }

@@ -64,12 +64,12 @@ type Moments struct {
 	Time    float64 // the weighted mean of the samples' numbers
 	Mean    float64 // and of their power
 	Squares float64 // the weighted sum of squared differences from that
-	Marked  float64 // how many other samples were left out for their marks
+	Without uint64  // the kinds of mark whose samples were left out
 }
 
 // Add makes m describe some other samples as well.
 func (m *Moments) Add(o Moments) {
-	m.Marked += o.Marked
+	m.Without |= o.Without
 	if o.Weight == 0 {
 		return
 	}

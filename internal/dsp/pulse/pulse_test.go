@@ -232,7 +232,7 @@ func awkward(t *testing.T) map[string]filterbank {
 		switch {
 		case t > 3500 && t < 8300:
 			return 1e-12
-		case t%700 < 3, t > 17000 && t%1900 < 9 && c > 40:
+		case t < 12000 && t%300 < 3, t%2500 < 3, t > 17000 && t%1900 < 9 && c > 40:
 			return 20
 		}
 		return 1
@@ -527,10 +527,20 @@ func TestAWidePulseInANarrowBandIsListedIfItIsTilted(t *testing.T) {
 	}
 }
 
-func TestABrightSparkIsListedIfInterferenceIsKept(t *testing.T) {
-	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:10", Channels: 64, Average: 16, Searching: recipe.Searching{MaxWidth: 0.001, KeepInterference: true}}, 4096), 5)
-	f.add(1000, 0, 16, 3000, 0, 64)
-	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 0 {
+func TestATrainOfSparksIsListedIfInterferenceIsKept(t *testing.T) {
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:30:10", Channels: 64, Average: 16, Searching: recipe.Searching{MaxWidth: 0.001, KeepInterference: true}}, 4096), 5)
+	for i := range 12 {
+		f.add(100+300*i, 0, 2, 400, 0, 64)
+	}
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 12 {
+		t.Errorf("found %+v", got)
+	}
+}
+
+func TestABrightPulseWithAShortSweepIsNotTakenForASpark(t *testing.T) {
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:30:1", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 4096), 5)
+	f.add(1000, 5, 45, 600, 0, 64)
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 5 {
 		t.Errorf("found %+v", got)
 	}
 }

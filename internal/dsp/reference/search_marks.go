@@ -22,6 +22,7 @@ type disturbedCell struct {
 	heights [][8]float64 // of the deviations, in each eighth
 	shares  []float64    // of the power over its mean
 	marked  []int64      // samples
+	train   bool         // of sparks
 }
 
 // NewMarker returns one that has been given no channel.
@@ -80,6 +81,7 @@ func (m *Marker) Add(channel int, power, weights []float64) {
 func (m *Marker) Mark() {
 	for cell, d := range m.disturbed {
 		from, to := m.search.CellSamples(cell)
+		var sparks []int64
 		for t := from; t < to; t++ {
 			mean, even := 0.0, true
 			for part, sum := range d.heights[t-from] {
@@ -88,11 +90,25 @@ func (m *Marker) Mark() {
 			for part, sum := range d.heights[t-from] {
 				even = even && sum/d.sizes[part] > mean/2
 			}
-			if d.shares[t-from]/float64(len(d.part)) < 0.01 || mean > 2 && even {
+			if d.shares[t-from]/float64(len(d.part)) < 0.01 {
 				d.marked = append(d.marked, t)
+			} else if m.search.MarksSparks && mean > 2 && even {
+				sparks = append(sparks, t)
 			}
 		}
+		if d.train = isTrain(sparks, from, to); d.train {
+			d.marked = append(d.marked, sparks...)
+		}
 	}
+}
+
+// isTrain reports whether some samples lie in over 8 of the 32nds of the cell [from, to).
+func isTrain(samples []int64, from, to int64) bool {
+	parts := map[int64]bool{}
+	for _, t := range samples {
+		parts[32*(t-from)/(to-from)] = true
+	}
+	return len(parts) > 8
 }
 
 // unmarked returns a channel's weights, with 0 for the samples that are marked in it so far.
@@ -112,18 +128,18 @@ func (m *Marker) unmarked(channel int, weights []float64) []float64 {
 func (m *Marker) withoutPeaks(channel int, power, weights []float64) []float64 {
 	faded := slices.Clone(weights)
 	for cell, d := range m.disturbed {
-		if _, disturbed := d.part[channel]; !disturbed {
+		if _, disturbed := d.part[channel]; !disturbed || d.train {
 			continue
 		}
 		from, to := m.search.CellSamples(cell)
-		withPeaks := map[int64]bool{} // of the cell's 32nds
+		var peaks []int64
 		for t := from; t < to; t++ {
 			if height := (power[t]/m.cells[channel][cell].mean - 1) * math.Sqrt(m.search.Shape); height > 8 && weights[t] > 0 {
 				faded[t] *= max(0, 9-height)
-				withPeaks[32*(t-from)/(to-from)] = true
+				peaks = append(peaks, t)
 			}
 		}
-		if len(withPeaks) > 8 {
+		if isTrain(peaks, from, to) {
 			copy(faded[from:to], weights[from:])
 		}
 	}

@@ -26,7 +26,7 @@ func (p *program) describeLevel() flow.Stage {
 	samples, moments := p.keptBytes()
 	s := flow.Stage{Name: "level", Tasks: p.regions.TimeCuts * p.coherentDMs(), FetchBytes: 4 * p.allSamples(), KeepBytes: (2*channels + 4) * (p.allSamples() / channels)}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = (channels+1)*(samples+4*p.longestStretch()+moments) + 2*p.momentsAround(1)
+	s.Memory = (channels+1)*(samples+4*p.longestStretch()+moments) + 4*p.momentsAround(1)
 	return p.along(s, p.longestStretch())
 }
 

@@ -28,7 +28,7 @@ func (p *program) describeMark() flow.Stage {
 	fetched, kept := p.momentsAround(p.Echo), channels*moments+p.longestStretch()
 	s := flow.Stage{Name: "mark", Tasks: int(tasks), FetchBytes: p.usualMoments(p.Echo), KeepBytes: p.allMoments() + p.allSamples()/channels}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = (channels+1)*samples + fetched + 5*kept
+	s.Memory = (channels+1)*samples + fetched + 7*kept
 	return p.along(s, p.longestStretch())
 }
 
