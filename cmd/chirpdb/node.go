@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -83,6 +84,9 @@ func nodeCommand() *cobra.Command {
 		defer func() { _ = release() }()
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
 		priority.Raise(c.Cores)
+		if c.Sharing() > 1 {
+			priority.ShareSeats(filepath.Join(c.Dir, ".."))
+		}
 		memory.SetBudget(c.Memory)
 		signal.Ignore(syscall.SIGPIPE) // or the node would end with whatever reads its log
 		global.log = logsink.New(os.Stderr, func(lines int) { slog.Warn("the log stalled, and some lines were dropped", "lines", lines) })

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"os"
 	"runtime"
 	"sync"
 	"testing"
@@ -36,6 +37,37 @@ func TestEachFurtherThreadHasOneProcessorFewerToChooseFrom(t *testing.T) {
 	}
 	close(release)
 	all.Wait()
+}
+
+func TestNodesOfOneMachineSeeEachOthersSeats(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(0)
+	allowed.Set(70)
+	dir := t.TempDir()
+	join := func() *seating {
+		shared, err := os.Open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { shared.Close() })
+		return &seating{taken: map[int]int{}, shared: shared}
+	}
+	own, other := join(), join()
+	expect := func(when string, first, second int) {
+		t.Helper()
+		if got := own.threads(allowed); got[0] != first || got[70] != second {
+			t.Errorf("%s, the threads are %v, and not %d and %d", when, got, first, second)
+		}
+	}
+	own.add(0, 1)
+	other.add(0, 1)
+	other.add(70, 2)
+	other.add(70, -1)
+	expect("beside another node", 2, 1)
+	other.add(70, -1)
+	expect("once it leaves a processor", 2, 0)
+	other.shared.Close()
+	expect("once it has died", 1, 0)
 }
 
 func TestAThreadIsOfferedOnlyAllowedProcessors(t *testing.T) {

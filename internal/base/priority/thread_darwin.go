@@ -10,3 +10,6 @@ func Compute(time.Time) (end func()) { return func() {} }
 
 // Spread does nothing, since threads have no affinity here.
 func Spread() (end func()) { return func() {} }
+
+// ShareSeats does nothing, since Spread does nothing.
+func ShareSeats(string) {}
