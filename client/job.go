@@ -28,11 +28,13 @@ func jobPath(id string) string { return "/v1/jobs/" + url.PathEscape(id) }
 func finite(r JobRequest) error {
 	for _, o := range r.Options() {
 		var values []float64
-		switch field := o.Field.(type) {
-		case *float64:
-			values = []float64{*field}
-		case *[]float64:
-			values = *field
+		for _, field := range r.Fields(o) {
+			switch field := field.(type) {
+			case *float64:
+				values = append(values, *field)
+			case *[]float64:
+				values = *field
+			}
 		}
 		for _, v := range values {
 			if math.IsNaN(v) || math.IsInf(v, 0) {

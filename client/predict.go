@@ -3,6 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/tempo2"
@@ -10,10 +13,35 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// prepare checks a request and, if it folds by an ephemeris alone, has tempo2 make its predictor.
+// prepare checks a request, and has tempo2 make the predictor of each pulsar that has only an ephemeris.
 func (c *Client) prepare(ctx context.Context, r JobRequest) (JobRequest, error) {
-	if err := finite(r); err != nil || !r.NeedsPredictor() {
+	each := r.EachPulsar()
+	if err := cmp.Or(finite(r), r.CheckPulsars()); err != nil || !slices.ContainsFunc(each, Args.NeedsPredictor) {
 		return r, err
+	}
+	foldings := make([]recipe.Folding, len(each))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(tempo2.AtOnce())
+	for i := range each {
+		own := r
+		own.Args = each[i]
+		group.Go(func() error {
+			predicted, err := c.predict(ctx, own)
+			foldings[i] = predicted.Folding()
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return r, err
+	}
+	r.Args = r.WithFoldings(foldings...)
+	return r, nil
+}
+
+// predict is prepare for one pulsar.
+func (c *Client) predict(ctx context.Context, r JobRequest) (JobRequest, error) {
+	if !r.NeedsPredictor() {
+		return r, nil
 	}
 	needed, err := call[api.Tempo2Request](ctx, c, brief, post("/v1/tempo2", r))
 	if err != nil {

@@ -47,6 +47,7 @@ type (
 	Where               = api.Where
 
 	Args        = recipe.Args
+	Folding     = recipe.Folding
 	Explanation = api.Explanation
 	Failures    = api.Failures
 	Job         = api.Job

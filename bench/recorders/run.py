@@ -1,4 +1,4 @@
-"""Time joins on a local cluster. Usage: run.py CHIRPDB EMPTY_DIR [--port N]. It needs only the standard library."""
+"""Time joins, or several pulsars, on a local cluster: run.py CHIRPDB EMPTY_DIR joins,pulsars [--port N]."""
 
 import json
 import os
@@ -8,6 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+sys.stdout.reconfigure(line_buffering=True)
 PROGRAM, HOME = sys.argv[1], Path(sys.argv[2])
 NODES, REPEATS = 6, 3
 
@@ -44,16 +45,16 @@ def compare(title, jobs):
 
 def joins():
     def band(i):
-        record(f"band{i}", f"--samples {2**24} --bw 16 --freq {1000 + 16 * i} --seed {i}")
+        record(f"band{i}", f"--samples {2**23} --bw 16 --freq {1000 + 16 * i} --seed {i}")
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(band, range(26)))
-    record("whole", f"--samples {2**24} --bw 416 --freq 1200 --nchan 26")
+    record("whole", f"--samples {2**23} --bw 416 --freq 1200 --nchan 26")
     run("join join", *(f"band{i}" for i in range(26)))
     run("amend band9 --start 2023-02-25T00:00:00.001Z")
     run("join ragged", *(f"band{i}" for i in range(26) if i != 5))
     for title, job in {
-        "voltage": "dedisperse {} --dm 10",
+        "voltage": "dedisperse {} --dm 10 --bits 8",
         "fold": "dedisperse {} --dm 10 --output profile --period 0.005",
         "fine": "dedisperse {} --dm 10 --output profile --period 0.005 --channels 416",
         "search": "search {} --dm 0:50:0.5",
@@ -61,8 +62,19 @@ def joins():
         compare(title, {name: job.format(name) for name in ("whole", "join", "ragged")})
 
 
-run("cluster start --nodes", NODES, "--segments-per-node 2", *sys.argv[3:])
+def pulsars():
+    record("wide", f"--samples {2**28} --bw 400")
+    record("channelled", f"--samples {2**21} --bw 400 --nchan 128")
+    periods = [f"--period {0.0057 if i == 0 else 0.0017 + 0.00037 * i:.5f}" for i in range(16)]
+    for name, channels in ("wide", 512), ("wide", 64), ("channelled", 128):
+        for products in 1, 4:
+            job = f"dedisperse {name} --dm 24 --output profile --channels {channels} --products {products} "
+            compare(f"{name} {channels}x{products}", {n: job + " ".join(periods[:n]) for n in (1, 16)})
+
+
+run("cluster start --nodes", NODES, "--segments-per-node 2 --memory 2GiB", *sys.argv[4:])
 try:
-    joins()
+    for part in sys.argv[3].split(","):
+        {"joins": joins, "pulsars": pulsars}[part]()
 finally:
     run("cluster stop")

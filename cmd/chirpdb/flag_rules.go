@@ -13,13 +13,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 )
 
-// applyFlagRules makes every flag of a command, and of all those under it, either a listFlag or a singleFlag.
+// applyFlagRules makes every flag of a command, and of all those under it, a listFlag or a singleFlag, unless it is a pulsarFlag.
 // So a command declares its flags by pflag's usual calls, and none can be read otherwise than the rest.
 func applyFlagRules(cmd *cobra.Command) {
 	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
 		if items, ok := f.Value.(listValue); ok {
 			f.Value = &listFlag{listValue: items}
-		} else {
+		} else if _, repeats := f.Value.(*pulsarFlag); !repeats {
 			f.Value = &singleFlag{Value: f.Value, once: couldMeanBoth(f)}
 		}
 		if f.DefValue == "[]" || f.DefValue == "0s" { // which pflag's help leaves out only for its own types

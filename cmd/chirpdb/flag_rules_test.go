@@ -52,7 +52,7 @@ func TestEveryKindOfListIsReadAlike(t *testing.T) {
 
 func TestNoValueOfAFlagIsDropped(t *testing.T) {
 	for args, cause := range map[string]string{
-		"--par a.par --par b.par": "one value", "--bins 8 --bins 16": "one value", "--sk --sk=false": "one value",
+		"--site a --site b": "one value", "--bins 8 --bins 16": "one value", "--sk --sk=false": "one value",
 		"--into a --into=": "one value", "--into= --into a": "one value", "--source a --source b": "one value", "--user a --user b": "one value",
 		"--header A=1 --header a=2": "both", "--header A": "KEY=VALUE", "--dm 1:3:1,4:6:1": "one range", "--dm=": "empty", "--nodes=": "empty",
 	} {

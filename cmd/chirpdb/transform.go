@@ -92,6 +92,20 @@ func (l listOrRange) Replace(items []string) error {
 	return l.listValue.Replace(numbers)
 }
 
+// pulsarFlag gives each of its values to the next pulsar.
+type pulsarFlag struct {
+	pflag.Value // of the first
+	option      api.Option
+	given       int
+}
+
+func (p *pulsarFlag) Set(text string) error {
+	var one pflag.FlagSet
+	addOption(&one, api.Option{Name: p.option.Name, Field: p.option.Nth(p.given)})
+	p.given++
+	return one.Lookup(p.option.Name).Value.Set(text)
+}
+
 // addOption makes an option's flag. That of a file holds its path until the job is sent.
 func addOption(f *pflag.FlagSet, o api.Option) {
 	name, help := strings.ReplaceAll(o.Name, "_", "-"), strings.NewReplacer("[", "`", "]", "`").Replace(o.Help)
@@ -125,14 +139,19 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	default:
 		panic(fmt.Sprintf("option %s has the type %T, which has no flag", name, field))
 	}
+	if flag := f.Lookup(name); o.Nth != nil {
+		flag.Value = &pulsarFlag{Value: flag.Value, option: o}
+	}
 	f.Lookup(name).Annotations = map[string][]string{jobOption: nil}
 }
 
 func (s *submission) run(ctx context.Context, c *client.Client, args []string) (err error) {
 	for _, o := range s.Options() {
-		if text, _ := o.Field.(*string); o.As == api.AsFile && *text != "" {
-			if *text, err = readOptionFile(*text); err != nil {
-				return err
+		for _, field := range s.Fields(o) {
+			if text, _ := field.(*string); o.As == api.AsFile && *text != "" {
+				if *text, err = readOptionFile(*text); err != nil {
+					return err
+				}
 			}
 		}
 	}

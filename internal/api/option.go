@@ -29,6 +29,8 @@ type Option struct {
 	Field any
 	// Range, if not nil, is the field that takes LO:HI:STEP in place of a list.
 	Range *string
+	// Nth, if not nil, returns the field for the option's nth value, which is that of the nth pulsar. The first is Field.
+	Nth func(n int) any
 
 	ops []string
 }
@@ -63,9 +65,29 @@ func (r *JobRequest) Options() (options []Option) {
 		if o.Field == any(&r.DMs) {
 			o.Range = &r.DMRange
 		}
+		if _, repeats := reflect.TypeFor[recipe.Folding]().FieldByName(f.Name); repeats {
+			o.Nth = func(n int) any {
+				if n == 0 {
+					return o.Field
+				}
+				for len(r.OtherPulsars) < n {
+					r.OtherPulsars = append(r.OtherPulsars, recipe.Folding{})
+				}
+				return reflect.ValueOf(&r.OtherPulsars[n-1]).Elem().FieldByName(f.Name).Addr().Interface()
+			}
+		}
 		options = append(options, o)
 	}
 	return options
+}
+
+// Fields returns an option's field, and those that it has for other pulsars.
+func (r *JobRequest) Fields(o Option) []any {
+	fields := []any{o.Field}
+	for n := 1; o.Nth != nil && n <= len(r.OtherPulsars); n++ {
+		fields = append(fields, o.Nth(n))
+	}
+	return fields
 }
 
 // Same reports whether two requests ask for the same job, however each spells
@@ -84,8 +106,12 @@ func (r JobRequest) DMText() string {
 		return r.DMRange
 	}
 	var texts []string
-	for _, dm := range r.Canonical().DMs { // which reads an ephemeris's
-		texts = append(texts, fmt.Sprint(dm))
+	for i, args := range r.EachPulsar() {
+		for _, dm := range args.Canonical().DMs { // which reads an ephemeris's
+			if text := fmt.Sprint(dm); i == 0 || len(r.DMs) == 0 && !slices.Contains(texts, text) {
+				texts = append(texts, text)
+			}
+		}
 	}
 	return strings.Join(texts, ",")
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -95,3 +96,6 @@ func complaints(said string, failure error) string {
 }
 
 var noise = regexp.MustCompile(`(?i)warning|warranty|free software|GPL|TROP|Calculating|Updating TOA|^[*]{3}`)
+
+// AtOnce returns how many runs are worth making together. Each takes a core, and some hundreds of MB.
+func AtOnce() int { return min(runtime.GOMAXPROCS(0), 8) }

@@ -20,6 +20,7 @@ type Accumulator struct {
 	groups  span
 	results []partial // for each of the part's boxes
 	tally   tally
+	totals  totals
 }
 
 // partial is a task's sums for one result.
@@ -71,13 +72,20 @@ func zeros(env flow.Env, n int64) []float64 {
 	return values
 }
 
-// Add takes some of one channel's voltages, from sample at of a result
+// Add takes some of one channel's voltages, from sample at of a result of Recipe.Voltages
 // on. q is the second polarisation, or nil. Sums depend, by rounding, on the
 // order of calls, so a task makes them in a fixed one.
 func (a *Accumulator) Add(result, channel int, at int64, p, q []complex64) {
-	d, sums := a.d, a.sumsOf(result)
-	frames := d.placed(result, channel, signal.Box{From: at, To: at + int64(len(p))})
-	a.tally.covered += mark(d.seed, result, channel, frames.To) - mark(d.seed, result, channel, frames.From)
+	d := a.d
+	result, sharing := d.firstResults[result], d.firstResults[result+1]
+	sums, frames := a.sumsOf(result), d.placed(result, channel, signal.Box{From: at, To: at + int64(len(p))})
+	for result := result; result < sharing; result++ {
+		a.tally.covered += mark(d.seed, result, channel, frames.To) - mark(d.seed, result, channel, frames.From)
+	}
+	if sharing > result+1 {
+		a.addShared(result, sharing, channel, frames.From, p[:frames.Len()], q)
+		return
+	}
 	cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
 	c := cursor{frame: frames.From, average: int64(d.Average), fold: d.fold(result)}
 	for left := frames.Len(); left > 0; {

@@ -55,8 +55,10 @@ type Collector struct {
 	seed             uint64
 	cut              Stretches
 
+	binsAFrame []float64 // of each profile, at most
+
 	width  int  // values in a cell
-	wide   bool // a task adds to a cell so often that it needs float64
+	wide   bool // a task adds to a cell so often that it needs float64, or adds totals
 	groups int  // tasks for each stretch
 	merges int  // stages between the first and the last
 
@@ -74,7 +76,12 @@ func NewCollector(r *recipe.Recipe, shape flow.Shape, cut Stretches) *Collector 
 	if c.width = c.Products; c.Fold != nil || r.Weighted() {
 		c.width++
 	}
-	c.wide = c.mostAdds() > mostNarrowAdds
+	for result := 0; result < len(r.Results) && c.Fold != nil; result++ {
+		const drift = 1.01 // of a polyco's period
+		_, step, _ := c.fold(result).Piece(0)
+		c.binsAFrame = append(c.binsAFrame, drift*float64(step)/(1<<64)*float64(c.fold(result).Bins))
+	}
+	c.wide = c.mostAdds() > mostNarrowAdds || r.Detections() < len(r.Results)
 	c.groups = fft.CeilDiv(len(r.Results), cut.Results) * c.channelGroups()
 	for c.tasks(c.merges+1) >= max(leastMerging, shape.Tasks/(2*fanIn)) && 2*c.keptBytes(c.merges+1) <= c.keptBytes(c.merges) {
 		c.merges++
@@ -163,14 +170,25 @@ func (c *Collector) unit(result int) (frames, samples int64) {
 	return int64(c.Average), 1
 }
 
+// finestUnit returns the fewest frames, and the most samples, of any result's unit. The others' samples divide those.
+func (c *Collector) finestUnit() (frames, samples int64) {
+	frames, samples = c.unit(0)
+	for result := range c.recipe.Results {
+		f, s := c.unit(result)
+		frames, samples = min(frames, f), max(samples, s)
+	}
+	return frames, samples
+}
+
 // bound returns a span of output samples that holds all that some frames touch.
 func (c *Collector) bound(result int, frames span) span {
 	if frames.len() == 0 {
 		return span{}
 	}
-	each, samples := c.unit(result)
-	units := frames.cover(each)
-	return span{units.from * samples, units.to * samples}
+	if f := c.fold(result); f != nil {
+		return subintSamples(f, frames)
+	}
+	return frames.cover(int64(c.Average))
 }
 
 // touched lists, in order and apart, the output samples within a window that are
@@ -187,25 +205,19 @@ func (c *Collector) touched(out []span, result int, frames, window span) []span 
 	}
 }
 
-// turns bounds how many turns of the pulsar some frames span.
-func (c *Collector) turns(frames int64) float64 {
-	const drift = 1.01 // of a polyco's period
-	_, step, _ := c.Fold.Piece(0)
-	return drift * float64(frames) * float64(step) / (1 << 64)
-}
-
 // mostCells bounds how many output samples of one channel some stretches touch, and
 // how many lie from the first of those to the last.
 func (c *Collector) mostCells(stretches int64) (touched, bound int64) {
 	for result, r := range c.recipe.Results {
 		each, samples := c.unit(result)
-		bound = max(bound, min(r.Meta.Samples, (stretches*c.cut.Step/each+2)*samples))
+		all := min(r.Meta.Samples, (stretches*c.cut.Step/each+2)*samples)
+		some := all
+		if c.Fold != nil {
+			some = min(all, int64(min(c.binsAFrame[result]*float64(stretches*c.cut.Step), float64(all)))+2*all/samples)
+		}
+		touched, bound = max(touched, some), max(bound, all)
 	}
-	if c.Fold == nil {
-		return bound, bound
-	}
-	bins := int64(c.Fold.Bins)
-	return min(bound, int64(min(c.turns(stretches*c.cut.Step)*float64(bins), float64(bound)))+2*bound/bins), bound
+	return touched, bound
 }
 
 // keptBytes bounds the tiles that a stage before the last keeps.
@@ -232,7 +244,7 @@ func (c *Collector) cutRegions(shape flow.Shape) {
 	}
 	// A task holds what it stores and what it fetches, which at the ends of stretches is more.
 	fetched := float64(c.keptBytes(c.merges)) / float64(stored)
-	each, _ := c.unit(0)
+	each, _ := c.finestUnit()
 	sources := min(int64(c.tasks(c.merges)/c.groups), each/(stretchesEach(c.merges)*c.cut.Step)) // of one sub-integration
 	least := float64(min(max(leastReduceBytes, sources*leastTileBytes), 4*leastReduceBytes))
 	bytes := min(max(float64(stored)/float64(max(shape.Tasks, 1)), least/max(1, fetched)), mostRegionBytes)
@@ -240,7 +252,7 @@ func (c *Collector) cutRegions(shape flow.Shape) {
 		bytes = min(bytes, float64(shape.TaskMemory)/(4+4*fetched))
 	}
 	cells := max(1, int64(bytes)/c.sampleBytes())
-	_, samples := c.unit(0)
+	_, samples := c.finestUnit()
 	c.regionSamples = min(longest, fft.CeilDiv(max(cells/channels, min(leastRow, cells)), samples)*samples)
 	c.timeCuts = int(fft.CeilDiv(longest, c.regionSamples))
 	c.channelCuts = int(fft.CeilDiv(channels, max(1, cells/c.regionSamples)))
@@ -314,9 +326,11 @@ func (c *Collector) sources(task flow.Task) (times, groups span) {
 	if samples.len() == 0 {
 		return span{}, span{}
 	}
-	each, perUnit := c.unit(p.result)
-	units := samples.cover(perUnit)
-	times = span{max(0, units.from*each-c.cut.Most[p.result]), max(0, units.to*each-c.cut.Least[p.result])}
+	frames := span{samples.from * int64(c.Average), samples.to * int64(c.Average)}
+	if f := c.fold(p.result); f != nil {
+		frames = framesIn(f, samples.cover(int64(f.Bins)))
+	}
+	times = span{max(0, frames.from-c.cut.Most[p.result]), max(0, frames.to-c.cut.Least[p.result])}
 	groups, first := channels.cover(int64(c.cut.Outputs)), int64(p.result/c.cut.Results*c.channelGroups())
 	return times.cover(stretchesEach(c.merges) * c.cut.Step).clip(all), span{first + groups.from, first + groups.to}
 }
@@ -342,18 +356,19 @@ func (c *Collector) Needs(task flow.Task) (needs []flow.Need) {
 // describe works out the stages' costs.
 func (c *Collector) describe() {
 	const secondsPerByte = 0.4e-9 // of a tile, on each side
-	var spread, frames, stored int64
+	var spread, stored int64
+	var adding float64 // seconds
 	channels := int64(c.recipe.Input.NChan * c.Frame)
 	for i, r := range c.recipe.Results {
 		spread = max(spread, c.cut.Most[i]-c.cut.Least[i])
-		frames += min(c.allFrames(i), int64(c.cut.Count)*c.cut.Step) * channels
+		adding += float64(min(c.allFrames(i), int64(c.cut.Count)*c.cut.Step)*channels) * c.secondsPerFrame(i)
 		stored += r.Meta.Samples * channels * c.sampleBytes()
 	}
 	taskChannels := int64(c.cut.Results * c.cut.Outputs)
 	// A task's tiles are its cells, and a seal for each region that it may touch.
 	tileBytes := func(stage int) int64 {
 		cells, bound := c.mostCells(stretchesEach(stage))
-		each, perUnit := c.unit(0)
+		each, perUnit := c.finestUnit()
 		times := min(int64(c.timeCuts), (bound+(spread/each+1)*perUnit)/c.regionSamples+2)
 		places := int64(c.cut.Results) * times * (int64(c.cut.Outputs)/c.regionChannels + 2)
 		return taskChannels*cells*c.sampleBytes() + places*proof.SealBytes
@@ -367,7 +382,7 @@ func (c *Collector) describe() {
 		sums += int64(min(c.cut.Outputs, c.Frame)) * bound * 8
 	}
 	c.stages = []flow.Stage{{Name: "detect", Tasks: c.tasks(0), Along: true, KeepBytes: c.keptBytes(0), Memory: sums + tileBytes(0)}}
-	c.stages[0].Seconds = float64(frames)*c.secondsPerFrame() + float64(c.keptBytes(0))*secondsPerByte
+	c.stages[0].Seconds = adding + float64(c.keptBytes(0))*secondsPerByte
 
 	row := 2 * c.regionSamples * c.sampleBytes() // of float64 sums
 	for stage := 1; stage <= c.merges; stage++ {
@@ -379,8 +394,16 @@ func (c *Collector) describe() {
 
 	s := flow.Stage{Name: "reduce", Tasks: c.timeCuts * len(c.recipe.Results) * c.channelCuts, FetchBytes: c.keptBytes(c.merges), StoreBytes: stored}
 	s.Seconds = float64(s.FetchBytes+2*stored) * secondsPerByte
-	each, perUnit := c.unit(0)
-	step, regionFrames := stretchesEach(c.merges)*c.cut.Step, (c.regionSamples/perUnit+1)*each
+	step := stretchesEach(c.merges) * c.cut.Step
+	var regionFrames int64
+	for result := range c.recipe.Results {
+		each, samples := c.unit(result)
+		if f := c.fold(result); f != nil {
+			each = f.Longest
+		}
+		regionFrames = max(regionFrames, (c.regionSamples/samples+1)*each)
+	}
+	_, perUnit := c.finestUnit()
 	cells, _ := c.mostCells(stretchesEach(c.merges))
 	all := int64(c.tasks(c.merges) / c.groups)
 	times := min(all, regionFrames/step+2)

@@ -22,33 +22,46 @@ const (
 	mostNarrowAdds = 128
 )
 
-// run returns the usual length of a run.
-func (c *Collector) run() float64 {
+// run returns the usual length of a run in a result.
+func (c *Collector) run(result int) float64 {
 	if c.Fold == nil {
 		return float64(c.Average)
 	}
-	return 1 / (c.turns(1) * float64(c.Fold.Bins))
+	return 1 / c.binsAFrame[result]
 }
 
 // mostAdds estimates how often a task adds to one cell.
-func (c *Collector) mostAdds() float64 {
-	run := min(c.run(), float64(c.cut.Step))
-	adds := math.Ceil(run)
-	if c.run() >= leastRun {
-		adds = 1 + run/256 // blocks cut runs too, but are seldom shorter than this
+func (c *Collector) mostAdds() (most float64) {
+	for result := range c.recipe.Results {
+		run := min(c.run(result), float64(c.cut.Step))
+		adds := math.Ceil(run)
+		if c.run(result) >= leastRun {
+			adds = 1 + run/256 // blocks cut runs too, but are seldom shorter than this
+		}
+		if f := c.fold(result); f != nil {
+			adds *= 1 + c.binsAFrame[result]/float64(f.Bins)*float64(min(c.cut.Step, f.Longest))
+		}
+		most = max(most, adds)
 	}
-	if c.Fold != nil {
-		adds *= 1 + c.turns(min(c.cut.Step, c.Fold.Subint))
-	}
-	return adds
+	return most
 }
 
-// secondsPerFrame returns what Add takes for each frame.
-func (c *Collector) secondsPerFrame() float64 {
-	if c.run() < leastRun {
+// Repeats reports whether the task that has a result detects its frames for an earlier one, and Add then adds them to both.
+func (c *Collector) Repeats(result int) bool {
+	return result < len(c.recipe.Results) && c.recipe.Results[result].Repeats && result%c.cut.Results > 0
+}
+
+// shared reports whether a task adds the frames of a result to another too.
+func (c *Collector) shared(result int) bool { return c.Repeats(result) || c.Repeats(result+1) }
+
+// secondsPerFrame returns what Add takes for each frame of a result.
+func (c *Collector) secondsPerFrame(result int) float64 {
+	if c.shared(result) {
+		return (0.1 + (1+0.5*float64(c.width))/c.run(result)) * 1e-9
+	} else if c.run(result) < leastRun {
 		return (1 + 0.4*float64(c.width)) * 1e-9
 	}
-	return (0.03*float64(c.Products) + (8+2*float64(c.Products))/c.run()) * 1e-9
+	return (0.03*float64(c.Products) + (8+2*float64(c.Products))/c.run(result)) * 1e-9
 }
 
 // Sums holds what one task of the first stage has detected. It is for one goroutine.
@@ -65,7 +78,7 @@ type Sums struct {
 	narrow []float32
 	wide   []float64
 
-	byFrame bool
+	totals totals
 	// Runs wait here, so that the processor can fetch many of their cells at once.
 	runs struct {
 		count  int
@@ -93,7 +106,7 @@ func (c *Collector) Begin(ctx context.Context, task flow.Task, env flow.Env) (*S
 }
 
 func (c *Collector) newSums(task flow.Task, env flow.Env) *Sums {
-	s := &Sums{c: c, task: task, share: c.Share(task), env: env, byFrame: c.run() < leastRun}
+	s := &Sums{c: c, task: task, share: c.Share(task), env: env}
 	outputs, width, cells := c.outputs(s.share), int64(c.width), int64(1)
 	s.channels = make([]channelSums, 0, int(outputs.len())*c.cut.Results)
 	var room [4]span
@@ -137,13 +150,19 @@ func (s *Sums) Frames(result, output int) (from, to int64) {
 // rounding, on the order of calls, so a task makes them in a fixed one.
 func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (power float64) {
 	c, ch := s.c, s.channel(result, int64(output))
-	s.tally.covered += mark(c.seed, result, output, first+int64(to-from)) - mark(c.seed, result, output, first)
+	sharing, byFrame := min(c.recipe.Sharing(result), s.share.Results[1]), c.run(result) < leastRun
+	for result := result; result < sharing; result++ {
+		s.tally.covered += mark(c.seed, result, output, first+int64(to-from)) - mark(c.seed, result, output, first)
+	}
 	if len(ch.dropped) > 0 {
 		for run, dropped := range splitBy(ch.dropped, span{first, first + int64(to-from)}) {
 			if dropped {
 				power += p.drop(from+int(run.from-first), from+int(run.to-first))
 			}
 		}
+	}
+	if sharing > result+1 {
+		return power + s.addShared(result, sharing, output, first, p, from, to)
 	}
 	at := cursor{frame: first, average: int64(c.Average), fold: c.fold(result)}
 	for done, r := 0, &s.runs; done < p.Frames; {
@@ -157,7 +176,7 @@ func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (po
 				end = min(end, from)
 			}
 			n, origin := 1, int64(0)
-			if r.cells[r.count], r.frames[r.count] = 0, int32(end-done); done >= from && done < to && !s.byFrame {
+			if r.cells[r.count], r.frames[r.count] = 0, int32(end-done); done >= from && done < to && !byFrame {
 				n, origin = at.runs(r.cells[r.count:], r.frames[r.count:], int64(end-done)), ch.origin
 			}
 			for i := r.count; i < r.count+n; i++ {
@@ -179,7 +198,7 @@ func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (po
 			s.addRuns()
 		}
 	}
-	for ; s.byFrame && from < to; from += batch {
+	for ; byFrame && from < to; from += batch {
 		samples := s.samples[:min(batch, to-from)]
 		if at.each(samples, ch.samples.from); c.wide {
 			addFrames(s.wide[(ch.origin+ch.samples.from)*int64(c.width):], c.width, samples, p, from)

@@ -65,6 +65,8 @@ type Detector struct {
 	seed   uint64
 	stage  int // of the tasks that make voltages
 	part   func(task int) Part
+	// firstResults has the first result that is made from each of Recipe.Voltages, and then the number of results.
+	firstResults []int
 
 	// ProofBytes is the length of an Accumulator's proof.
 	ProofBytes int
@@ -95,7 +97,12 @@ func (r region) cells() int64 { return r.groups.len() * r.samples.len() }
 // voltages come from the tasks of one stage, and part says which from each.
 func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(task int) Part) *Detector {
 	recipe, _ = recipe.Whole()
-	d := &Detector{recipe: recipe, seed: shape.Seed, stage: stage, part: part, ProofBytes: tallyBytes, Detection: *recipe.Results[0].Detection}
+	d := &Detector{recipe: recipe, seed: shape.Seed, stage: stage, ProofBytes: tallyBytes, Detection: *recipe.Results[0].Detection}
+	for result := 0; result < len(recipe.Results); result = recipe.Sharing(result) {
+		d.firstResults = append(d.firstResults, result)
+	}
+	d.firstResults = append(d.firstResults, len(recipe.Results))
+	d.part = func(task int) Part { return d.forResults(part(task)) }
 	d.width = d.Products
 	if d.weighted = recipe.Weighted(); d.weighted {
 		d.width += 2
@@ -134,6 +141,21 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	d.reduce.Seconds = float64(values+stored/4) * secondsPerValue
 	d.reduce.Memory = reduceMemory(stored, 4*values)/int64(d.reducers()) + fixed
 	return d
+}
+
+// forResults turns a part of Recipe.Voltages into one of the results that are made from it.
+func (d *Detector) forResults(p Part) Part {
+	if len(d.firstResults) > len(d.recipe.Results) {
+		return p
+	}
+	var boxes []signal.Box
+	for voltages, box := range p.All() {
+		for range d.firstResults[voltages+1] - d.firstResults[voltages] {
+			boxes = append(boxes, box)
+		}
+	}
+	p.Result, p.Boxes = d.firstResults[p.Result], boxes
+	return p
 }
 
 // kept returns the frames that count in a channel of a result.

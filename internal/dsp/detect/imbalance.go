@@ -94,7 +94,7 @@ func (b *balance) excessLosses(ctx context.Context, samples span) (_ []byPart, e
 	r, frame := b.recipe, int64(b.Frame)
 	frames := span{samples.from * int64(b.Average), samples.to * int64(b.Average)}
 	if f := b.Fold; f != nil {
-		frames = span{samples.from / int64(f.Bins) * f.Subint, min(samples.to/int64(f.Bins)*f.Subint, r.Results[b.result].Samples/frame)}
+		frames = framesIn(f, span{samples.from / int64(f.Bins), samples.to / int64(f.Bins)})
 	}
 	if b.dead == nil {
 		if b.dead, err = weight.DeadChannels(ctx, r, b.channel); err != nil {

@@ -57,8 +57,17 @@ func (d *Detector) bound(result int, box signal.Box) span {
 	if f == nil {
 		return framesOf(box).cover(int64(d.Average))
 	}
-	subints := framesOf(box).cover(f.Subint)
-	return span{subints.from * int64(f.Bins), subints.to * int64(f.Bins)}
+	return subintSamples(f, framesOf(box))
+}
+
+// subintSamples returns the samples of the sub-integrations that some frames touch. There must be some.
+func subintSamples(f *recipe.Fold, frames span) span {
+	return span{f.SubintOf(frames.from) * int64(f.Bins), (f.SubintOf(frames.to-1) + 1) * int64(f.Bins)}
+}
+
+// framesIn returns the frames of some sub-integrations.
+func framesIn(f *recipe.Fold, subints span) span {
+	return span{f.FirstFrame(subints.from), f.FirstFrame(subints.to)}
 }
 
 // mostSamples bounds, in constant time, how many output samples a box touches.
@@ -121,7 +130,7 @@ func foldedSpans(out []span, f *recipe.Fold, frames, window span) []span {
 	out, bins := out[:0], int64(f.Bins)
 	subints := window.cover(bins)
 	for s := subints.from; s < subints.to; s++ {
-		for _, b := range binsOf(room[:0], f, frames.clip(span{s * f.Subint, (s + 1) * f.Subint})) {
+		for _, b := range binsOf(room[:0], f, frames.clip(framesIn(f, span{s, s + 1}))) {
 			out = appendSpan(out, span{s*bins + b.from, s*bins + b.to}.clip(window))
 		}
 	}
@@ -191,35 +200,56 @@ func (c *cursor) runs(samples []int64, frames []int32, most int64) (n int) {
 		if c.fold == nil {
 			continue
 		}
-		// Within a piece, each further bin has one of two numbers of frames, and needs no division.
-		bins := uint64(c.fold.Bins)
-		bin, within := bits.Mul64(c.phase, bins)
-		whole, step := bits.Mul64(c.step, bins)
-		if whole > 0 || within >= step {
-			continue
+		sample, count, bins := c.wholeBins(most, len(samples)-n)
+		for end := n + count; n < end; n, sample = n+1, sample+1 {
+			var run int
+			bins, run = bins.next()
+			samples[n], frames[n], most = sample, int32(run), most-int64(run)
 		}
-		fewer, room := math.MaxUint64/step, uint64(max(0, min(most, c.end-c.frame)))
-		left, limit := room, fewer*step
-		for ; n < len(samples) && fewer < left; n++ {
-			_, short := bits.Sub64(^within, limit, 0)
-			run := fewer + 1 - short
-			samples[n], frames[n], within, left = c.first+int64(bin), int32(run), within+run*step, left-run
-			if bin++; bin == bins {
-				bin = 0
-			}
-		}
-		taken := room - left
-		c.frame, c.phase, most = c.frame+int64(taken), c.phase+taken*c.step, most-int64(taken)
 	}
 	return n
+}
+
+// binLengths counts the frames in consecutive bins without dividing. Within a piece, each has one of two numbers of them.
+// Its phases are 2^64 to a bin.
+type binLengths struct {
+	fewer  uint64 // frames
+	step   uint64 // between frames
+	short  uint64 // by how much that many steps fall short of a bin
+	within uint64 // the phase of the next bin's first frame
+}
+
+// next returns the frames in the next bin, and the lengths of those after it.
+func (b binLengths) next() (_ binLengths, frames int) {
+	within, more := bits.Sub64(b.within, b.short, 0)
+	b.within = within + b.step&-more
+	return b, int(b.fewer + more)
+}
+
+// wholeBins takes up to mostBins consecutive bins of a profile, within most frames, if the cursor is at the start of one.
+// It returns the sample of the first, and their number.
+func (c *cursor) wholeBins(most int64, mostBins int) (sample int64, count int, _ binLengths) {
+	bins := uint64(c.fold.Bins)
+	bin, within := bits.Mul64(c.phase, bins)
+	whole, step := bits.Mul64(c.step, bins)
+	if most = min(most, c.end-c.frame); most <= 0 || whole > 0 || within >= step {
+		return 0, 0, binLengths{}
+	}
+	passed, _ := recipe.Advance(within, step, most)
+	if count = min(int(passed), int(bins-bin), mostBins); count == 0 {
+		return 0, 0, binLengths{}
+	}
+	frames, fewer := recipe.StepsToWrap(within, step, int64(count)), math.MaxUint64/step
+	c.frame, c.phase = c.frame+frames, c.phase+uint64(frames)*c.step
+	return c.first + int64(bin), count, binLengths{fewer, step, -(fewer * step), within}
 }
 
 // follow moves on to the next piece of a profile's phase, if the last has ended.
 func (c *cursor) follow() {
 	if f := c.fold; c.frame >= c.end {
-		subint := c.frame / f.Subint
+		subint := f.SubintOf(c.frame)
 		c.phase, c.step, c.end = f.Piece(c.frame)
-		c.first, c.end = subint*int64(f.Bins), min(c.end, (subint+1)*f.Subint)
+		c.first, c.end = subint*int64(f.Bins), min(c.end, f.FirstFrame(subint+1))
 	}
 }
 

@@ -81,6 +81,9 @@ func (a Args) settle() (_ Args, err error) {
 // Canonical returns the arguments in one spelling, with the defaults that don't
 // depend on the input filled in. Invalid ones stay invalid.
 func (a Args) Canonical() Args {
+	if each := a.EachPulsar(); len(each) == 1 {
+		a = each[0]
+	}
 	a, _ = a.settle()
 	if len(a.DMs) == 0 {
 		a.DMs = nil
@@ -114,8 +117,8 @@ func (a Args) settleOutput() (Args, error) {
 		return a, errs.Invalid.Errorf("--channels and --products describe detected power: add --output filterbank or --output profile")
 	case a.Output != signal.Filterbank && a.Average != 0:
 		return a, errs.Invalid.Errorf("--average describes a filterbank: use --output filterbank, or leave it out")
-	case a.Output != signal.Profile && (a.Bins != 0 || a.Period != 0 || a.predicted() || a.Par != "" || a.Subint != 0):
-		return a, errs.Invalid.Errorf("--bins, --period, --polyco, --predictor, --par and --subint describe a folded profile: use --output profile, or leave them out")
+	case a.Output != signal.Profile && (a.Bins != 0 || a.Period != 0 || a.predicted() || a.Par != "" || a.Subint != 0 || a.Turns != 0):
+		return a, errs.Invalid.Errorf("--bins, --period, --polyco, --predictor, --par, --subint and --turns describe a folded profile: use --output profile, or leave them out")
 	case !a.predicted() && a.Par == "" && (a.Pulsar != "" || a.Site != ""):
 		return a, errs.Invalid.Errorf("--pulsar and --site choose among predictions of the phase: give --par, --predictor or --polyco, or leave them out")
 	}

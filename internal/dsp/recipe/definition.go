@@ -33,13 +33,13 @@ func (a Args) settleDefinition() (int, error) {
 // filled in. They hold nothing that only the other results need, so their size
 // doesn't depend on how many DMs, or how long a polyco, the job was given.
 func (r *Recipe) ArgsOf(i int) Args {
-	a := r.Args
 	if r.Search != nil {
-		return a
+		return r.Args
 	}
+	a, trial := r.asked(i)
 	a.Length = r.Length
 	if len(a.DMs) > 0 {
-		a.DMs = []float64{a.DMs[i]}
+		a.DMs = []float64{a.DMs[trial]}
 	}
 	if a.Polyco != "" {
 		a.Polyco = polyco.Text(plainBlocks(r.Results[i].Detection.Fold.blocks))

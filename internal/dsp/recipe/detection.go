@@ -89,7 +89,7 @@ func (r *Recipe) detect() error {
 		}
 	}
 	if a.Output == signal.Profile {
-		return r.fold()
+		return r.foldAll()
 	}
 	return r.average(fewest)
 }

@@ -29,9 +29,17 @@ const (
 // and every cut into tasks bins a frame alike.
 type Fold struct {
 	Bins   int
-	Subint int64 // frames in a sub-integration; the last may have fewer
+	Period float64 // frames in a turn, roughly
+	// No sub-integration has more frames than Longest, and none but the first and the last has fewer than Subint.
+	Subint, Longest int64
+	// On the profile's time axis each lasts Mean frames, and the first begins Early frames before frame 0.
+	Mean  float64
+	Early int64
 	// LeastWeight, if it is above MinWeight, stands for that.
 	LeastWeight float64
+
+	frames, subints int64
+	edges           []int64 // the first frame of each sub-integration, if they are whole turns
 
 	phase, step uint64 // for a constant period: of frame 0, and between frames
 
@@ -44,6 +52,7 @@ type foldBlock struct {
 	polyco.Block
 	offset float64 // seconds from Mid to frame 0, at the block's frequency
 	end    int64   // the first frame of the next block
+	ahead  int64   // in a Timing, the whole turns by which its phase exceeds the first block's
 }
 
 // Bin returns the bin of a phase.
@@ -107,17 +116,20 @@ func (r *Recipe) fold() error {
 	if a.Subint != 0 && (!positive(a.Subint) || a.Subint*rate < 1) {
 		return errs.Invalid.Errorf("--subint is %g s: give at least one spectrum, %g s, or 0 for a single sub-integration", a.Subint, 1/rate)
 	}
+	if err := r.checkTurns(frames); err != nil {
+		return err
+	}
 	for i := range r.Results {
-		if err := r.foldResult(&r.Results[i], blocks); err != nil {
+		if err := r.foldResult(&r.Results[i], blocks, frames); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
+func (r *Recipe) foldResult(result *Result, blocks []polyco.Block, period float64) error {
 	m, frame := &result.Meta, float64(result.Detection.Frame)
-	f := &Fold{Bins: r.Args.Bins, Subint: m.Samples, seconds: 1 / m.Rate}
+	f := &Fold{Bins: r.Args.Bins, Period: period, Subint: m.Samples, frames: m.Samples, seconds: 1 / m.Rate}
 	if r.Args.Subint != 0 {
 		f.Subint = int64(min(math.Round(r.Args.Subint*m.Rate), float64(m.Samples)))
 	}
@@ -135,12 +147,16 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
 			return err
 		}
 	}
-	subints := (m.Samples + f.Subint - 1) / f.Subint
-	if values := float64(subints) * float64(f.Bins) * float64(m.Streams()); values > MaxProfileValues {
-		return errs.Invalid.Errorf("%d sub-integrations of %d bins in %d channels make %.3g values, and the limit is %d: use a longer --subint, or fewer --bins or --channels", subints, f.Bins, m.NChan, values, MaxProfileValues)
+	result.Detection.Fold, m.Bins = f, f.Bins
+	if r.Args.Turns == 0 {
+		f.subints, f.Longest, f.Mean = (f.frames+f.Subint-1)/f.Subint, f.Subint, float64(f.Subint)
+		m.Folded = float64(f.frames) / m.Rate
+		m.Samples, m.Rate = f.subints*int64(f.Bins), m.Rate*float64(f.Bins)/float64(f.Subint)
+	} else if err := f.foldByTurns(m, int64(r.Args.Turns), middle/r.rate()); err != nil {
+		return err
 	}
-	result.Detection.Fold = f
-	m.Folded = float64(m.Samples) / m.Rate
-	m.Bins, m.Samples, m.Rate = f.Bins, subints*int64(f.Bins), m.Rate*float64(f.Bins)/float64(f.Subint)
+	if values := float64(f.subints) * float64(f.Bins) * float64(m.Streams()); values > MaxProfileValues {
+		return errs.Invalid.Errorf("%d sub-integrations of %d bins in %d channels make %.3g values, and the limit is %d: use a longer --subint, or fewer --bins or --channels", f.subints, f.Bins, m.NChan, values, MaxProfileValues)
+	}
 	return nil
 }

@@ -24,7 +24,7 @@ func (a Args) settleEphemeris() (Args, error) {
 		return a, nil
 	}
 	ephemeris, err := polyco.ParseEphemeris(a.Par)
-	if err != nil || len(a.DMs) > 0 || a.DMRange != "" {
+	if err != nil || len(a.DMs) > 0 || a.DMRange != "" || len(a.OtherPulsars) > 0 {
 		return a, err
 	}
 	dm, err := ephemeris.DM()
@@ -178,7 +178,7 @@ func schedule(blocks []polyco.Block, m signal.Meta, seconds float64) (used []fol
 			end = int64(max(0, min(math.Ceil((change-offset)/(1/m.Rate)), float64(end))))
 		}
 		if end > done {
-			used, done = append(used, foldBlock{b, offset, end}), end
+			used, done = append(used, foldBlock{Block: b, offset: offset, end: end}), end
 		}
 	}
 	return used

@@ -41,13 +41,16 @@ type Args struct {
 	Products int         `json:"products,omitempty" for:"dedisperse filter" help:"1 for total power (the default), or 4 for all polarisation products"`
 
 	Bins      int     `json:"bins,omitempty" for:"dedisperse filter" help:"phase bins of a profile"`
-	Period    float64 `json:"period,omitempty" for:"dedisperse filter" help:"fold at this period in [seconds]"`
+	Period    float64 `json:"period,omitempty" for:"dedisperse filter" help:"fold at this period in [seconds]; repeat it, or the next four options, for several pulsars"`
 	Polyco    string  `json:"polyco,omitempty" for:"dedisperse filter" as:"file" help:"fold by this polyco [file]"`
 	Predictor string  `json:"predictor,omitempty" for:"dedisperse filter" as:"file" help:"fold by this tempo2 predictor [file]"`
 	Par       string  `json:"par,omitempty" for:"dedisperse filter" as:"file" help:"fold by this ephemeris [file], using tempo2; its DM is the default"`
 	Pulsar    string  `json:"pulsar,omitempty" for:"dedisperse filter" help:"fold by the predictions for the pulsar of this [name] (default: the signal's SOURCE)"`
 	Site      string  `json:"site,omitempty" for:"dedisperse filter" help:"fold by the predictions for the site of this [code] (default: the signal's TELESCOPE)"`
 	Subint    float64 `json:"subint,omitempty" for:"dedisperse filter" help:"[seconds] in each sub-integration (default: one in all)"`
+	Turns     int     `json:"turns,omitempty" for:"dedisperse filter" help:"whole [turns] of the pulsar in each sub-integration"`
+	// OtherPulsars are folded besides. Users give them by repeating the options above.
+	OtherPulsars []Folding `json:"other_pulsars,omitempty"`
 
 	AxisDMs    []float64 `json:"axis_dm,omitempty" for:"dedisperse filter" help:"give all results the one time axis that a range over these [DMs] would"`
 	Length     int64     `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`
@@ -75,7 +78,7 @@ type Recipe struct {
 	View     *View
 	Response *signal.Meta // of Length samples, for Filter
 	Length   int64
-	Results  []Result // one for each DM
+	Results  []Result // one for each DM and pulsar
 	// Search is nil unless the job is one. Its only result then has only a Meta, and all the rest is there.
 	Search *PulseSearch
 	// Realigned says that the request had no DM, and Args has the input's: see keepReference.
@@ -90,6 +93,8 @@ type Recipe struct {
 	Zap     *Zap
 	Notches func(context.Context, signal.Box) ([]Notch, error)
 
+	// pulsars has the arguments of each, if there are several. Args then has the first one's, with the DMs of all.
+	pulsars   []Args
 	alignment *alignment // of every result's Chirps; nil until the first is made
 	stretch   [2]int64   // of y, outside which nothing is kept
 	// whole is the recipe of which this is one step, if it is: see Whole.
@@ -122,10 +127,15 @@ type Result struct {
 	Sweeps *Chirps
 	// Detection is nil if y itself is stored.
 	Detection *Detection
+	// Pulsar is its number among the job's, and Repeats says that it differs from the result before only in its pulsar.
+	Pulsar  int
+	Repeats bool
 
 	// ragged is the input's length if each channel keeps its own frames, and otherwise 0.
 	ragged int64
 	kept   []Range[int64] // see tabulateFrames
+	// trial is the number of its DM among its pulsar's, if there are several pulsars.
+	trial int
 	// filtered says that Chirps have been applied already: see Channelling.
 	filtered bool
 }

@@ -14,7 +14,7 @@ import (
 // response is nil unless the job is a filter. Every error is errs.Invalid.
 //
 // Resolve gives the same recipe on every machine, and the same again when
-// given the recipe's own Args.
+// given the recipe's own Args, unless it folds several pulsars.
 func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
 	if input.Kind.FromSearch() || response != nil && response.Kind.FromSearch() {
 		return nil, errs.Invalid.Errorf("no job takes a search's table of pulses or its series: export that, or use the recording that was searched")
@@ -31,11 +31,11 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 
 // resolveEdges goes as far as to say which times each result covers.
 func resolveEdges(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
-	args, err := args.settle()
+	args, pulsars, err := args.settlePulsars()
 	if err != nil {
 		return nil, err
 	}
-	r := &Recipe{Args: args, Input: input, Response: response}
+	r := &Recipe{Args: args, pulsars: pulsars, Input: input, Response: response}
 	return r.complete(r.selectBand, r.checkInput, r.checkDetection, r.keepReference, r.checkChannels, r.selectTime, r.checkVolume, r.makeResults, r.fitEdges)
 }
 

@@ -24,6 +24,11 @@ func (r *Recipe) checkChannels() error {
 	if r.Args.Output == signal.Profile {
 		most = MaxFoldedChirps
 	}
+	if r.pulsars != nil {
+		if profiles := len(r.pulsars) * max(1, len(r.pulsars[0].DMs)); profiles > min(MaxDMs, most/channels) {
+			return errs.Invalid.Errorf("a job makes at most %d profiles, of %d channels in all: split the pulsars over several jobs", MaxDMs, most)
+		}
+	}
 	if dms > 1 && channels > most/dms {
 		return errs.Invalid.Errorf("the job has %d channels at %d DMs, and the limit on channels times DMs is %d: give at most %d DMs, and %s", channels, dms, most, max(1, most/channels), splitRemedy)
 	}
@@ -49,6 +54,9 @@ func (r *Recipe) TableBytes() (bytes int64) {
 	const perChannel, perFrames = 320, 16 // the alignments and a method's groups; an entry of Result.kept
 	for _, result := range r.Results {
 		bytes += perFrames * int64(len(result.kept))
+		if d := result.Detection; d != nil && d.Fold != nil {
+			bytes += 8 * int64(cap(d.Fold.edges))
+		}
 	}
 	return bytes + perChannel*int64(r.Input.NChan)
 }

@@ -8,11 +8,12 @@ import (
 
 // Voltages returns the recipe of the voltages that a method must make for this one.
 //
+// It leaves out the results that repeat another's.
 // For fine channels, they are the whole period of each stream, with no Detection,
 // and Channelling does the rest. Otherwise voltage 0 of each channel is the first of
 // its Frames, and those after its last are to be ignored.
 func (r *Recipe) Voltages() *Recipe {
-	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged == 0 {
+	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged == 0 && r.pulsars == nil {
 		return r
 	}
 	type key struct{}
@@ -24,6 +25,9 @@ func (r *Recipe) voltages() *Recipe {
 	v.whole, v.Results = r, nil
 	for i := range r.Results {
 		result := &r.Results[i]
+		if result.Repeats {
+			continue
+		}
 		if result.frame() == 1 {
 			v.Results = append(v.Results, result.staggered())
 			continue
@@ -38,6 +42,9 @@ func (r *Recipe) voltages() *Recipe {
 
 // staggered returns the result with each channel moved to begin at its own first frame.
 func (r *Result) staggered() Result {
+	if r.ragged == 0 {
+		return *r
+	}
 	chirps := *r.Chirps
 	s := Result{Meta: r.Meta, Detection: r.Detection, Chirps: &chirps, First: math.MaxInt64}
 	moved := func(channel int, own int64) int64 {
@@ -59,8 +66,18 @@ func (r *Result) staggered() Result {
 func (r *Recipe) Channelling(result int) *Recipe {
 	c := &Recipe{Args: r.Args, Input: r.Input, Length: r.Length, Results: []Result{r.Results[result]}, whole: r, firstResult: result}
 	c.Input.Coding, c.Input.Samples, c.Input.Rate, c.Input.Dedispersed = signal.Complex64, r.Length, r.rate(), nil
-	c.Results[0].filtered = true
+	c.Results[0].filtered, c.Results[0].Repeats = true, false
 	return c
+}
+
+// VoltagesOf returns the number that the voltages of a result have among those of Voltages.
+func (r *Recipe) VoltagesOf(result int) (number int) {
+	for i := range result {
+		if !r.Results[i+1].Repeats {
+			number++
+		}
+	}
+	return number
 }
 
 // Whole returns the recipe of which this is one step, or else this one. It also

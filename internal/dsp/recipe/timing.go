@@ -31,6 +31,7 @@ func NewTiming(args Args, profile signal.Meta, inputStart signal.Time) (*Timing,
 	}
 	blocks, err := args.allBlocks(profile) // the record has only those that the job chose
 	t.blocks = schedule(blocks, profile, 0)
+	t.numberTurns()
 	return t, err
 }
 
@@ -67,6 +68,9 @@ func (t *Timing) Aligned() bool {
 func (t *Timing) Epoch(subint int64, mhz float64) (epoch signal.Time, period float64) {
 	m := t.profile
 	middle := (m.SecondsBefore(subint*int64(m.Bins)) + m.SecondsBefore((subint+1)*int64(m.Bins))) / 2
+	if turns := float64(t.Args.Turns); turns > 0 { // the turn that holds the middle, whatever the period has done
+		middle = t.secondsAfter(math.Floor(middle*m.Rate/float64(m.Bins)*turns + 0.25))
+	}
 	if epoch, period = t.turnNear(middle, mhz); epoch.Leap {
 		return t.turnNear(middle-float64(epoch.Picos)/1e12-period, mhz)
 	}

@@ -172,7 +172,7 @@ func (s *sampler) of(frame int64) int64 {
 		s.first = frame
 		s.phase, s.step, s.end = f.Piece(frame)
 	}
-	return frame/f.Subint*int64(f.Bins) + int64(f.Bin(s.phase+uint64(frame-s.first)*s.step))
+	return f.SubintOf(frame)*int64(f.Bins) + int64(f.Bin(s.phase+uint64(frame-s.first)*s.step))
 }
 
 // handOut gives the means of consecutive channels of the result to out. They all hold the same samples.

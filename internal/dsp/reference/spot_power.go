@@ -69,7 +69,7 @@ func (j *job) drawPowerPatch(random *rand.Rand) powerPatch {
 		bins, subint := int64(f.Bins), random.Int64N(samples/int64(f.Bins))
 		p.samples = max(1, min(bins, int64(float64(p.frames-1)*float64(step)/(1<<64)*float64(bins))))
 		p.from = subint*bins + random.Int64N(bins-p.samples+1)
-		first, end = max(first, subint*f.Subint), min(end, (subint+1)*f.Subint)
+		first, end = max(first, f.FirstFrame(subint)), min(end, f.FirstFrame(subint+1))
 	} else {
 		p.samples = max(1, min(samples, p.frames/int64(d.Average)))
 		p.from = random.Int64N(samples - p.samples + 1)

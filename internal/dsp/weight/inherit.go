@@ -18,17 +18,20 @@ func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box
 		return nil, nil
 	}
 	// So many voltages make so many stored samples, and so many streams of the input make so many of the result.
-	voltages, samples, from, made := int64(1), int64(1), 1, 1
+	voltages, samples, from, made := 1.0, int64(1), 1, 1
+	origin := res.First // the voltage at sample 0
 	if d := res.Detection; d != nil {
-		voltages, from, made = int64(d.Frame)*int64(d.Average), d.Group*r.Input.NPol, d.Frame*d.Products
+		voltages, from, made = float64(d.Frame)*float64(d.Average), d.Group*r.Input.NPol, d.Frame*d.Products
 		if d.Fold != nil { // a profile's samples divide the time of a sub-integration evenly
-			voltages, samples = int64(d.Frame)*d.Fold.Subint, int64(m.Bins)
+			voltages, samples = float64(d.Frame)*d.Fold.Mean, int64(m.Bins)
+			origin -= int64(d.Frame) * d.Fold.Early
 		}
 	}
-	place := func(voltage int64) float64 { return float64(voltage-res.First) * float64(samples) / float64(voltages) }
+	place := func(voltage int64) float64 { return float64(voltage-origin) * float64(samples) / voltages }
+	voltageAt := func(unit int64) int64 { return origin + int64(float64(unit)*voltages) }
 
 	head, tail := res.Reach()
-	near := signal.Box{Stream: box.Stream / made * from, From: res.First + box.From/samples*voltages - head, To: res.First + (box.To+samples-1)/samples*voltages + tail}
+	near := signal.Box{Stream: box.Stream / made * from, From: voltageAt(box.From/samples) - head, To: voltageAt((box.To+samples-1)/samples) + tail}
 	near.Streams = (box.Stream+box.Streams+made-1)/made*from - near.Stream
 	gaps, err := inputGaps(ctx, r, res, near)
 	if err != nil {

@@ -54,12 +54,16 @@ func spreads(r *recipe.Recipe) []int64 {
 
 // tally is the proof of a survey's task: what it leaves out.
 type tally struct {
-	shares []shares // for each of the spreads
-	fleeting
+	shares  []shares // for each of the spreads
+	pulsars []fleeting
+}
+
+func newTally(r *recipe.Recipe) tally {
+	return tally{make([]shares, len(spreads(r))), make([]fleeting, len(r.FirstOfEachPulsar()))}
 }
 
 func tallyBytes(r *recipe.Recipe) int {
-	return len(spreads(r))*binary.Size(shares{}) + binary.Size(fleeting{})
+	return len(spreads(r))*binary.Size(shares{}) + len(r.FirstOfEachPulsar())*binary.Size(fleeting{})
 }
 
 func (t *tally) encode() (flow.Proof, error) {
@@ -67,20 +71,20 @@ func (t *tally) encode() (flow.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return binary.Append(proof, binary.LittleEndian, t.fleeting)
+	return binary.Append(proof, binary.LittleEndian, t.pulsars)
 }
 
 // decode reads a proof whose length has been checked.
 func (t *tally) decode(proof flow.Proof) {
 	n, _ := binary.Decode(proof, binary.LittleEndian, t.shares)
-	_, _ = binary.Decode(proof[n:], binary.LittleEndian, &t.fleeting)
+	_, _ = binary.Decode(proof[n:], binary.LittleEndian, t.pulsars)
 }
 
 // fleeting describes the impulses and bursts, to tell whether they are a pulsar's.
 type fleeting struct {
 	// Loud is the impulses without their margins.
 	Loud float32
-	// Phases has the impulses and bursts again, by their place in the first result, if that is a profile.
+	// Phases has the impulses and bursts again, by their place in the pulsar's first result, if that is a profile.
 	Phases [phaseBins]float32
 	// Events counts those, for each channel, and Turns the pulsar's in the first channel.
 	Events, Turns float32
@@ -106,12 +110,17 @@ func bandShare(r *recipe.Recipe, stops []band) (share float64) {
 }
 
 // addFleeting enters a cell's impulses and bursts, which could be a pulsar's.
-func (t *fleeting) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
+func (t *tally) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
+	for pulsar, result := range r.FirstOfEachPulsar() {
+		t.pulsars[pulsar].add(r, &r.Results[result], c, found)
+	}
+}
+
+func (t *fleeting) add(r *recipe.Recipe, result *recipe.Result, c *cell, found verdict) {
 	const times = 16 // at which a burst is counted
 	for _, s := range found.impulses {
 		t.Loud += float32(s.To - s.From - 2*r.Zap.Margin)
 	}
-	result := &r.Results[0]
 	if r.Args.Output != signal.Profile {
 		return
 	}
@@ -144,6 +153,33 @@ func (t *fleeting) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
 	}
 }
 
+// phased sums the tasks' fleeting for one pulsar, in shares of the whole input.
+type phased struct {
+	phases             [phaseBins]float64
+	all, events, turns float64
+}
+
+func (p *phased) add(t *fleeting, scale float64) {
+	p.events, p.turns = p.events+float64(t.Events), p.turns+float64(t.Turns)
+	for i, amount := range t.Phases {
+		p.phases[i], p.all = p.phases[i]+scale*float64(amount), p.all+scale*float64(amount)
+	}
+}
+
+// peak returns the most that any pulseBins in a row have, and its mean phase.
+func (p *phased) peak() (most, middle float64) {
+	for first := range p.phases {
+		var sum, moment float64
+		for i := first; i < first+pulseBins; i++ {
+			sum, moment = sum+p.phases[i%phaseBins], moment+(float64(i)+0.5)*p.phases[i%phaseBins]
+		}
+		if sum > most {
+			most, middle = sum, moment/sum/phaseBins
+		}
+	}
+	return most, middle
+}
+
 // Report says how much each result of a job left out, given proofs that have passed its Check. It is nil if the job asked for nothing of the kind.
 func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
 	if r.Search != nil { // its first filterbank stands for all
@@ -153,9 +189,8 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
 	if r.Zap == nil {
 		return nil
 	}
-	t, all := tally{shares: make([]shares, len(spreads(r)))}, make([]recipe.LeftOut, len(r.Results))
-	var phases [phaseBins]float64
-	var loud, folded, events, turns float64
+	t, all := newTally(r), make([]recipe.LeftOut, len(r.Results))
+	pulsars, loud := make([]phased, len(t.pulsars)), 0.0
 	each := 1 / (float64(r.Input.Samples) * float64(r.Input.NChan))
 	for _, p := range proofs[0] {
 		t.decode(p)
@@ -164,29 +199,20 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
 			l.Listed, l.Impulses = l.Listed+each*float64(s[listed]), l.Impulses+each*float64(s[impulses])
 			l.Steady, l.Bursts = l.Steady+each*float64(s[steady]), l.Bursts+each*float64(s[bursts])
 		}
-		loud, events, turns = loud+each*float64(t.Loud), events+float64(t.Events), turns+float64(t.Turns)
-		for i, amount := range t.Phases {
-			phases[i], folded = phases[i]+each*float64(amount), folded+each*float64(amount)
+		loud += each * float64(t.pulsars[0].Loud)
+		for i := range pulsars {
+			pulsars[i].add(&t.pulsars[i], each)
 		}
 	}
 
-	var most, middle float64
-	for first := range phases {
-		var sum, moment float64
-		for i := first; i < first+pulseBins; i++ {
-			sum, moment = sum+phases[i%phaseBins], moment+(float64(i)+0.5)*phases[i%phaseBins]
-		}
-		if sum > most {
-			most, middle = sum, moment/sum/phaseBins
-		}
-	}
 	const remedy = "compare with a job without --sk, and if it is the pulsar, use --zap-band and --zap-time instead"
 	for i := range all {
 		l := &all[i]
 		l.Share = l.Listed + l.Impulses + l.Steady + l.Bursts
-		switch {
-		case most > folded/2 && most*phaseBins/pulseBins > leastInStep && events >= min(leastEvents, turns/2):
-			l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, math.Mod(middle, 1), remedy)
+		p := &pulsars[r.Results[i].Pulsar]
+		switch most, middle := p.peak(); {
+		case most > p.all/2 && most*phaseBins/pulseBins > leastInStep && p.events >= min(leastEvents, p.turns/2):
+			l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/p.all, math.Mod(middle, 1), remedy)
 		case loud+l.Bursts > mostFleeting:
 			l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*(l.Impulses+l.Bursts), remedy)
 		}

@@ -130,7 +130,7 @@ type Narrowed interface {
 
 func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, error) {
 	r, in, w := s.recipe, s.recipe.Input, &surveyor{survey: s, spreads: spreads(s.recipe)}
-	w.tally.shares = make([]shares, len(w.spreads))
+	w.tally = newTally(w.recipe)
 	all, first, end := s.share(task)
 	var room []byte
 	if r.Args.SK {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // A job's record is a few kB, or up to a megabyte with long lists, a polyco or many DMs. The admitter holds every
@@ -30,7 +31,10 @@ const (
 func bulk(job api.Job) int {
 	const perResult = 100
 	a := job.Request.Args
-	n := len(a.ZapBand) + len(a.ZapTime) + len(a.Polyco) + len(a.Predictor) + len(a.Par) + perResult*len(a.AxisDMs)
+	n := len(a.ZapBand) + len(a.ZapTime) + perResult*len(a.AxisDMs)
+	for _, f := range append([]recipe.Folding{a.Folding()}, a.OtherPulsars...) {
+		n += len(f.Polyco) + len(f.Predictor) + len(f.Par)
+	}
 	for _, result := range job.Results {
 		n += perResult + len(result.Signal)
 	}

@@ -21,14 +21,18 @@ func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request 
 	} else if err != nil {
 		return needed, err
 	}
-	if par, err := polyco.ForTempo2(request.Par); err == nil && par == earlier.Request.Par {
-		request.Par = par
+	rewritten, unread := polyco.ForTempo2(request.Par)
+	for _, args := range earlier.Request.EachPulsar() {
+		was, again := earlier.Request, request
+		if was.Args = args; unread == nil && rewritten == was.Par {
+			again.Par = rewritten
+		}
+		if again.Predictor = was.Predictor; was.Predictor != "" && was.Same(again) {
+			needed.Par, needed.Predictor = was.Par, was.Predictor
+			return needed, nil
+		}
 	}
-	if request.Predictor = earlier.Request.Predictor; request.Predictor == "" || !earlier.Request.Same(request) {
-		return needed, failure
-	}
-	needed.Par, needed.Predictor = request.Par, request.Predictor
-	return needed, nil
+	return needed, failure
 }
 
 func (s *Service) jobOfKey(ctx context.Context, caller api.Caller, key string) (api.Job, error) {

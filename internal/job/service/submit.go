@@ -225,19 +225,12 @@ func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api
 
 func (r *record) nameResults(rec *recipe.Recipe) error {
 	for i, result := range rec.Results {
-		args := rec.Args
-		if rec.Realigned {
-			args.DMs = nil
-		}
-		if result.Meta.Kind.Detected() {
-			args.Output = result.Meta.Kind // as when a filterbank's spectrum is transformed back
-		}
-		name := resultName(r.Request.Into, r.Refs[0].Name, args, i, r.User)
+		name := rec.Name(i, strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, r.User)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
 		}
 		if slices.ContainsFunc(r.Results, func(other api.JobResult) bool { return other.Signal == name }) {
-			return errs.Invalid.Errorf("two results would both be called %s: give each DM once", name)
+			return errs.Invalid.Errorf("two results would both be called %s: give each DM and each pulsar once", name)
 		}
 		r.Results = append(r.Results, api.JobResult{Signal: name, Samples: result.Meta.Samples, FirstSample: result.First})
 	}

@@ -149,7 +149,7 @@ var statementAudiences = map[string]audience{
 }
 
 // unsuited matches what needs another kind of signal than the test has, and so can only be denied or invalid.
-var unsuited = regexp.MustCompile(`/v1/join|^(subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
+var unsuited = regexp.MustCompile(`^(POST /v1/join|subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
 
 // routesInSource returns the patterns that this package registers for users.
 func routesInSource() (patterns []string) {

@@ -1,8 +1,11 @@
 package sql
 
 import (
+	"cmp"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -36,14 +39,18 @@ func gapsFunction() *view {
 func subintsFunction() *view {
 	type subint struct {
 		*timed
-		first int64
+		first    int64
+		from, to float64 // seconds
+		pulse    *int64  // the number of its first turn, if it is of whole turns
 	}
 	return newView(query.Table{Name: "subints", Args: []pg.Column{signalArg}, Required: 1}, columns[subint]{
 		integer("subint", func(s subint) int64 { return s.first / int64(s.Bins) }),
 		integer("sample", func(s subint) int64 { return s.first }),
-		float("time", func(s subint) float64 { return s.SecondsBefore(s.first) }),
-		float("seconds", func(s subint) float64 { return s.SecondsBefore(s.first+int64(s.Bins)) - s.SecondsBefore(s.first) }),
-	}.and(clockColumns("", func(s subint) (*timed, float64) { return s.timed, s.SecondsBefore(s.first) })...), func(r *reader, request query.Request, each func(subint) bool) error {
+		float("time", func(s subint) float64 { return s.from }),
+		float("seconds", func(s subint) float64 { return s.to - s.from }),
+	}.and(clockColumns("", func(s subint) (*timed, float64) { return s.timed, s.from })...).and(
+		integer("pulse", func(s subint) int64 { return *s.pulse }).unless(func(s subint) bool { return s.pulse == nil }),
+	), func(r *reader, request query.Request, each func(subint) bool) error {
 		snap, err := r.timed(request.Args[0].(string))
 		if err != nil {
 			return err
@@ -51,8 +58,20 @@ func subintsFunction() *view {
 		if snap.Kind != signal.Profile || snap.Bins < 1 {
 			return errs.Invalid.Errorf("%s is a %s, and only a profile has sub-integrations", snap.Ref(), snap.Kind)
 		}
-		for first := int64(0); first < snap.Samples; first += int64(snap.Bins) {
-			if !each(subint{snap, first}) {
+		var turns *recipe.Timing
+		if made := snap.Made; made != nil && made.Request.Turns > 0 {
+			if turns, err = recipe.NewTiming(made.Args(), snap.Meta, *cmp.Or(made.InputStart, &snap.Start)); err != nil {
+				return err
+			}
+		}
+		for first, bins := int64(0), int64(snap.Bins); first < snap.Samples; first += bins {
+			s := subint{timed: snap, first: first, from: snap.SecondsBefore(first), to: snap.SecondsBefore(first + bins)}
+			if turns != nil {
+				pulse, from := turns.Turn(first / bins)
+				_, to := turns.Turn(first/bins + 1)
+				s.pulse, s.from, s.to = &pulse, from, min(to, snap.Seconds())
+			}
+			if !each(s) {
 				break
 			}
 		}

@@ -36,6 +36,10 @@ func (s *submission) options() options {
 	all := options{"detach": &s.detach}
 	for _, o := range s.Options() {
 		switch all[o.Name] = o.Field; {
+		case o.Name == "period":
+			all[o.Name] = eachPulsar(func(n int) any { return (*period)(o.Nth(n).(*float64)) })
+		case o.Nth != nil:
+			all[o.Name] = eachPulsar(o.Nth)
 		case o.As == api.AsDuration:
 			all[o.Name] = (*lifetime)(o.Field.(*float64))
 		case o.As == api.AsPositive:
@@ -49,7 +53,6 @@ func (s *submission) options() options {
 		}
 	}
 	all["from"], all["reference"] = (*instant)(&s.From), (*numberOrWord)(&s.Reference)
-	all["period"] = (*period)(&s.Period)
 	delete(all, "into") // which is a clause of its own
 	return all
 }

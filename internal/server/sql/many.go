@@ -143,6 +143,9 @@ func (p *parser) jobs(op string, inputs subject) *Statement {
 
 // replace is assign, except that a list loses what it had.
 func replace(field any, text string) {
+	if nth, ok := field.(eachPulsar); ok {
+		field = nth(0)
+	}
 	if dms, ok := field.(listOrRange); ok {
 		*dms.list, *dms.span = nil, ""
 	} else {

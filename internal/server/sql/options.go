@@ -39,8 +39,12 @@ func (p *parser) optionList(model options) func(params []any, fields options) {
 	p.Expect(")")
 	return func(params []any, fields options) {
 		for name, terms := range given {
-			for _, value := range terms {
-				assign(fields[name], value(params))
+			for n, value := range terms {
+				field := fields[name]
+				if nth, ok := field.(eachPulsar); ok {
+					field = nth(n)
+				}
+				assign(field, value(params))
 			}
 		}
 	}
@@ -48,6 +52,9 @@ func (p *parser) optionList(model options) func(params []any, fields options) {
 
 func (p *parser) optionValues(field any) (terms []term) {
 	natural, many, take := pg.Text, false, p.looseTerm
+	if nth, ok := field.(eachPulsar); ok {
+		field, many = nth(0), true
+	}
 	switch field.(type) {
 	case *string, **string:
 		take = p.term
@@ -88,6 +95,8 @@ type (
 	instant string
 	// numberOrWord is text that a driver may be given as a number.
 	numberOrWord string
+	// eachPulsar returns the field for the nth value in parentheses.
+	eachPulsar func(n int) any
 	// textList has commas between its items.
 	textList string
 )
@@ -113,6 +122,8 @@ type listOrRange struct {
 // assign sets a field from text. The text of a list may have commas.
 func assign(field any, text string) {
 	switch field := field.(type) {
+	case eachPulsar:
+		assign(field(0), text)
 	case *string:
 		*field = text
 	case **string:

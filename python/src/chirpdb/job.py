@@ -24,6 +24,10 @@ WAIT_SECONDS = 0.25
 Op = Literal["dedisperse", "search", "filter", "fft", "ifft"]
 DMs = float | Sequence[float] | NDArray[Any] | Quantity | str
 """One DM, several, or a range written as "LO:HI:STEP"."""
+File = str | os.PathLike[str]
+
+# The options that say which pulsar to fold.
+FOLDING = ("period", "polyco", "predictor", "par", "pulsar")
 
 
 class JobOptions(TypedDict, total=False):
@@ -58,16 +62,18 @@ class JobOptions(TypedDict, total=False):
     average: int
     products: int
     bins: int
-    period: float | Quantity
-    polyco: str | os.PathLike[str]
+    period: float | Quantity | Sequence[float | Quantity] | NDArray[Any]
+    """This and the next four may be lists, with an item for each pulsar. In `into`, {pulsar} is each one's name."""
+    polyco: File | Sequence[File]
     """A polyco file, or its text."""
-    predictor: str | os.PathLike[str]
+    predictor: File | Sequence[File]
     """A tempo2 predictor file, or its text."""
-    par: str | os.PathLike[str]
+    par: File | Sequence[File]
     """An ephemeris file, or its text. Its DM is the default, and tempo2 on this machine makes its predictor."""
-    pulsar: str
+    pulsar: str | Sequence[str]
     site: str
     subint: float | Quantity
+    turns: int
     axis_dm: Sequence[float] | Quantity
     transform_length: int
     definition: int
@@ -107,6 +113,30 @@ def _ranges_text(name: str, pairs: Any) -> str:
         raise errors.Invalid(f"{name} is {pairs!r}: give a list of pairs, as in [(1.5, 2), (7, 8)]") from None
 
 
+def _pulsars_in(options: dict[str, Any]) -> list[dict[str, Any]]:
+    """Give the nth value of each option in FOLDING to the nth pulsar."""
+    pulsars: list[dict[str, Any]] = [{}]
+    for name in options.keys() & FOLDING:
+        several = np.iterable(options[name]) and not isinstance(options[name], str)
+        if not (values := list(options[name]) if several else [options[name]]):
+            raise errors.Invalid(f"{name} is an empty list: give an item for each pulsar")
+        pulsars += ({} for _ in range(len(values) - len(pulsars)))
+        for pulsar, value in zip(pulsars, values, strict=False):
+            pulsar[name] = _text_of(value) if name in ("polyco", "predictor", "par") else value
+    return pulsars
+
+
+def _text_of(file: File) -> str:
+    """Line ends are kept, and stray bytes replaced, as the command does."""
+    return str(file) if "\n" in str(file) else Path(file).read_bytes().decode(errors="replace")
+
+
+def with_pulsars(request: dict[str, Any], pulsars: list[dict[str, Any]]) -> dict[str, Any]:
+    """Return a request for some pulsars in place of its own."""
+    common = {key: value for key, value in request.items() if key not in (*FOLDING, "other_pulsars")}
+    return common | pulsars[0] | ({"other_pulsars": pulsars[1:]} if pulsars[1:] else {})
+
+
 def job_request(
     op: Op, signal: str | Signal, dm: DMs | None, response: str | Signal | None, options: JobOptions
 ) -> dict[str, Any]:
@@ -135,9 +165,7 @@ def job_request(
             raise errors.Invalid(f"{name} is 0: give a positive number, or leave it out")
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = seconds_of("keep", keep)
-    for file in request.keys() & {"polyco", "predictor", "par"}:
-        if "\n" not in str(request[file]):  # line ends are kept, and stray bytes replaced, as the command does
-            request[file] = Path(request[file]).read_bytes().decode(errors="replace")
+    request = with_pulsars(request, _pulsars_in(request))
     for count in (name for name in request if JobOptions.__annotations__.get(name) is int):
         if request[count] != int(request[count]):
             raise errors.Invalid(f"{count} is {request[count]!r}: give a whole number")

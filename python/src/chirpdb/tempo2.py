@@ -9,24 +9,30 @@ from typing import Any
 
 from . import errors
 from .cluster import Cluster
+from .job import FOLDING, with_pulsars
+from .parallel import in_parallel
 
 # tempo2 lengthens its clock tables a row at a time. With glibc's defaults each row is a system call.
 MALLOC_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TOP_PAD_": str(64 << 20)}
 NOISE = re.compile("warning|warranty|free software|GPL|TROP|Calculating|Updating TOA|^[*]{3}", re.IGNORECASE)
 MISFIT = re.compile(r"RMS error = (\S+) s")
+AT_ONCE = min(os.cpu_count() or 1, 8)  # runs, each of which takes a core and some hundreds of MB
 WORST_MISFIT = 0.01  # turns, as a root mean square
 
 
 def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
-    """Complete a job's request if it folds by an ephemeris alone."""
-    if "par" not in request or request.keys() & {"predictor", "polyco", "period"}:
-        return request
-    needed = cluster.call("POST", "/v1/tempo2", request)
-    request = request | {"par": needed["par"]}
-    if "predictor" in needed:  # the request repeats a job
-        return request | {"predictor": needed["predictor"]}
-    runs = [needed[key] for key in ("pred", "pred_after_leap") if key in needed]
-    return request | {"predictor": "".join(_predict(request["par"], pred, needed["spin_hz"]) for pred in runs)}
+    """Complete a job's request for each pulsar that has only an ephemeris."""
+    pulsars = [{key: request[key] for key in FOLDING if key in request}, *map(dict, request.get("other_pulsars", ()))]
+
+    def complete(pulsar: dict[str, Any]) -> None:
+        needed = cluster.call("POST", "/v1/tempo2", with_pulsars(request, [pulsar]))
+        runs = (needed[key] for key in ("pred", "pred_after_leap") if key in needed)
+        made = (_predict(needed["par"], pred, needed["spin_hz"]) for pred in runs)
+        pulsar |= {"par": needed["par"], "predictor": needed.get("predictor") or "".join(made)}  # a repeat gets its job's
+
+    if lacking := [pulsar for pulsar in pulsars if pulsar.keys() - {"pulsar"} == {"par"}]:
+        in_parallel(complete, lacking, AT_ONCE)
+    return with_pulsars(request, pulsars)
 
 
 def _predict(par: str, pred: str, spin_hz: float) -> str:

@@ -111,15 +111,15 @@ func newCut(g grid, tasks int) cut {
 	blocks := fft.CeilDiv(g.span, int64(g.mostHop()))
 	// Each stretch splits again what the one before has split of its first block.
 	overlap := int64(2*g.halo + g.spread*g.tileSamples()/g.channels)
-	usual := max(usualSamples/int64(g.channels*r.Input.NChan*c.results), 16*overlap, leastBlocks*int64(g.mostHop()))
+	usual := max(usualSamples/int64(g.channels*r.Input.NChan*r.Detections()), 16*overlap, leastBlocks*int64(g.mostHop()))
 	stretches := max(int64(fft.CeilDiv(tasks, r.Input.NChan)), min(int64(tasks), blocks/leastBlocks))
 	c.cutTime(stretches * fft.CeilDiv(g.span, stretches*usual))
 
-	groups := max(int64(fft.CeilDiv(tasks, c.stretches)), int64(r.Input.NChan*c.results*g.channels*c.hop)*int64(c.blocks)/(2*usualSamples))
+	groups := max(int64(fft.CeilDiv(tasks, c.stretches)), int64(r.Input.NChan*r.Detections()*g.channels*c.hop)*int64(c.blocks)/(2*usualSamples))
 	c.inputs = int(fft.CeilDiv(int64(r.Input.NChan), groups))
 	if groups = fft.CeilDiv(groups, int64(r.Input.NChan)); groups > 1 {
 		// Results in one task share its split, so few are not worth parting.
-		c.results = max(int(fft.CeilDiv(int64(c.results), groups)), min(c.results, 8))
+		c.results = max(int(fft.CeilDiv(int64(c.results), groups)), min(c.results, 8*c.results/r.Detections()))
 	}
 	if c.shares > 1 {
 		c.inputs = 1
@@ -207,6 +207,7 @@ const (
 	nsPerTile     = 0.9   // writing a series to memory, and reading it
 	nsPerBin      = 0.5   // the multipliers and the check
 	nsPerDetected = 0.15
+	nsPerSum      = 2    // of a profile, from memory
 	nsPerCall     = 150  // for each channel or series of a block
 	nsPerChannel  = 1500 // to plan it, in each task
 	nsPerTable    = 5    // made once on each node
@@ -226,6 +227,7 @@ func (c *cut) seconds() float64 {
 	r := c.recipe
 	pols, groups := r.Input.NPol, float64(fft.CeilDiv(len(r.Results), c.results))
 	all := float64(c.stretches) * float64(c.blocks)
+	detections := min(float64(r.Detections())+groups-1, float64(len(r.Results))) // the pulsars of one DM may be in two groups
 	// A channel may have frames in only some of the blocks.
 	used := min(all, float64(r.Results[0].Samples)/float64(c.channels*c.hop)+1)
 
@@ -237,9 +239,9 @@ func (c *cut) seconds() float64 {
 		each := float64(c.bands / c.channels)
 		parts := each + 2*math.Ceil((each-1)/8)
 		forward, bins = forward+nsPerTile/2*float64(c.length()), 1.25*bins
-		ns = float64(len(r.Results)*c.channels) * used * parts * forward
+		ns = detections * float64(c.channels) * used * parts * forward
 	case c.bands > 1:
-		ns = float64(c.bands) * min(groups*all, float64(len(r.Results))*used) * (forward + nsPerTile/2*float64(c.length()))
+		ns = float64(c.bands) * min(groups*all, detections*used) * (forward + nsPerTile/2*float64(c.length()))
 	default:
 		ns = groups * all * forward
 	}
@@ -248,9 +250,22 @@ func (c *cut) seconds() float64 {
 		ns += groups * c.readSamples() * (nsPerSplit + perFrame/float64(c.step()))
 	}
 	inverse := bins*nsPerBin + transformNs(2*c.frames, ((16+10)*pols+30)*c.frames) + 2*nsPerDetected*float64(c.frames) + nsPerCall
-	ns += float64(len(r.Results)*c.channels) * used * inverse
+	ns += detections * float64(c.channels) * used * inverse
 	setUp := nsPerTask + nsPerByte*float64(c.workBytes()) + nsPerChannel*float64(c.results*c.inputs*c.channels)
-	return 1e-9 * (ns*float64(r.Input.Streams()) + float64(c.tasks())*setUp)
+	return 1e-9 * (ns*float64(r.Input.Streams()) + used*float64(r.Input.NChan*c.channels)*c.profilesNs() + float64(c.tasks())*setUp)
+}
+
+// profilesNs returns how long a block of one channel waits for the sums of several pulsars. All channels' are too
+// many for the caches, so each block fetches those that it touches, and one that spans many turns does so less often.
+func (c *cut) profilesNs() (ns float64) {
+	if c.recipe.Detections() == len(c.recipe.Results) {
+		return 0
+	}
+	for i := range c.recipe.Results {
+		d := c.recipe.Results[i].Detection
+		ns += nsPerSum * float64((d.Products+1)*d.Fold.Bins) * min(1, float64(c.hop)/d.Fold.Period)
+	}
+	return ns
 }
 
 // wallSeconds returns about how long the first stage takes, if some number of tasks can run at once.

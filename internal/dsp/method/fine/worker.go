@@ -28,11 +28,12 @@ var planesBytes = 4 * 4 * detect.PlaneLength(planeFrames)
 // A worker does one task of the first stage.
 type worker struct {
 	*tables
-	sums   *detect.Sums
-	source source
-	random *rand.Rand
-	pols   int
-	slip   int64
+	sums    *detect.Sums
+	repeats func(result int) bool
+	source  source
+	random  *rand.Rand
+	pols    int
+	slip    int64
 
 	firstFine, endFine int       // the task's channels, of those that an input channel makes
 	channels           []channel // of one input channel, by fine channel and then result
@@ -58,7 +59,7 @@ type worker struct {
 func newWorker(p *program, task flow.Task, sums *detect.Sums, env flow.Env) *worker {
 	t, pols := p.tables(), p.recipe.Input.NPol
 	w := &worker{
-		tables: t, sums: sums, random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
+		tables: t, sums: sums, repeats: p.Repeats, random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
 		spectrum: env.Scratch(pols * lineBytes(t.length())), bins: env.Scratch(pols * binsBytes(t.frames)),
 		voltages: env.Scratch(pols * lineBytes(2*t.frames)),
 		planes:   detect.Planes{Products: p.Products, Values: signal.As[float32](env.Scratch(planesBytes))},
@@ -96,6 +97,9 @@ func (w *worker) run(ctx context.Context, input int, results [2]int) error {
 	}
 	for i := range w.channels {
 		ch, result, fine := &w.channels[i], results[0]+i%each, w.firstFine+i/each
+		if w.repeats(result) {
+			continue // it has no frames of its own
+		}
 		if ch.from, ch.to = w.sums.Frames(result, input*w.layout.channels+fine); ch.from >= ch.to {
 			continue
 		}

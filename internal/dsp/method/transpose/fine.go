@@ -27,6 +27,7 @@ type channeller struct {
 	// frugal says that a task fetches voltages a little at a time as it reads them, and not all at first.
 	frugal   bool
 	programs []flow.Program
+	voltages []int // the number of each program's, among the recipe's results
 	stages   []flow.Stage
 	before   [][]int // by stage: the tasks before each program's, and then all
 }
@@ -49,7 +50,7 @@ func (p *program) withChannels(shape flow.Shape) (flow.Program, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.programs = append(c.programs, program)
+		c.programs, c.voltages = append(c.programs, program), append(c.voltages, whole.VoltagesOf(result))
 		for len(c.stages) < len(program.Stages()) {
 			c.stages, c.before = append(c.stages, flow.Stage{}), append(c.before, make([]int, len(whole.Results)+1))
 		}
@@ -161,7 +162,7 @@ func (c *channeller) needs(id flow.Task) []flow.Need {
 		box := reads[0].Box
 		first, _ := c.keeper(box.Stream, 0)
 		last, _ := c.keeper(box.Stream+box.Streams-1, c.stripes.parts()-1)
-		needs = append(needs, flow.Need{Stage: first.Stage, From: first.Index, To: last.Index + 1, Tile: result})
+		needs = append(needs, flow.Need{Stage: first.Stage, From: first.Index, To: last.Index + 1, Tile: c.voltages[result]})
 	}
 	return needs
 }
@@ -173,7 +174,7 @@ func (c *channeller) run(ctx context.Context, id flow.Task, env flow.Env) (flow.
 		defer frugal.Free()
 		return c.programs[result].Run(ctx, task, frugal)
 	}
-	voltages, err := c.fetchKept(ctx, env, result, c.programs[result].Reads(task))
+	voltages, err := c.fetchKept(ctx, env, c.voltages[result], c.programs[result].Reads(task))
 	if err != nil {
 		return nil, err
 	}
@@ -227,7 +228,7 @@ func (e *frugalEnv) Read(ctx context.Context, read flow.Read, dst []byte) error 
 	for stream := range read.Box.Streams {
 		for from := read.Box.From; from < read.Box.To; from += frugalSamples {
 			box := signal.Box{Stream: read.Box.Stream + stream, Streams: 1, From: from, To: min(from+frugalSamples, read.Box.To)}
-			voltages, err := e.channeller.fetchKept(ctx, e.Env, e.result, []flow.Read{{Box: box}})
+			voltages, err := e.channeller.fetchKept(ctx, e.Env, e.channeller.voltages[e.result], []flow.Read{{Box: box}})
 			if err != nil {
 				return err
 			}
