@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -90,6 +91,7 @@ func (k Checker) recipe(ctx context.Context, made *api.Provenance) (_ *recipe.Re
 		}
 		response, read[1] = &info.Meta, k.Client.Reader(info.Signal)
 	}
+	input.Samples = cmp.Or(made.Request.InputSamples, input.Samples)
 	r, err := recipe.Resolve(made.Args(), input.Meta, response)
 	if err == nil && input.HasGaps {
 		err = r.SetGaps(k.Client.GapReader(input.Signal))

@@ -28,6 +28,11 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		return info, err
 	}
 	input, err := source(s.Made.Input, s.Made.InputChecksum)
+	gaps := c.GapReader(input.Signal)
+	if soFar, all := s.Made.Request.InputSamples, gaps; soFar > 0 && soFar < input.Samples {
+		input.Samples, err = soFar, nil // the checksum was that of the beginning
+		gaps = func(ctx context.Context, box Box) ([]Gap, error) { return all(ctx, box.Clip(0, soFar)) }
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -42,7 +47,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 	}
 	recipe, err := recipe.Resolve(s.Made.Args().AsFolded(s.Meta), input.Meta, responseMeta)
 	if err == nil && input.HasGaps {
-		err = recipe.SetGaps(c.GapReader(input.Signal))
+		err = recipe.SetGaps(gaps)
 	}
 	if err != nil {
 		return Report{}, fmt.Errorf("%s cannot be verified: %w", s.Ref(), err)

@@ -78,6 +78,9 @@ func summarise(w io.Writer, j client.Job) {
 		}
 		fmt.Fprintln(w)
 	}
+	if j.InputSamples > 0 {
+		fmt.Fprintf(w, "took the first %d samples of %s\n", j.InputSamples, j.Request.Input)
+	}
 	if j.LeftOut != nil {
 		fmt.Fprintf(w, "left out %s\n", j.LeftOut)
 	}

@@ -78,6 +78,9 @@ func spreadText(segments []api.SegmentRows) string {
 func madeText(p *api.Provenance) string {
 	args := p.Args()
 	text := fmt.Sprintf("job %s: %s of %s", p.Job, args.Op, p.Input)
+	if samples := p.Request.InputSamples; samples > 0 {
+		text += fmt.Sprintf(", as far as sample %d", samples)
+	}
 	if p.Response.Name != "" {
 		text += fmt.Sprintf(" with the response %s", p.Response)
 	}

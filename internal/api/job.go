@@ -15,6 +15,9 @@ type JobRequest struct {
 	recipe.Args
 	Input    string `json:"input"` // NAME or NAME@VERSION
 	Response string `json:"response,omitempty" for:"filter" help:"the [signal] that holds the response, in natural order"`
+	SoFar    bool   `json:"so_far,omitempty" help:"if the signal is still being ingested, take what has arrived"`
+	// InputSamples takes the beginning that SoFar once found, whether or not the ingest has closed since.
+	InputSamples int64 `json:"input_samples,omitempty"`
 
 	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to, where {} stands for the input's name (default: named after the input, the job and you)"`
 	Keep      float64 `json:"keep_seconds,omitempty" option:"keep" as:"duration" help:"drop the result after this long, such as 12h or 7d (default: never)"`
@@ -63,6 +66,8 @@ type Job struct {
 	JobResult
 	Results         []JobResult `json:"results"`
 	TransformLength int64       `json:"transform_length"`
+	// InputSamples is how many of each stream's the job takes, if it was asked for those so far.
+	InputSamples int64 `json:"input_samples,omitempty"`
 	// LeftOut is set by the commit, if the request asks to leave out interference. It is the first result's.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 	// Unlisted is set by the commit of a search for pulses.

@@ -182,6 +182,7 @@ func (d *driver) reopen(ctx context.Context, r *record) error {
 	for i, ref := range r.Refs {
 		handles[i].Ref = ref
 	}
+	handles[0].Samples = r.InputSamples
 	problem, err := worker.Attach(ctx, d.Store, r.args(), handles)
 	if err != nil {
 		return err

@@ -54,8 +54,13 @@ func (s *Service) tempo2Runs(ctx context.Context, caller api.Caller, request api
 	if err != nil {
 		return needed, err
 	}
+	meta := input.Meta
+	if request.SoFar && input.Open {
+		const lead = 300 // seconds that may be recorded before the job is submitted
+		meta.Samples += int64(min(lead*meta.Rate, recipe.MaxLength/2))
+	}
 	var runs []string
-	if needed.Par, runs, err = recipe.Tempo2Request(request.Args, input.Meta); err != nil {
+	if needed.Par, runs, err = recipe.Tempo2Request(request.Args, meta); err != nil {
 		return needed, err
 	}
 	if needed.Pred = runs[0]; len(runs) > 1 {

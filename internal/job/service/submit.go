@@ -130,6 +130,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		embargoes = append(embargoes, input.Embargoes...)
 	}
 	d.PrivateTo = access.PrivateTo(embargoes, now)
+	d.InputSamples = d.Inputs[0].Samples
 	if err := d.nameResults(problem.Recipe); err != nil {
 		return nil, err
 	}
@@ -215,12 +216,22 @@ func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api
 		if err != nil {
 			return nil, err
 		}
-		if input.Open {
-			return nil, errs.Invalid.Errorf("%s is still being ingested: finish the ingest, or name an earlier version", name)
-		}
 		inputs = append(inputs, input)
 	}
-	return inputs, nil
+	return inputs, takeSoFar(ctx, request, inputs)
+}
+
+// takeSoFar ends a job's input where the request says, and refuses any other open ingest.
+func takeSoFar(ctx context.Context, request api.JobRequest, inputs []*read.Snapshot) error {
+	switch input := inputs[0]; {
+	case len(inputs) > 1 && inputs[1].Open:
+		return errs.Invalid.Errorf("%s is still being ingested: finish the ingest, or name an earlier version", request.Response)
+	case request.SoFar || request.InputSamples != 0:
+		return input.EndAt(ctx, cmp.Or(request.InputSamples, input.Samples))
+	case input.Open:
+		return errs.Invalid.Errorf("%s is still being ingested: finish the ingest, name an earlier version, or take what has arrived with --so-far", request.Input)
+	}
+	return nil
 }
 
 func (r *record) nameResults(rec *recipe.Recipe) error {

@@ -74,7 +74,18 @@ func (s *services) signalRequest(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.RemakeRequest(func(source signal.Ref) (api.Signal, error) { return s.store.Describe(c.ctx, source) })
+	return v.RemakeRequest(func(source signal.Ref) (api.Signal, error) {
+		samples := v.Made.Request.InputSamples
+		if samples == 0 || source != v.Made.Input {
+			return s.store.Describe(c.ctx, source)
+		}
+		input, err := s.store.Peek(c.ctx, source.String())
+		if err != nil {
+			return api.Signal{}, err
+		}
+		err = input.EndAt(c.ctx, samples)
+		return input.Signal, err
+	})
 }
 
 func (s *services) checkSignal(c *call) (any, error) {

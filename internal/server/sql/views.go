@@ -85,12 +85,13 @@ func versionsView() *view {
 		return string(s.Made.Request.Op)
 	})
 	maker := text("maker", func(s s) string { return s.Maker })
+	soFar := integer("input_samples", func(s s) int64 { return s.Made.Request.InputSamples }).unless(func(s s) bool { return s.Made == nil || s.Made.Request.InputSamples == 0 })
 	type gauged struct {
 		api.Signal
 		survives int
 		gone     bool // since the statement began
 	}
-	described := within(signalColumns().and(op).and(made...).and(observationColumns()...).and(maker), func(g gauged) s { return g.Signal })
+	described := within(signalColumns().and(op).and(made...).and(observationColumns()...).and(maker, soFar), func(g gauged) s { return g.Signal })
 	survives := integer("survives", func(g gauged) int { return g.survives }).unless(func(g gauged) bool { return g.gone })
 	seal := columns[gauged]{
 		boolean("sealed", func(g gauged) bool { return g.Seal != nil && g.Seal.Proven }),

@@ -65,7 +65,7 @@ type layout struct {
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, IDs: v.IDs(), Original: v.Original, Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch, snap.IDs, v.Embargoes, v.Spare, nil}
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{Ref: v.Ref(), Root: v.Root, Epoch: v.Groups.Epoch, IDs: snap.IDs, Embargoes: v.Embargoes, Spare: v.Spare}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding, spare: v.Spare.Owner})
 	return snap
 }
@@ -138,6 +138,8 @@ type Handle struct {
 	Spare version.HoldingID `json:"spare,omitzero"`
 	// Members are those of a join.
 	Members []Handle `json:"members,omitempty"`
+	// Samples is set by EndAt.
+	Samples int64 `json:"samples,omitempty"`
 }
 
 // Handle returns the snapshot's handle.
@@ -152,7 +154,13 @@ func (r *Reader) Attach(ctx context.Context, h Handle) (*Snapshot, error) {
 			return nil, err
 		}
 	}
-	return r.attachMembers(ctx, r.Of(v, segment.Job), h.Members)
+	snap := r.Of(v, segment.Job)
+	if h.Samples > 0 {
+		if err := snap.EndAt(ctx, h.Samples); err != nil {
+			return nil, err
+		}
+	}
+	return r.attachMembers(ctx, snap, h.Members)
 }
 
 func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error) {

@@ -90,7 +90,9 @@ func MustOwn(caller api.Caller, owner, name string) error {
 // MayRebalance says why a job of the caller's may not move a version for good.
 // Nobody else may force a move, or undo a placement that the owner chose.
 func MayRebalance(caller api.Caller, sig api.Signal, forced bool) error {
-	if sig.IsJoin() {
+	if sig.Open {
+		return errs.Invalid.Errorf("%s is still being ingested, so it can't be moved for good: use placement auto or spread", sig.Ref())
+	} else if sig.IsJoin() {
 		return errs.Invalid.Errorf("%s reads the rows of other versions, such as %s, so a job can't move them for good: redistribute those", sig.Ref(), sig.Members[0].Ref)
 	}
 	byHand := len(sig.OnSegments) > 0 || cmp.Or(sig.Key, api.ByBlock) != api.ByBlock

@@ -34,6 +34,8 @@ class JobOptions(TypedDict, total=False):
     """The options of the commands, under the same names."""
 
     into: str
+    so_far: bool
+    """Take an open ingest's unbroken beginning. `Job.info["input_samples"]` says how much that was."""
     edges: Literal["trim", "pad", "wrap"]
     reference: Literal["band", "channel"] | float | Quantity
     from_: float | Quantity | Instant

@@ -28,7 +28,10 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
         needed = cluster.call("POST", "/v1/tempo2", with_pulsars(request, [pulsar]))
         runs = (needed[key] for key in ("pred", "pred_after_leap") if key in needed)
         made = (_predict(needed["par"], pred, needed["spin_hz"]) for pred in runs)
-        pulsar |= {"par": needed["par"], "predictor": needed.get("predictor") or "".join(made)}  # a repeat gets its job's
+        pulsar |= {
+            "par": needed["par"],
+            "predictor": needed.get("predictor") or "".join(made),
+        }  # a repeat gets its job's
 
     if lacking := [pulsar for pulsar in pulsars if pulsar.keys() - {"pulsar"} == {"par"}]:
         in_parallel(complete, lacking, AT_ONCE)
