@@ -61,7 +61,7 @@ func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
 // SubmitAll queues jobs under one label, and waits whenever the queue is full, of which it tells
 // waiting. A request that is refused does not stop the others. With an error, it returns the jobs so far.
 func (c *Client) SubmitAll(ctx context.Context, requests []JobRequest, waiting func(submitted int)) ([]Job, Failures, error) {
-	return api.Queue{Submit: c.Submit, Get: c.Job, Cancel: c.Cancel, Waiting: waiting}.SubmitAll(ctx, requests)
+	return api.Queue{Prepare: c.prepareSome, Submit: c.Submit, Get: c.Job, Cancel: c.Cancel, Waiting: waiting}.SubmitAll(ctx, requests)
 }
 
 // Wait returns a job once it has ended, with its error if it failed or was

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,4 +67,20 @@ func (c *Client) Timing(_ context.Context, s Signal) (*Timing, error) {
 		return nil, errs.Invalid.Errorf("the phase of %s counts from the start of %s, which release 0.2.0 did not record with it, and which had gone by the upgrade: fold the recording again", s.Ref(), s.Made.Input)
 	}
 	return recipe.NewTiming(s.Made.Args(), s.Meta, *cmp.Or(start, &s.Start))
+}
+
+// prepareSome makes the predictors of the first few of some requests, together, and returns how many it took.
+// One that fails is left for its submission to report.
+func (c *Client) prepareSome(ctx context.Context, requests []JobRequest) int {
+	requests = requests[:min(len(requests), max(1, tempo2.AtOnce()/(1+len(requests[0].OtherPulsars))))]
+	var group sync.WaitGroup
+	for i, r := range requests {
+		group.Go(func() {
+			if prepared, err := c.prepare(ctx, r); err == nil {
+				requests[i] = prepared
+			}
+		})
+	}
+	group.Wait()
+	return len(requests)
 }

@@ -22,12 +22,7 @@ func init() {
 		Long: `Remove a signal, or with NAME@VERSION one version of it.
 A recording goes to the trash for 7 days, and undrop brings it back.
 A job's result is deleted at once.`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if label != "" {
-				return cobra.ExactArgs(0)(cmd, args)
-			}
-			return cobra.ExactArgs(1)(cmd, args)
-		},
+		Args: nameUnless(&label),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
 			if label != "" {
 				return dropLabel(ctx, c, label)

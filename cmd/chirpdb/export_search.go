@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -12,29 +11,29 @@ import (
 )
 
 // exportTable writes a table of pulses.
-func exportTable(ctx context.Context, c *client.Client, s client.Signal, part *partFlags, path string) error {
+func exportTable(ctx context.Context, c *client.Client, s client.Signal, part *partFlags, path string) (written, error) {
 	if part.set.Changed("bits") || part.set.Changed("products") {
-		return errs.Invalid.Errorf("%s is a table of pulses: leave out --bits and --products", s.Ref())
+		return written{}, errs.Invalid.Errorf("%s is a table of pulses: leave out --bits and --products", s.Ref())
 	}
 	table, _, _, err := part.tableOf(ctx, c, s)
 	if err != nil {
-		return err
+		return written{}, err
 	}
 	if err := table.Write(path); err != nil {
-		return err
+		return written{}, err
 	}
 	var note string
 	if s.Made.Unlisted != nil {
 		note = s.Made.Unlisted.Warning
 	}
-	return reportFile(path, note)
+	return writtenFile(path, note)
 }
 
 // exportSeries writes a .dat for some of a search's DMs, or else for all. Several are named after their DMs.
-func exportSeries(ctx context.Context, s client.Signal, export format.Export, dms []float64, path string) error {
+func exportSeries(ctx context.Context, s client.Signal, export format.Export, dms []float64, path string) (written, error) {
 	searched, err := s.Made.Args().Searched(s.Meta)
 	if err != nil {
-		return err
+		return written{}, err
 	}
 	if len(dms) == 0 {
 		dms = searched.DMs
@@ -43,7 +42,7 @@ func exportSeries(ctx context.Context, s client.Signal, export format.Export, dm
 	for i, dm := range dms {
 		var found bool
 		if trials[i], found = slices.BinarySearch(searched.DMs, dm); !found {
-			return errs.Invalid.Errorf("%s has no series at DM %g: give one of %.100s", s.Ref(), dm, s.Made.Request.DMText())
+			return written{}, errs.Invalid.Errorf("%s has no series at DM %g: give one of %.100s", s.Ref(), dm, s.Made.Request.DMText())
 		}
 	}
 	if len(trials) == 1 {
@@ -51,16 +50,14 @@ func exportSeries(ctx context.Context, s client.Signal, export format.Export, dm
 	}
 	bar := newProgress("writing " + path)
 	defer bar.Close()
-	paths, written := format.TrialPaths(path, searched.DMs), []string{}
+	paths, files := format.TrialPaths(path, searched.DMs), []string{}
 	for _, trial := range trials {
 		if _, err := export.Trial(searched, trial).Write(ctx, paths[trial]); err != nil {
-			return fmt.Errorf("stopped after %d of %d series: %w", len(written), len(trials), err)
+			return written{}, fmt.Errorf("stopped after %d of %d series: %w", len(files), len(trials), err)
 		}
-		written = append(written, paths[trial])
-		bar.Set(int64(len(written)), int64(len(trials)))
+		files = append(files, paths[trial])
+		bar.Set(int64(len(files)), int64(len(trials)))
 	}
 	bar.Close()
-	return report(map[string]any{"files": written}, func(w io.Writer) {
-		fmt.Fprintf(w, "wrote %d series, from %s to %s\n", len(written), written[0], written[len(written)-1])
-	})
+	return written{Files: files}, nil
 }

@@ -101,3 +101,13 @@ func outputFlag(cmd *cobra.Command, path *string, usage string) {
 func require(cmd *cobra.Command, flag string) {
 	_ = cmd.MarkFlagRequired(flag) // fails only for a flag that does not exist
 }
+
+// nameUnless takes one name, or none if a label is given.
+func nameUnless(label *string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if *label != "" {
+			return cobra.ExactArgs(0)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
+}

@@ -67,7 +67,7 @@ func writeSeries(ctx context.Context, path string, files int64, pulsar *generate
 	const mostFiles = 10_000
 	m := pulsar.Meta()
 	if files == 1 {
-		return writeFile(ctx, path, format.Export{Meta: m, To: m.Samples, Read: pulsar.Read})
+		return reportWritten(writeFile(ctx, path, format.Export{Meta: m, To: m.Samples, Read: pulsar.Read}))
 	}
 	name, dada := strings.CutSuffix(path, ".dada")
 	if most := min(m.Samples, mostFiles); !dada || files < 1 || files > most {
@@ -75,7 +75,7 @@ func writeSeries(ctx context.Context, path string, files int64, pulsar *generate
 	}
 	for i := range files {
 		part := format.Export{Meta: m, From: m.Samples * i / files, To: m.Samples * (i + 1) / files, Read: pulsar.Read, InSeries: true}
-		if err := writeFile(ctx, fmt.Sprintf("%s.%d.dada", name, i), part); err != nil {
+		if err := reportWritten(writeFile(ctx, fmt.Sprintf("%s.%d.dada", name, i), part)); err != nil {
 			return err
 		}
 	}

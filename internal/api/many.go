@@ -50,6 +50,8 @@ type Queue struct {
 	Submit func(context.Context, JobRequest) (Job, error)
 	Get    func(ctx context.Context, id string) (Job, error)
 	Cancel func(ctx context.Context, id string) (Job, error)
+	// Prepare, unless nil, completes in place the first of some requests, and any more that it can do meanwhile. It returns their number.
+	Prepare func(context.Context, []JobRequest) int
 	// Waiting, unless nil, is told how many jobs have been submitted whenever the queue is found full.
 	Waiting func(submitted int)
 }
@@ -63,7 +65,10 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 		return nil, nil, err
 	}
 	var unfinished []string
-	for len(requests) > 0 {
+	for unprepared := len(requests); len(requests) > 0; {
+		if q.Prepare != nil && unprepared == len(requests) {
+			unprepared -= q.Prepare(ctx, requests)
+		}
 		if err := context.Cause(ctx); err != nil {
 			return jobs, refused, err
 		}

@@ -37,11 +37,16 @@ func (m Meta) Seconds() float64 { return m.SecondsBefore(m.Samples) }
 // SecondsBefore returns the time from the start to a sample. A profile's last
 // sub-integration has all its bins, but ends with the data that was folded.
 func (m Meta) SecondsBefore(sample int64) float64 {
-	if m.Kind == Profile && m.Folded > 0 {
-		return min(float64(sample)/m.Rate, m.Folded)
+	if m.Kind != Profile || !(m.Folded > 0) {
+		return float64(sample) / m.Rate
+	} else if sample == m.Samples && m.Folded <= (float64(sample)+MostOverrun*float64(m.Bins))/m.Rate {
+		return m.Folded
 	}
-	return float64(sample) / m.Rate
+	return min(float64(sample)/m.Rate, m.Folded)
 }
+
+// MostOverrun is the share by which a profile's last sub-integration may be longer than the others.
+const MostOverrun = 0.05
 
 // FillOnes gives some samples their whole weight.
 func FillOnes(weights []float32) {

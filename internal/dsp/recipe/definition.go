@@ -18,6 +18,8 @@ const (
 	balancedDefinition = 3
 	// searchDefinition is the first that has a search for pulses.
 	searchDefinition = 3
+	// overrunDefinition is the first whose last sub-integration takes in a short remainder.
+	overrunDefinition = 3
 	// Definition is the one that a request gets unless it names another.
 	Definition = 3
 )

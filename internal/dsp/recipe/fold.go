@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
@@ -150,6 +151,9 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block, period float6
 	result.Detection.Fold, m.Bins = f, f.Bins
 	if r.Args.Turns == 0 {
 		f.subints, f.Longest, f.Mean = (f.frames+f.Subint-1)/f.Subint, f.Subint, float64(f.Subint)
+		if rest := f.frames % f.Subint; r.Args.Definition >= overrunDefinition && rest > 0 && float64(rest+1) <= signal.MostOverrun*f.Mean {
+			f.subints, f.Longest = f.subints-1, f.Subint+rest
+		}
 		m.Folded = float64(f.frames) / m.Rate
 		m.Samples, m.Rate = f.subints*int64(f.Bins), m.Rate*float64(f.Bins)/float64(f.Subint)
 	} else if err := f.foldByTurns(m, int64(r.Args.Turns), middle/r.rate()); err != nil {

@@ -138,8 +138,8 @@ func missingBefore(v *version.Record, m signal.Meta) (int64, error) {
 // checkProfileFollows refuses bins that would get other times or phases if they were stored from
 // a sample on, or whose weights would not compare with those of the bins before.
 func checkProfileFollows(base *version.Record, r api.IngestRequest, first int64) error {
-	if whole := float64(base.Samples) / base.Rate; base.Folded != 0 && base.Folded < whole*(1-1e-9) {
-		return errs.Invalid.Errorf("%s ends in a short sub-integration, which nothing can follow: choose another name", base.Ref())
+	if whole := float64(base.Samples) / base.Rate; base.Folded != 0 && math.Abs(base.Seconds()-whole) > 1e-9*whole {
+		return errs.Invalid.Errorf("%s ends in a short sub-integration, or a long one, which nothing can follow: choose another name", base.Ref())
 	}
 	if base.Kind != signal.Profile || base.Bins <= 0 {
 		return nil

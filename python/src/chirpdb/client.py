@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import date, timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -16,6 +17,7 @@ from numpy.typing import ArrayLike
 from . import errors
 from .amend import Amendment, amend_request
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
+from .command import run_command
 from .copies import inherit
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
@@ -33,7 +35,7 @@ from .many import Jobs, submit_all
 from .origin import origin_of
 from .progress import Progress, reporter
 from .signal import Signal
-from .tempo2 import with_predictor
+from .tempo2 import with_predictor, with_predictors
 from .units import Instant, utc_text
 
 # The cheapest call whose reply has the catalog's revision.
@@ -376,6 +378,25 @@ class Client:
             request = request_for(name, source, described, options) | privacy | {"append": append}
             return Signal(self._cluster, ingest(self._cluster, request, source, report))
 
+    def ingest_files(self, name: str, *files: str | os.PathLike[str], **options: Any) -> Signal:
+        """Store a telescope's files, by running `chirpdb ingest` with its options."""
+        made = run_command(self._cluster, "ingest", [name, *files], options)
+        return self[f"{made['name']}@{made['version']}"]
+
+    def export(self, signal: str | Signal | None, file: str | os.PathLike[str], **options: Any) -> dict[str, Any]:
+        """Write a file, by running `chirpdb export` with its options. With `label`, the signal is None."""
+        names = [] if signal is None else [reference_to(signal)]
+        return dict(run_command(self._cluster, "export", names, options | {"output": file}))
+
+    def plot(self, subject: str | Signal | Job, file: str | os.PathLike[str], **options: Any) -> dict[str, Any]:
+        """Draw a signal or a job as a .png or .svg, by running `chirpdb plot` with its options."""
+        names, job = ([], subject.id) if isinstance(subject, Job) else ([reference_to(subject)], None)
+        return dict(run_command(self._cluster, "plot", names, options | {"output": file, "job": job}))
+
+    def sql(self, statement: str) -> builtins.list[dict[str, Any]]:
+        """Run `chirpdb sql`, and return the rows of its last statement. For parameters, use a PostgreSQL driver."""
+        return list(run_command(self._cluster, "sql", [statement], {}) or ())
+
     def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:
         """Write a version bit for bit, to a path or a binary file. A new path appears whole or not at all."""
         info = self._describe(signal)
@@ -422,7 +443,7 @@ class Client:
             raise TypeError("give a list of signals, or use submit for one")
         requests = [job_request(op, signal, dm, response, options) for signal in signals]
         with reporter(f"submit {op}", progress) as report:
-            return submit_all(self._submit, requests, report)
+            return submit_all(partial(with_predictors, self._cluster), self._submit, requests, report)
 
     def remake(self, result: str | Signal, *, progress: Progress = None) -> Job:
         """Run the job that made a result again, for a new version, and wait for the commit."""

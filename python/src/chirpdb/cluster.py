@@ -49,7 +49,7 @@ class Cluster:
     """The nodes that one user's credentials list, and later those that the cluster itself lists."""
 
     def __init__(self, directory: Path, via: Sequence[int] | None) -> None:
-        self._arguments = directory, via
+        self.arguments = directory, via
         if (directory / "cluster.json").exists():
             directory = directory / "users" / "admin"
         try:
@@ -73,7 +73,7 @@ class Cluster:
         self._refreshed = time.monotonic() if via is None else math.inf
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Cluster, self._arguments
+        return Cluster, self.arguments
 
     @property
     def nodes(self) -> list[int]:

@@ -76,18 +76,23 @@ def _raise_any(failures: list[tuple[str, errors.Error]], jobs: int) -> None:
         raise type(failures[0][1])(f"{len(failures)} of {jobs} jobs did not succeed:{lines}")
 
 
-def submit_all(submit: Callable[[dict[str, Any]], Job], requests: Sequence[dict[str, Any]], report: Report) -> Jobs:
+def submit_all(
+    prepare: Callable[[list[dict[str, Any]]], Iterable[dict[str, Any]]],
+    submit: Callable[[dict[str, Any]], Job],
+    requests: Sequence[dict[str, Any]],
+    report: Report,
+) -> Jobs:
     """Submit requests that differ only in their inputs, waiting whenever the queue is full."""
     shared = requests[0] if requests else {}
     if len(requests) > 1 and "{}" not in shared.get("into", "{}"):
         raise errors.Invalid(f"every result would be called {shared['into']}: put {{}} in it for the input's name")
     jobs = Jobs(label=shared.get("label") or shared.get("key") or secrets.token_hex(4))
     unfinished: deque[Job] = deque()
+    keyed = [r | {"label": jobs.label, "key": r.get("key") and f"{r['key']}/{r['input']}"} for r in requests]
     try:
-        for done, request in enumerate(requests):
+        for done, request in enumerate(prepare(keyed)):
             report(done, len(requests))
-            key = request.get("key") and f"{request['key']}/{request['input']}"
-            _submit_one(jobs, unfinished, submit, request | {"label": jobs.label, "key": key})
+            _submit_one(jobs, unfinished, submit, request)
     except BaseException as error:
         error.add_note(f"the {len(jobs)} jobs submitted go on: use jobs(label={jobs.label!r}).wait() or .cancel()")
         raise

@@ -116,7 +116,10 @@ class Signal:
         if self.kind != "profile":
             raise ValueError(f"{self.ref} is a {self.kind}, and only a profile has sub-integrations")
         ends = np.arange(0, len(self) + 1, self.info["bins"]) / self.sample_rate_hz
-        return np.diff(np.minimum(ends, self.info.get("folded_seconds", np.inf)))
+        folded = self.info.get("folded_seconds", np.inf)
+        if folded <= ends[-1] + 0.05 * self.info["bins"] / self.sample_rate_hz:  # the last may be so much longer
+            ends[-1] = folded
+        return np.diff(np.minimum(ends, folded))
 
     def pulses(self) -> Any:
         """Return a search's table as a pandas DataFrame, with a row for each pulse in order of time."""

@@ -4,6 +4,8 @@ import os
 import re
 import subprocess
 import tempfile
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +38,21 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
     if lacking := [pulsar for pulsar in pulsars if pulsar.keys() - {"pulsar"} == {"par"}]:
         in_parallel(complete, lacking, AT_ONCE)
     return with_pulsars(request, pulsars)
+
+
+def with_predictors(cluster: Cluster, requests: list[dict[str, Any]]) -> Iterator[dict[str, Any]]:
+    """Complete some requests, several at a time. One that fails is left for its submission to report."""
+
+    def complete(request: dict[str, Any]) -> None:
+        with suppress(errors.Error):
+            request |= with_predictor(cluster, request)
+
+    while requests:
+        count = max(1, AT_ONCE // (1 + len(requests[0].get("other_pulsars", ()))))
+        some, requests = requests[:count], requests[count:]
+        if "par" in some[0]:
+            in_parallel(complete, some, count)
+        yield from some
 
 
 def _predict(par: str, pred: str, spin_hz: float) -> str:
