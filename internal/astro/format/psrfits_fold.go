@@ -92,7 +92,9 @@ func (a *archive) header() []byte {
 	mode, rm := observingMode(m, args.Period), 0.0
 	if mode == "PSR" {
 		ephemeris, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
-		rm = cmp.Or(ephemeris.RM(), polyco.Ephemeris(m.Header).RM())
+		if rm = cmp.Or(ephemeris.RM(), polyco.Ephemeris(m.Header).RM()); rm != 0 {
+			rm -= m.RemovedRM() // or PSRCHIVE would undo that again
+		}
 	}
 	parts := [][]byte{psrfitsPrimary(m, mode, polyco.Tempo2Site(cmp.Or(m.Header["TELESCOPE"], "unknown"))), fitsTable("HISTORY", []any{
 		"DATE_PRO", "UNSET", "PROC_CMD", "chirpdb " + string(args.Op), "SCALE", "FluxDen", "POL_TYPE", fmt.Sprintf("%-8s", polType(m, int(t.products))),

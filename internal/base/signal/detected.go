@@ -2,6 +2,8 @@ package signal
 
 import (
 	"cmp"
+	"math"
+	"strconv"
 	"strings"
 )
 
@@ -36,4 +38,16 @@ func (m Meta) PowerPols() int {
 // CircularFeeds reports whether the header says that the two polarisations are circular ones.
 func (m Meta) CircularFeeds() bool {
 	return strings.HasPrefix(strings.ToUpper(cmp.Or(m.Header["FD_POLN"], m.Header["BASIS"])), "CIRC")
+}
+
+// RemovedRMKey has, in a header, the rotation measure that jobs have undone, in rad/m^2.
+const RemovedRMKey = "RM_REMOVED"
+
+// RemovedRM returns that, or 0.
+func (m Meta) RemovedRM() float64 {
+	rm, _ := strconv.ParseFloat(m.Header[RemovedRMKey], 64) // 0 if there is none
+	if math.IsNaN(rm - rm) {
+		return 0
+	}
+	return rm
 }

@@ -49,7 +49,9 @@ func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, erro
 		return m.searchProgram(r, shape)
 	}
 	return weight.Carrying(r, shape, func(shape flow.Shape) (flow.Program, error) {
-		program, err := view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })
+		program, err := view.Derotated(r.Derotation, shape, func(shape flow.Shape) (flow.Program, error) {
+			return view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -1,7 +1,6 @@
 package method
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -59,24 +58,12 @@ func TestEachOfSeveralPulsarsGetsItsOwnJobsResult(t *testing.T) {
 			gaps[0].Clear(in.Data, in.Meta.Range(0, in.Meta.Samples), 2)
 		}
 		shape := flow.Shape{Tasks: 1 + random.IntN(30), TaskMemory: 1 << 26}
-		resolve := func(t *testing.T, args recipe.Args) *recipe.Recipe {
-			r, err := recipe.Resolve(args, in.Meta, nil)
-			if err == nil && gaps != nil {
-				err = r.SetGaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) {
-					return signal.ClipGaps(nil, gaps, box), nil
-				})
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			return r
-		}
 		for _, method := range All {
 			t.Run(fmt.Sprint(n, method.Name), func(t *testing.T) {
 				t.Parallel()
-				r, names := resolve(t, args), map[string]bool{}
+				r, names := resolved(t, args, in.Meta, gaps...), map[string]bool{}
 				for i, made := range runAll(t, method, r, in, shape) {
-					own := resolve(t, r.ArgsOf(i))
+					own := resolved(t, r.ArgsOf(i), in.Meta, gaps...)
 					if names[r.Name(i, "{pulsar}", "x", "ann")] = true; len(own.Results) != 1 || !reflect.DeepEqual(own.Results[0].Meta, made.Meta) {
 						t.Fatalf("result %d is %+v, and alone %+v", i, made.Meta, own.Results)
 					}

@@ -23,6 +23,9 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 		return err
 	}
 	r.remembering() // afresh
+	if r.Derotation != nil {
+		gaps = r.Derotation.Gaps(gaps)
+	}
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)
 	}

@@ -33,6 +33,7 @@ type Args struct {
 	Selection
 	Interference
 	Searching
+	Polarimetry
 
 	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter search" help:"[what] to store: voltage (the default), filterbank or profile" search:"[what] to store: pulses (the default), or series for the time series at each DM"`
 	Bits     int         `json:"bits,omitempty" for:"dedisperse filter ifft" help:"store voltages at this many [bits] a number: 24 (the default), or 16 or 8 with a wider tolerance"`
@@ -74,11 +75,13 @@ type Args struct {
 type Recipe struct {
 	Args Args // with defaults filled in
 	// Input describes the stored signal or, if a part of that is selected, the View.
-	Input    signal.Meta
-	View     *View
-	Response *signal.Meta // of Length samples, for Filter
-	Length   int64
-	Results  []Result // one for each DM and pulsar
+	Input signal.Meta
+	View  *View
+	// Derotation, unless it is nil, comes before the View, which takes its output for the stored signal.
+	Derotation *Derotation
+	Response   *signal.Meta // of Length samples, for Filter
+	Length     int64
+	Results    []Result // one for each DM and pulsar
 	// Search is nil unless the job is one. Its only result then has only a Meta, and all the rest is there.
 	Search *PulseSearch
 	// Realigned says that the request had no DM, and Args has the input's: see keepReference.

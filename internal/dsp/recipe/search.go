@@ -136,7 +136,7 @@ func (a Args) settleSearch() (Args, error) {
 	case len(a.DMs) > 0 && a.DMRange != "":
 		return a, errListAndRange
 	case a.hasOtherOptions():
-		return a, errs.Invalid.Errorf("search takes no --edges, --bits, --products, --axis-dm or --transform-length, and does not fold: leave those options out")
+		return a, errs.Invalid.Errorf("search takes no --edges, --bits, --products, --rm, --axis-dm or --transform-length, and does not fold: leave those options out")
 	case a.Definition < searchDefinition:
 		return a, errs.Invalid.Errorf("definition %d has no search: leave out --definition", a.Definition)
 	case a.Reference == Channel:

@@ -143,10 +143,15 @@ func (v *View) Source(box signal.Box) signal.Box {
 	}
 	from, _ := n.Block(box.From / n.Hop())
 	_, to := n.Block((box.To - 1) / n.Hop())
-	if n.FollowsPower {
+	return storedBox(box, from, to, v.Stored, n.FollowsPower)
+}
+
+// storedBox returns what must be read for the samples [from, to) of a box's streams.
+func storedBox(box signal.Box, from, to int64, stored signal.Meta, followsPower bool) signal.Box {
+	if followsPower {
 		from, to = from/LevelBlock*LevelBlock, (to+LevelBlock-1)/LevelBlock*LevelBlock
 	}
-	return signal.Box{Stream: box.Stream, Streams: box.Streams, From: max(0, from), To: min(to, v.Stored.Samples)}
+	return signal.Box{Stream: box.Stream, Streams: box.Streams, From: max(0, from), To: min(to, stored.Samples)}
 }
 
 // Gaps returns a reader of the view's gaps, given one of the stored signal's.
@@ -189,10 +194,14 @@ func scaledDown(sample, by, over int64) int64 {
 
 // Stored describes the stored signal, and returns its samples from which a box of the Input is made.
 func (r *Recipe) Stored(box signal.Box) (signal.Meta, signal.Box) {
-	if r.View == nil {
-		return r.Input, box
+	stored := r.Input
+	if r.View != nil {
+		stored, box = r.View.Stored, r.View.Source(box)
 	}
-	return r.View.Stored, r.View.Source(box)
+	if d := r.Derotation; d != nil {
+		return d.Stored, d.Source(box)
+	}
+	return stored, box
 }
 
 // Reads returns the box of the stored signal outside which the job reads no samples.

@@ -63,9 +63,10 @@ func (w *workspace) inGroups(read Reader, all signal.Box, coding signal.Coding, 
 // readInGroups has the job read its input, its response and any stored result in groups.
 func (j *job) readInGroups() {
 	r, m := j.recipe, j.result.Meta
-	stored, inputs, outputs := r.Input, 1, 1 // the streams that a core has in hand
-	if r.View != nil {
-		stored = r.View.Stored
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	inputs, outputs := 1, 1 // the streams that a core has in hand
+	if r.Derotation != nil {
+		inputs = 2
 	}
 	if d := j.result.Detection; d != nil {
 		inputs, outputs = r.Input.NPol, d.Frame*m.NPol

@@ -13,9 +13,7 @@ func (j *job) viewSource(stream int) source {
 	if v != nil {
 		stream, stored, first = stream+v.Stream, v.Stored, v.First
 	}
-	var samples source = func(ctx context.Context, from int64, dst []complex128) error {
-		return decode(ctx, j.input, stored.Coding, streamBox(stream, from, dst), dst)
-	}
+	samples := j.storedSource(stream)
 	if v != nil && v.Narrowing != nil {
 		if v.Narrowing.FollowsPower {
 			samples = followingPower(samples, stored)

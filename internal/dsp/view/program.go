@@ -81,10 +81,15 @@ func (p program) Stages() []flow.Stage {
 }
 
 func (p program) Reads(task flow.Task) []flow.Read {
-	reads := slices.Clone(p.Program.Reads(task))
+	return sourcesOf(p.Program.Reads(task), p.view.Source)
+}
+
+// sourcesOf returns some reads with the stored boxes in place of the signal's.
+func sourcesOf(reads []flow.Read, source func(signal.Box) signal.Box) []flow.Read {
+	reads = slices.Clone(reads)
 	for i, read := range reads {
 		if read.Input == 0 {
-			reads[i].Box = p.view.Source(read.Box)
+			reads[i].Box = source(read.Box)
 		}
 	}
 	return reads

@@ -41,7 +41,7 @@ var table = []Migration{
 	{Name: "further-copies"},
 	// An earlier build would fill a disk that is being drained.
 	{Name: "drained-disks"},
-	// An earlier build would find no rows in a join, and would purge its members. It would run a queued job for only the first of its pulsars, or beyond its --so-far.
+	// An earlier build would find no rows in a join, and would purge its members. It would run a queued job without its other pulsars, --turns, --so-far or --rm.
 	{Name: "joins"},
 	// An earlier build could not read the pages that list stripes, and would take a stripe's files for copies of each other.
 	{Name: "stripes"},

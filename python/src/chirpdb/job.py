@@ -24,6 +24,8 @@ WAIT_SECONDS = 0.25
 Op = Literal["dedisperse", "search", "filter", "fft", "ifft"]
 DMs = float | Sequence[float] | NDArray[Any] | Quantity | str
 """One DM, several, or a range written as "LO:HI:STEP"."""
+PerChannel = float | Sequence[float] | NDArray[Any] | Quantity
+"""One value, or one for each recorded channel."""
 File = str | os.PathLike[str]
 
 # The options that say which pulsar to fold.
@@ -57,6 +59,14 @@ class JobOptions(TypedDict, total=False):
     most: int
     zero_dm: bool
     keep_interference: bool
+    rm: float | Quantity
+    """The rotation measure to undo, in rad/m^2."""
+    feed_gain: PerChannel
+    """The second polarisation's gain over the first's. It is undone before that, with the next two."""
+    feed_phase: PerChannel
+    """In degrees."""
+    feed_delay: PerChannel
+    """In nanoseconds."""
     output: Literal["voltage", "filterbank", "profile", "pulses", "series"]
     bits: Literal[24, 16, 8]
     """Of each number of stored voltages. 16 and 8 have wider tolerances, and are still read as complex64."""
@@ -149,6 +159,8 @@ def job_request(
         request["dm_range"] = dm
     elif dm is not None:
         request["dm"] = np.asarray(plain("dm", dm), np.float64).ravel()
+    for name in request.keys() & {"feed_gain", "feed_phase", "feed_delay"}:
+        request[name] = np.asarray(request[name], np.float64).ravel()
     if response is not None:
         request["response"] = reference_to(response)
     if "reference" in request:

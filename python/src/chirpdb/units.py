@@ -14,7 +14,7 @@ UNITS = (
     dict.fromkeys(["freq_mhz", "bw_mhz", "band", "reference", "zap_band"], "MHz")
     | dict.fromkeys(["from_", "duration", "period", "subint", "checkpoint", "keep", "zap_time", "max_width"], "s")
     | dict.fromkeys(["dm", "axis_dm", "coherent_step"], "pc / cm3")
-    | {"sample_rate_hz": "Hz", "radius": "deg"}
+    | {"sample_rate_hz": "Hz", "radius": "deg", "rm": "rad / m2", "feed_phase": "deg", "feed_delay": "ns"}
 )
 
 
