@@ -1,10 +1,12 @@
-"""Time joins, or several pulsars, on a local cluster: run.py CHIRPDB EMPTY_DIR joins,pulsars [--port N]."""
+"""Time some kinds of job on a local cluster: run.py CHIRPDB EMPTY_DIR joins,pulsars,live,rm [--port N]."""
 
 import json
 import os
+import re
 import statistics
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -72,9 +74,43 @@ def pulsars():
             compare(f"{name} {channels}x{products}", {n: job + " ".join(periods[:n]) for n in (1, 16)})
 
 
+def live():
+    """Feed a pipe 256 MB/s for 6 s, with and without folds of it, and say how far the recorder fell behind."""
+    run("generate -o", HOME / "live.dada", f"--dm 10 --npol 2 --samples {2**20}")
+    file = (HOME / "live.dada").read_bytes()
+    header, block = re.sub(rb"FILE_SIZE", b"UNUSED_KY", file[: -(2**22)]), file[-(2**22) :]
+
+    def feed(name):
+        command, behind = [PROGRAM, "--cluster", HOME / "cluster", "ingest", name, "-"], []
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as pipe:
+            pipe.stdin.write(header + block)
+            began = time.monotonic()
+            for due in (i * len(block) / 256e6 for i in range(366)):
+                time.sleep(max(0, began + due - time.monotonic()))
+                behind.append(time.monotonic() - began - due)
+                pipe.stdin.write(block)
+        return max(behind)
+
+    for turn in range(2 * REPEATS):
+        with ThreadPoolExecutor(1) as pool:
+            feeding, folds = pool.submit(feed, "live"), 0
+            time.sleep(1)
+            while turn % 2 and not feeding.done():
+                run("dedisperse live --so-far --dm 10 --output profile --period 0.005 --channels 64")
+                folds += 1
+        print(f"with {folds} folds the recorder was at most {1000 * feeding.result():.0f} ms behind")
+        run("drop live --purge")
+
+
+def rm():
+    record("burst", f"--samples {2**27} --bw 64")
+    job = "dedisperse burst --dm 24 --output filterbank --channels 16 --average 64 --products 4 "
+    compare("rm", {rm: job + f"--rm {rm}" for rm in (0, 20000)})
+
+
 run("cluster start --nodes", NODES, "--segments-per-node 2 --memory 2GiB", *sys.argv[4:])
 try:
     for part in sys.argv[3].split(","):
-        {"joins": joins, "pulsars": pulsars}[part]()
+        {"joins": joins, "pulsars": pulsars, "live": live, "rm": rm}[part]()
 finally:
     run("cluster stop")

@@ -58,7 +58,7 @@ type Collector struct {
 	binsAFrame []float64 // of each profile, at most
 
 	width  int  // values in a cell
-	wide   bool // a task adds to a cell so often that it needs float64, or adds totals
+	wide   bool // a task adds to a cell so often that it needs float64
 	groups int  // tasks for each stretch
 	merges int  // stages between the first and the last
 
@@ -81,7 +81,7 @@ func NewCollector(r *recipe.Recipe, shape flow.Shape, cut Stretches) *Collector 
 		_, step, _ := c.fold(result).Piece(0)
 		c.binsAFrame = append(c.binsAFrame, drift*float64(step)/(1<<64)*float64(c.fold(result).Bins))
 	}
-	c.wide = c.mostAdds() > mostNarrowAdds || r.Detections() < len(r.Results)
+	c.wide = c.mostAdds() > mostNarrowAdds
 	c.groups = fft.CeilDiv(len(r.Results), cut.Results) * c.channelGroups()
 	for c.tasks(c.merges+1) >= max(leastMerging, shape.Tasks/(2*fanIn)) && 2*c.keptBytes(c.merges+1) <= c.keptBytes(c.merges) {
 		c.merges++

@@ -35,7 +35,7 @@ func (c *Collector) mostAdds() (most float64) {
 	for result := range c.recipe.Results {
 		run := min(c.run(result), float64(c.cut.Step))
 		adds := math.Ceil(run)
-		if c.run(result) >= leastRun {
+		if c.run(result) >= leastRun || c.shared(result) {
 			adds = 1 + run/256 // blocks cut runs too, but are seldom shorter than this
 		}
 		if f := c.fold(result); f != nil {

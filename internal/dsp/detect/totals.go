@@ -67,9 +67,9 @@ func (t *totals) power(from, to int) (power float64) {
 	return power
 }
 
-// fold adds the frames [from, to), and their number, to the cells that a cursor gives them.
+// foldTotals adds the frames [from, to), and their number, to the cells that a cursor gives them.
 // cellsFrom returns the cell of an output sample, followed by those of the next bins that the frames reach.
-func (t *totals) fold(cellsFrom func(sample int64) []float64, width int, at *cursor, from, to int) {
+func foldTotals[T float32 | float64](t *totals, cellsFrom func(sample int64) []T, width int, at *cursor, from, to int) {
 	for from < to {
 		sample, count, bins := at.wholeBins(int64(to-from), math.MaxInt)
 		if count == 0 {
@@ -86,35 +86,35 @@ func (t *totals) fold(cellsFrom func(sample int64) []float64, width int, at *cur
 }
 
 // addPowers adds consecutive bins of some totals to their cells, and returns their frames.
-func addPowers(cells []float64, width int, sums []float64, bins binLengths) (frames int) {
+func addPowers[T float32 | float64](cells []T, width int, sums []float64, bins binLengths) (frames int) {
 	before := sums[0]
 	for i := 1; i < len(cells); i += width {
 		var n int
 		bins, n = bins.next()
 		frames += n
 		after := sums[frames]
-		cells[i-1] += after - before
-		cells[i] += float64(n)
+		cells[i-1] += T(after - before)
+		cells[i] += T(n)
 		before = after
 	}
 	return frames
 }
 
 // addAllProducts is addPowers for four products.
-func addAllProducts(cells []float64, width int, sums []float64, bins binLengths) (frames int) {
+func addAllProducts[T float32 | float64](cells []T, width int, sums []float64, bins binLengths) (frames int) {
 	totals := unsafe.Slice((*[4]float64)(sums), len(sums)/4)
 	pp, qq, re, im := sums[0], sums[1], sums[2], sums[3]
 	for i := 0; i < len(cells); i += width {
 		var n int
 		bins, n = bins.next()
 		frames += n
-		cell, after := (*[5]float64)(unsafe.Pointer(&cells[i])), &totals[frames] // a cell is at least that wide
+		cell, after := (*[5]T)(unsafe.Pointer(&cells[i])), &totals[frames] // a cell is at least that wide
 		a, b, c, d := after[0], after[1], after[2], after[3]
-		cell[0] += a - pp
-		cell[1] += b - qq
-		cell[2] += c - re
-		cell[3] += d - im
-		cell[4] += float64(n)
+		cell[0] += T(a - pp)
+		cell[1] += T(b - qq)
+		cell[2] += T(c - re)
+		cell[3] += T(d - im)
+		cell[4] += T(n)
 		pp, qq, re, im = a, b, c, d
 	}
 	return frames
@@ -126,7 +126,11 @@ func (s *Sums) addShared(first, end, output int, frame int64, p *Planes, from, t
 	s.totals.ofPlanes(p)
 	for result := first; result < end; result++ {
 		at, origin := cursor{frame: frame, fold: c.fold(result)}, s.channel(result, int64(output)).origin
-		s.totals.fold(func(sample int64) []float64 { return s.wide[int(origin+sample)*c.width:] }, c.width, &at, from, to)
+		if c.wide {
+			foldTotals(&s.totals, func(sample int64) []float64 { return s.wide[int(origin+sample)*c.width:] }, c.width, &at, from, to)
+		} else {
+			foldTotals(&s.totals, func(sample int64) []float32 { return s.narrow[int(origin+sample)*c.width:] }, c.width, &at, from, to)
+		}
 		s.tally.energy += s.totals.power(from, to)
 	}
 	return s.totals.power(0, p.Frames)
@@ -142,7 +146,7 @@ func (a *Accumulator) addShared(first, end, channel int, frame int64, p, q []com
 		for result := first; result < end; result++ {
 			sums, at := a.sumsOf(result), cursor{frame: frame, fold: d.fold(result)}
 			cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
-			a.totals.fold(func(sample int64) []float64 { return cells[int(sums.cell(sample))*d.width:] }, d.width, &at, 0, n)
+			foldTotals(&a.totals, func(sample int64) []float64 { return cells[int(sums.cell(sample))*d.width:] }, d.width, &at, 0, n)
 			a.tally.energy += a.totals.power(0, n)
 		}
 		p, q, frame = p[n:], q[len(second):], frame+int64(n)

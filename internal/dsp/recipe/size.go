@@ -60,3 +60,20 @@ func (r *Recipe) TableBytes() (bytes int64) {
 	}
 	return bytes + perChannel*int64(r.Input.NChan)
 }
+
+// SharedBytes returns what a task needs for the sums of one input channel, with their tiles, if it is to fold all the pulsars
+// of a DM from one detection. It is 0 if there is only one.
+func (r *Recipe) SharedBytes() (most int64) {
+	const perValue = 8 + 4
+	var bytes int64
+	for i := 0; i < len(r.Results) && r.pulsars != nil; i++ {
+		result, d := &r.Results[i], r.Results[i].Detection
+		if !result.Repeats {
+			bytes = 0
+		}
+		if bytes += perValue * int64(d.Frame*d.Fold.Bins*(d.Products+1)) * min(2, d.Fold.subints); result.Repeats {
+			most = max(most, bytes)
+		}
+	}
+	return most
+}

@@ -59,6 +59,9 @@ func (s *Planner) cut(w way, tasks int) cut {
 // method cannot work otherwise.
 func (s *Planner) build(w way, tasks int) (c cut) {
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
+	if shared := float64(s.request.Shared); shared > 0 { // a node may then run as few as four at once
+		usual = max(usual, min(usualTaskMemory+shared, s.budget/2/min(4, s.mostCores)))
+	}
 	memories := []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2, s.budget / 2}
 	for i, memory := range memories {
 		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay, Run: s.input.run(), PairedRuns: s.input.pairedRuns()}

@@ -42,7 +42,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			return graphOf(problem, program), nil
 		},
 	}
-	ask.Checkpoints = r.Request.Checkpoint > 0
+	ask.Checkpoints, ask.Shared = r.Request.Checkpoint > 0, problem.Recipe.SharedBytes()
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
 	if admitter, ok := s.Members.Leader(admission); ok && s.reachable(admitter) {
 		s.Picture.Copy(ctx, admitter)

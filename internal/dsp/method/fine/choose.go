@@ -207,7 +207,7 @@ const (
 	nsPerTile     = 0.9   // writing a series to memory, and reading it
 	nsPerBin      = 0.5   // the multipliers and the check
 	nsPerDetected = 0.15
-	nsPerSum      = 2    // of a profile, from memory
+	nsPerSum      = 1    // of a profile, from memory
 	nsPerCall     = 150  // for each channel or series of a block
 	nsPerChannel  = 1500 // to plan it, in each task
 	nsPerTable    = 5    // made once on each node
