@@ -60,3 +60,10 @@ A range of 1,024 DMs (`4.45:55.6:0.05`) gave one start, one length, and no name 
 
 From Python and from SQL, a job of 1.9 s with `checkpoint = 0.3` saved all its 249 tasks, and the two results were equal. In another run the first job on a fresh cluster, of 1.3 s,
 saved none. Sections are cut by the predicted time, so that was probably a low prediction.
+
+## Small things, for 0.4.0
+
+- Python's `export`, `plot`, `sql` and `ingest_files` run the command. The formats and figures are thousands of lines of Go, and a second copy would drift.
+- tempo2 runs for up to eight inputs at once. Folding 16 short scans by one ephemeris took 9.0, 10.6 and 7.8 s, against 43.5, 20.7 and 21.8, in turn on a busy machine.
+- A sweep made a last sub-integration of a few milliseconds. Dropping those frames would lose data, so a remainder of up to 5% now joins the last one.
+- PSRCHIVE's warning about `RA_SUB` is of its own making: our archives have the column, and what `psradd` writes lacks it. Adding the other pointing columns was not tried, since we know no parallactic angle, and a 0 might be believed.

@@ -158,7 +158,9 @@ func (r *Recipe) FirstOfEachPulsar() []int {
 
 // Sharing returns the end of the results from i on that have the same voltages and power.
 func (r *Recipe) Sharing(i int) (end int) {
-	for end = i + 1; end < len(r.Results) && r.Results[end].Repeats; end++ {
+	end = i + 1
+	for end < len(r.Results) && r.Results[end].Repeats {
+		end++
 	}
 	return end
 }

@@ -94,7 +94,8 @@ func derotatedTone(d *recipe.Derotation, channel, pol int, u float64) (tone [2]c
 	if swapped {
 		tone[0], tone[1] = tone[1], tone[0]
 	}
-	turn := cmplx.Rect(1, d.RM*math.Pow(299792458/hertz, 2))
+	metres := 299792458 / hertz
+	turn := cmplx.Rect(1, d.RM*metres*metres)
 	if m.CircularFeeds() {
 		tone[0], tone[1] = tone[0]*turn, tone[1]/turn
 	} else {
