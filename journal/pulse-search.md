@@ -50,7 +50,7 @@ Letting hits at DM 0 compete in the sift would drop any burst that crosses an im
 So a candidate is summed again, which the self-check did anyway, without what looks like interference.
 
 - A rejected hit at first explained others up to `S sqrt(2n/(n+D))`. An impulse of 63 then hid a burst of about 27 that grazed it. The bound now knows the other's width too.
-- The test of single channels missed a flickering band of 8 in 256, which gave three false pulses of S/N 7.1 to 7.7. Hence the test of a narrow band. One of 26 channels still gets through.
+- The test of single channels missed a flickering band of 8 in 256, which gave three false pulses of S/N 7.1 to 7.7. Hence the test of a narrow band. One of 26 channels got through, until [the test was widened](search-noise-and-bands.md).
 - The generator's mains, at 0.08 to 100 times the noise, gave no false pulse. From 10 times they hid bursts of S/N 22, by raising the cells' means and deviations. `--sk` brought those back.
 - A 100 dB bandpass with gaps, unmarked zeros, a doubling of the voltages, a dead polarisation and 2-bit VDIF with 14% lost gave none either.
 - It costs real pulses that are not measurably dispersed. That is the likely cause of one miss among the 819 below: S/N 46, 8 ms wide, narrow in band, with a sweep of 6 ms.
@@ -69,6 +69,11 @@ So a candidate is summed again, which the self-check did anyway, without what lo
 
 Seeds 1 and 2 ran before the rules for giants and narrow bands. Two of their three misses were a sample wide, at S/N 10.0 and 10.2. Bursts under two samples keep about 0.85 of the ideal.
 Seed 3 was 110 s of pure noise, or 1.7 billion samples of series, and gave no pulse.
+
+## Other programs
+
+PRESTO 6.5.0 and riptide read the exports of 12 s of a pulsar of 123.7 ms. `accelsearch` found 123.71(8) ms, riptide's `ffa_search` 123.695, and `prepfold` folded it. `single_pulse_search.py` drew our `.singlepulse`.
+In the `.dat` it put the first two pulses at samples 1,743 and 3,676 with S/N 21.7 and 19.8, where the table has 1,743 and 3,675 with 21.0 and 19.3.
 
 ## Speed
 
@@ -112,4 +117,4 @@ Programs were built, but not run, for an hour of 400 MHz to DM 2,000 in 4,096 ch
 | Before | 468 424 603 | 19 22 24 | 5.9 6.0 6.5 |
 | After | 202 198 305 | 4.5 4.1 6.4 | 3.9 3.8 3.8 |
 
-That is 14 to 22 MB/s for each core. 40 TB a week is 66 MB/s, and so takes 3 to 5 cores, or 0.3 to 0.4% of 75 nodes of 16. The recording is hardly longer than its sweep, and no search has yet run on separate machines.
+That is 14 to 22 MB/s for each core. 40 TB a week is 66 MB/s, and so takes 3 to 5 cores, or 0.3 to 0.4% of 75 nodes of 16. The recording is hardly longer than its sweep.
