@@ -50,3 +50,20 @@ Boxcars start a sweep before the recording, so the true track exists and explain
 
 On 74 machines a search of 32 GiB to DM 2,000 took 11.1 and 16.6 s, where 8.1 and 7.5 were predicted. Its search stage took 6.4 and 11.5 s, and fetched 15.7 GB, which is nearly all of its levels, in 192 tasks.
 Its arithmetic is under half a second a node by the model, so the tail is probably the network. A tile whose levels all fit a byte is now kept at half its size. Smaller tasks would fetch more, and were not tried.
+On three local nodes that stage sent 3.5, 2.6 and 2.8 MiB, where it had sent 7.1, 4.1 and 4.1. It has not run on many machines since.
+
+## Checked again
+
+- Seeds 4 and 5 of `bursts.py`, run before only trains were blanked, gave what they had: 166 of 166 and 171 of 171, at medians of 0.937 and 0.932. 110 s of noise gave no pulse.
+  With the final rules, 200 new bursts (seeds 11 to 15, two recordings each) gave 166 of 167, at medians of 0.923 to 0.946, with no false or repeated row. The miss was narrow in band, and wider than its whole sweep.
+- One core with AVX-512, in processor seconds at a load of 180, took 0.41-0.53, 0.18-0.23 and 0.20-0.27 on the three shapes. In turn with that, the earlier rules took 0.36-0.56, 0.20-0.26 and 0.25-0.27.
+- A node's peak memory is partly what it faults in beforehand, which is four times what it stores, up to 768 MiB a core. These are MiB, on one of three nodes with a core and a budget of 8 GiB each, from single runs:
+
+| Recording, MiB | 32 | 320 | 960 | 3,200 |
+|---|---|---|---|---|
+| frb | 138 | 846 | 844 | 916 |
+| micro | 145 | 848 | 845 | 887 |
+| frb, with nothing faulted in | 136 | 277 | 515 | 771 |
+| micro, likewise | 148 | 312 | 898 | 862 |
+
+Tasks are still growing over these lengths, so that frb's own memory levels off is not shown.
