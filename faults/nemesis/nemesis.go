@@ -55,6 +55,8 @@ func Changes() []string { return slices.Sorted(maps.Keys(changes)) }
 func find(name string) func(*nemesis) error {
 	if name == "add" {
 		return (*nemesis).add
+	} else if name == LoseHomes {
+		return (*nemesis).loseHomes
 	} else if fault, ok := faults[name]; ok {
 		return fault
 	} else if ailment, ok := ailments[name]; ok {
@@ -92,7 +94,7 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	for range c.Rounds {
 		for _, i := range n.Perm(len(c.Faults)) {
 			if plan = append(plan, c.Faults[i]); find(c.Faults[i]) == nil {
-				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], slices.Concat(Faults(), Ailments(), Changes()))
+				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], slices.Concat(Faults(), Ailments(), Changes(), []string{LoseHomes}))
 			}
 		}
 	}

@@ -67,6 +67,13 @@ func TestPromisesHoldAsNodesChange(t *testing.T) {
 	}
 }
 
+func TestSealedRecordingsOutlastTheLossOfTwoHomes(t *testing.T) {
+	t.Parallel()
+	for _, v := range run(t, defect.None, nemesis.Config{Nodes: workload.LeastForStripes, Faults: []string{nemesis.LoseHomes, "wipe"}, Rounds: 1}) {
+		t.Error(v)
+	}
+}
+
 // This shows that the rig's power cuts lose what was not synced. The simulation tries the checker with other defects.
 // A run ends at the first loss, so the later rounds seldom happen.
 func TestABrokenBuildIsCaught(t *testing.T) {

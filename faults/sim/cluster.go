@@ -217,6 +217,7 @@ func (p *process) config() (c node.Config, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c.Listen, c.Memory, c.Cores, c.RepairAfter, c.Tick = c.Self().Address, p.memory, 2, repairAfter, tick
+	c.Rack = p.rackOf(p.node)
 	return c, nil
 }
 

@@ -20,6 +20,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -39,8 +41,61 @@ func (c *cluster) catalogNow() map[string][]byte {
 	return values
 }
 
-// holders has, for each file that any holding keeps, the machines that have a copy.
-type holders map[string][]int
+// holders has each file that any holding keeps, by a description of it.
+type holders map[string]file
+
+// file is a piece or a page, with the machines that have it.
+type file struct {
+	replica.Piece
+	nodes []int
+	// members has those that have each member of any stripe.
+	members [][]int
+}
+
+// anywhere stands for a machine that is never lost. It has every filler, since those need not be read.
+const anywhere = -1
+
+func (f file) String() string {
+	if f.Stripe != nil {
+		return fmt.Sprint("has role ", f.Role, " in a stripe on nodes ", f.members)
+	}
+	return fmt.Sprint("is only on nodes ", f.nodes)
+}
+
+// survives reports whether the file can be read without some machines, and without any so many more.
+func (f file) survives(more int, lost ...int) bool {
+	isLeft := func(n int) bool { return !slices.Contains(lost, n) }
+	if more > 0 {
+		fatal := func(n int) bool {
+			return n != anywhere && isLeft(n) && !f.survives(more-1, append(slices.Clip(lost), n)...)
+		}
+		if slices.ContainsFunc(append(slices.Concat(f.members...), f.nodes...), fatal) {
+			return false
+		}
+	}
+	left := 0
+	for _, nodes := range f.members {
+		if slices.ContainsFunc(nodes, isLeft) {
+			left++
+		}
+	}
+	return slices.ContainsFunc(f.nodes, isLeft) || f.Stripe != nil && left >= f.Stripe.K
+}
+
+// isShort reports whether the file lacks one of its two copies, or any of its stripe.
+func (f file) isShort() bool {
+	if f.Stripe != nil {
+		return !f.survives(f.Stripe.Parity())
+	}
+	return !f.survives(replica.LeastMargin)
+}
+
+// readFile fills dst from the start of a file as far as it can. Give it a clone, whose reads are no steps.
+func readFile(disk *segmenttest.Disk, name segment.Name, dst []byte) {
+	if f, err := disk.Open(name.String()); err == nil {
+		_, _ = f.ReadAt(dst, 0) // the caller's checksum shows a failure
+	}
+}
 
 // holders looks at the disks of some machines.
 func (s *stage) holders(machines []int) holders {
@@ -50,8 +105,21 @@ func (s *stage) holders(machines []int) holders {
 			onDisk[name] = append(onDisk[name], n)
 		}
 	}
-	having := func(p replica.Piece) []int {
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(onDisk[p.Copies[0].File.String()], onDisk[p.Copies[1].File.String()]))))
+	having := func(p replica.Piece) (nodes []int) {
+		for _, c := range p.Copies {
+			nodes = append(nodes, onDisk[c.File.String()]...)
+		}
+		slices.Sort(nodes)
+		return slices.Compact(nodes)
+	}
+	find := func(p replica.Piece) file {
+		f := file{Piece: p, nodes: having(p)}
+		for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
+			if f.members = append(f.members, having(p.Stripe.File(role))); role < p.Stripe.K && !p.Stripe.Members[role].Rows {
+				f.members[role] = []int{anywhere}
+			}
+		}
+		return f
 	}
 	open := func(file replica.Piece) (*manifest.Page, error) {
 		if page, ok := s.pages.Load(file.Copies[0].File); ok {
@@ -59,14 +127,12 @@ func (s *stage) holders(machines []int) holders {
 		}
 		for _, n := range having(file) {
 			data := make([]byte, file.Size)
-			if f, err := s.disk(n).Clone().Open(file.Copies[0].File.String()); err == nil { // a clone's reads are no steps
-				if _, err := f.ReadAt(data, 0); err == nil && file.SumOf(data) == file.Sum {
-					page, err := manifest.Decode(data)
-					if err == nil {
-						s.pages.Store(file.Copies[0].File, page)
-					}
-					return page, err
+			if readFile(s.disk(n).Clone(), file.Copies[0].File, data); file.SumOf(data) == file.Sum {
+				page, err := manifest.Decode(data)
+				if err == nil {
+					s.pages.Store(file.Copies[0].File, page)
 				}
+				return page, err
 			}
 		}
 		return &manifest.Page{}, nil
@@ -75,7 +141,7 @@ func (s *stage) holders(machines []int) holders {
 	for ref, page := range holdingsIn(s.catalogNow()) {
 		for p, err := range page.Files(open, func(*manifest.Child) bool { return true }) {
 			if s.must(err); err == nil {
-				all[fmt.Sprint("file ", p.Copies[0].File, " of ", ref)] = having(p)
+				all[fmt.Sprint("file ", p.Copies[0].File, " of ", ref)] = find(p)
 			}
 		}
 	}
@@ -120,35 +186,40 @@ func isNeeded(held version.Holding, values map[string][]byte) bool {
 
 // verify asks the cluster something. If the answer is yes, no file's copies on some machines may be too few.
 // The answer may be of any moment of the call, so a file counts as short only if it is so both before and after.
-func (s *stage) verify(what string, machines func() []int, ask func() bool, tooFew func(nodes []int) bool) bool {
+func (s *stage) verify(what string, machines func() []int, ask func() bool, tooFew func(file) bool) bool {
 	before := s.holders(machines())
 	if !ask() {
 		return false
 	}
 	after := s.holders(machines())
-	for _, file := range slices.Sorted(maps.Keys(after)) {
-		if nodes, existed := before[file]; existed && tooFew(nodes) && tooFew(after[file]) {
-			s.log.Miss(history.Repaired, "%s, and %s is only on nodes %v", what, file, after[file])
+	for _, name := range slices.Sorted(maps.Keys(after)) {
+		if was, existed := before[name]; existed && tooFew(was) && tooFew(after[name]) {
+			s.log.Miss(history.Repaired, "%s, and %s %s", what, name, after[name])
 			break
 		}
 	}
 	return true
 }
 
-// isClear reports whether the cluster's status shows two copies of every row, and checks that.
+// isClear reports whether the cluster's status shows two copies of every row, and checks that. A stripe
+// must then survive one loss, and be whole unless some version is shown as weakened.
 func (s *stage) isClear() bool {
-	return s.verify("status shows two copies of every row", s.running, s.work.AllClear, func(nodes []int) bool { return len(nodes) < replica.Copies })
+	var whole bool
+	return s.verify("status shows two copies of every row", s.running, func() (clean bool) {
+		clean, whole = s.work.AllClear()
+		return clean
+	}, func(f file) bool { return !f.survives(replica.LeastMargin) || whole && f.isShort() })
 }
 
-// survives asks how many losses a version survives, and checks that each of its files is on more machines than that. It returns -1 if there is no answer.
+// survives asks how many losses a version survives, and checks that each of its files does. It returns -1 if there is no answer.
 func (s *stage) survives(ref client.Ref) int {
 	said, before := -1, s.holders(s.running())
 	if info, err := s.work.Inspect(ref); err == nil {
 		said = *info.Survives
 	}
-	for file, nodes := range s.holders(s.running()) {
-		if was, existed := before[file]; existed && strings.Contains(file, fmt.Sprint(" of ", ref, " (")) && max(len(was), len(nodes)) <= said {
-			s.log.Miss(history.Repaired, "%s is said to survive %d losses, and %s is only on nodes %v", ref, said, file, nodes)
+	for name, f := range s.holders(s.running()) {
+		if was, existed := before[name]; existed && strings.Contains(name, fmt.Sprint(" of ", ref, " (")) && said >= 0 && !was.survives(said) && !f.survives(said) {
+			s.log.Miss(history.Repaired, "%s is said to survive %d losses, and %s %s", ref, said, name, f)
 			break
 		}
 	}
@@ -180,7 +251,9 @@ func (s *stage) awaitMargins() {
 	s.work.Await(history.Repaired, func() error {
 		for _, r := range s.closedVersions() {
 			want := 1
-			if s.isAllByHand(r) {
+			if r.Seal != nil {
+				want = r.Seal.Parity
+			} else if s.isAllByHand(r) {
 				want = 2
 			}
 			if got := s.survives(r.Ref()); got < want {
@@ -242,7 +315,7 @@ func (s *stage) maintain(node int) {
 		s.verify(fmt.Sprint("node ", node, " is called safe to stop"), s.running, func() bool {
 			_, err = c.MaintainNode(s.life, node, 0)
 			return err == nil
-		}, func(nodes []int) bool { return slices.Equal(nodes, []int{node}) })
+		}, func(f file) bool { return f.survives(0) && !f.survives(0, node) })
 		return err
 	})
 }
@@ -257,7 +330,7 @@ func (s *stage) remove(node int) {
 		s.verify(fmt.Sprint("node ", node, " has been removed"), others, func() bool {
 			_, err = c.RemoveNode(s.life, node)
 			return err == nil
-		}, func(nodes []int) bool { return len(nodes) < replica.Copies })
+		}, file.isShort)
 		return err
 	})
 	s.down(true, node)

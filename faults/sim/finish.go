@@ -24,6 +24,7 @@ func (s *stage) finish(buffers int64) {
 	s.awaitRepair()
 	s.ExpectTwoCopies()
 	s.awaitMargins()
+	s.awaitDecodable()
 	if s.catalogNow()[catalog.RestoredKey] != nil {
 		s.Administer("purging lost+found", func(c *client.Client) error { return c.PurgeFound(s.life) })
 	}
@@ -57,6 +58,7 @@ func (s *stage) missed() bool {
 var needless = []string{
 	"job.active", "table.version", "table.holding", "table.common", "table.tail", "table.pin", "table.drop", "table.free", "table.freeing",
 	"table.expiry", "table.trash", "table.trashed", "table.live", "table.unused", "table.hurt", "table.waiting", "table.audit", "table.note", "table.nameless",
+	"table.unsealed", "table.spare", "table.sealing",
 }
 
 // leftovers names the files, keys and memory that nothing needs.

@@ -65,12 +65,7 @@ var repairScenarios = map[string]scenario{
 	"rot": func(s *stage) {
 		victim := s.stock()
 		s.rot(victim)
-		s.begin()
-		s.ReadEverything()
-		s.awaitRepair()
-		s.faults.end()
-		s.awaitRepair()
-		s.ReadEverything() // a node that crashes forgets what it has found, until the next check or scrub
+		s.mendRot()
 	},
 	"two-losses": func(s *stage) { // the first node never returns, and the second loses its disk as soon as status is clean
 		first, second := s.stockPair()
@@ -167,4 +162,14 @@ func (s *stage) rot(n int) {
 			}
 		})
 	}
+}
+
+// mendRot has the damage found and repaired, under faults.
+func (s *stage) mendRot() {
+	s.begin()
+	s.ReadEverything()
+	s.awaitRepair()
+	s.faults.end()
+	s.awaitRepair()
+	s.ReadEverything() // a node that crashes forgets what it has found, until the next check or scrub
 }

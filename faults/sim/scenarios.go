@@ -9,7 +9,7 @@ import (
 // tied to each node lists what it finds. Afterwards everything is read, checked and dropped, and its files must go.
 type scenario func(*stage)
 
-var scenarios = merged(recordingScenarios, jobScenarios, repairScenarios, adminScenarios, restoreScenarios, healthScenarios, map[string]scenario{
+var scenarios = merged(recordingScenarios, jobScenarios, repairScenarios, adminScenarios, restoreScenarios, healthScenarios, sealScenarios, map[string]scenario{
 	"idle": func(s *stage) {
 		s.begin()
 		time.Sleep(2 * time.Second)

@@ -88,12 +88,32 @@ func Enumerate(quiet Case, steps map[string]int, most int) (cases []Case) {
 	return cases
 }
 
-// nodes returns the size of a case's cluster, which is 4 for the first seeds, and then 5 or 6.
+// nodes returns the size of a case's cluster, which is 4 for the first seeds, and then 5 or 6. Stripes need more.
 func (c Case) nodes() int {
-	if c.Scenario == "two-nodes-at-once" {
+	switch {
+	case c.Scenario == "two-nodes-at-once":
 		return 6 // so that the catalog serves without them
+	case c.Scenario == "seal-and-remove":
+		return workload.LeastForStripes + 1
+	case c.isWide():
+		return 3 * wideRacks
+	case strings.HasPrefix(c.Scenario, "seal"):
+		return workload.LeastForStripes + int(c.Seed/4%2)
 	}
 	return 4 + int(c.Seed/4%3)
+}
+
+// wideRacks is how many racks a wide case has.
+const wideRacks = 5
+
+func (c Case) isWide() bool { return strings.HasPrefix(c.Scenario, "seal-wide") }
+
+// rackOf returns the rack that a node names, if any.
+func (c Case) rackOf(node int) string {
+	if !c.isWide() {
+		return ""
+	}
+	return fmt.Sprint("rack", node%wideRacks)
 }
 
 // epoch is when a case begins. A bubble's clock starts in 2000, before the dates from which the product counts.

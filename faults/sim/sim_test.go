@@ -116,7 +116,7 @@ func sample(t *testing.T, quiet Case) []Case {
 	first := quiet
 	first.Drawn = 3
 	cases := Enumerate(quiet, run(t, first).Steps, 1)
-	if len(cases) == 0 {
+	if len(cases) == 0 || sealScenarios[quiet.Scenario] != nil { // whose clusters are larger, and so slower
 		return nil
 	}
 	return []Case{cases[quiet.hash()>>8%uint64(len(cases))]}

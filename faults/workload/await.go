@@ -134,10 +134,10 @@ func (w *Workload) Inspect(ref client.Ref) (client.SignalInfo, error) {
 	return w.admin.Inspect(w.life, ref.String())
 }
 
-// AllClear reports whether the cluster's status says that every row has two copies.
-func (w *Workload) AllClear() bool {
+// AllClear reports whether the cluster's status says that every row has two copies, and whether that no version lacks any file.
+func (w *Workload) AllClear() (clean, whole bool) {
 	health, err := w.admin.Health(w.life)
-	return err == nil && health.Clear()
+	return err == nil && health.Clear(), health.Weakened == 0
 }
 
 // Stop lets each client finish its step, and take no other.

@@ -57,6 +57,7 @@ type Workload struct {
 	running       sync.WaitGroup
 	actors        []*actor
 	nodes         atomic.Pointer[[]config.Node] // those whose segments a client may ask for
+	sealed        atomic.Pointer[client.Ref]    // the recording that the sealer keeps
 	watched       []int
 	stock         stock
 	jobsInHand    atomic.Int32
@@ -120,6 +121,9 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 		user := w.prefix + "-0"
 		if err := w.hire(w.cluster.UserDir(user), user+" closer", (&closer{name: user + ".holed+raw"}).step); err != nil {
 			return nil, err
+		}
+		if len(staying) >= LeastForStripes {
+			return w, w.hire(w.cluster.UserDir(user), user+" sealer", (&sealer{user: user}).step)
 		}
 	}
 	return w, nil
@@ -246,14 +250,21 @@ func (a *actor) distribution() client.Distribution {
 
 // move redistributes a version, while another goroutine keeps reading it.
 func (a *actor) move(ref client.Ref, to client.Distribution) {
-	request := client.RedistributeRequest{Signal: ref.String(), Distribution: to}
+	a.readDuring(ref, a.once, func() (client.Signal, error) {
+		got, err := a.c.Redistribute(a.life, client.RedistributeRequest{Signal: ref.String(), Distribution: to})
+		return got.Signal, err
+	})
+}
+
+// readDuring keeps reading a version while a call moves its rows.
+func (a *actor) readDuring(ref client.Ref, do caller, move func() (client.Signal, error)) {
 	moving, moved := context.WithCancel(a.life)
 	var mover sync.WaitGroup
 	mover.Go(func() {
 		defer moved()
-		_ = a.once(history.Op{Kind: history.Move, Ref: ref}, func(op *history.Op) error { // the record has the error
-			got, err := a.c.Redistribute(a.life, request)
-			op.Seen = []history.Seen{history.SeenOf(got.Signal)}
+		_ = do(history.Op{Kind: history.Move, Ref: ref}, func(op *history.Op) error { // the record has the error
+			got, err := move()
+			op.Seen = []history.Seen{history.SeenOf(got)}
 			return err
 		})
 	})
