@@ -36,7 +36,7 @@ func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
 	}
 	//guard:proof-reread replica.ByReread => replica.ByName
 	for _, depth := range []replica.Depth{replica.ByName, replica.ByReread} { // so that no try reads everything only to fail
-		if err := k.showStripes(ctx, v, depth); err != nil {
+		if err := k.showStripes(replica.InBackground(ctx), v, depth); err != nil {
 			return k.racedOr(ctx, v, err)
 		}
 	}

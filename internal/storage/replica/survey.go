@@ -49,9 +49,24 @@ const (
 )
 
 type inspection struct {
-	Depth Depth `json:"depth"`
+	Depth Depth         `json:"depth"`
+	Class segment.Class `json:"class"` // of any rereading
 	// Pieces each list only their copy on the node asked.
 	Pieces []Piece `json:"pieces"`
+}
+
+type backgroundKey struct{}
+
+// InBackground returns a context whose surveys reread files behind jobs, and not beside them.
+func InBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+func surveyClass(ctx context.Context) segment.Class {
+	if ctx.Value(backgroundKey{}) != nil {
+		return segment.Background
+	}
+	return segment.Job
 }
 
 // timeout is far longer than a working node takes. It is for one that answers
@@ -145,7 +160,7 @@ func (s *Store) surveyCopies(ctx context.Context, pieces []Piece, d Depth, ask f
 				continue
 			}
 			if questions[c.Node] == nil {
-				questions[c.Node] = &question{inspection: inspection{Depth: d}}
+				questions[c.Node] = &question{inspection: inspection{Depth: d, Class: surveyClass(ctx)}}
 			}
 			q := questions[c.Node]
 			q.Pieces = append(q.Pieces, Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{c}})
@@ -221,7 +236,7 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			seen[i] = conditionAfter(seg, seg.Check(c.File, p.Size))
 		default:
 			group.Go(func() error {
-				sum, err := SumOnDevice(ctx, seg, segment.Job, c.File, p)
+				sum, err := SumOnDevice(ctx, seg, in.Class, c.File, p)
 				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && sum != p.Sum {
 					seen[i] = Gone
 				}
