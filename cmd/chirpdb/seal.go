@@ -35,7 +35,7 @@ Its old copies are kept as a spare for a week. Reads and jobs go on meanwhile.`,
 			}
 			return errors.Join(failures, report(map[string]any{"sealed": all}, func(w io.Writer) {
 				for _, s := range all {
-					fmt.Fprintf(w, "%s: wrote %s; sealed %s\n", s.Ref(), sizeText(s.WrittenBytes), s.Seal)
+					fmt.Fprintln(w, s.Outcome())
 				}
 			}))
 		}),

@@ -34,10 +34,19 @@ type SealRequest struct {
 	FreeSpare bool `json:"free_spare,omitempty"`
 }
 
-// Sealed is a version after a seal.
+// Sealed is a version after a seal. A join has no Seal of its own.
 type Sealed struct {
 	SignalInfo
 	WrittenBytes int64 `json:"written_bytes"`
+}
+
+// Outcome says in a line what has been done.
+func (s Sealed) Outcome() string {
+	wrote := fmt.Sprintf("%s: wrote %s", s.Ref(), size(s.WrittenBytes))
+	if s.Seal == nil {
+		return wrote + "; the recordings that have its rows are sealed"
+	}
+	return fmt.Sprintf("%s; sealed %s", wrote, s.Seal)
 }
 
 // Unsealed counts the closed recordings that could be sealed, and are not.

@@ -52,7 +52,7 @@ func (p *parser) seal(name func(params []any) string) *Statement {
 		request := api.SealRequest{Signal: name(params)}
 		set(params, fields(&request))
 		done, err := p.Store.Seal(ctx, p.caller, request)
-		return fmt.Sprintf("%s is sealed %s", done.Ref(), done.Seal), err
+		return done.Outcome(), err
 	})
 }
 

@@ -21,7 +21,7 @@ func TestSeal(t *testing.T) {
 	db.expect("true true", state, "raw")
 	db.rows("ALTER SIGNAL raw SEAL WITH (free_spare)")
 	db.expect("true false", state, "raw")
-	contains(t, strings.Join(db.notices, "\n"), "raw@1 is sealed 4+2, proven, with no spare")
+	contains(t, strings.Join(db.notices, "\n"), "raw@1: wrote 0 B; sealed 4+2, proven, with no spare")
 	db.expect("0", "SELECT count(mirror_node_id) FROM signal_rows('raw')")
 
 	cluster.Kill(int(db.rows("SELECT max(node_id) FROM signal_rows('raw')")[0][0].(int64)))

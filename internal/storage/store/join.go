@@ -35,29 +35,6 @@ func (s *Store) Redistribute(ctx context.Context, caller api.Caller, r api.Redis
 	return done, err
 }
 
-// Seal puts a recording into stripes, or each member of a join. A join's reply has the Seal of its last.
-func (s *Store) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (done api.Sealed, _ error) {
-	v, err := s.Resolve(ctx, r.Signal)
-	if err != nil {
-		return done, err
-	} else if r.Signal = v.Ref().String(); !v.IsJoin() {
-		return s.Keeper.Seal(ctx, caller, r)
-	}
-	var member api.Sealed
-	for _, m := range v.Members {
-		r.Signal = m.String()
-		if member, err = s.Seal(ctx, caller, r); errors.Is(err, errs.NotFound) {
-			return done, errs.Conflict.Errorf("%s has the rows of %s, which has been dropped: undrop that first", v.Ref(), m.Ref)
-		} else if err != nil {
-			return done, err
-		}
-		done.WrittenBytes += member.WrittenBytes
-	}
-	done.SignalInfo, err = s.Info(ctx, v.Ref().String())
-	done.Seal = member.Seal
-	return done, err
-}
-
 // AcceptLoss makes a new version of a recording, in which what is lost in every copy is a gap.
 func (s *Store) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
 	switch v, err := s.Resolve(ctx, text); {
