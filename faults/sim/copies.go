@@ -44,6 +44,12 @@ func (c *cluster) catalogNow() map[string][]byte {
 // holders has each file that any holding keeps, by a description of it.
 type holders map[string]file
 
+// of leaves only the files of one version.
+func (h holders) of(ref client.Ref) holders {
+	maps.DeleteFunc(h, func(name string, _ file) bool { return !strings.Contains(name, fmt.Sprint(" of ", ref, " (")) })
+	return h
+}
+
 // file is a piece or a page, with the machines that have it.
 type file struct {
 	replica.Piece
@@ -217,8 +223,8 @@ func (s *stage) survives(ref client.Ref) int {
 	if info, err := s.work.Inspect(ref); err == nil {
 		said = *info.Survives
 	}
-	for name, f := range s.holders(s.running()) {
-		if was, existed := before[name]; existed && strings.Contains(name, fmt.Sprint(" of ", ref, " (")) && said >= 0 && !was.survives(said) && !f.survives(said) {
+	for name, f := range s.holders(s.running()).of(ref) {
+		if was, existed := before[name]; existed && said >= 0 && !was.survives(said) && !f.survives(said) {
 			s.log.Miss(history.Repaired, "%s is said to survive %d losses, and %s %s", ref, said, name, f)
 			break
 		}
@@ -248,6 +254,7 @@ func (s *stage) isAllByHand(r version.Record) bool {
 
 // awaitMargins waits until every version survives as many losses as it should, and every top page is on three machines.
 func (s *stage) awaitMargins() {
+	const catalogNeeds = 2 // nodes, which no answer counts among those that may be lost
 	s.work.Await(history.Repaired, func() error {
 		for _, r := range s.closedVersions() {
 			want := 1
@@ -256,8 +263,13 @@ func (s *stage) awaitMargins() {
 			} else if s.isAllByHand(r) {
 				want = 2
 			}
-			if got := s.survives(r.Ref()); got < want {
+			if got := s.survives(r.Ref()); got < min(want, len(s.running())-catalogNeeds) {
 				return fmt.Errorf("%s survives %d losses, and not %d", r.Ref(), got, want)
+			}
+			for name, f := range s.holders(s.running()).of(r.Ref()) {
+				if !f.survives(want) {
+					return fmt.Errorf("%s %s, and so does not survive %d losses", name, f, want)
+				}
 			}
 			lacksPage := func(n int) bool { return !slices.Contains(s.files(n), r.Root.File.Copies[0].File.String()) }
 			if having := slices.DeleteFunc(s.running(), lacksPage); len(having) < 3 {

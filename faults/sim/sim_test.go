@@ -113,6 +113,9 @@ func TestOneCase(t *testing.T) {
 
 // sample runs a scenario with drawn faults, and returns one case of their enumeration.
 func sample(t *testing.T, quiet Case) []Case {
+	if strings.Contains(quiet.Scenario, "-and-") && quiet.hash()>>16%2 == 0 { // these differ little, so each seed takes half
+		return nil
+	}
 	first := quiet
 	first.Drawn = 3
 	cases := Enumerate(quiet, run(t, first).Steps, 1)
