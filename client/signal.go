@@ -100,7 +100,7 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 		// a paused node, it then spares whatever has taken the name since.
 		last, seen, err := c.newest(ctx, ref, false)
 		var trashed Signal
-		if err == nil && purge {
+		if found := ref.Version > 0 && last.Version > 0; err == nil && purge && !found {
 			trashed, seen, err = c.newest(ctx, ref, true)
 		}
 		if err != nil {
