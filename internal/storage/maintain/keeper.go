@@ -1,12 +1,13 @@
-// Package maintain keeps two copies of every committed file, a third of some, and no others.
+// Package maintain keeps every committed file in two copies, in three, or in a stripe, and keeps no others.
 //
 // Each node labels its files with their placement groups as they are committed, and deletes the rest
 // (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
 // and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
 // A group that fits on no disk is split into some that do (booking). Pages, and rows that were placed by hand, also go to a further home (further, reclaim).
+// Recordings are moved into stripes (seal), whose groups have a home for each role, and are repaired in the same way.
 //
 // A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
-// segment and two other nodes have said that they have it. Those are the group's homes, unless it has nowhere to go (surplus).
+// segment and all its homes have said that they have theirs. If it has nowhere to go, two other nodes' copies will do (surplus).
 // One that the catalog merely does not know goes to lost+found (unclaimed, adopt), which is holdings like any other.
 //
 // Whether it is safe to go on, to stop a node or to remove one is decided from one list of doubts (doubt).
@@ -80,6 +81,8 @@ type Keeper struct {
 	hopeless *lru.Cache[segment.Name, time.Time]
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied *lru.Cache[replica.Copy, segment.Name]
+	// served has when shares of stripes were last found to have the right files.
+	served *lru.Cache[serving, time.Time]
 	// lostTops has what the top pages in lost+found were found to list.
 	lostTops  *lru.Cache[segment.Name, rowsOf]
 	inquiries inquiryPool
@@ -107,6 +110,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
+	k.served, _ = lru.New[serving, time.Time](1 << 12)
 	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)
 	return k
 }
@@ -237,6 +241,7 @@ func (w *diskWatch) step(ctx context.Context) error {
 }
 
 func (w *diskWatch) askAudit(ctx context.Context) error {
+	w.served.Purge() // the disk may be another
 	self := w.versions.Node
 	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
 	entries, err := w.versions.Catalog.GetMany(ctx, censusKey, catalog.RestoredKey)

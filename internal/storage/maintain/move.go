@@ -293,7 +293,7 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	if m.code.IsCopies() {
 		err = m.copy(ctx, w, pieces, look)
 	} else {
-		err = m.encode(ctx, w, pieces, old.Root.Pieces-w.Totals().Pieces, look)
+		err = m.encode(ctx, w, pieces, old.Root.Totals, look)
 	}
 	//guard:move-checksum t.Rows != old.Root.Rows || t.Sum != old.Root.Sum
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -83,7 +85,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	if o.Digest != nil {
 		sh := share{o.To.Segment, o.Group}
 		own := k.digestOfNeed(sh, o.Need)
-		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(sh, o.Slot), Bytes: own.Bytes, Spare: seg.Spare()}, nil
+		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Bytes: own.Bytes, Spare: seg.Spare()}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -115,16 +117,30 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
+// serving is a share as it is offered for one slot.
+type serving struct {
+	share
+	slot   int
+	digest segment.Digest
+}
+
 // allServe reports whether a share's files can be read as the copies of one slot, which their digest does not show.
 // Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other slot's names.
-func (k *Keeper) allServe(sh share, slot int) bool {
-	for entries := range k.batchesOf(sh) {
+// Each of the many other homes of stripes asks, so for those one walk serves for a while.
+func (k *Keeper) allServe(sh serving) bool {
+	if at, ok := k.served.Get(sh); ok && time.Since(at) < reviewPaces/2*k.versions.Pace {
+		return true
+	}
+	for entries := range k.batchesOf(sh.share) {
 		for _, e := range entries {
 			l, _ := parseLabel(e.Label)
-			if e.Name != l.nameIn(slot) || l.K > 0 && e.Size != l.Members[slot].Size || k.files.Local()[sh.segment].IsRotten(e.Name) {
+			if e.Name != l.nameIn(sh.slot) || l.K > 0 && e.Size != l.Members[sh.slot].Size || k.files.Local()[sh.segment].IsRotten(e.Name) {
 				return false
 			}
 		}
+	}
+	if sh.group.K > 0 {
+		k.served.Add(sh, monotonic.Now())
 	}
 	return true
 }

@@ -25,10 +25,15 @@ const (
 	lapTries = 5
 )
 
-// encode has w list so many pieces in new stripes. A long seal meets repairs and rebalances, and a group that has moved takes no
+// encode has w list the pieces that it lacks of some totals, in new stripes.
+// A long seal meets repairs and rebalances, and a group that has moved takes no
 // new stripe. So it then goes through its own list, and writes afresh only the stripes that could not be committed.
-func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], count int64, look surveyor) error {
-	size, placesRev := placement.Lap(len(m.files.Roster().Nodes), count, w.Code), w.Groups.Rev
+func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look surveyor) error {
+	roster, parity := m.files.Roster(), (all.Bytes-w.Totals().Bytes)/int64(w.Code.K)*int64(w.Code.M)
+	if free, known := roster.Unpromised(); known && parity > free/2 { // a try that ran out would have filled the disks under users' work
+		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
+	}
+	size, placesRev := placement.Lap(len(roster.Nodes), all.Pieces-w.Totals().Pieces, w.Code), w.Groups.Rev
 	for pass := 1; ; pass++ {
 		for lap, err := range manifest.Chunks(pieces, size) {
 			if err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -373,4 +374,16 @@ func TestAJoinIsSealedAndSurvivesAsItsMembersAre(t *testing.T) {
 	c.must(errors.Join(c.joining(ann, "j", "a", "b")(c.ctx), c.sealing("a", false)(c.ctx)))
 	c.widen()
 	c.must(errors.Join(c.survives("j", 1), c.sealing("j", false)(c.ctx), c.isSealed("b", narrow, true), c.survives("j", 2)))
+}
+
+func TestASealLeavesTheRoomThatIngestsNeed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 8).withScans(1)
+	c.commit(catalog.PutJSON(replica.PromiseKey, int64(1<<40)))
+	c.soon(func() error {
+		c.watchDisks()
+		free, known := c.stores[0].Files.Roster().Unpromised()
+		return errIf(!known || free > 0)
+	})
+	c.refused(errs.Overloaded, c.sealing("x", false)(c.ctx))
 }
