@@ -1,0 +1,63 @@
+# Sealing recordings into stripes
+
+## The problem
+
+On 75 machines, 69% of all pairs of nodes would lose rows if they failed together, and two copies fill 300 disks in 44 weeks. This entry is about where stripes go, and how they are made and kept.
+
+| Option | Verdict |
+|---|---|
+| Three copies | As safe, but the disks fill in six months. |
+| Stripes within a batch | Eight ninths of every read is remote, and an acknowledgement waits for twelve disks. |
+| Stripes across batches, at ingest | An acknowledgement waits for eight other batches. |
+| Sealing when cold | A week's recordings use nearly every pair of disks, so most of the risk stays. |
+| **Sealing whole pieces at close** | Chosen. Only this was built. |
+
+The chances of loss in the manual come from a Monte Carlo model over real tables of groups, with forced and weighted failures. It counts no disk as rebuilt until all are, which overstates the risk.
+
+## Where the first design was changed
+
+| Planned | Built | Why |
+|---|---|---|
+| The spare's files leave their groups. | It stays an ordinary holding. | Leaving needs a relabelling, its undoing after a restore, and a rule for holdings that appends share. Each could lose rows. Staying costs the repair of a week's copies, about 3% more, and status shows those bytes at a margin of one. |
+| The table of groups is 64 records, which the janitor renews. | Every node derives it from the roster. | There is nothing to store, restore or renew. Each group draws segment numbers from its own fixed sequence, so a new disk changes only the groups that draw it. The table changes wholly when the highest number passes a power of two. |
+| An append's stripes are linked when it is rebased. | It is sealed afresh. | It happens only after a redistribution, and saves a second way to write stripes. |
+| A group with a margin of two waits 15 minutes for a silent node. | It starts at once, and is called off if the node returns with its files. | The waste is bounded by the outage, no margin is given away, and `--repair-after` keeps one meaning. |
+| A long seal saves its progress. | It goes through its own list again, and encodes only the stripes whose groups have moved. | Moves were the only common cause of waste. A janitor that dies still wastes its seals. |
+
+## Dealing
+
+Each stripe takes the group whose homes have most of the pieces that are left, the fullest nodes first. Stripes are always full but for the last few pieces of a recording. By `go test -v ./internal/storage/placement -run Dealing`, with four disks a node:
+
+| Nodes, racks | Pieces | Stripes | Change node | Are copied, and not linked | Files on a node |
+|---|---|---|---|---|---|
+| 8 | 64 | 16 | 0 | 5 | 11 to 13 |
+| 18 | 64 | 8 | 0 | 12 | 3 to 7 |
+| 18, 5 | 500 | 56 | 0 | 32 | 35 to 40 |
+| 75, 5 | 64 | 8 | 7 | 32 | 0 to 4 |
+| 75, 5 | 2,048 | 228 | 4 | 135 | 33 to 40 |
+
+The last is 1.334 files a piece, or 1.355 bytes a byte with each file's own parity.
+
+## What was not obvious
+
+- **A move of stripes fills only the slots that change.** A pair's fills both. With twelve homes that would be 144 offers a file. It would also never end on 14 nodes with three dead, where two of the three roles have somewhere to go.
+- **Homes must compare while another is out.** A pair just waits. Stripes would then leave a wiped node empty for as long as any other was away.
+- **Rebuilds of stripes have their own workers.** One share takes hours, and eight would have held up a result's last copy. All nodes take groups in one order, since a move ends only when every old home has come to it.
+- **The files of a stripe differ in size**, so digests agree only in their counts and labels, and a rebalance goes by each home's own bytes.
+- **Each of eleven homes asks a share whether its names are right**, which walks it. The answer is kept for half an hour. Having each compare only with the next in a ring was written and dropped: a home that gains its first file just after another is wiped has no doubt, and breaks the ring.
+- **A purge can break the rule of the proof.** An append may share unproven stripes whose own version, and so whose spare, is being purged. That purge waits. Likewise a second seal keeps the first spare until some stripes are proven.
+- **The janitor seals a name's last version first**, which takes the earlier ones with it. In the order of its queue, each would have had all the later ones rebased.
+- **Marks on small clusters** added a record for each append, which a test of the catalog's size caught. They are left out under eight nodes, and a daily walk covers the race with a growing cluster.
+
+## Found on the way
+
+- The giving back of third copies retraced every share after any restore with loss, and so failed while a node was silent. It now shares the repairer's step, which is done once.
+- A rebalance split a scan as a last resort even when the nodes were as even as whole pieces allow. That pass is now undone unless it gains. Judging the gain by the spread failed: with two full nodes, relieving one leaves the spread as it was.
+
+## Costs and limits
+
+- A small append takes up to 1+m bytes a byte, and k+m files.
+- A rebalance moves spares too, and counts their links twice.
+- With over m homes away for longer than `--repair-after`, a group moves to homes that can be given nothing. The old ones hand over their files when they return, and readers look there meanwhile.
+- Maintenance still refuses two nodes that are the homes of one page or one spare.
+- Small racks beside a large one take more than their share, since each must give a stripe its m homes.
