@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import statistics
 import subprocess
 import sys
@@ -20,9 +19,18 @@ def run(*args):
     return json.loads(subprocess.run(command, capture_output=True, check=True).stdout or "null")
 
 
-def record(name, options):
+def endless(path):
+    """Return a file without its length."""
+    return path.read_bytes().replace(b"FILE_SIZE", b"UNUSED_KY", 1)
+
+
+def record(name, options, piped=False):
     run("generate -o", HOME / f"{name}.dada", "--dm 10 --npol 2", options)
-    run("ingest", name, HOME / f"{name}.dada")
+    if piped:  # as a recorder sends it, in batches of 8 MiB however short it is
+        command = [PROGRAM, "--cluster", HOME / "cluster", "ingest", name, "-"]
+        subprocess.run(command, input=endless(HOME / f"{name}.dada"), capture_output=True, check=True)
+    else:
+        run("ingest", name, HOME / f"{name}.dada")
     os.remove(HOME / f"{name}.dada")
 
 
@@ -47,11 +55,11 @@ def compare(title, jobs):
 
 def joins():
     def band(i):
-        record(f"band{i}", f"--samples {2**23} --bw 16 --freq {1000 + 16 * i} --seed {i}")
+        record(f"band{i}", f"--samples {2**23} --bw 16 --freq {1000 + 16 * i} --seed {i} --brightness 1e-9", piped=True)
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(band, range(26)))
-    record("whole", f"--samples {2**23} --bw 416 --freq 1200 --nchan 26")
+    record("whole", f"--samples {2**23} --bw 416 --freq 1200 --nchan 26 --brightness 1e-9", piped=True)
     run("join join", *(f"band{i}" for i in range(26)))
     run("amend band9 --start 2023-02-25T00:00:00.001Z")
     run("join ragged", *(f"band{i}" for i in range(26) if i != 5))
@@ -77,8 +85,8 @@ def pulsars():
 def live():
     """Feed a pipe 256 MB/s for 6 s, with and without folds of it, and say how far the recorder fell behind."""
     run("generate -o", HOME / "live.dada", f"--dm 10 --npol 2 --samples {2**20}")
-    file = (HOME / "live.dada").read_bytes()
-    header, block = re.sub(rb"FILE_SIZE", b"UNUSED_KY", file[: -(2**22)]), file[-(2**22) :]
+    file = endless(HOME / "live.dada")
+    header, block = file[: -(2**22)], file[-(2**22) :]
 
     def feed(name):
         command, behind = [PROGRAM, "--cluster", HOME / "cluster", "ingest", name, "-"], []

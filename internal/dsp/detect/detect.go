@@ -13,6 +13,7 @@ package detect
 
 import (
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -111,25 +112,29 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	}
 	d.routes = sync.OnceValue(func() routes { return d.findRoutes(tasks) })
 
-	var cells, mostCells int64
+	var cells, mostCells, stored, mostStored int64
+	cellsOf := make([]int64, len(recipe.Results)) // pulsars' may differ greatly
 	for task := range tasks {
-		p, n := part(task), int64(0)
+		p, n := d.part(task), int64(0)
 		for result := range p.All() {
-			n += d.groupsOf(p).len() * d.mostSamples(result, d.covered(result, p))
+			own := d.groupsOf(p).len() * d.mostSamples(result, d.covered(result, p))
+			n, cellsOf[result] = n+own, cellsOf[result]+own
 		}
 		cells, mostCells = cells+n, max(mostCells, n)
 	}
-	var stored int64
 	for _, r := range recipe.Results {
-		stored += 4 * r.Meta.Samples * int64(r.Meta.Streams())
+		own := 4 * r.Meta.Samples * int64(r.Meta.Streams())
 		if d.storesWeights() { // a filterbank's may turn out to be fewer
-			stored += 4 * r.Meta.Samples * int64(r.Meta.NChan)
+			own += 4 * r.Meta.Samples * int64(r.Meta.NChan)
 		}
+		stored, mostStored = stored+own, max(mostStored, own)
 	}
 	values := cells * int64(d.width)
 	// However small its region, a task of the last stage holds the seals and a cell.
 	fixed := int64(tasks)*proof.SealBytes + 12*int64(d.width)
-	d.cut(shape, stored, 4*values, fixed)
+	// Every result is cut alike, so each counts as the largest.
+	memory := reduceMemory(mostStored, 4*slices.Max(cellsOf)*int64(d.width)) * int64(len(cellsOf))
+	d.cut(shape, max(stored, values), memory, fixed)
 	seals := int64(d.reducers()) * proof.SealBytes
 	d.cost = flow.Stage{
 		KeepBytes: 4 * values,
@@ -139,7 +144,7 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	d.reduce.Name, d.reduce.Tasks = "reduce", d.reducers()
 	d.reduce.FetchBytes, d.reduce.StoreBytes = 4*values, stored
 	d.reduce.Seconds = float64(values+stored/4) * secondsPerValue
-	d.reduce.Memory = reduceMemory(stored, 4*values)/int64(d.reducers()) + fixed
+	d.reduce.Memory = memory/int64(d.reducers()) + fixed
 	return d
 }
 
@@ -183,15 +188,15 @@ func (d *Detector) keptSamples() int64 {
 func reduceMemory(stored, fetched int64) int64 { return 2 * (5*stored + fetched) }
 
 // cut chooses the regions. It cuts between channels before it cuts time, so
-// that stored rows are long. Each task holds fixed bytes beside its region.
-func (d *Detector) cut(shape flow.Shape, stored, fetched, fixed int64) {
-	want := min(max(stored, fetched/4)/leastReduceBytes, int64(shape.Tasks))
+// that stored rows are long. The tasks share some bytes of work and of memory, and each holds fixed bytes besides.
+func (d *Detector) cut(shape flow.Shape, work, memory, fixed int64) {
+	want := min(work/leastReduceBytes, int64(shape.Tasks))
 	if shape.TaskMemory > 0 {
 		room := shape.TaskMemory - min(fixed, shape.TaskMemory/2)
 		if d.recipe.FeedsSearch() { // which keeps the means as tiles
 			room /= 2
 		}
-		want = max(want, fft.CeilDiv(reduceMemory(stored, fetched), room))
+		want = max(want, fft.CeilDiv(memory, room))
 	}
 	each := max(1, fft.CeilDiv(want, int64(len(d.recipe.Results))))
 	d.groupCuts = int(min(each, d.groups()))

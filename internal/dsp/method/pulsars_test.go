@@ -37,6 +37,11 @@ func runAll(t testing.TB, method Method, r *recipe.Recipe, in flowtest.Signal, s
 	if err != nil {
 		t.Fatal(err)
 	}
+	for i, stage := range program.Stages() {
+		if used := out.Used[i].Memory; used > stage.Memory*5/4+1<<18 {
+			t.Errorf("%s took %d bytes, and said %d", stage.Name, used, stage.Memory)
+		}
+	}
 	return out.Results
 }
 

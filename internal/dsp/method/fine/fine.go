@@ -73,12 +73,12 @@ func newProgram(c cut, shape flow.Shape) *program {
 	// Stored pieces go round the nodes, so a node's unbroken stretch has few of its own. Tasks
 	// that are no longer than a piece, and whose sums need no merging, can run where it is.
 	// So can those within a run of pieces, if the nodes can hold all their sums until the end.
-	// A search frees its sums as it goes, so it stays along the signal, unless its channels lie apart and its sums can be held.
-	pieces, streaming := int64(1), c.recipe.FeedsSearch()
+	// A search frees its sums as it goes, and so do merges. So they stay along the signal, unless its channels lie apart and the sums can be held.
+	pieces, streaming := int64(1), c.recipe.FeedsSearch() || len(p.stages) > 2
 	if first.KeepBytes/int64(max(shape.Tasks, 1)) <= shape.TaskMemory/2 {
 		pieces, streaming = int64(max(shape.Run, 1)), streaming && !liesApart(c.recipe, shape)
 	}
-	if len(p.stages) == 2 && !streaming && c.stride*int64(c.channels)*c.valuesEach() <= usualPiece(shape).Len()*pieces*9/8 {
+	if !streaming && c.stride*int64(c.channels)*c.valuesEach() <= usualPiece(shape).Len()*pieces*9/8 {
 		for i := range p.stages {
 			s := &p.stages[i]
 			s.Along, s.Margins, s.Reach = false, [2]float64{}, 0
