@@ -90,6 +90,7 @@ def test_an_amendment_equals_an_ingest_with_that_description(db, cluster, noise,
             assert signal.info[key] == twin.info[key]
         result = db.dedisperse(signal, 2, method="subbands").result
         np.testing.assert_allclose(result[:], db.dedisperse(twin, 2, method="subbands").result[:], atol=1e-5)
+    assert "members" not in signal.info
     db.remake(result)
     assert cluster.run("amend", name, "--freq", 700, "--header", "source=Vela")["version"] == amended.version
     cluster.run("sql", f"ALTER SIGNAL {name} AMEND (freq = 704, start = '2024-05-01 00:00:00.001', header = 'A=b')")

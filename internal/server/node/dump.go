@@ -42,6 +42,7 @@ func unloadable(snapshot *read.Snapshot, cause error) error {
 func headOf(snapshot *read.Snapshot, cluster string) (dump.Head, error) {
 	head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, IDs: snapshot.IDs, Original: snapshot.Original, Cluster: cluster, Release: api.Release}
 	head.Signal.Bins = max(0, head.Signal.Bins) // earlier releases took any number
+	head.Signal.Members = nil                   // an amendment's dump has the rows themselves
 	if in := snapshot.Ingest; in != nil {
 		head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}
 	}

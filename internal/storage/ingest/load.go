@@ -36,6 +36,9 @@ func CheckHead(h dump.Head, name string) error {
 			return dump.Damaged("the owner or project of one of its embargoes is too long")
 		}
 	}
+	if sig.IsJoin() { // it would read its members, with none of their terms
+		return dump.Damaged("it names other versions in place of rows of its own")
+	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }
 	if sig.Samples < 1 || sig.Bins < 0 || h.Pieces < 1 || h.Pieces > maxSamples || (h.Recording == nil) == (sig.Made == nil) ||
 		!within(int64(in.Scan)) || !within(in.Base) || in.Blocks < 0 || in.Total < 0 || in.BatchSamples < 1 || in.BatchSamples > maxSamples {

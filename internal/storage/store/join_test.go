@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/ingest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -259,4 +261,14 @@ func TestAPurgeSparesAMemberThatIsJoinedMeanwhile(t *testing.T) {
 	c.refusedFor(errs.Conflict, "j@1", latest.finish())
 	c.expectConsistent()
 	c.must(c.reads("j", bands()))
+}
+
+func TestADumpCannotNameMembers(t *testing.T) {
+	head := dump.Head{Signal: api.Signal{Meta: band(0).meta}, Pieces: 1, Recording: &dump.Recording{BatchSamples: 100}}
+	if err := ingest.CheckHead(head, "x"); err != nil {
+		t.Fatal(err)
+	}
+	if head.Signal.Members = []api.Member{{Ref: signal.Ref{Name: "private", Version: 1}}}; ingest.CheckHead(head, "x") == nil {
+		t.Error("a load would take it, and then read the member")
+	}
 }
