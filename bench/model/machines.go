@@ -96,7 +96,7 @@ func (c charge) link(m *machine, way *resource, bytes float64) {
 // disk charges a machine for bytes that are read or written at a usual rate.
 func (c charge) disk(m *machine, bytes, rate float64) {
 	c(&m.disk, bytes/rate)
-	c(&m.cpu, load.DiskPass*bytes/usual.Handle)
+	c(&m.cpu, load.FileShare(usual)*bytes/usual.Handle)
 }
 
 // serves reports whether an activity has asked for any of a machine's resources.

@@ -103,9 +103,11 @@ type Rates struct {
 	// second, with encryption and checksums. On one machine it is all that the
 	// wire costs.
 	Handle float64 `json:"handle"`
-	Wire   float64 `json:"wire"`  // bytes a second, each way
-	Read   float64 `json:"read"`  // bytes a second
-	Write  float64 `json:"write"` // synced bytes a second
+	// Carried is the part of Handle's time that is spent outside the node's process, as in tunnels.
+	Carried float64 `json:"carried,omitempty"`
+	Wire    float64 `json:"wire"`  // bytes a second, each way
+	Read    float64 `json:"read"`  // bytes a second
+	Write   float64 `json:"write"` // synced bytes a second
 }
 
 func (r Rates) String() string {

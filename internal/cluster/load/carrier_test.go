@@ -18,3 +18,14 @@ func TestATunnelIsNotAHog(t *testing.T) {
 		t.Errorf("the tunnel is charged %v cores, not 0.5", got)
 	}
 }
+
+func TestATunnelMakesSocketsDearerButNotFiles(t *testing.T) {
+	s := newSpeeds()
+	s.transfer(Fetch, 1e9)
+	s.transfer(Write, 10e9)
+	s.closeSpan(&counters{}, &counters{ownCPU: 1 + 10*DiskPass, received: 1e9}, 4)
+	var r Rates
+	if r.Handle, r.Carried = s.handling(); !near(r.Handle, 2e8) || !near(r.Handle/FileShare(r), 1e9/DiskPass) {
+		t.Errorf("%+v", r)
+	}
+}

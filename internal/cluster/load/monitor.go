@@ -187,9 +187,11 @@ func (m *Monitor) rates() Rates {
 	if written == 0 && fetched > 0 && 2*stored >= fetched { // the writes were too small to time, and the link explains the rest
 		written = Prior().Write
 	}
+	handle, carried := m.speeds.handling()
 	return Rates{
 		Compute: m.speeds.compute.value(),
-		Handle:  m.speeds.handle.value(),
+		Handle:  handle,
+		Carried: carried,
 		Wire:    fetched,
 		Read:    m.meters[Read].rate(),
 		Write:   max(stored, written),

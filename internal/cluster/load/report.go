@@ -73,12 +73,15 @@ type Rates = api.Rates
 // Prior returns the rates assumed of a cluster that has finished no work: those
 // that small rented machines have shown (journal/fluid-model.md).
 func Prior() Rates {
-	return Rates{Compute: 0.5, Handle: 2.2e8, Wire: 160 << 20, Read: 1e9, Write: 1e9}
+	return Rates{Compute: 0.5, Handle: 2.2e8, Carried: 0.8, Wire: 160 << 20, Read: 1e9, Write: 1e9}
 }
 
 // DiskPass is the processor time of a byte through a file, over that of a byte
 // through a socket. Files are not encrypted, and bypass the page cache.
 const DiskPass = 0.3
+
+// FileShare is DiskPass once the sockets' cost outside the process is counted, of which files have none.
+func FileShare(r Rates) float64 { return DiskPass * (1 - r.Carried) }
 
 // RequestPass is the processor time of one end of a request between nodes, in
 // bytes through a socket. Both are dear where traffic goes through tunnels.

@@ -15,7 +15,8 @@ const (
 type speeds struct {
 	compute ratio             // model seconds over core-seconds
 	stages  map[string]*ratio // the same, by the name of the stage
-	handle  ratio             // bytes over core-seconds
+	handle  ratio             // bytes over core-seconds of the process
+	carry   ratio             // core-seconds outside it, over gigabytes on the link
 
 	// The open span's tasks, and their transfers: in bytes through system calls,
 	// and in socket bytes of the same cost.
@@ -26,7 +27,7 @@ type speeds struct {
 type arithmetic struct{ model, took float64 }
 
 func newSpeeds() speeds {
-	return speeds{compute: ratio{span: 5}, handle: ratio{span: 3}, stages: map[string]*ratio{}, tasks: map[string]arithmetic{}}
+	return speeds{compute: ratio{span: 5}, handle: ratio{span: 3}, carry: ratio{span: 1}, stages: map[string]*ratio{}, tasks: map[string]arithmetic{}}
 }
 
 func (s *speeds) task(stage string, model, took float64) {
@@ -50,7 +51,7 @@ func (s *speeds) transfer(t Transfer, bytes float64) {
 // closeSpan learns from the open span. carrying is the processor time that its
 // traffic took outside the process.
 func (s *speeds) closeSpan(from, to *counters, carrying float64) {
-	spent := to.ownCPU - from.ownCPU + carrying
+	spent := to.ownCPU - from.ownCPU
 	weight := 1 / (1 + max(0, to.resident-from.resident)/freshMemory/max(spent, 0.01))
 	for name, a := range s.tasks {
 		if s.stages[name] == nil {
@@ -63,11 +64,22 @@ func (s *speeds) closeSpan(from, to *counters, carrying float64) {
 	// Processor time that tasks did not spend computing went on moving bytes. Those
 	// of no task here are reads, ingest and others' rows, between file and socket.
 	if s.handled >= leastHandled {
+		s.carry.add(carrying, (to.received-from.received+to.sent-from.sent)/1e9, weight)
 		handled := s.handled + (1+DiskPass)/2*max(0, to.passed-from.passed-s.passed)
 		s.handle.add(handled, min(handled/slowestHandle, max(handled/quickestHandle, spent)), weight)
 	}
 	clear(s.tasks)
 	s.passed, s.handled = 0, 0
+}
+
+// handling returns Rates.Handle and Rates.Carried.
+func (s *speeds) handling() (rate, carried float64) {
+	inside := s.handle.value()
+	if inside == 0 || s.carry.under == 0 {
+		return inside, 0
+	}
+	rate = max(slowestHandle, 1/(1/inside+s.carry.over/s.carry.under/1e9))
+	return rate, max(0, 1-rate/inside)
 }
 
 // ratio is a quotient of two sums that forgets: a new term whose divisor is span

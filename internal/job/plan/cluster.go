@@ -19,17 +19,18 @@ const (
 // node is a report made ready for pricing. Costs are seconds a unit, under the
 // load that is believed.
 type node struct {
-	id      int
-	cores   float64
-	slots   float64 // how many tasks it runs at once
-	pool    int     // index into cluster.pools, or -1
-	compute float64 // core-seconds for one second of a stage's model
-	handle  float64 // core-seconds a byte
-	wire    float64
-	read    float64
-	write   float64
-	spared  bool    // see Spared
-	mirror  float64 // its fraction of a result's second copies
+	id       int
+	cores    float64
+	slots    float64 // how many tasks it runs at once
+	pool     int     // index into cluster.pools, or -1
+	compute  float64 // core-seconds for one second of a stage's model
+	handle   float64 // core-seconds a byte
+	diskPass float64 // a byte through a file, over one through a socket
+	wire     float64
+	read     float64
+	write    float64
+	spared   bool    // see Spared
+	mirror   float64 // its fraction of a result's second copies
 
 	budget, disk float64 // bytes of memory, and of free disk
 }
@@ -103,6 +104,7 @@ func newCluster(r Request) *cluster {
 		n.slots = float64(schedule.Slots(int(n.cores)))
 		rates := believedRates(p, medians, c.typical.Wire)
 		n.compute, n.handle = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu)
+		n.diskPass = load.FileShare(c.typical)
 		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
 		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
 		if !c.oneMachine {
@@ -139,7 +141,7 @@ func SlowDisks(nodes []load.Report, spared []int) []int {
 // more slowly than most, or spend half of their processors on them. Those
 // are always under half of the cluster. Nor do spared nodes get any.
 func (c *cluster) findSlowDisks() {
-	cost := func(n *node) float64 { return max(n.write, n.wire/2, 2*(1+load.DiskPass)*n.handle/n.cores) }
+	cost := func(n *node) float64 { return max(n.write, n.wire/2, 2*(1+n.diskPass)*n.handle/n.cores) }
 	limit := 1.8 * median(c.nodes, cost)
 	for i := range c.nodes {
 		if n := &c.nodes[i]; cost(n) > limit || n.spared {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
@@ -78,7 +77,7 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 }
 
 // reading and sending return a node's seconds for a byte of its rows.
-func (n *node) reading() float64 { return max(n.read, (1+load.DiskPass)*n.handle/n.cores) }
+func (n *node) reading() float64 { return max(n.read, (1+n.diskPass)*n.handle/n.cores) }
 func (n *node) sending() float64 { return max(n.reading(), n.wire) }
 
 func (l *layout) setSending(c *cluster) {

@@ -79,7 +79,7 @@ func (s *Planner) solve(c *candidate) {
 
 // prices returns the terms of usage, for one task of a stage on one core of a usual node.
 func (p *pricer) prices(t *traffic) ledger.Prices {
-	usual := node{compute: 1 / p.typical.Compute, handle: 1 / p.typical.Handle, read: 1 / p.typical.Read, write: 1 / p.typical.Write}
+	usual := node{diskPass: load.FileShare(p.typical), compute: 1 / p.typical.Compute, handle: 1 / p.typical.Handle, read: 1 / p.typical.Read, write: 1 / p.typical.Write}
 	if !p.oneMachine {
 		usual.wire = 1 / p.typical.Wire
 	}
@@ -102,7 +102,7 @@ func (p *pricer) slowness() map[int]ledger.Slowness {
 	round := func(x float64) float64 { return max(0.1, math.Round(10*cmp.Or(x, 1))/10) }
 	for _, i := range p.active {
 		n := &p.nodes[i]
-		slow := ledger.Slowness{CPU: round(n.compute * p.typical.Compute), Disk: round(n.write * p.typical.Write), Link: round(n.wire * p.typical.Wire)}
+		slow := ledger.Slowness{CPU: round(n.compute * p.typical.Compute), Disk: round(max(n.write*p.typical.Write, n.read*p.typical.Read)), Link: round(n.wire * p.typical.Wire)}
 		if slow != ledger.Usual {
 			all[n.id] = slow
 		}

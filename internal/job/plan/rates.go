@@ -30,6 +30,10 @@ func medianRates(reports []load.Report) (typical load.Rates, effort map[string]f
 	for k, rate := range rateFields(&typical) {
 		*rate = cmp.Or(learnt(reports, func(p *load.Report) float64 { return *rateFields(&p.Rates)[k] }), *rate)
 	}
+	// Carried may rightly be 0, so it counts from every node that has learnt a Handle.
+	if inside := learnt(reports, func(p *load.Report) float64 { return min(p.Rates.Handle, 1-p.Rates.Carried) }); inside > 0 {
+		typical.Carried = 1 - inside
+	}
 	effort = map[string]float64{}
 	for i := range reports {
 		for name, speed := range reports[i].Stages {
