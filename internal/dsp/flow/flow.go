@@ -41,6 +41,8 @@ type Stage struct {
 	// AtData asks that each task run on a node that holds what it Reads,
 	// because it only cuts stored rows into tiles.
 	AtData bool `json:"at_data,omitempty"`
+	// Digests marks such a stage whose tasks read only within Digest.
+	Digests bool `json:"digests,omitempty"`
 	// Relay marks such a stage that runs on the job's own nodes instead, wherever the rows are.
 	Relay bool `json:"relay,omitempty"`
 	// Twins says that the second half of the tasks repeats the first, and that each

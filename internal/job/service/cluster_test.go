@@ -116,8 +116,13 @@ func (c *testCluster) ingest() {
 	}
 	c.input = flowtest.Signal{Meta: meta, Data: make([]byte, 2*meta.Samples)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(c.input.Data)
-	ctx, store := c.t.Context(), c.nodes[0].Store
-	in, err := store.BeginIngest(ctx, alice, api.IngestRequest{Name: "raw", Meta: meta, Source: "test"})
+	c.record("raw")
+}
+
+// record stores the input under a name.
+func (c *testCluster) record(name string) {
+	ctx, store, meta := c.t.Context(), c.nodes[0].Store, c.input.Meta
+	in, err := store.BeginIngest(ctx, alice, api.IngestRequest{Name: name, Meta: meta, Source: "test"})
 	c.must(err)
 	for i, box := range c.input.Boxes(in.BatchSamples) {
 		batch := api.Batch{Ref: in.Ref, Index: int64(i), Samples: box.Len()}

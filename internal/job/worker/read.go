@@ -30,6 +30,9 @@ func (t *task) isLocal(r flow.Read) bool {
 
 // Read implements flow.Env.
 func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
+	if t.recalling {
+		return errNoDigest
+	}
 	if t.declared == nil {
 		for _, read := range t.run.program.Reads(t.order.Task) {
 			t.declared = append(t.declared, declared{Read: read, local: t.isLocal(read)})

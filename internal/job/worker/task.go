@@ -24,6 +24,8 @@ type task struct {
 	worker *Worker
 	run    *run
 	order  Order
+	// recalling says that it is only to give what the node remembers, and may read nothing.
+	recalling bool
 
 	report   Report
 	kept     *tile.Set

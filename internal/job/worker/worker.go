@@ -6,6 +6,7 @@
 package worker
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,8 @@ type Worker struct {
 	gate  gate
 	// cores has the tasks that are computing. There are more tasks than cores, so
 	// that some fetch while others compute.
-	cores gate
+	cores   gate
+	digests digests
 
 	mu struct {
 		sync.Mutex
@@ -91,6 +93,7 @@ func New(c Config) *Worker {
 	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor)}
 	w.tiles.Scratch = c.Scratch
 	w.cores.slots, w.gate.slots, w.gate.memory = cores, schedule.Slots(cores), c.Memory/2
+	w.digests.budget, w.digests.byKey = c.Memory/digestShare, map[digestKey]*list.Element{}
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
 		tasks, memory := w.gate.usage()
@@ -122,6 +125,7 @@ func (w *Worker) Routes(mux *http.ServeMux) {
 // Run frees the tiles of jobs that ended without word, until ctx ends.
 func (w *Worker) Run(ctx context.Context) {
 	for sleep.For(ctx, sweepEvery) {
+		w.digests.expire(monotonic.Now())
 		w.mu.Lock()
 		var ids []Run
 		for id, r := range w.mu.runs {
@@ -151,7 +155,9 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 		if j.IfKnown {
 			return Joined{}, nil
 		}
-		r, err = w.open(ctx, j)
+		if r, err = w.open(ctx, j); err == nil {
+			w.recall(ctx, r)
+		}
 	}
 	if err != nil {
 		return Joined{}, err

@@ -243,21 +243,35 @@ func (c *cut) readPairs(ctx context.Context, env flow.Env, box signal.Box, room 
 // runDecimate keeps one tile for each band, with a row for each of its streams.
 func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error {
 	piece := p.piece(task)
-	first, n := p.decimated(piece.From, piece.To)
+	_, n := p.decimated(piece.From, piece.To)
 	sizes := make([]int, p.bands())
 	for band := range sizes {
 		from, to := piece.SharedStreams(p.bandStreams(band))
 		sizes[band] = proof.SealBytes + 8*int(n)*(to-from)
 	}
 	tiles := env.Keep(sizes)
-	var rows [][]complex64
+	var rows [][]byte
 	for _, tile := range tiles {
 		clear(tile)
-		for row := signal.As[complex64](tile[proof.SealBytes:]); len(row) > 0; row = row[n:] {
-			rows = append(rows, row[:n])
+		for row := range slices.Chunk(tile[proof.SealBytes:], 8*int(n)) {
+			rows = append(rows, row)
 		}
 	}
+	// No DM enters the series, so later jobs on the recording need not read it for them.
+	type edgeSeries struct{ factor, recorded int64 }
+	compute := func() error { return p.decimatePiece(ctx, env, piece, rows) }
+	if err := flow.Digest(env, flow.Read{Box: piece}, edgeSeries{p.factor, p.recorded}, rows, compute); err != nil {
+		return err
+	}
+	for band, tile := range tiles {
+		proof.Seal(tile, decimateStage, task, band)
+	}
+	return nil
+}
 
+// decimatePiece adds the series of each of a piece's streams to its row.
+func (p *program) decimatePiece(ctx context.Context, env flow.Env, piece signal.Box, rows [][]byte) error {
+	first, _ := p.decimated(piece.From, piece.To)
 	room, work := env.Scratch(int(p.decimateBytes())), scratch(env, p.decimateWork())
 	fits := p.decimateSamples()
 	for box := piece; box.Stream < piece.Stream+piece.Streams; box.Stream += box.Streams {
@@ -272,14 +286,11 @@ func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error
 				return err
 			}
 			for i, size := 0, len(samples)/run.Streams; i < run.Streams; i++ {
-				if err := p.sliver().accumulate(rows[run.Stream-piece.Stream+i], first, work, samples[i*size:][:size], from/p.recorded); err != nil {
+				if err := p.sliver().accumulate(signal.As[complex64](rows[run.Stream-piece.Stream+i]), first, work, samples[i*size:][:size], from/p.recorded); err != nil {
 					return err
 				}
 			}
 		}
-	}
-	for band, tile := range tiles {
-		proof.Seal(tile, decimateStage, task, band)
 	}
 	return nil
 }

@@ -94,6 +94,9 @@ func newProgram(c *cut) *program {
 		wholeRow:   sync.OnceValue(func() *proof.Row { return proof.NewRow(int(c.Length), c.Seed) }),
 	}
 	p.voltageStage = len(p.stages) - 1
+	if !c.whole() {
+		p.stages[decimateStage].Digests = p.stages[decimateStage].AtData
+	}
 	if c.detected() {
 		voltages := &p.stages[p.voltageStage]
 		p.detector = detect.New(c.Recipe, c.Shape, p.voltageStage, voltages.Tasks, func(task int) detect.Part { return c.part(task).Part })

@@ -1,0 +1,17 @@
+package flow
+
+// Memo is an Env whose node can remember, for later jobs, a small digest of some stored rows. An Env that wraps
+// another is not one, so nothing is remembered of rows that a job views, blanks or levels in its own way.
+type Memo interface {
+	// Digest fills parts, either by calling compute or as an earlier call did. What compute
+	// gives must depend only on the rows and on kind, which must be comparable.
+	Digest(rows Read, kind any, parts [][]byte, compute func() error) error
+}
+
+// Digest is that of a Memo, and otherwise calls compute.
+func Digest(env Env, rows Read, kind any, parts [][]byte, compute func() error) error {
+	if memo, ok := env.(Memo); ok {
+		return memo.Digest(rows, kind, parts, compute)
+	}
+	return compute()
+}
