@@ -175,6 +175,7 @@ func (d *driver) retire(a *schedule.Attempt, counts bool) {
 	d.runs[a].stop()
 	delete(d.runs, a)
 	d.timeline = append(d.timeline, client.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: d.time().Seconds(), Wasted: !counts})
+	counts = counts && !a.Duplicate
 	if counts && d.finished[a.Task] && !a.Remake {
 		d.result.Redone += d.share(a.Stage)
 	}

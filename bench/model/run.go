@@ -66,7 +66,7 @@ func (r *run) findTiles() {
 		n := need.To - need.From
 		picks, offset := min(n, mostSources), r.random.Float64()
 		for k := range picks {
-			node := r.schedule.Holder(flow.Task{Stage: need.Stage, Index: need.From + int((float64(k)+offset)*float64(n)/float64(picks))})
+			node := r.schedule.HolderFor(flow.Task{Stage: need.Stage, Index: need.From + int((float64(k)+offset)*float64(n)/float64(picks))}, r.Node)
 			at := slices.IndexFunc(r.tiles, func(h holding) bool { return h.node == node })
 			if at < 0 {
 				at, r.tiles = len(r.tiles), append(r.tiles, holding{node: node})
@@ -95,7 +95,7 @@ func (r *run) takeIn(reads []pieceRead) {
 
 // taskSeconds returns a usual core's time for a task, with the writing of its own copy.
 func taskSeconds(st *flow.Stage) float64 {
-	return (arithmetic(st) + load.DiskPass*stored(st)/usual.Handle) / float64(st.Tasks)
+	return (arithmetic(st) + load.FileShare(usual)*stored(st)/usual.Handle) / float64(st.Tasks)
 }
 
 func (r *run) compute() {

@@ -99,6 +99,11 @@ func (b *books) carry(from, to *account, bytes float64, p *Prices) {
 	}
 }
 
+// hasOwn reports whether a node has a task's tiles wherever the task is.
+func (b *books) hasOwn(a *account, task int32) bool {
+	return a != nil && slices.Contains(b.Places[task].Also, a.ID)
+}
+
 // post enters a task on its node, or takes it out if sign is -1. It may first choose the copies to read.
 func (b *books) post(task int32, sign float64, choose bool) {
 	t, on, p, times := &b.tasks[task], b.on[task], b.prices(task), sign*b.left(task)
@@ -121,7 +126,9 @@ func (b *books) post(task int32, sign float64, choose bool) {
 		}
 	}
 	for _, tile := range t.Tiles {
-		b.carry(b.on[tile.Task], on, times*float64(tile.Bytes), p)
+		if !b.hasOwn(on, tile.Task) {
+			b.carry(b.on[tile.Task], on, times*float64(tile.Bytes), p)
+		}
 	}
 	b.steps += len(t.Tiles)
 }
@@ -148,7 +155,7 @@ func (b *books) move(task int32, to *account, sources []int32) {
 		b.post(task, -1, false)
 	}
 	for _, taker := range b.takers[task] {
-		if b.Places[taker.Task].Freedom != Idle {
+		if b.Places[taker.Task].Freedom != Idle || b.hasOwn(b.on[taker.Task], task) {
 			continue
 		}
 		bytes, p := float64(taker.Bytes), b.prices(taker.Task)
@@ -200,7 +207,7 @@ func (b *books) solution() *Solution {
 		}
 	}
 	for _, a := range b.accounts {
-		out.End, out.Sends = max(out.End, a.end()), append(out.Sends, a.sends)
+		out.End, out.Ends, out.Sends = max(out.End, a.end()), append(out.Ends, a.end()), append(out.Sends, a.sends)
 		for _, task := range b.feeders(a) {
 			out.Feeds[task] = true
 		}

@@ -111,6 +111,8 @@ type Place struct {
 	// Left is the part of it that is still to do there.
 	Left float32
 	Freedom
+	// Also lists other nodes that have its tiles, for their own use.
+	Also []int
 }
 
 // Sources has the node from which each of each task's Rows are read.
@@ -138,6 +140,8 @@ type Solution struct {
 	Feeds []bool
 	// Sends has the bytes of rows and tiles that each of the State's nodes will send.
 	Sends []float64
+	// Ends has the seconds until each of them ends.
+	Ends []float64
 	// End is the seconds until the last node ends, and Mean the mean over those that take tasks.
 	End, Mean float64
 	// Steps counts the entries that were made in finding it, of a few nanoseconds each.

@@ -24,7 +24,7 @@ func stored(nodes, count int, byteSeconds float64, holders func(task int) [2]int
 	}
 	for i := range count {
 		tasks = append(tasks, Task{Twin: None, Rows: []Rows{{holders(i), 1}}})
-		s.Places = append(s.Places, Place{int32(holders(i)[0]), 1, Idle})
+		s.Places = append(s.Places, Place{int32(holders(i)[0]), 1, Idle, nil})
 	}
 	return tasks, s
 }
@@ -112,7 +112,7 @@ func anyJob(seed uint64) ([]Task, *State) {
 		for range min(i, r.IntN(4)) {
 			t.Tiles = append(t.Tiles, Tile{int32(r.IntN(i)), float32(spread())})
 		}
-		place := []Place{{0, 1, Idle}, {0, 1, Idle}, {0, 0.5, Fixed}, {0, 0, Fixed}, {0, 0, Remakable}}[r.IntN(5)]
+		place := []Place{{0, 1, Idle, nil}, {0, 1, Idle, nil}, {0, 0.5, Fixed, nil}, {0, 0, Fixed, nil}, {0, 0, Remakable, nil}}[r.IntN(5)]
 		place.Node = int32(r.IntN(1+r.IntN(ids+1)) - 1)
 		s.Places = append(s.Places, place)
 	}

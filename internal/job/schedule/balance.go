@@ -21,8 +21,9 @@ const (
 // balancing is a lane's dealings with the ledger.
 type balancing struct {
 	// balanced says that the ledger shares out its tasks.
-	balanced bool
-	tasks    []flow.Task // by entry
+	balanced   bool
+	tasks      []flow.Task     // by entry
+	duplicable map[int][]int32 // by stage and index: the entries of the tasks that may have duplicates
 	// These are nil until a solution has been applied.
 	graph    *ledger.Graph
 	solution *ledger.Solution
@@ -35,6 +36,7 @@ func (l *lane) awaitsFirstSolution() bool { return l.solving && l.solution == ni
 
 // Snapshot is a lane at one moment. It shares nothing that changes with its schedule.
 type Snapshot struct {
+	job      *Graph
 	lane     *lane
 	taken    time.Duration
 	version  int
@@ -42,12 +44,14 @@ type Snapshot struct {
 	state    ledger.State
 	solved   *ledger.Graph
 	solution *ledger.Solution
+	demands  map[tap]demand
 }
 
 // Solve finds where the tasks should run. It may take long, and any goroutine may call it.
 func (b *Snapshot) Solve() {
 	b.solved = b.graph()
 	b.solution = ledger.Solve(b.solved, &b.state)
+	b.demands = b.farDemands()
 }
 
 // Steps returns the ledger.Solution's.
@@ -70,7 +74,7 @@ func (s *Schedule) snapshot(l *lane) *Snapshot {
 	if l.solving = true; l.tasks == nil {
 		s.list(l)
 	}
-	b := &Snapshot{lane: l, taken: s.now, version: s.version, state: ledger.State{Crowding: s.graph.Crowding, Places: s.places(l)}}
+	b := &Snapshot{job: &s.graph, lane: l, taken: s.now, version: s.version, state: ledger.State{Crowding: s.graph.Crowding, Places: s.places(l)}}
 	b.graph = func() *ledger.Graph { return s.graph.describe(l.tasks) }
 	if known := l.graph; known != nil {
 		b.graph, b.state.Sources = func() *ledger.Graph { return known }, l.solution.Sources
@@ -130,6 +134,17 @@ func (s *Schedule) places(l *lane) []ledger.Place {
 		default:
 			places[entry].Node = task.holder
 		}
+		if former := s.task(t).former; former != Nobody {
+			places[entry].Also = []int{int(former)}
+		}
+	}
+	for _, w := range s.order {
+		for t, p := range w.duplicates {
+			if s.stages[t.Stage].lane == l && p.live() {
+				place := &places[s.task(t).entry]
+				place.Also = append(place.Also, w.Node)
+			}
+		}
 	}
 	return places
 }
@@ -158,6 +173,7 @@ func (s *Schedule) Apply(b *Snapshot, now time.Duration) {
 	for k, node := range b.state.Nodes {
 		if w := s.sender(node.ID); w != nil {
 			w.sending = b.solution.Sends[k] * w.byteSeconds(&b.state.Prices[l.stages[0]])
+			w.lateness = b.solution.Ends[k] / max(leastUsual, b.solution.Mean)
 		}
 	}
 	for entry, t := range l.tasks {
@@ -171,6 +187,7 @@ func (s *Schedule) Apply(b *Snapshot, now time.Duration) {
 			}
 		}
 	}
+	s.chooseDuplicates(b)
 	current := b.version == s.version
 	if s.review(); current {
 		l.due = now + max(leastPause, pauseFactor*(now-b.taken), time.Duration(b.solution.Mean/solvesAhead*float64(time.Second)))

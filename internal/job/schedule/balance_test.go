@@ -22,7 +22,7 @@ func hogged(t *testing.T, r *rand.Rand) *simulation {
 
 // The simulation itself checks that every attempt's tiles are where it was told, until it ends.
 func TestEveryTaskRunsUnderAnyDeathsAndStaleSolves(t *testing.T) {
-	remakes := 0
+	remakes, duplicates := 0, 0
 	for seed := range uint64(400) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		s := hogged(t, r)
@@ -45,7 +45,7 @@ func TestEveryTaskRunsUnderAnyDeathsAndStaleSolves(t *testing.T) {
 				s.stop([]*Attempt{a})
 			}
 		})
-		remakes += s.remakes
+		remakes, duplicates = remakes+s.remakes, duplicates+s.duplicated
 		tasks := 0
 		for _, st := range s.stages {
 			tasks += st.Tasks
@@ -54,8 +54,8 @@ func TestEveryTaskRunsUnderAnyDeathsAndStaleSolves(t *testing.T) {
 			t.Fatalf("seed %d: %d tasks of %d ran", seed, len(s.ran), tasks)
 		}
 	}
-	if remakes < 100 {
-		t.Errorf("only %d tasks were remade", remakes)
+	if remakes < 100 || duplicates < 100 {
+		t.Errorf("only %d tasks were remade, and %d duplicated", remakes, duplicates)
 	}
 }
 
@@ -66,7 +66,11 @@ func TestALossBesideASlowNodeCostsOnlyTheLostNodesTasks(t *testing.T) {
 		lost, lossAt, its := r.IntN(len(s.speed)), time.Duration(r.IntN(300))*step, 0
 		s.run(func() {
 			if s.now == lossAt {
-				its = len(s.tiles[lost])
+				for task := range s.tiles[lost] {
+					if s.workers[lost].duplicates[task] == unbegun || s.ran[task] == lost {
+						its++
+					}
+				}
 				s.stop(s.Drop(lost))
 			}
 		})

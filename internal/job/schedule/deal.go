@@ -10,6 +10,10 @@ import (
 // votes is how many tasks of a stretch are asked where their rows are.
 const votes = 8
 
+// Each end of a stretch costs a quarter of a sweep's series. So tasks that are left over are cut into
+// parts of leastSweeps at least, unless those would be over mostExtra of a node's share.
+const leastSweeps, mostExtra = 2, 0.3
+
 // placed is a task that needs an owner, with its position.
 type placed struct {
 	flow.Task
@@ -51,9 +55,33 @@ func (s *Schedule) deal(l *lane) {
 		slices.SortFunc(along, byPosition)
 		shares := s.shares(along, takers)
 		if rest := s.keepAtRows(l, along, shares); len(rest) > 0 {
-			s.cut(rest, s.arrange(rest, takers), shares)
+			s.cut(rest, s.arrange(rest, s.fewEnough(l, rest, takers, shares)), shares)
 		}
 	}
+}
+
+// fewEnough returns the nodes among which to cut some tasks: those with most of their shares left, and only so many
+// that each gets a stretch worth the series at its ends. It raises their shares to cover the tasks.
+func (s *Schedule) fewEnough(l *lane, tasks []placed, nodes []*worker, shares map[*worker]float64) []*worker {
+	last, all := &s.stages[l.stages[len(l.stages)-1]], 0.0
+	for _, i := range l.stages {
+		all += float64(s.stages[i].Tasks) * s.stages[i].usual
+	}
+	least := min(leastSweeps*s.reach(l)/float64(last.Copies())*all, mostExtra*s.work(l)/float64(len(nodes)))
+	work := s.usualSeconds(tasks)
+	if work >= least*float64(len(nodes)) {
+		return nodes
+	}
+	slices.SortStableFunc(nodes, func(a, b *worker) int { return cmp.Compare(shares[b], shares[a]) })
+	nodes = nodes[:min(len(nodes), max(2, int(work/least)))]
+	speed := 0.0
+	for _, w := range nodes {
+		work, speed = work-shares[w], speed+1/s.slowness(w)
+	}
+	for _, w := range nodes {
+		shares[w] += work / speed / s.slowness(w)
+	}
+	return nodes
 }
 
 // compareReaders puts last a holder that is known to be plainly slower than the other, for a short stage that all the rest wait for.
@@ -99,7 +127,7 @@ func (s *Schedule) arrange(tasks []placed, nodes []*worker) []*worker {
 			for _, w := range s.near(reading[(2*(place*votes+k)+1)*len(reading)/(2*votes*len(nodes))].Task) {
 				if i := slices.IndexFunc(claims[first:], func(c claim) bool { return c.worker == w }); i >= 0 {
 					claims[first+i].votes++
-				} else if w.takesTasks() {
+				} else if slices.Contains(nodes, w) {
 					claims = append(claims, claim{place, 1, w})
 				}
 			}

@@ -22,8 +22,12 @@ func (s *Schedule) list(l *lane) {
 		}
 	}
 	slices.SortFunc(all, byPosition)
+	l.duplicable = map[int][]int32{}
 	for entry, t := range all {
 		l.tasks, s.task(t.Task).entry = append(l.tasks, t.Task), int32(entry)
+		if st := &s.stages[t.Stage]; st.streamed && mayDuplicate(&st.Stage) {
+			l.duplicable[t.Stage] = append(l.duplicable[t.Stage], int32(entry))
+		}
 	}
 }
 

@@ -33,10 +33,24 @@ func (s *Schedule) lender(t flow.Task, w *worker) (holder *worker, limit float64
 	return holder, float64(w.Slots) + (orderSeconds+2*(p.Own.CPU+p.Own.Disk+p.Own.Out))/max(leastUsual, holder.loanSeconds, bytes*holder.byteSeconds(p))
 }
 
-// heldBack reports whether a node must wait to start a task, since its lender has enough loans.
+// heldBack reports whether a node must wait to start a task, since its lender has enough loans, or more urgent reads.
 func (s *Schedule) heldBack(t flow.Task, w *worker) bool {
 	holder, limit := s.lender(t, w)
-	return holder != nil && float64(holder.loans) >= limit
+	return holder != nil && (float64(holder.loans) >= limit || s.isAwaited(holder, t.Stage))
+}
+
+// isAwaited reports whether a node with slow disks has yet to finish a short stage at its rows, for which
+// a later stage waits on every node. Other reads of those disks would delay them all.
+func (s *Schedule) isAwaited(holder *worker, later int) bool {
+	if holder.queues == nil || holder.believed.Disk < slowFactor {
+		return false
+	}
+	for i := range later {
+		if s.shrinksRows(i) && s.stages[i].wanted > 0 && holder.queues[i].idle+holder.runningIn(s.stages[i].lane) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // timeLoan enters a finished attempt in its lender's pace.

@@ -28,6 +28,7 @@ type meters struct {
 	// believed is its slowness at the last snapshot, and sending the seconds that it then needed to send what others will fetch.
 	believed ledger.Slowness
 	sending  float64
+	lateness float64 // its end over the mean, likewise
 	stalled  float64 // see ledger.Node
 	// handled is the usual core-seconds of moving bytes that no result has yet been credited with.
 	handled float64
@@ -85,8 +86,7 @@ func (s *Schedule) creditTraffic(a *Attempt) {
 	}
 	carry := func(node int32, bytes float64) {
 		if from := s.workers[int(node)]; from != nil && from != w {
-			from.handled, w.handled = from.handled+bytes*p.Send.CPU, w.handled+bytes*p.Receive.CPU
-			from.served += bytes * max(p.Send.Out*from.believed.Link, p.Send.CPU)
+			credit(from, w, bytes, p)
 		}
 	}
 	entry := int(s.task(a.Task).entry)
@@ -98,8 +98,14 @@ func (s *Schedule) creditTraffic(a *Attempt) {
 		}
 	}
 	for _, tile := range l.graph.Task(entry).Tiles {
-		carry(s.task(l.tasks[tile.Task]).holder, float64(tile.Bytes))
+		carry(int32(s.HolderFor(l.tasks[tile.Task], w.Node)), float64(tile.Bytes))
 	}
+}
+
+// credit notes at both ends some bytes that will move.
+func credit(from, to *worker, bytes float64, p *ledger.Prices) {
+	from.handled, to.handled = from.handled+bytes*p.Send.CPU, to.handled+bytes*p.Receive.CPU
+	from.served += bytes * max(p.Send.Out*from.believed.Link, p.Send.CPU)
 }
 
 // judge sets each worker's believed slowness: what the planner expected, as corrected by its tasks.

@@ -171,7 +171,7 @@ func (s *Schedule) takeSurvey() {
 	}
 	// The few holders of a packed signal are all slowed by sending, so they are set against each other.
 	usual := s.median
-	if holders := len(s.graph.Holders); holders > 0 && 2*holders < len(s.order) {
+	if s.isPacked() {
 		timed = timed[:0]
 		for _, w := range s.order {
 			if w.holds {
@@ -185,6 +185,11 @@ func (s *Schedule) takeSurvey() {
 			s.slow = append(s.slow, w.Node)
 		}
 	}
+}
+
+// isPacked reports whether the input is known to be on under half as many nodes as there are workers.
+func (s *Schedule) isPacked() bool {
+	return len(s.graph.Holders) > 0 && 2*len(s.graph.Holders) < len(s.order)
 }
 
 // Slow lists the nodes that tasks should neither read from nor send rows to, if

@@ -68,7 +68,8 @@ type simulation struct {
 	left          map[*Attempt]float64
 	live          []*Attempt
 	now           time.Duration
-	runs, remakes int                            // attempts that counted
+	runs, remakes int // attempts that counted
+	duplicated    int
 	told          map[*Attempt]map[flow.Task]int // the holders of streamed tiles, as each was ordered
 	// tiles has the tasks whose tiles each node really holds, and ran the node of each task.
 	tiles     []map[flow.Task]bool
@@ -105,7 +106,7 @@ func (s *simulation) checkNeeds(a *Attempt) {
 			t := flow.Task{Stage: need.Stage, Index: i}
 			holder, known := s.told[a][t]
 			if !known {
-				if holder = s.Holder(t); s.stages[t.Stage].streamed {
+				if holder = s.HolderFor(t, a.Node); s.stages[t.Stage].streamed {
 					s.told[a][t] = holder
 				}
 			}
@@ -176,7 +177,11 @@ func (s *simulation) run(each func()) time.Duration {
 				s.checkNeeds(a)
 				_, beaten := s.Finish(a, s.now+step)
 				s.stop(append(beaten, a))
-				s.runs, s.ran[a.Task], s.tiles[a.Node][a.Task] = s.runs+1, a.Node, true
+				if s.tiles[a.Node][a.Task] = true; a.Duplicate {
+					s.duplicated++
+				} else {
+					s.runs, s.ran[a.Task] = s.runs+1, a.Node
+				}
 				if a.Remake {
 					s.remakes++
 				}

@@ -118,7 +118,7 @@ func (s *Schedule) latest() (all []late) {
 		for _, a := range w.running {
 			// A large stage is timed first. A small one might have no result but that of the slow node.
 			attempts := s.attempts[a.Task]
-			if a != attempts[0] || len(attempts) == maxAttempts || s.stages[a.Stage].results == 0 && 2*s.stages[a.Stage].Tasks > len(s.order) {
+			if a.Duplicate || a != attempts[0] || len(attempts) == maxAttempts || s.stages[a.Stage].results == 0 && 2*s.stages[a.Stage].Tasks > len(s.order) {
 				continue
 			}
 			remaining := s.remaining(a)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -83,8 +84,9 @@ func (r *run) order(a *schedule.Attempt) worker.Order {
 		Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Due: r.due(a.Stage), Spare: a.Spare, Avoid: append(r.avoided(), a.Avoid...),
 		Serial: r.serial, Version: r.versions + int64(r.schedule.Version()), Free: a.Free,
 	}
+	holder := func(t flow.Task) int { return r.schedule.HolderFor(t, a.Node) }
 	for _, need := range r.program.Needs(a.Task) {
-		order.Holders = append(order.Holders, worker.ListHolders(need, r.schedule.Holder, mostHolders))
+		order.Holders = append(order.Holders, worker.ListHolders(need, holder, mostHolders))
 	}
 	return order
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -85,7 +86,7 @@ func (p *tracker) update(change func(*api.Job)) {
 func (p *tracker) heldUp(err error) { p.update(func(job *api.Job) { job.Error = errs.From(err) }) }
 
 // attempt enters an attempt that has ended. Only one that counted has an outcome.
-func (p *tracker) attempt(span api.Span, outcome *worker.Outcome, remake bool) {
+func (p *tracker) attempt(span api.Span, outcome *worker.Outcome, a *schedule.Attempt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	task, counts := p.named(flow.Task{Stage: span.Stage, Index: span.Task})
@@ -101,9 +102,14 @@ func (p *tracker) attempt(span api.Span, outcome *worker.Outcome, remake bool) {
 	if outcome == nil {
 		return
 	}
+	if a.Duplicate {
+		p.job.Stages[span.Stage].WireBytes += outcome.Report.Wire
+		p.job.WireBytes += outcome.Report.Wire
+		return
+	}
 	p.job.Error = nil
 	if counts && p.finished[span.Stage][span.Task] {
-		if !remake { // which, like a spare attempt, replaces nothing that was lost
+		if !a.Remake { // which, like a spare attempt, replaces nothing that was lost
 			p.job.TasksRedone++
 		}
 	} else if counts {
