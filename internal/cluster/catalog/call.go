@@ -43,8 +43,8 @@ type route struct {
 type routes struct {
 	mu  sync.Mutex
 	all []route
-	// own is the member that this node dialled first, and falls back on. So when the
-	// leader is lost, its callers spread over the others, on connections that they have already.
+	// own is the member that this node dialled first, and falls back on. So when
+	// another is lost, its callers have somewhere to go without a handshake.
 	first, own int
 	heard      time.Time
 	// proven is when the first became so, or last answered a call.
@@ -74,11 +74,20 @@ func (c *Catalog) reconnect() {
 	r := &c.routes
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var members []Member
+	_ = c.connectLocked(r.membersLocked(), nil) // these addresses have been accepted before
+}
+
+func (r *routes) members() []Member {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.membersLocked()
+}
+
+func (r *routes) membersLocked() (members []Member) {
 	for _, to := range r.all {
 		members = append(members, to.Member)
 	}
-	_ = c.connectLocked(members, nil) // these addresses have been accepted before
+	return members
 }
 
 func (c *Catalog) connectLocked(members []Member, reusable []route) error {
@@ -105,9 +114,7 @@ func (c *Catalog) connectLocked(members []Member, reusable []route) error {
 	}
 	r.all = all
 	c.dials.Store(c.dialBudget(len(all)))
-	if r.own = slices.IndexFunc(members, func(m Member) bool { return m.Node == c.cfg.Node }); r.own < 0 {
-		r.own = c.cfg.Node % len(all)
-	}
+	r.own = ownMember(c.cfg.Node, members)
 	if r.first = first; first < 0 {
 		r.moveLocked(r.own)
 	}
@@ -171,7 +178,7 @@ func (r *routes) prefer(to route) {
 }
 
 // answered notes who answered a call that began at some time. A member that is only busy stays the
-// first: the others pass their calls on to the leader, so moving to one of them would add to its work.
+// first: all wait for the same leader, and a move costs the new member a reading for each watch.
 func (r *routes) answered(by route, began time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

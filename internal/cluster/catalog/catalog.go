@@ -82,6 +82,7 @@ type Catalog struct {
 	dials   atomic.Pointer[rate.Limiter] // replaced with the routes
 
 	routes routes
+	fit    atomic.Pointer[func(node int) bool] // see Heed
 	slots  slots
 	shared sync.Map // a prefix to its *Follower
 	// term is Raft's, as of the last renewal of a lease.
@@ -101,6 +102,7 @@ func New(cfg Config) (*Catalog, error) {
 	}
 	c.nodes.Store(int64(cfg.Nodes))
 	c.life, c.stop = context.WithCancel(context.Background())
+	c.Heed(func(int) bool { return true })
 	c.slots.init(cfg.Node)
 	if err := c.SetMembers(cfg.Members); err != nil {
 		c.stop()
@@ -108,7 +110,7 @@ func New(cfg Config) (*Catalog, error) {
 	}
 	c.tasks.Go(func() { c.keep(c.pins) })
 	c.tasks.Go(func() { c.keep(c.claims) })
-	c.tasks.Go(c.seekLeader)
+	c.tasks.Go(c.keepChoosing)
 	return c, nil
 }
 

@@ -61,7 +61,7 @@ func (c *Catalog) hears(within time.Duration) bool {
 }
 
 // line is a stream kept open to the first member. With a thousand nodes, a new
-// stream for each renewal would be most of the leader's work.
+// stream for each renewal would be most of the members' work.
 type line struct {
 	to     route
 	stream pb.Lease_LeaseKeepAliveClient // nil if closed
@@ -77,7 +77,7 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 	if ln.stream == nil {
 		ctx, ln.hangUp = context.WithCancel(ctx)
 	}
-	defer afterTicks(c.Timeouts().Hedge, ln.hangUp)()
+	defer afterTicks(c.renewalHedge(), ln.hangUp)()
 	if ln.stream == nil {
 		ln.to = order[0]
 		ln.stream, err = pb.NewLeaseClient(ln.to.conn).LeaseKeepAlive(ctx)
@@ -93,8 +93,14 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 	return alive, err
 }
 
+// renewalHedge is how long a member may take over a renewal before another is asked.
+func (c *Catalog) renewalHedge() time.Duration {
+	t := c.Timeouts()
+	return t.Hedge + timeouts.Gather(t.Election)
+}
+
 // afterTicks calls f after some time, unless it is stopped. The time passes in several sleeps, so that a node which is itself
-// starved first reads the answer that has come. It would otherwise blame the leader, and spend what little it has on handshakes with the other members.
+// starved first reads the answer that has come. It would otherwise blame its member, and spend what little it has on handshakes with the other members.
 func afterTicks(limit time.Duration, f func()) (stop func()) {
 	const ticks = 5
 	ctx, stop := context.WithCancel(context.Background())
@@ -117,7 +123,7 @@ func (ln *line) close() {
 func (c *Catalog) renewAnywhere(l *lease, within time.Duration) (alive bool, err error) {
 	ctx, cancel := context.WithTimeout(c.life, within)
 	defer cancel()
-	return call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (bool, error) {
+	return callHedged(ctx, c, c.renewalHedge(), func(ctx context.Context, conn *grpc.ClientConn) (bool, error) {
 		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
 		if err != nil {
 			return false, err

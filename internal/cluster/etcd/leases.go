@@ -86,18 +86,15 @@ func (l *leaseTimer) Promote(grace time.Duration) {
 // Demote is called when the member stops leading.
 func (l *leaseTimer) Demote() { l.tenure.Store(nil) }
 
-// Renew returns the lease's lifetime in seconds. If it has run out, Renew waits to see whether the revocation commits.
-func (l *leaseTimer) Renew(id lease.LeaseID) (int64, error) {
-	for ; ; time.Sleep(tick) {
-		switch t, held := l.tenure.Load(), l.Lookup(id); {
-		case t == nil:
-			return -1, lease.ErrNotPrimary
-		case held == nil:
-			return -1, lease.ErrLeaseNotFound
-		case t.renew(id):
-			return held.TTL(), nil
+// renewAll renews those of some leases that have not run out, and returns them. It renews none unless the member leads, and never waits.
+func (l *leaseTimer) renewAll(ids ...lease.LeaseID) lifetimes {
+	t, renewed := l.tenure.Load(), lifetimes{}
+	for _, id := range ids {
+		if held := l.Lookup(id); t != nil && held != nil && t.renew(id) {
+			renewed[id] = held.TTL()
 		}
 	}
+	return renewed
 }
 
 // termLed returns the term in which the member believes that it leads, or 0 if it does not lead or has stopped.

@@ -3,6 +3,7 @@ package etcd
 import (
 	"io"
 	"net/http"
+	"net/http/pprof"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,10 @@ func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler, copying *transf
 	peers := etcdhttp.NewPeerHandler(s.Logger(), s)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case renewPath:
+			serveRenewals(s, w, r)
+		case "/debug/pprof/profile":
+			pprof.Profile(w, r)
 		case tallyPath:
 			tallies.ServeHTTP(w, r)
 		case rafthttp.RaftSnapshotPrefix:

@@ -2,68 +2,95 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
+	"go.etcd.io/etcd/server/v3/lease"
 )
 
-// renewer always has a renewal to send.
-type renewer struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (r renewer) Context() context.Context { return r.ctx }
-func (r renewer) RecvMsg(any) error        { return nil }
-func (r renewer) SendMsg(any) error        { return nil }
-
-func TestAFollowerPassesOnFewRenewalsAtOnceAndSeesThemThrough(t *testing.T) {
+func TestAFollowerPassesOnOneBatchOfRenewalsAtATimeAndSeesItThrough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		answers, elections := make(chan struct{}), make(chan struct{})
-		var leads atomic.Bool
-		var passed, abandoned atomic.Int32
-		intercept := queueRenewals(leadership{leads.Load, func() <-chan struct{} { return elections }})
-		renew := func(_ any, stream grpc.ServerStream) error {
-			if err := stream.RecvMsg(nil); err != nil {
-				return err
-			}
-			passed.Add(1)
-			select {
-			case <-answers:
-				return stream.SendMsg(nil)
-			case <-stream.Context().Done():
-				abandoned.Add(1)
-				return stream.Context().Err()
-			}
-		}
-		clients, hangUp := context.WithCancel(t.Context())
-		send := func(ctx context.Context, renewals int) {
-			for range renewals {
+		answers := make(chan error)
+		var calls, passed, renewed atomic.Int32
+		b := &batcher{rest: time.Second, send: func(ids []lease.LeaseID) (receipt, error) {
+			calls.Add(1)
+			passed.Add(int32(len(ids)))
+			return receipt{}, <-answers
+		}}
+		send := func(ctx context.Context, leases lease.LeaseID) {
+			for id := range leases {
 				go func() {
-					_ = intercept(nil, renewer{ctx: ctx}, &grpc.StreamServerInfo{FullMethod: pb.Lease_LeaseKeepAlive_FullMethodName}, renew)
+					if _, err := b.renew(ctx, id); err == nil {
+						renewed.Add(1)
+					}
 				}()
 			}
 		}
-		expect := func(when string, wantPassed, wantAbandoned int32) {
+		expect := func(when string, want [3]int32) {
 			t.Helper()
-			if synctest.Wait(); passed.Load() != wantPassed || abandoned.Load() != wantAbandoned {
-				t.Errorf("%s, %d had been passed on and %d abandoned", when, passed.Load(), abandoned.Load())
+			synctest.Wait()
+			if got := [3]int32{calls.Load(), passed.Load(), renewed.Load()}; got != want {
+				t.Errorf("%s, the calls, the renewals in them and those confirmed were %v, want %v", when, got, want)
 			}
 		}
+		send(t.Context(), 1)
+		expect("at first", [3]int32{1, 1, 0})
+		clients, hangUp := context.WithCancel(t.Context())
 		send(clients, 100)
-		expect("at first", mostForwarded, 0)
-		answers <- struct{}{}
-		expect("after an answer", mostForwarded+1, 0)
+		send(t.Context(), 50) // the same leases again
+		time.Sleep(time.Minute)
+		expect("while the leader was slow", [3]int32{1, 1, 0})
 		hangUp()
-		expect("once the clients had gone", mostForwarded+1, 0)
-		close(elections)
-		expect("after an election", mostForwarded+1, mostForwarded)
-		leads.Store(true)
-		send(t.Context(), 100)
-		expect("on the leader", mostForwarded+101, mostForwarded)
-		close(answers)
+		answers <- nil
+		expect("after an answer", [3]int32{1, 1, 1})
+		time.Sleep(b.rest)
+		expect("after a rest", [3]int32{2, 101, 1})
+		answers <- lease.ErrNotPrimary
+		time.Sleep(time.Minute)
+		expect("after a failure", [3]int32{2, 101, 1})
 	})
+}
+
+func TestAFollowerThatIsBehindConfirmsNoRenewal(t *testing.T) {
+	t.Parallel()
+	s := foundAlone(t.TempDir(), "")
+	defer s.HardStop()
+	<-s.ReadyNotify()
+	const id, seconds, behind = 1, 3, 20
+	ahead, r := receipt{lifetimes{id: seconds}, s.AppliedIndex() + behind}, newRenewer(s)
+	r.batches.send = func([]lease.LeaseID) (receipt, error) { return ahead, nil }
+	brief, cancel := context.WithTimeout(t.Context(), 4*tick)
+	defer cancel()
+	if _, err := r.renewAtLeader(brief, id); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("while it was behind, it gave error %v", err)
+	}
+	for range behind {
+		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 3600}))
+	}
+	if got := must(r.renewAtLeader(t.Context(), id)); got != seconds {
+		t.Errorf("once it had caught up, it gave %d s", got)
+	}
+}
+
+func TestALeaseThatHasRunOutDoesNotHoldUpItsBatch(t *testing.T) {
+	t.Parallel()
+	s := foundAlone(t.TempDir(), "")
+	defer s.HardStop()
+	<-s.ReadyNotify()
+	const over, kept, unknown = 1, 2, 3
+	for _, id := range []int64{over, kept} {
+		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id, TTL: 3600}))
+	}
+	timer := &leaseTimer{Lessor: leaseTimerOf(s)} // it does not sweep, so the revocation never commits
+	if renewed := timer.renewAll(kept); len(renewed) > 0 {
+		t.Errorf("a member that does not lead renewed %v", renewed)
+	}
+	timer.tenure.Store(&tenure{holders: map[lease.LeaseID]holder{over: {over: true}}})
+	if renewed := timer.renewAll(over, unknown, kept); len(renewed) != 1 || renewed[kept] != 3600 {
+		t.Errorf("the leader renewed %v", renewed)
+	}
 }

@@ -99,8 +99,7 @@ func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *
 		}
 		return answer(ctx, s, req, handle)
 	}
-	who := leadership{func() bool { return leads(s) }, s.LeaderChanged}
-	return v3rpc.Server(s, nil, intercept, append(more, grpc.ChainStreamInterceptor(batchWatches(), queueRenewals(who)),
+	return v3rpc.Server(s, nil, intercept, append(more, grpc.ChainStreamInterceptor(batchWatches(), newRenewer(s).intercept),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))...)
 }

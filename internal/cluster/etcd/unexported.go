@@ -39,6 +39,15 @@ func replaceLeaseTimer(s *etcdserver.EtcdServer) {
 	*lessor = &leaseTimer{Lessor: *lessor, server: s}
 }
 
+func leaseTimerOf(s *etcdserver.EtcdServer) *leaseTimer {
+	return (*field[lease.Lessor](s, "lessor")).(*leaseTimer)
+}
+
+// peerTransport returns the way by which a server calls other members, outside Raft.
+func peerTransport(s *etcdserver.EtcdServer) http.RoundTripper {
+	return *field[http.RoundTripper](s, "peerRt")
+}
+
 // timeSyncs has a server that has yet to start note how long its log takes.
 func timeSyncs(s *etcdserver.EtcdServer, times *lagTimes) {
 	log := field[storage.Storage](s, "r", "storage")
@@ -56,10 +65,10 @@ func secureCalls(s *etcdserver.EtcdServer, secure func(*http.Transport)) error {
 	if err := raft.Start(); err != nil {
 		return err
 	}
-	for _, calls := range []*http.RoundTripper{
-		field[http.RoundTripper](raft, "streamRt"), field[http.RoundTripper](raft, "pipelineRt"), field[http.RoundTripper](s, "peerRt"),
+	for _, calls := range []http.RoundTripper{
+		*field[http.RoundTripper](raft, "streamRt"), *field[http.RoundTripper](raft, "pipelineRt"), peerTransport(s),
 	} {
-		secure((*calls).(*http.Transport))
+		secure(calls.(*http.Transport))
 	}
 	for _, m := range s.Cluster().Members() {
 		if m.ID != s.MemberID() {

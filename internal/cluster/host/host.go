@@ -234,6 +234,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		return nil, err
 	}
 	h.view.Store(view)
+	h.catalog.Heed(func(node int) bool { return fitToServe(node, view.Health()) })
 	h.tasks.Go(func() { h.retime(h.life, view) })
 	h.tasks.Go(func() { h.leadOnlyIfFit(h.life, view) })
 	h.tasks.Go(func() { h.compareLags(h.life) })

@@ -9,13 +9,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
+// fitToServe reports whether other nodes' calls should wait for a node's member, as their leader or as the follower that takes them.
+func fitToServe(node int, picture *health.Picture) bool {
+	return picture.Node(node) == health.Sound && !slices.ContainsFunc(picture.Verdicts(node), func(v health.Verdict) bool { return v.Part == health.OfCatalog })
+}
+
 // heirs returns the seats to which a leader should hand over, or nil if it should stay.
 //
 // Invariant: leadership moves only from a node that is unfit to one that is fit. So it can't come back until the verdict is lifted, which is damped.
 func heirs(leader int, seats []int, picture *health.Picture) []int {
-	unfit := func(node int) bool {
-		return picture.Node(node) != health.Sound || slices.ContainsFunc(picture.Verdicts(node), func(v health.Verdict) bool { return v.Part == health.OfCatalog })
-	}
+	unfit := func(node int) bool { return !fitToServe(node, picture) }
 	if !unfit(leader) || picture.Verdicts(leader) == nil { // one whose lease has merely run out is about to have another
 		return nil
 	}

@@ -41,6 +41,9 @@ const (
 	LongestTick = time.Second
 )
 
+// Gather returns how long a follower may keep a renewal, for others to go with it to the leader.
+func Gather(election time.Duration) time.Duration { return election / 4 }
+
 // For returns the timeouts for a number of nodes.
 func For(nodes int) Table {
 	slack := time.Duration(1 + nodes/300)
