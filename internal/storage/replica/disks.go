@@ -46,9 +46,6 @@ func (s *Store) openSegments(c Config) {
 // noticePrefix and a segment's number are a key in the catalog while its disk has a notice.
 const noticePrefix = "table/full/"
 
-// freePrefix and a segment's number hold its free bytes. Every node hears of each change, so one of under an eighth is not written.
-const freePrefix = noticePrefix + "free/"
-
 // tightPrefix and a segment's number are a key while its disk has no room to spare for further copies.
 const tightPrefix = noticePrefix + "tight/"
 
@@ -163,9 +160,8 @@ func (s *Store) reportDisks(ctx context.Context) error {
 				return err
 			}
 		}
-		free := status.Free / s.sharing[id]
-		if told, ok := roster.free[id]; status.Failure == nil && (!ok || max(free, told)-min(free, told) > max(free, told)/8) {
-			ops = append(ops, catalog.PutJSON(freePrefix+strconv.Itoa(id), free))
+		if status.Failure == nil {
+			ops = append(ops, roster.tellFree(id, status.Free/s.sharing[id])...)
 		}
 		if tight := status.Spare == 0 && status.Failure == nil; tight && !roster.Tight[id] {
 			ops = append(ops, catalog.Put(tightPrefix+strconv.Itoa(id), nil))

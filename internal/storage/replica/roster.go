@@ -40,7 +40,7 @@ type Roster struct {
 	notices  map[int]notice
 	// Promised is the bytes that each segment keeps for the ingests under way.
 	Promised int64
-	// free is about the free bytes of each segment, and ample is how many give a segment a whole share of new pieces.
+	// free is about the free bytes of some segments (see freePrefix), and ample is how many give a segment a whole share of new pieces.
 	free     map[int]int64
 	ample    int64
 	spared   func() []int
@@ -115,30 +115,6 @@ func (s *Store) Roster() *Roster {
 	r.ample, r.absences = r.ampleRoom(), r.findAbsences(func(node int) time.Time { return s.DownSince(r, node) })
 	s.lastRoster.Store(r)
 	return r
-}
-
-// ampleRoom is three quarters of the median disk's free space. Disks with more all take the same share of new pieces,
-// since a job is quickest on rows that lie evenly. Those with less take less, so that all are full at about the same time.
-func (r *Roster) ampleRoom() int64 {
-	var free []int64
-	for _, site := range r.Sites {
-		if bytes, ok := r.free[site.Segment]; ok && r.TakesWrites(site) {
-			free = append(free, bytes)
-		}
-	}
-	if len(free) == 0 {
-		return 0
-	}
-	slices.Sort(free)
-	return free[len(free)/2] / 4 * 3
-}
-
-// Share returns how much of an equal share of new pieces a segment should take, up to 1.
-func (r *Roster) Share(segment int) float64 {
-	if free, ok := r.free[segment]; ok && free < r.ample {
-		return float64(free) / float64(r.ample)
-	}
-	return 1
 }
 
 // Spared lists the nodes that jobs keep off.
