@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -29,9 +30,27 @@ type changesAfter struct {
 	Rev    int64  `json:"rev"`
 }
 
+// relaysOf returns a node's relay and its stand-in, or nil if it has none.
+func relaysOf(node int) []int {
+	if node < firstRelay+relays {
+		return nil
+	}
+	return []int{firstRelay + node%relays, firstRelay + (node+relays/2)%relays}
+}
+
+// Relay returns this node's relay, or else its stand-in, if it has one that is sound. Call it only after Join.
+func (h *Host) Relay() (node int, ok bool) {
+	for _, node := range relaysOf(h.cfg.Node) {
+		if h.view.Load().Health().Node(node) == health.Sound {
+			return node, true
+		}
+	}
+	return 0, false
+}
+
 // relay returns where this node gets the shared prefixes from, or nil if that is the catalog.
 func (h *Host) relay() catalog.Relay {
-	if h.cfg.Node < firstRelay+relays {
+	if relaysOf(h.cfg.Node) == nil {
 		return nil
 	}
 	return func(ctx context.Context, prefix string, after int64) (changes catalog.Changes, err error) {
@@ -42,7 +61,7 @@ func (h *Host) relay() catalog.Relay {
 
 // askRelay calls this node's relay, or else its stand-in.
 func (h *Host) askRelay(ctx context.Context, path string, in, out any) (err error) {
-	for _, node := range [...]int{firstRelay + h.cfg.Node%relays, firstRelay + (h.cfg.Node+relays/2)%relays} {
+	for _, node := range relaysOf(h.cfg.Node) {
 		if h.peers.Suspect(node) {
 			err = errors.Join(err, errs.Unavailable.Errorf("node %d %w", node, rpc.ErrUnreachable))
 		} else if err = h.peers.Call(ctx, node, path, in, out); err == nil {

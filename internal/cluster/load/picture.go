@@ -1,10 +1,8 @@
 package load
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
-	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,12 +15,9 @@ import (
 )
 
 const (
-	reportPath  = rpc.Prefix + "load/report"
-	picturePath = rpc.Prefix + "load/picture"
+	reportPath = rpc.Prefix + "load/report"
 	// mostAsked is how many nodes are asked for their reports in each tick.
 	mostAsked = 80
-	// copyTimeout is how long planning waits for a copy of the picture.
-	copyTimeout = 250 * time.Millisecond
 	// unknownAge is the Age of the stand-in for a node that has never answered.
 	unknownAge = 3600
 )
@@ -33,25 +28,29 @@ type Picture struct {
 	own    *Monitor
 	peers  *rpc.Peers
 	health func() *health.Picture
+	relay  func() (node int, ok bool)
 
 	mu     sync.Mutex
 	nodes  map[int]*entry
 	copied time.Time
-	// encoded is the picture as it was last sent to another node, at encodedAt.
-	encoded   []byte
-	encodedAt time.Time
+	// latest counts the reports that have come here. source is how far this has copied another Picture.
+	latest, source cursor
 }
 
 type entry struct {
-	report Report
-	at     time.Time // of its arrival; zero if none has come
-	asked  time.Time
+	report  Report
+	at      time.Time // of its arrival; zero if none has come
+	arrival uint64    // its place among those that have come
+	asked   time.Time
 }
 
 // NewPicture returns the picture seen from the monitor's node, and shows the monitor that node's calls.
 func NewPicture(own *Monitor, peers *rpc.Peers) *Picture {
 	peers.OnReply(own.replied)
-	return &Picture{own: own, peers: peers, health: func() *health.Picture { return nil }, nodes: map[int]*entry{}}
+	return &Picture{
+		own: own, peers: peers, nodes: map[int]*entry{}, latest: cursor{Picture: rand.Uint64()},
+		health: func() *health.Picture { return nil }, relay: func() (int, bool) { return 0, false },
+	}
 }
 
 // Heed has Cached allow for the cluster's health. Call it before any other method.
@@ -63,9 +62,7 @@ func (p *Picture) Routes(mux *http.ServeMux) {
 		p.own.confirm()
 		return p.own.Report(), nil
 	}))
-	mux.HandleFunc("GET "+picturePath, func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = w.Write(p.encode()) // or the caller has gone
-	})
+	mux.HandleFunc("POST "+copyPath, p.serveCopy)
 }
 
 func (p *Picture) put(reports ...Report) {
@@ -73,7 +70,8 @@ func (p *Picture) put(reports ...Report) {
 	defer p.mu.Unlock()
 	for _, r := range reports {
 		e := p.entry(r.Node)
-		e.report, e.at = r, monotonic.Now()
+		p.latest.Arrivals++
+		e.report, e.at, e.arrival = r, monotonic.Now(), p.latest.Arrivals
 	}
 }
 
@@ -112,59 +110,10 @@ func (p *Picture) pick(nodes []int) []int {
 	return nodes
 }
 
-// encode returns all the reports that have come. Only the medians of their Stages are
-// used, so a sample of those is enough.
-func (p *Picture) encode() []byte {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if time.Since(p.encodedAt) < window {
-		return p.encoded
-	}
-	var reports []Report
-	sampled := 0
-	for _, e := range p.nodes {
-		if r := e.aged(); !e.at.IsZero() {
-			if sampled += min(1, len(r.Stages)); sampled > mostAsked {
-				r.Stages = nil
-			}
-			reports = append(reports, r)
-		}
-	}
-	var encoded bytes.Buffer
-	_ = gob.NewEncoder(&encoded).Encode(reports) // plain numbers, into memory
-	p.encoded, p.encodedAt = encoded.Bytes(), monotonic.Now()
-	return p.encoded
-}
-
 func (e *entry) aged() Report {
 	r := e.report
 	r.Age += time.Since(e.at).Seconds()
 	return r
-}
-
-// Copy takes the picture of the node that gathers, unless it has just done so. If that
-// node does not answer, the reports age.
-func (p *Picture) Copy(ctx context.Context, from int) {
-	p.mu.Lock()
-	fresh := time.Since(p.copied) < tick
-	p.mu.Unlock()
-	if fresh || from == p.peers.Self() {
-		return
-	}
-	asking, cancel := context.WithTimeout(ctx, copyTimeout)
-	defer cancel()
-	if reply, err := p.peers.Do(asking, from, http.MethodGet, picturePath); err == nil {
-		defer reply.Close()
-		var reports []Report
-		if text, err := io.ReadAll(reply); err == nil && gob.NewDecoder(bytes.NewReader(text)).Decode(&reports) == nil {
-			p.put(reports...)
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if ctx.Err() == nil { // a caller that has left must not keep the picture from the next
-		p.copied = monotonic.Now()
-	}
 }
 
 // Cached returns one report for each node of up, in order, without asking any.

@@ -210,6 +210,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})
 	picture := load.NewPicture(s.monitor, s.peers)
 	picture.Heed(s.members.Health)
+	picture.Through(n.host.Relay)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
