@@ -51,7 +51,10 @@ type Mixed struct {
 	// NoReference compares results only with the first of their kind. That saves most of the set-up on a small client,
 	// but misses an error that every run makes. It suits an older build, some of whose results the reference can't check.
 	NoReference bool
-	Log         io.Writer
+	// NoAlone runs each chain only once before the load, and several at a time. That shortens the set-up
+	// on a cluster that is dear to hold, but the times alone and the slowdowns then mean little.
+	NoAlone bool
+	Log     io.Writer
 
 	response string        // the name of the signal that filters
 	scan     client.Source // what the recorders ingest
@@ -161,12 +164,17 @@ func (m *Mixed) timeAlone(ctx context.Context) error {
 	user := m.Users[0]
 	var turn sync.Mutex
 	inTurn := func(ctx context.Context, r client.JobRequest) (client.Job, error) {
-		turn.Lock()
-		defer turn.Unlock()
+		if !m.NoAlone {
+			turn.Lock()
+			defer turn.Unlock()
+		}
 		return user.Run(ctx, r, nil)
 	}
 	checks, checking := errgroup.WithContext(ctx)
 	checks.SetLimit(checksAtOnce)
+	if m.NoAlone {
+		checks.SetLimit(max(checksAtOnce, runtime.GOMAXPROCS(0)))
+	}
 	for _, c := range m.chains {
 		checks.Go(func() error {
 			return m.run(checking, user, c, inTurn, func(s *step, job client.Job) (err error) {
@@ -181,6 +189,9 @@ func (m *Mixed) timeAlone(ctx context.Context) error {
 		})
 	}
 	err := checks.Wait()
+	if m.NoAlone {
+		return err
+	}
 	m.announce("timing them alone")
 	for _, c := range m.chains {
 		if err != nil {

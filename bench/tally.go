@@ -153,7 +153,7 @@ func (t *tally) addNodes(nodes []client.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, n := range nodes {
-		if !n.Up && n.State != "removed" {
+		if isDown(n) {
 			t.down[n.ID] = true
 		}
 	}

@@ -86,6 +86,7 @@ func init() {
 	f.StringVar(&mixed.Hog, "hog", "", "a shell `command` that loads this machine, off and on while jobs run")
 	f.DurationVar(&mixed.HogTurn, "hog-turn", 5*time.Second, "how long it rests, and then runs")
 	f.BoolVar(&mixed.NoReference, "no-reference", false, "compare results only with each other, as when timing an older build")
+	f.BoolVar(&mixed.NoAlone, "no-alone", false, "shorten the set-up, by not timing each job on an idle cluster")
 	cmd.MarkFlagsMutuallyExclusive("mirrors", "layouts")
 	benchCommand.AddCommand(cmd)
 }
