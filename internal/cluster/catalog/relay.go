@@ -50,7 +50,7 @@ func (c *Catalog) Since(ctx context.Context, prefix string, after int64) (Change
 		}
 		f := shared.(*Follower)
 		changed, hedge := f.Changed(), c.Timeouts().Hedge
-		if changes, ok := f.since(after); ok {
+		if changes := f.Since(after); changes.Whole || len(changes.Entries) > 0 {
 			return changes, nil
 		}
 		if !c.inTouch() {
@@ -67,13 +67,14 @@ func (c *Catalog) Since(ctx context.Context, prefix string, after int64) (Change
 	}
 }
 
-func (f *Follower) since(after int64) (_ Changes, ok bool) {
+// Since returns the changes after a revision, or every key if it no longer has them all.
+func (f *Follower) Since(after int64) Changes {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	changes := Changes{Rev: f.rev, Whole: after < f.recentAfter}
 	if changes.Whole {
 		changes.Entries = f.entriesLocked()
-		return changes, true
+		return changes
 	}
 	first, _ := slices.BinarySearchFunc(f.recent, after, func(c change, after int64) int {
 		if c.at > after {
@@ -84,7 +85,7 @@ func (f *Follower) since(after int64) (_ Changes, ok bool) {
 	for _, c := range f.recent[first:] {
 		changes.Entries = append(changes.Entries, c.Entry)
 	}
-	return changes, len(changes.Entries) > 0
+	return changes
 }
 
 func (f *Follower) rememberLocked(changes Changes) {

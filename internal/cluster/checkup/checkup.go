@@ -83,7 +83,7 @@ func (c *Checkup) Run(ctx context.Context) error {
 	c.tasks.Go(func() { c.publish(ctx) })
 	watches, histories := map[process]func(){}, map[int]health.History{}
 	for ctx.Err() == nil {
-		changed, r := c.Members.Changed(), newRing(c.Members.Nodes(), c.Members.Live)
+		changed, r := c.Members.Changed(), newRing(c.Members.Ring(), c.Members.Live)
 		charges := r.charges(c.Members.Self())
 		c.watchOnly(ctx, charges, watches)
 		maps.DeleteFunc(histories, func(node int, _ health.History) bool { return !slices.Contains(charges, node) })

@@ -29,7 +29,7 @@ func TestEveryNodeHasAWardenAndNobodyWatchesMoreThanAFew(t *testing.T) {
 				standings[id].Verdicts = []health.Verdict{{Part: health.OfLink, State: health.Slow}}
 			}
 		}
-		r, picture := newRing(nodes, func(id int) bool { return standings[id].Live }), health.NewPicture(standings)
+		r, picture := newRing(member.RingOf(nodes), func(id int) bool { return standings[id].Live }), health.NewPicture(standings)
 		for id := range nodes {
 			warden := r.warden(id, picture)
 			if warden == id || !standings[warden].Live || !slices.Contains(r.charges(warden), id) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
 // ring says who watches whom.
@@ -15,11 +14,10 @@ type ring struct {
 	live  []bool // by place in order
 }
 
-func newRing(nodes []member.Node, live func(node int) bool) (r ring) {
-	for _, n := range member.AcrossRacks(nodes) {
-		if n.State != member.Removed {
-			r.order, r.live = append(r.order, n.ID), append(r.live, live(n.ID))
-		}
+func newRing(order []int, live func(node int) bool) ring {
+	r := ring{order, make([]bool, len(order))}
+	for place, node := range order {
+		r.live[place] = live(node)
 	}
 	return r
 }

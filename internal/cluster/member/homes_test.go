@@ -18,7 +18,7 @@ func TestTheDutiesHomesAreInDifferentRacks(t *testing.T) {
 				}
 				homes, used := map[int]bool{}, map[string]bool{}
 				for _, name := range duties {
-					home := homeOf(name, nodes)
+					home := homeOf(name, RingOf(nodes))
 					homes[home], used[nodes[home].Rack] = true, true
 				}
 				if len(homes) != len(duties) || len(used) != min(racks, len(duties)) {

@@ -33,18 +33,17 @@ var duties = []string{"admission", "catalog", "table"}
 // Lead is Hold for a duty that any node can do. The name has a home node, which takes it over whenever it is sound.
 // Otherwise the first node to start would have every duty, and probably the catalog's leader as well.
 func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Context, fence catalog.Cond)) {
-	v.compete(ctx, name, func() int { return homeOf(name, v.Nodes()) }, work)
+	v.compete(ctx, name, func() int { return homeOf(name, v.Ring()) }, work)
 }
 
 // homeOf returns a duty's home. Taken across the racks, the first nodes are likely to keep the catalog, and the next are the homes.
 // It ignores who is up, so that one node's failure moves no other's duty.
-func homeOf(name string, nodes []Node) int {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Removed })
+func homeOf(name string, ring []int) int {
 	duty := slices.Index(duties, name)
-	if duty < 0 || len(nodes) < homesFrom {
+	if duty < 0 || len(ring) < homesFrom {
 		return noHome
 	}
-	return AcrossRacks(nodes)[recovery.MaxSeats+duty].ID
+	return ring[recovery.MaxSeats+duty]
 }
 
 // Hold competes for a name until ctx ends, and runs work whenever this node has it.

@@ -21,3 +21,11 @@ func AcrossRacks(nodes []Node) []Node {
 	}
 	return slices.Concat(rounds...)
 }
+
+// RingOf returns the numbers of the nodes that have not been removed, taken AcrossRacks.
+func RingOf(nodes []Node) (ring []int) {
+	for _, n := range AcrossRacks(slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Removed })) {
+		ring = append(ring, n.ID)
+	}
+	return ring
+}

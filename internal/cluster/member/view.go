@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 )
 
 // retryAfter is the pause after a call to the catalog has failed.
@@ -31,19 +29,6 @@ type View struct {
 	state    atomic.Pointer[state]
 	suspect  atomic.Pointer[func(node int) bool] // see GiveWayWhenCutOff
 	evicted  sync.Map                            // a node to the last of its boots that Evict looked into
-}
-
-// state is immutable. Its slices are indexed by node.
-type state struct {
-	rev       int64
-	nodes     []Node
-	revs      []int64
-	boots     []string // "" for a node that is down
-	downSince []time.Time
-	hosts     map[int]int // by segment
-	standings []health.Standing
-	health    *health.Picture
-	changed   chan struct{}
 }
 
 // Join announces that node self is alive, and keeps doing so until ctx ends or the
@@ -149,52 +134,16 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 	}
 }
 
-// refresh parses only what changed, since each of a thousand nodes does it for each of the others' starts.
 func (v *View) refresh() {
 	old := v.state.Load()
-	s := &state{rev: v.follower.Rev(), hosts: make(map[int]int, len(old.hosts)), changed: make(chan struct{})}
-	live, entries := map[string]string{}, v.follower.Entries()
-	for _, e := range entries {
-		if id, ok := strings.CutPrefix(e.Key, livePrefix); ok {
-			live[id] = strings.Trim(string(e.Value), `"`)
-		}
-		number, ok := strings.CutPrefix(e.Key, nodePrefix)
-		if !ok {
-			continue
-		}
-		id := len(s.nodes)
-		n := Node{ID: id}
-		if id < len(old.nodes) && old.revs[id] == e.Rev {
-			n = old.nodes[id]
-		} else if err := e.Decode(&n); err != nil {
-			slog.Error("ignoring a node's record", "error", err)
-		}
-		boot, since := live[number], time.Time{} // live keys sort before node keys
-		if n.State == Removed || superseded(boot, n) {
-			boot = ""
-		}
-		if boot == "" {
-			if since = at(old.downSince, id); since.IsZero() {
-				since = monotonic.Now()
-			}
-		}
-		s.nodes, s.revs = append(s.nodes, n), append(s.revs, e.Rev)
-		s.boots, s.downSince = append(s.boots, boot), append(s.downSince, since)
-		for _, segment := range n.Segments {
-			s.hosts[segment] = id
-		}
+	changes := v.follower.Since(old.rev)
+	if changes.Rev <= old.rev { // only a restored catalog can have changed like that
+		changes = v.follower.Since(0)
 	}
-	s.readHealth(entries)
-	v.catalog.Resize(Size(s.nodes))
+	s := old.next(changes, monotonic.Now())
+	v.catalog.Resize(len(s.ring))
 	v.state.Store(s)
 	close(old.changed)
-}
-
-// superseded reports whether a boot is of a machine that has been replaced as node n.
-func superseded(boot string, n Node) bool {
-	_, text, _ := strings.Cut(boot, ".")
-	generation, err := strconv.Atoi(text)
-	return err == nil && generation < n.Generation
 }
 
 // reach waits until the view shows a revision at which a member key was written.
@@ -221,6 +170,9 @@ func (v *View) Self() int { return v.self }
 
 // Nodes returns every node, the removed ones too, indexed by number.
 func (v *View) Nodes() []Node { return v.state.Load().nodes }
+
+// Ring returns RingOf the nodes. It is shared: do not change it.
+func (v *View) Ring() []int { return v.state.Load().ring }
 
 // Node returns one node, or the zero Node if there is none of that number.
 func (v *View) Node(id int) Node { return at(v.Nodes(), id) }

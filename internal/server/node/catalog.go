@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"path/filepath"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -70,7 +69,7 @@ func (s *services) backUpCatalog(c *call) (any, error) {
 // leaveIfRestored ends a node that ran through a restore. What it remembers of
 // versions and jobs may be of a history that no longer happened.
 func (s *services) leaveIfRestored(ctx context.Context) error {
-	for sleep.For(ctx, time.Second/4) {
+	for sleep.For(ctx, s.host.Catalog().Timeouts().Hedge) {
 		if s.host.RanThroughRestore(ctx) {
 			return errs.Conflict.Errorf("the catalog was restored from a backup while node %d was running: start the node again", s.ID)
 		}
