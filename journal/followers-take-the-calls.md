@@ -39,3 +39,8 @@ So followers gain 1.5 times, and the two together **2.5, against a target of 3**
 
 Each call has one more hop, which was not timed. A follower that is slow, but under the limits of a verdict, slows a fifth of the nodes. A silent member is left 125 ms later by renewals.
 Every member still applies every commit, and the leader still has a round of heartbeats for each follower's batch of reads: its packets under load did not fall.
+
+## Under faults
+
+The fault harness ran on eight nodes. A run of nearly every fault found no wrong or stale answer, but twice waited over its 90 s. Both times a cluster of over a hundred had been started on its cores, and the members had no leader.
+Two later runs of 21 faults, with the same seed and the two that had been under way, kept every promise. So did about 500 simulated cases on six nodes, which try the choice of a member but not etcd's renewals.
