@@ -98,3 +98,13 @@ def test_an_amendment_equals_an_ingest_with_that_description(db, cluster, noise,
     both = cluster.run("join", f"{name}_both", twin.name, name)
     assert (both["version"], both["freq_mhz"], both["bw_mhz"], both["samples"]) == (1, 702, -8, 32_000)
     np.testing.assert_array_equal(db[f"{name}_both"][2000:, :2], twin[:])
+
+
+def test_a_join_is_purged_with_its_members(db, cluster, bands, name):
+    for band in range(2):
+        store(db, name, bands, band)
+    db.join(f"{name}.all", db.list(f"{name}."))
+    with pytest.raises(chirpdb.Error, match="can't be purged before"):
+        db.sql(f'DROP SIGNAL "{name}.0" PURGE')
+    db.sql(f"DROP SIGNAL (SELECT name FROM signals WHERE name LIKE '{name}.%') PURGE")
+    assert db.list(f"{name}.") == []

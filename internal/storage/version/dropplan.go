@@ -101,6 +101,9 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed, h Head, one catalog
 	if err != nil {
 		return err
 	}
+	if t.writer == (trialDrop{}) { // the joins may be among the drops that are committed with this one
+		clear(joins)
+	}
 	t.last = h.Last
 	planned, latest := len(t.versions), h.Latest
 	var denied error   // for a version in the trash, which may be a former owner's
