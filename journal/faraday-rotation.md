@@ -13,4 +13,4 @@ thousands of samples. Tapering the taps instead makes any block exact, so the re
 **Cost.** A 16-channel filterbank of 512 MiB took 7.0 core-seconds with `--rm`, and 2.0 without, in two runs on a busy machine. That is little for the cut-outs that it is meant for. Half of the product, and each channel's design, are scalar code.
 
 **Checks** (`python/tests/test_faraday.py`). NumPy rotates a burst by 20,000 and passes it through unequal feeds. In both sidebands its linear fraction at 0.25 µs is under 0.25 without `--rm`, and within 0.2% of the truth with it.
-With 300 put in and `--rm 200`, PSRCHIVE's `rmfit` finds 106.4 to 106.5, in both sidebands and both kinds of feed. The wrong sign would leave 500.
+With 300 put in and `--rm 200`, PSRCHIVE's `rmfit` finds 106.4 to 106.5, in both sidebands and both kinds of feed. The wrong sign would leave 500. It finds the same with 100 put in and no `--rm`, so the excess is not the correction's.

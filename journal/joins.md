@@ -23,8 +23,30 @@ and its purge is refused. A join counts itself in each member's head, which ever
 Such a join is therefore read as floats.
 
 **Holes.** Transposes and SQL's scans need boxes that cover the signal. A join lists its holes as pieces of no size, beside the piece before them.
+At first a hole took only that piece's copies. Once the piece was sealed that was one node, and a job was refused while it was down, though every row could be decoded. A hole now takes the stripe too.
+
+**Purging a join with its members.** SQL tries each drop as it is given, alone, and so refused the members. That check is now left to the commit, which sees them all.
 
 ## Checks
 
 `python/tests/test_join.py` joins 26 bands with one missing, one late and one lower sideband, and compares every sample with NumPy's concatenation. Five kinds of job and a search
 pass `verify` on it, and on an even join they equal the jobs on the whole array. An amendment equals a second ingest with the same options.
+
+By hand, 70 jobs of three kinds ran on one join while a member was moved twice, another dropped, all sealed, and four of nine nodes killed in turn. Seven redid tasks, none failed,
+and each result was within 1.4e-7 of the first of its kind.
+
+## Timings
+
+`bench/recorders/run.py joins`: 26 members of 2^23 samples, piped in batches of 8 MiB, on 6 nodes of one busy machine. The ragged join lacks a member, and has one 1 ms late.
+Each cell has the least, median and most seconds of three runs, taken in turn, and then the core-seconds. The aim was 1.1 times the whole recording's time.
+
+| Job | One recording | Join | Ragged join | MiB between nodes: one, join |
+|---|---|---|---|---|
+| Voltages | 1.48 1.53 1.62; 11.0 | 1.00 1.21 1.21; 8.1 | 1.13 1.18 1.29; 8.4 | 1387, 983 |
+| Fold | 1.26 1.32 1.35; 7.6 | 1.02 1.20 1.75; 6.0 | 0.99 1.07 1.12; 6.3 | 555, 253 |
+| Fold in 416 channels | 0.59 0.63 0.71; 4.1 | 0.62 0.62 0.67; 3.5 | 0.57 0.65 0.66; 3.7 | 442, 18 |
+| Search | 0.96 1.00 1.04; 4.9 | 0.84 1.25 1.27; 4.7 | 1.04 1.14 1.36; 5.4 | 655, 365 |
+
+The search's medians miss the aim, though its runs vary by more than that. So did members ingested from small files, whose pieces are 1 MiB: 1.14 s against 1.01 for voltages, 1.16 against 1.03 for the fold,
+and 0.73 against 0.55 in 416 channels. That last job sent 574 MiB against 93, since each of its tasks took the whole band. Cutting the tasks by member gained nothing by itself,
+because they still ran where their sums were kept. They now run beside the rows, and their sums are merged. The small files were not timed again. A fold or a search whose sums are too large to hold that way still fetches rows.

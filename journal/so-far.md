@@ -12,3 +12,5 @@ The number of samples is not enough by itself. Whether the input has gaps choose
 works out all the totals again, from the manifest's own, opening one page of each level. That also gives the beginning's checksum, which `remake` compares. `verify` has no such checksum, and goes by the samples.
 
 The job's usual hold keeps the batches through a close or a purge. For `--par`, the predictor is made five minutes longer than what has arrived, since more arrives while tempo2 runs.
+
+`bench/recorders/run.py live` feeds a pipe 256 MB/s for 6 s, on a busy machine. With no job the recorder fell at most 140 and 95 ms behind. With folds running one after another it fell 27 ms (9 folds) and 200 ms (6).

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -27,6 +28,20 @@ func (s Seal) String() string {
 	}
 }
 
+// LeastSeal returns that of a join, given its members': the one that survives least, with the last of the spares. It is nil if any is.
+func LeastSeal(seals []*Seal) *Seal {
+	if len(seals) == 0 || slices.Contains(seals, nil) {
+		return nil
+	}
+	least := *slices.MinFunc(seals, func(a, b *Seal) int { return a.Parity - b.Parity })
+	for _, s := range seals {
+		if least.Proven = least.Proven && s.Proven; s.SpareUntil.After(least.SpareUntil) {
+			least.SpareUntil = s.SpareUntil
+		}
+	}
+	return &least
+}
+
 // SealRequest seals a version of a recording, and waits until its stripes are proven.
 type SealRequest struct {
 	Signal string `json:"signal"` // NAME or NAME@VERSION
@@ -34,7 +49,7 @@ type SealRequest struct {
 	FreeSpare bool `json:"free_spare,omitempty"`
 }
 
-// Sealed is a version after a seal. A join has no Seal of its own.
+// Sealed is a version after a seal.
 type Sealed struct {
 	SignalInfo
 	WrittenBytes int64 `json:"written_bytes"`
@@ -42,11 +57,7 @@ type Sealed struct {
 
 // Outcome says in a line what has been done.
 func (s Sealed) Outcome() string {
-	wrote := fmt.Sprintf("%s: wrote %s", s.Ref(), size(s.WrittenBytes))
-	if s.Seal == nil {
-		return wrote + "; the recordings that have its rows are sealed"
-	}
-	return fmt.Sprintf("%s; sealed %s", wrote, s.Seal)
+	return fmt.Sprintf("%s: wrote %s; sealed %s", s.Ref(), size(s.WrittenBytes), s.Seal)
 }
 
 // Unsealed counts the closed recordings that could be sealed, and are not.

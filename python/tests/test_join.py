@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from conftest import BINARY
 
 import chirpdb
 
@@ -100,7 +101,8 @@ def test_an_amendment_equals_an_ingest_with_that_description(db, cluster, noise,
     np.testing.assert_array_equal(db[f"{name}_both"][2000:, :2], twin[:])
 
 
-def test_a_join_is_purged_with_its_members(db, cluster, bands, name):
+def test_a_join_is_purged_with_its_members(db, bands, name, monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
     for band in range(2):
         store(db, name, bands, band)
     db.join(f"{name}.all", db.list(f"{name}."))

@@ -79,7 +79,12 @@ func versionsView() *view {
 		text("request", func(s s) string { return requestText(s.Made.Request) }),
 	}.unless(func(s s) bool { return s.Made == nil })
 	op := text("op", func(s s) string {
-		if s.Made == nil {
+		switch {
+		case s.IsAmendment():
+			return "amend"
+		case s.IsJoin():
+			return "join"
+		case s.Made == nil:
 			return "ingest"
 		}
 		return string(s.Made.Request.Op)
@@ -105,6 +110,12 @@ func versionsView() *view {
 			if request.Needs(len(described)) {
 				if g.survives, failure = gauge.Survives(r.live, &sig); errors.Is(failure, errs.NotFound) {
 					g.gone, failure = true, nil
+				}
+			}
+			if failure == nil && sig.IsJoin() && !request.NeedsOnlyFirst(len(described)+1) {
+				info, err := r.Store.Info(r.live, sig.Ref().String())
+				if g.Seal = info.Seal; !errors.Is(err, errs.NotFound) {
+					failure = err
 				}
 			}
 			return failure == nil && each(g)

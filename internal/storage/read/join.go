@@ -188,7 +188,9 @@ func (snap *Snapshot) joinedInfo(ctx context.Context) (api.SignalInfo, error) {
 		info.Unreadable = snap.lacking.Error()
 	}
 	held := [3]map[int]api.SegmentRows{{}, {}, {}}
+	seals := make([]*api.Seal, len(snap.Members))
 	for i, part := range parts {
+		seals[i] = part.Seal
 		for role, all := range [][]api.SegmentRows{part.Segments, part.MirrorSegments, part.ThirdSegments} {
 			for _, rows := range all {
 				before := held[role][rows.Segment]
@@ -200,6 +202,7 @@ func (snap *Snapshot) joinedInfo(ctx context.Context) (api.SignalInfo, error) {
 		info.GapCount, info.GapSamples, info.KeepsWeights = info.GapCount+part.GapCount-len(part.Gaps), info.GapSamples+part.GapSamples, part.KeepsWeights
 	}
 	info.Segments, info.MirrorSegments, info.ThirdSegments = inOrder(held[0]), inOrder(held[1]), inOrder(held[2])
+	info.Seal = api.LeastSeal(seals)
 	listed := signal.MergeGaps(info.Gaps)
 	info.Gaps, info.GapCount = listed[:min(len(listed), api.GapsInInfo)], info.GapCount+len(listed)
 	return info, nil

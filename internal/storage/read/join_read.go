@@ -171,7 +171,7 @@ func (snap *Snapshot) joinedGaps(ctx context.Context, box signal.Box) ([]signal.
 type pieces = iter.Seq2[replica.Piece, error]
 
 // joinedPieces is Pieces for a join. The boxes cover it exactly, and say only where work is best done. Those of
-// its holes have no Size, and the copies of the piece before them. Those that start together are in order of stream.
+// its holes have no Size, and the holders of the piece before them. Those that start together are in order of stream.
 func (snap *Snapshot) joinedPieces(ctx context.Context, from, to int64) pieces {
 	var lists []pieces
 	for _, m := range snap.members {
@@ -185,12 +185,12 @@ func (snap *Snapshot) joinedPieces(ctx context.Context, from, to int64) pieces {
 			yield(replica.Piece{}, snap.lacking)
 			return
 		}
-		near := snap.current.Load().groups.Locate(snap.handle.Root.File).Copies
+		near := snap.current.Load().groups.Locate(snap.handle.Root.File)
 		for p, err := range merged(lists) {
 			if p.Size == 0 {
-				p.Copies = near
+				p.Copies, p.Spare, p.Stripe, p.Role = near.Copies, near.Spare, near.Stripe, near.Role
 			}
-			if near = p.Copies; !yield(p, err) {
+			if near = p; !yield(p, err) {
 				return
 			}
 		}
