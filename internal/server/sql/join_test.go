@@ -17,7 +17,7 @@ func TestAJoinReadsAlikeOnceSealed(t *testing.T) {
 	db := connect(t, admin)
 	db.rows("ALTER SIGNAL high AMEND (freq = 1404)")
 	db.rows("JOIN low, high INTO scan")
-	const state, stats = "SELECT op, sealed FROM versions WHERE name = $1", "SELECT sum(power), sum(mean_re) FROM stats('scan')"
+	const state, stats = "SELECT op, sealed FROM versions WHERE name = $1 ORDER BY version DESC LIMIT 1", "SELECT sum(power), sum(mean_re) FROM stats('scan')"
 	before := strings.Trim(fmt.Sprint(db.rows(stats)), "[]")
 	db.rows("ALTER SIGNAL low SEAL")
 	db.expect("join false", state, "scan")
