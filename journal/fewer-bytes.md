@@ -72,6 +72,21 @@ Single changes are lost in that scatter, so the model judged them, on 75 rough m
 The third cure alone took DM 500 from 8.0 to 7.5 s there. Bursts of mixed jobs moved 28% fewer bytes, and their p95 went from 4.85 s to 4.4. **That is far from half.**
 Their slowest jobs have sweeps of many stretches, so nearly all their series must move.
 
+## Beside 0.3.0
+
+A fourth set of fifteen ran the finished build, then 0.3.0, and then the first again. The builds also differ in their kernels. Every result was checked, to 4.4e-7 or better.
+
+| Seconds, every job | Now | 0.3.0 |
+|---|---|---|
+| DM 71: the first job after a start | 4.5, 3.2 | 6.8 |
+| Later ones | 3.4 3.0 2.8 2.3, 2.6 2.6 2.6 2.6 | 5.1 5.0 5.2 4.9 |
+| DM 500 | 7.0 6.5 6.5 | 10.9 12.5 15.0 |
+| DM 71 with two nodes hogged | 3.3 4.0 3.6 3.6 | 5.9 7.7 6.6 7.7 |
+
+The jobs of 3.2, 3.4 and 3.0 s had two to four times as many joins, because the planner expected the last ones to move with their series.
+Without that term ([diff](not-taken/last-joins-stay.diff)) the model on 19 nodes chose the coarse cut, and took 3.13 s against 3.45. On 75 it does so anyway. But a job with a long sweep then got a plan
+in which a crash redid three times the lost node's work, where the tests allow two. So it was left out.
+
 ## Tried and left out
 
 **Caching the neighbours' rows** ([diff](not-taken/caching-far-rows.diff)) lets repeated jobs send nearly nothing. On the quick machines the jobs that filled the caches took 4.0, 3.4 and 3.2 s, and later ones 2.6, 2.8, 2.3, 2.0, 2.2 and 2.2, against 2.6.

@@ -86,13 +86,13 @@ func TestSlowDisksFirstReadWhatAllWaitFor(t *testing.T) {
 	for _, node := range slow {
 		w := s.workers[node]
 		w.Slow = ledger.Slowness{CPU: 1, Disk: 10, Link: 1}
-		w.believed, w.Speed, s.speed[node] = w.Slow, 0.1, 0.1
+		w.believed, s.speed[node] = w.Slow, 0.1
 	}
 	s.run(func() {
-		awaited := func(node int) bool { return s.workers[node].runningIn(s.lanes[0]) > 0 }
+		awaited := func(w *worker) bool { return w != nil && slices.Contains(slow, w.Node) && w.queues[0].idle > 0 }
 		for _, a := range s.live {
 			near := graph.Near(a.Task)
-			if a.Stage == splitStage && slices.Equal(near, slow) && awaited(slow[0]) && awaited(slow[1]) {
+			if a.Stage == splitStage && (awaited(a.worker) || awaited(a.lender)) {
 				t.Fatalf("at %v, node %d was reading for split %d", s.now, a.Node, a.Index)
 			}
 			if a.Stage == 0 && slices.Contains(slow, a.Node) && !slices.Equal(near, slow) {
