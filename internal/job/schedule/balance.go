@@ -36,22 +36,25 @@ func (l *lane) awaitsFirstSolution() bool { return l.solving && l.solution == ni
 
 // Snapshot is a lane at one moment. It shares nothing that changes with its schedule.
 type Snapshot struct {
-	job      *Graph
-	lane     *lane
-	taken    time.Duration
-	version  int
-	graph    func() *ledger.Graph
-	state    ledger.State
-	solved   *ledger.Graph
-	solution *ledger.Solution
-	demands  map[tap]demand
+	job             *Graph
+	lane            *lane
+	taken           time.Duration
+	version         int
+	graph           func() *ledger.Graph
+	state           ledger.State
+	seeksDuplicates bool
+	solved          *ledger.Graph
+	solution        *ledger.Solution
+	demands         map[tap]demand
 }
 
 // Solve finds where the tasks should run. It may take long, and any goroutine may call it.
 func (b *Snapshot) Solve() {
 	b.solved = b.graph()
 	b.solution = ledger.Solve(b.solved, &b.state)
-	b.demands = b.farDemands()
+	if b.seeksDuplicates {
+		b.demands = b.farDemands()
+	}
 }
 
 // Steps returns the ledger.Solution's.
@@ -82,6 +85,7 @@ func (s *Schedule) snapshot(l *lane) *Snapshot {
 	for i := range s.stages {
 		b.state.Prices = append(b.state.Prices, s.stages[i].prices())
 	}
+	b.seeksDuplicates = s.seeksDuplicates(l)
 	s.judge(l)
 	last := &s.stages[l.stages[len(l.stages)-1]]
 	unsent := map[int]float64{} // by node: the bytes of finished tiles that later lanes will fetch
@@ -158,8 +162,7 @@ func (s *Schedule) mayRemake(t flow.Task) bool {
 		return false
 	}
 	// All that need it wait meanwhile. Where the sweep spans many stretches, that pays only if the holder is plainly slow.
-	stretches := s.reach(st.lane) * float64(len(s.order)) / float64(st.Copies())
-	return stretches <= mostStretches || s.workers[int(task.holder)].believed.Most() >= scatter
+	return s.stretchesInReach(st.lane) <= mostStretches || s.workers[int(task.holder)].believed.Most() >= scatter
 }
 
 // Apply makes those of a solved snapshot's moves that are still possible.

@@ -19,6 +19,8 @@ const (
 	duplicateMargin = 1.1
 	// endShare is what a task takes of the first and last tasks in a range, beside each of the others.
 	endShare = 0.25
+	// Under a sweep of more than widestDuplicated stretches, no node takes enough of any one task's tiles.
+	widestDuplicated = 8
 	// roomForTiles times a Worker's Memory is what it can hold beside its running tasks. Spilling costs more than duplicates save.
 	roomForTiles = 1.75
 )
@@ -40,6 +42,14 @@ func mayDuplicate(st *flow.Stage) bool {
 	return st.Along && st.FetchBytes == 0 && st.StoreBytes == 0 && st.KeepBytes > st.ReadBytes
 }
 
+// seeksDuplicates reports whether any could pay in a lane. A packed signal's holders have no link to spare for them.
+func (s *Schedule) seeksDuplicates(l *lane) bool {
+	fits := func(stage int) bool {
+		return l.duplicable[stage] != nil && slices.ContainsFunc(s.order, func(w *worker) bool { return s.furthestDuplicate(w, stage) > 0 })
+	}
+	return !s.isPacked() && s.stretchesInReach(l) <= widestDuplicated && slices.ContainsFunc(l.stages, fits)
+}
+
 // A tap is a node's fetching from a task on another node, which it names by its entry.
 type tap struct{ node, maker int32 }
 
@@ -54,7 +64,7 @@ func (b *Snapshot) farDemands() map[tap]demand {
 	demands := map[tap]demand{}
 	for entry, t := range b.lane.tasks {
 		st, node := &b.job.Stages[t.Stage], b.solution.Nodes[entry]
-		if st.FetchBytes == 0 || b.state.Places[entry].Freedom != ledger.Idle || len(b.lane.duplicable) == 0 {
+		if st.FetchBytes == 0 || b.state.Places[entry].Freedom != ledger.Idle {
 			continue
 		}
 		var makers []int32
@@ -88,9 +98,6 @@ func (b *Snapshot) position(t flow.Task) float64 { return b.job.Stages[t.Stage].
 func (s *Schedule) chooseDuplicates(b *Snapshot) {
 	for _, w := range s.order {
 		w.toDuplicate = slices.DeleteFunc(w.toDuplicate, func(t flow.Task) bool { return s.stages[t.Stage].lane == b.lane })
-	}
-	if s.isPacked() { // the few holders' links are the limit already
-		return
 	}
 	for tap, d := range b.demands {
 		w, maker, t := s.workers[int(tap.node)], s.workers[int(b.solution.Nodes[tap.maker])], b.lane.tasks[tap.maker]

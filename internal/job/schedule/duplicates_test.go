@@ -56,6 +56,16 @@ func TestAJobEndsThoughEveryDuplicateFails(t *testing.T) {
 	}
 }
 
+// The search takes a time in proportion to the joins times the splits in a sweep.
+func TestNoDuplicatesAreSoughtUnderASweepOfManyStretches(t *testing.T) {
+	const nodes, each = 100, 4
+	s := simulate(t, subbands(nodes, nodes*each, nodes*each/4, false), nodes)
+	b := s.Snapshot(0)
+	if b.Solve(); len(b.demands) > 0 {
+		t.Errorf("%d were weighed", len(b.demands))
+	}
+}
+
 func TestDuplicatesAreFreed(t *testing.T) {
 	s := sweeping(t, 0.1, 100)
 	s.run(func() {})
@@ -82,6 +92,7 @@ func TestAFewLeftOverTasksGoToFewNodes(t *testing.T) {
 func TestSlowDisksFirstReadWhatAllWaitFor(t *testing.T) {
 	const nodes, each = 8, 48
 	graph, slow := chained(subbands(nodes, nodes*each, 4, true), nodes, 1), []int{0, 7} // which share the first run
+	graph.Stages[0].ReadBytes, graph.Stages[0].KeepBytes = 100, 1
 	s := simulate(t, graph, nodes)
 	for _, node := range slow {
 		w := s.workers[node]
