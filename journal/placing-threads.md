@@ -9,7 +9,7 @@ So two computing threads were often sharing one processor. The likely cause is t
 | Move the thread once, and free it again | The kernel can undo that at the thread's next wake-up. Not built. |
 | **Allow each thread every processor but those of the others** | Kept. On a full node it is pinning, and on an emptier one the kernel still chooses. |
 
-It only narrows the affinity that the thread has, so `taskset` and cpusets hold, and it needs no privilege. Nodes that share processors don't know of each other's threads.
+It only narrows the affinity that the thread has, so `taskset` and cpusets hold, and it needs no privilege. Nodes that share processors [later](the-main-jobs-cycles.md#folds) learned of each other's threads.
 
 | Seconds; voltages were not written or checked | Without | With |
 |---|---|---|

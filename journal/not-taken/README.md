@@ -15,3 +15,6 @@
 | `export-write-queue.diff` | 02dfa2d1 | an export's writes on a goroutine of their own ([exports](../export-speed.md)) |
 | `runs-of-tiles.diff` | e1f6f3e9 | four of a series' tiles side by side ([waits for memory](../waits-for-memory.md)) |
 | `fewer-race-tests-at-once.diff` | 77f13d72 | three tests at once under the race detector ([starved tests](../bugs/a-rebalance-ended-uneven-and-its-tests-starved.md)) |
+| `touches-amid-arithmetic.diff` | 74784b00; for reading only | loads and stores that fetch memory from within the kernels ([the main job's cycles](../the-main-jobs-cycles.md)) |
+| `fewer-instructions.diff` | 74784b00, then `go generate`; for timing only, since its windows are wrong | windows by Horner's rule, and sums on the multipliers' ports (the same) |
+| `warming-only-after-growth.diff` | 8d227ee6 | a small result does not restart a local node's warming (the same) |
