@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
-// A band is missing from the join, and one of its members is an amendment.
+// A band is missing from the join, and one of its members amends a version in the trash.
 func TestAJoinReadsAlikeOnceSealed(t *testing.T) {
 	cluster := clustertest.Start(t, 8, 1)
 	admin := cluster.Client(0)
@@ -17,6 +17,7 @@ func TestAJoinReadsAlikeOnceSealed(t *testing.T) {
 	db := connect(t, admin)
 	db.rows("ALTER SIGNAL high AMEND (freq = 1404)")
 	db.rows("JOIN low, high INTO scan")
+	db.rows("DROP SIGNAL high@1")
 	const state, stats = "SELECT op, sealed FROM versions WHERE name = $1 ORDER BY version DESC LIMIT 1", "SELECT sum(power), sum(mean_re) FROM stats('scan')"
 	before := strings.Trim(fmt.Sprint(db.rows(stats)), "[]")
 	db.rows("ALTER SIGNAL low SEAL")

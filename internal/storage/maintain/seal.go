@@ -64,7 +64,7 @@ func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Vers
 
 func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
 	switch {
-	case v.Dropped:
+	case v.Dropped && !v.InTrash: // a join may read it there
 		return errs.NotFound.Errorf("%s has been dropped", v.Ref())
 	case v.Made != nil:
 		return errs.Invalid.Errorf("%s is a result, and keeps two copies: only recordings are sealed, since `chirpdb remake` can make a result again", v.Ref())
