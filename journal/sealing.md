@@ -49,6 +49,13 @@ The last is 1.334 files a piece, or 1.355 bytes a byte with each file's own pari
 - **The janitor seals a name's last version first**, which takes the earlier ones with it. In the order of its queue, each would have had all the later ones rebased.
 - **Marks on small clusters** added a record for each append, which a test of the catalog's size caught. They are left out under eight nodes, and a daily walk covers the race with a growing cluster.
 
+## What a tester found
+
+- **Rows were lost** after a backup of format 1 was restored over a sealed recording. The conversion took the sealed manifest from lost+found, renamed each piece and kept its stripe. The janitor then mended files under the stripe's names,
+  and took that for success, so lost+found could be purged. Now the conversion decodes such pieces into copies, no mover lists a stripe that it did not write, and a mark of hurt goes only on a survey.
+- An unsealed append got a week's spare, which kept its parent's stripes, and so held up the drain that had narrowed them. A spare that keeps stripes of another code now goes at the proof.
+- Status gave a margin of two to stripes whose homes were up but wiped. It now leaves out the homes that a comparison has found short.
+
 ## Found on the way
 
 - The giving back of third copies retraced every share after any restore with loss, and so failed while a node was silent. It now shares the repairer's step, which is done once.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -320,7 +321,12 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 	if src.Open && !k.hasBatches(ctx, listed, src) || !src.Open && (v.Open || v.Checksum != src.Checksum) {
 		return false
 	}
-	for pieces, err := range manifest.Chunks(listed, version.Chunk) {
+	return k.isInReach(ctx, v)
+}
+
+// isInReach reports whether all of a version's rows are.
+func (k *Keeper) isInReach(ctx context.Context, v *version.Version) bool {
+	for pieces, err := range manifest.Chunks(v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups)), version.Chunk) {
 		found, unasked := k.files.Survey(ctx, v.Groups.LocateAll(pieces), replica.ByName, replica.EveryNode)
 		if err != nil || unasked != nil || slices.ContainsFunc(found, func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) == 0 }) {
 			return false
@@ -333,6 +339,7 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 type rowsOf struct{ name, checksum string }
 
 // ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does.
+// Any that are sealed are given where they can now be read.
 func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
 	for src, err := range k.lostFormsOf(ctx, r) {
 		if err != nil {
@@ -342,7 +349,8 @@ func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica
 		for p, unread := range src.page.All(k.openAnywhere(ctx, src.groups)) {
 			pieces, err = append(pieces, p), errors.Join(err, unread)
 		}
-		if err == nil {
+		sealed := pieces[:sort.Search(len(pieces), func(i int) bool { return pieces[i].Stripe == nil })] // they come first
+		if err == nil && k.locate(ctx, src.groups, sealed) == nil && !slices.ContainsFunc(sealed, hasNoCopy) {
 			return pieces, nil
 		}
 	}

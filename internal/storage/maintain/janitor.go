@@ -182,12 +182,25 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 		if err != nil {
 			return err
 		}
+		mended := false
 		for i, p := range chunk.pieces {
 			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
 				return err
 			}
+			for slot := range p.Copies {
+				if chunk.found[i][slot] == replica.Gone {
+					mended = k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, offered{Sources: links[i]}) || mended
+				}
+			}
+		}
+		if mended { // a mark goes only on what a survey shows
+			if chunk.pieces, chunk.found, err = k.versions.SurveyHomes(ctx, v.Groups, chunk.listed, replica.ByName); err != nil {
+				return err
+			}
+		}
+		for i, p := range chunk.pieces {
 			for slot, c := range p.Copies {
-				if found := chunk.found[i][slot]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, offered{Sources: links[i]})) {
+				if found := chunk.found[i][slot]; !found.Readable() {
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
 				}
 			}

@@ -51,7 +51,8 @@ type offered struct {
 
 type taken struct {
 	Same bool `json:"same,omitempty"`
-	// Bytes is those in the segment's own digest.
+	// Files and Bytes are those in the segment's own digest.
+	Files int   `json:"files,omitempty"`
 	Bytes int64 `json:"bytes,omitempty"`
 	// Spare is as in segment.Status.
 	Spare int64 `json:"spare,omitempty"`
@@ -85,7 +86,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	if o.Digest != nil {
 		sh := share{o.To.Segment, o.Group}
 		own := k.digestOfNeed(sh, o.Need)
-		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Bytes: own.Bytes, Spare: seg.Spare()}, nil
+		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Files: own.Files, Bytes: own.Bytes, Spare: seg.Spare()}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group

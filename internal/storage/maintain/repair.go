@@ -59,7 +59,8 @@ type shareState struct {
 	doubts, compared int
 	// comparedInReach counts those dealt with among the homes of stripes that were not out.
 	comparedInReach int
-	standing        // at the last tick
+	lacking         []replica.Site // the homes that were last found to have fewer files, and have yet to be given them
+	standing                       // at the last tick
 	busy            bool
 	untraced        bool // it was here at the start, and may be where a forgotten move left it
 	failures        int
@@ -428,6 +429,7 @@ func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Plac
 		maps.DeleteFunc(digests, func(_ segment.Need, d segment.Digest) bool { return d.Files == 0 })
 	}
 	var differing []int
+	var lacking []replica.Site
 	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here && with(home) }) {
 		same := len(digests) > 0
 		for need, digest := range digests {
@@ -435,17 +437,29 @@ func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Plac
 			if err != nil {
 				return err
 			}
-			same = same && reply.Same
+			if same = same && reply.Same; reply.Files < digest.Files {
+				lacking = append(lacking, homes.At(slot))
+			}
 		}
 		if !same {
 			differing = append(differing, slot)
 		}
 	}
-	if len(differing) == 0 {
-		return nil
+	if len(differing) > 0 {
+		k.repairer.setLacking(sh, lacking)
+		result, err := k.spread(ctx, sh, place, homes, differing, ignore)
+		if err := cmp.Or(err, result.err()); err != nil {
+			return err
+		}
 	}
-	result, err := k.spread(ctx, sh, place, homes, differing, ignore)
-	return cmp.Or(err, result.err())
+	k.repairer.setLacking(sh, nil)
+	return nil
+}
+
+func (r *repairer) setLacking(sh share, homes []replica.Site) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	cmp.Or(r.states[sh], &shareState{}).lacking = homes
 }
 
 // handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.

@@ -18,7 +18,7 @@ import (
 // A catalog from before a seal lists copies that may have been freed since. Nobody asked for that, so nobody should have to bring
 // the recording back: it takes up the stripes in lost+found that have its name and checksum.
 
-// takeUpStripes does that for a version whose manifest is lost, and then returns ErrRaced. It returns nil if there is nothing to take up.
+// takeUpStripes does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
 func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Open || v.Made != nil {
 		return nil
@@ -26,7 +26,7 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return err
 	}
-	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil || lost == nil {
+	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil || lost == nil && k.isInReach(ctx, v) {
 		return err
 	}
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {
@@ -61,7 +61,7 @@ func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *sourc
 		if err != nil {
 			return err
 		}
-		if (m.code.IsCopies() || m.code == a.Code()) && k.hasWhole(ctx, &source{Record: a.Record}) {
+		if (m.code.IsCopies() || m.code == a.Code()) && k.isInReach(ctx, a.Version) {
 			base = &a.Record
 		}
 		break
@@ -79,12 +79,14 @@ func (k *Keeper) surveyFound(ctx context.Context, groups *placement.Groups, list
 	pieces := slices.Clone(listed)
 	if err := k.locate(ctx, groups, pieces); err != nil {
 		return nil, nil, err
-	} else if slices.ContainsFunc(pieces, func(p replica.Piece) bool { return len(p.Copies) == 0 }) {
+	} else if slices.ContainsFunc(pieces, hasNoCopy) {
 		return nil, nil, replica.ErrNoCopy
 	}
 	found, err := k.files.Survey(ctx, pieces, d, replica.EveryNode)
 	return pieces, found, err
 }
+
+func hasNoCopy(p replica.Piece) bool { return len(p.Copies) == 0 }
 
 // lostFormsOf yields the manifests in lost+found that list a version's rows.
 func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*source, error] {

@@ -208,7 +208,8 @@ func (r *repairer) margins() (all margins) {
 		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
 			data, _ := place.Homes.Cut(sh.group.K)
 			counted := data.Where(func(home replica.Site) bool { return home == here || view.Out(home) && place.Lead(here, view) })
-			all.add(margins{Bytes: map[int]int64{sh.group.Margin(place.Homes, view.Out): int64(len(counted)) * state.digest.Bytes}})
+			margin := sh.group.Margin(place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(state.lacking, home) })
+			all.add(margins{Bytes: map[int]int64{margin: int64(len(counted)) * state.digest.Bytes}})
 			continue
 		} else if !place.Lead(here, view) {
 			continue

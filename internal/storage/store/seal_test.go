@@ -387,3 +387,60 @@ func TestASealLeavesTheRoomThatIngestsNeed(t *testing.T) {
 	})
 	c.refused(errs.Overloaded, c.sealing("x", false)(c.ctx))
 }
+
+func TestABackupOfFormat1RestoresARecordingThatWasSealed(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 1, 9000)
+	old := c.oldWriter(src)
+	var pieces []replica.Piece
+	for i := range int64(9) {
+		pieces = append(pieces, old.piece(i))
+	}
+	c.commit(old.version("x", 1, 0, pieces, false)...)
+	backup := c.backup()
+	c.run().eventually(func() error { return c.sealing("x", true)(c.ctx) })
+	c.eventually(c.settled)
+	restored := c.restoreWithLoss(backup)
+	c.commit(unmigrated)
+	c.run(restored...).eventually(func() error { return c.stores[0].PurgeFound(c.ctx) })
+	c.soon(func() error {
+		return errors.Join(errIf(len(c.under(c.ctx, "table/holding/")) > 1), c.settled(), c.reads("x", src))
+	})
+}
+
+func TestARestoredRecordingTakesUpItsStripesThoughItsOldPagesAreLeft(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 8).sealsUnasked(false)
+	src := c.ingestSmall("x", 13, api.Distribution{})
+	backup, copies := c.backup(), c.pieces("x")
+	c.must(c.sealing("x", false)(c.ctx))
+	c.chores()
+	c.lose(c.fullStripe().Members[0])
+	for _, p := range copies {
+		c.lose(replica.Member{Copy: p.Copies[0]}, replica.Member{Copy: p.Copies[1]})
+	}
+	c.acceptLoss(backup)
+	c.soon(func() error { return c.reads("x", src) })
+}
+
+func TestTheSpareOfAnAppendDoesNotKeepStripesThatAreTooWide(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 14).sealsUnasked(false), newSource(1, signal.Int8, 1, 2*scanLength)
+	c.appendScans(whole, 0, 1)
+	c.must(c.sealing("x", true)(c.ctx))
+	c.appendScans(whole, 1, 2)
+	for node := 11; node < 14; node++ {
+		c.drain(node)
+	}
+	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), second(c.safe(11, 12, 13))) })
+	c.must(c.reads("x", whole))
+}
+
+func TestTheMarginsLeaveOutHomesThatAreKnownToLackFiles(t *testing.T) {
+	c, _ := withSealed(t, 8, 4)
+	c.lose(c.fullStripe().Members[3:]...)
+	c.run().soon(func() error {
+		health, err := c.stores[0].Health(c.ctx)
+		return errors.Join(err, errIf(health.BytesByMargin[-1] == 0))
+	})
+}

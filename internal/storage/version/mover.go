@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -122,6 +123,9 @@ func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.P
 
 // Add lists pieces that the mover has just written or adopted.
 func (w *Mover) Add(pieces ...replica.Piece) error {
+	if slices.ContainsFunc(pieces, func(p replica.Piece) bool { return p.Stripe != nil }) {
+		return errs.Corrupt.Errorf("a piece with new copies still names a stripe, whose files the mover would not keep")
+	}
 	w.store.Enter(w.Groups, pieces, w.ByHand)
 	return w.Builder.Add(pieces...)
 }

@@ -100,12 +100,17 @@ func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *
 	//guard:move-holding held.Same
 	conds, ops := []catalog.Cond{old.Same, held.Same}, []catalog.Op{with}
 	if !w.Code.IsCopies() {
-		w.spare, w.seal = old.Holding, &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: s.Clock.Now()}
+		has, err := s.CodeOf(ctx, &old.Record)
+		if err != nil {
+			return err
+		}
+		w.spare, w.seal = old.Holding, &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: s.Clock.Now().Add(spareTime)}
 		//guard:reseal-keeps-spare old.IsUnproven()
 		if old.IsUnproven() {
 			w.spare, w.seal.SpareUntil = old.Spare, old.Seal.SpareUntil
-		} else if old.Seal == nil { // older stripes speed no job, and go at the proof
-			w.seal.SpareUntil = w.seal.SpareUntil.Add(spareTime)
+		}
+		if old.Seal != nil && old.Seal.Proven || !has.IsCopies() && has != w.Code { // older stripes speed no job, and may hold up a drain
+			w.seal.SpareUntil = s.Clock.Now()
 		}
 	}
 	if w.spare == held.ID {
