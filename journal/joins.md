@@ -49,4 +49,19 @@ Each cell has the least, median and most seconds of three runs, taken in turn, a
 
 The search's medians miss the aim, though its runs vary by more than that. So did members ingested from small files, whose pieces are 1 MiB: 1.14 s against 1.01 for voltages, 1.16 against 1.03 for the fold,
 and 0.73 against 0.55 in 416 channels. That last job sent 574 MiB against 93, since each of its tasks took the whole band. Cutting the tasks by member gained nothing by itself,
-because they still ran where their sums were kept. They now run beside the rows, and their sums are merged. The small files were not timed again. A fold or a search whose sums are too large to hold that way still fetches rows.
+because they still ran where their sums were kept. They now run beside the rows, and their sums are merged. A fold or a search whose sums are too large to hold that way still fetches rows.
+
+Small files still miss the aim. These are medians on a very busy machine, where runs differed by up to six times: seconds; core-seconds.
+
+| Members | Job | One recording | Join | Ragged join |
+|---|---|---|---|---|
+| 32 MiB, 7 runs | Voltages | 1.33; 8.9 | 1.34; 8.9 | 2.06; 9.5 |
+| | Fold | 1.56; 6.1 | 1.41; 6.9 | 1.92; 8.4 |
+| | 416 channels | 0.61; 3.6 | 0.80; 4.8 | 1.10; 4.7 |
+| | Search | 0.58; 4.2 | 1.22; 5.7 | 1.13; 5.7 |
+| 128 MiB, 5 runs | Fold | 3.85; 22.0 | 4.02; 22.5 | 4.91; 26.9 |
+| | 416 channels | 2.12; 12.8 | 3.22; 18.8 | 3.07; 19.4 |
+| | Search | 3.42; 21.8 | 3.16; 20.0 | 2.81; 21.1 |
+
+In 416 channels the join has a task for each piece of 2 MiB: 1,664 against 128, which at the usual 4 ms a task is the whole difference. Each member's pieces lie in runs on one node,
+but the planner counts runs over all the members in order of time, and so finds none. Counting them by member, and giving a task a run, has not been tried.
