@@ -350,7 +350,9 @@ func (m *Mixed) recordBurst(ctx context.Context, user *client.Client, t *tally) 
 func (m *Mixed) traffic(ctx context.Context, group *errgroup.Group, t *tally) {
 	user := func() *client.Client { return m.Users[rand.IntN(min(4, len(m.Users)-1))] }
 	every := func(gap time.Duration, do func() error) {
-		group.Go(func() error { return arrivals(ctx, t.until, gap, func() error { return t.unlessWrong(do()) }) })
+		group.Go(func() error {
+			return arrivals(ctx, t.until, gap, int(mostBacklog/gap), func() error { return t.unlessWrong(do()) }, t.skip)
+		})
 	}
 	every(readEvery, func() error { return m.signals[rand.IntN(len(m.signals))].stored.read(ctx, user(), &t.reads) })
 	every(listEvery, func() error { return list(ctx, user(), &t.lists) })

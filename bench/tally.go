@@ -37,6 +37,8 @@ type Phase struct {
 	// Refused and Failed count calls of any kind.
 	Refused int `json:"refused"`
 	Failed  int `json:"failed"`
+	// Skipped counts the background calls that were not made, since too many were unanswered. The waits leave them out.
+	Skipped int `json:"skipped"`
 	// Tasks are redone when a worker is lost or evicted.
 	JobsWithRedone int   `json:"jobs_with_tasks_redone"`
 	TasksRedone    int   `json:"tasks_redone"`
@@ -80,8 +82,8 @@ type Size struct {
 func (p Phase) Print(to io.Writer) {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer w.Flush()
-	fmt.Fprintf(w, "== %s: %.0f jobs an hour (and %d of a flood), %d calls refused, %d failed, %d tasks redone in %d jobs, nodes seen down %v, client %.0f%% busy\n",
-		p.Name, p.JobsAnHour, p.FloodJobs, p.Refused, p.Failed, p.TasksRedone, p.JobsWithRedone, p.Down, 100*p.ClientBusy)
+	fmt.Fprintf(w, "== %s: %.0f jobs an hour (and %d of a flood), %d calls refused, %d failed, %d skipped, %d tasks redone in %d jobs, nodes seen down %v, client %.0f%% busy\n",
+		p.Name, p.JobsAnHour, p.FloodJobs, p.Refused, p.Failed, p.Skipped, p.TasksRedone, p.JobsWithRedone, p.Down, 100*p.ClientBusy)
 	fmt.Fprintln(w, "SECONDS\tCOUNT\tP50\tP95\tP99\tALONE P50\tP95\tSLOWDOWN P50\tP95")
 	for _, s := range p.Sizes {
 		fmt.Fprintf(w, "jobs of 2^%d\t%s\t%.3f\t%.3f\t%.2f\t%.2f\n", s.Log2, s.Loaded, s.Alone.P50, s.Alone.P95, s.Slowdown.P50, s.Slowdown.P95)
@@ -157,6 +159,12 @@ func (t *tally) addNodes(nodes []client.Node) {
 			t.down[n.ID] = true
 		}
 	}
+}
+
+func (t *tally) skip() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.counts.Skipped++
 }
 
 // unlessWrong counts a failure, and returns it only if it was a wrong answer.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -20,6 +22,8 @@ const (
 	listEvery   = 250 * time.Millisecond
 	scanSamples = 1 << 22
 	scanEvery   = 125 * time.Millisecond
+	// mostBacklog is how much of each kind may be unanswered, as the time that it takes to arrive.
+	mostBacklog = 10 * time.Second
 )
 
 // Latency summarises some waits, in seconds.
@@ -54,20 +58,27 @@ func (w *waits) summary() Latency {
 }
 
 // arrivals calls do at random times, a mean gap apart, until the deadline. It
-// never waits for one call before making the next, as real users would not.
-func arrivals(ctx context.Context, until time.Time, gap time.Duration, do func() error) error {
+// never waits for one call before making the next, as real users would not. But it calls skip
+// instead while most are unanswered, or a phase on a slow link would outlast its deadline by minutes.
+func arrivals(ctx context.Context, until time.Time, gap time.Duration, most int, do func() error, skip func()) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(most)
+	call := func() error {
+		err := do()
+		if err != nil {
+			fail(err)
+		}
+		return err
+	}
 	for next := time.Now(); next.Before(until) && sleep.For(ctx, time.Until(next)); {
-		calls.Go(func() {
-			if err := do(); err != nil {
-				fail(err)
-			}
-		})
+		if !calls.TryGo(call) {
+			skip()
+		}
 		next = next.Add(time.Duration(rand.ExpFloat64() * float64(gap)))
 	}
-	calls.Wait()
+	_ = calls.Wait() // the first error is the cause
 	return context.Cause(ctx)
 }
 
