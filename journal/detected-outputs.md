@@ -60,3 +60,12 @@ voltages to come from memory. The aim of 1.5 ns is missed with fine channels.
 
 Without finer channels there is no transform. On a quieter machine that took 0.13 to 0.18 ns for total power and 0.8 ns
 for four products, but 3.8 ns when a bin is only a sample or two long, since each bin then costs a division and a call.
+
+## Which predictions a fold takes, exactly
+
+- For `--par`, tempo2 fits segments of 20 minutes with 12 by 2 terms, once for each side of a leap second. A fit that is out by over 1/100 of a turn is refused.
+- The phase may jump between blocks by 1e-4 turn if they are for two frequencies or for much the same time, and otherwise by 0.02.
+- A `SOURCE` that states no position matches any one pulsar within 3° of the header's `RA` and `DEC`, if it has those.
+- A signal with no `TELESCOPE` matches any one site but the barycentre. A polyco's frequency of 0 is infinite.
+
+Voltages that are referred to each channel are dedispersed again, at their own DM, by a `filter` that makes other `--channels` of them, so that those too are referred to their own centres.

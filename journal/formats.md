@@ -149,3 +149,87 @@ A panel fetches a bounded number of samples. With 128 long pieces, half of a gen
 0.3 dB that were not there: the pieces caught the sweep at some frequencies more than others. Spectra now use 1,024 pieces, and
 captions give the share used. A colour scale ending at the 99.8th percentile hid a pulse one bin in 1,024 wide, so it now
 also reaches the lower quartile of the rows' peaks.
+
+## How doubtful files are judged
+
+A user meets these rules only as an error or a note, which names its own remedy.
+
+### The sample rate
+
+A header gives the sample rate twice: by its bandwidth, and by `TSAMP` or `TBIN` (or without those `BYTES_PER_SECOND`). Where one is a
+rounding of the other, the exact one gives both rate and bandwidth. So `BW 0.195312` with `TSAMP 5.12` is 195312.5 Hz. A number is exact if the two agree to the last bit, if it has ten digits, if it is a bandwidth in whole or half MHz,
+or if the digits given make chance an unlikely cause (under 2%) of its roundness. Otherwise the file is refused until `--bw` or `--sample-rate` settles it. Channels may be oversampled by `OS_FACTOR`, or by 32/27, 4/3, 8/7 or 32/25 if the interval has the digits to tell which.
+A `--sample-rate` that does not fit the bandwidth is stored with a note, and `dedisperse` refuses it unless the channels are oversampled, by at most 1.9.
+Complex samples at twice a channel's width are taken for real ones that were filtered, unless `OS_FACTOR` is `2/1`.
+
+### PSRDADA
+
+Real or complex samples of 2, 4, 8, 16 or 32 bits, one or two polarisations, and any number of channels. The header may
+have any `HDR_SIZE`, comments, tabs, CRLF and `KEY=VALUE` lines. `FILE_SIZE` does not limit the data, but a last file that is
+shorter gets a note. Files are joined by `OBS_OFFSET` (or the older `OFFSET`) and `OBS_OVERLAP`, even in mid-sample, and a missing file is a gap.
+Files that were joined with `cat` are taken apart again; to find them, a file is read twice unless `FILE_SIZE` accounts for
+its length. A header that begins otherwise than the first is found by its text, and refused.
+
+The start is `UTC_START` plus `PICOSECONDS`, unless `UTC_START` has that fraction already. `MJD_START` is taken if `UTC_START` is its
+rounding. If the three disagree otherwise, the file is refused until `--start` or `--header` settles it.
+
+Refused until an option settles them: other instruments with layouts of their own (such as PuMa2, APSR, CPSR2, GMRT, LuMP, LowCBF
+and MidCBF), other values of `ORDER`, no `ORDER` for several channels of two polarisations or for several streams in blocks (`RESOLUTION`), a `BYTES_PER_SECOND` that contradicts the other keys, a count of several antennas or beams (`NANT`, `NBEAM`, `NINPUTS`, `NSTATION` and the like) unless `BYTES_PER_SECOND` shows one, samples that look like
+offset binary with no `ENCODING` or big-endian with no `ENDIAN`, complex data with `DSB 0`, and a structural key given twice with different
+values. A separate `.hdr` file is not looked for: pad it to `HDR_SIZE` with `truncate`, and `cat` it and the data into a pipe.
+
+A coding is judged from windows of 4 KiB, at least 256 of them spread over all of a long recording's files, or 16 in each batch of a pipe.
+Constant stretches are passed over.
+
+### GUPPI RAW
+
+Integers of 2, 4, 8 or 16 bits, or with `DATATYPE FLOAT` floats of 16 or 32 (stored as 32), with `DIRECTIO`, `OVERLAP`, quoted
+numbers, and `PKTFMT` `1SFA`, `SIMPLE` or `VDIF`. Blocks are placed by `PKTIDX`, counted from `PKTSTART`. Its rise per block is
+`PIPERBLK`. Failing that it follows from `PKTSIZE`, unless `NPKT` or the steps between blocks show another, as in files cut down
+to fewer bits or channels; a note then says so. If the steps, or the only one, share a factor that is a multiple of what `PKTSIZE`
+implies, the file may have been cut down or have lost blocks regularly: it is refused until `--header PIPERBLK=N` says which.
+
+Lost and cut-short blocks are gaps, but for the overlap that the block before holds. So is a first block that is cut short after its header. Repeated blocks, junk and a cut-off last block are left out. 64 zero bytes in a row are a
+gap too, with `PKTFMT VDIF` (but for 4 bits), or in a block of 8 bits or more that lost packets (`NDROP`).
+Without `PKTIDX`, files are joined in the order of their names, whatever their directories.
+
+No card tells these apart. 4-bit codes must show one, by crowding round 0 or 8. 2-bit codes are `dspsr` if they are real, and
+`breakthrough` if `PKTIDX` shows that they were cut down from 8 bits. Other files need `--layout`.
+
+8 and 16 bits are two's complement, but real samples with `PKTFMT VDIF` are offset binary, and complex ones must show which they are.
+Samples that look otherwise are refused until `--header ENCODING=OFFSETBINARY` or `TWOSCOMPLEMENT` says.
+
+An `RA_STR` that is a plain number under 24 is in hours, unless the `RA` card, which is in degrees, is the same. A note says so if it is in doubt.
+
+### VDIF
+
+1, 2, 4, 8, 16 or 32 bits, real or complex, with legacy or full headers. Give `--freq` always; `--bw` unless the header is
+EDV 3; and `--sample-rate` unless it is EDV 1 or 3, or the data cross a second. An extended header that has the rate of real
+samples, where the standard has half of it, is read rightly if `--bw` bears that out. If `--bw` fits both rates, as two polarisations and as twice as many sub-bands, the frames' numbers
+decide: one in the second half of a second by the standard's rate, or two changes of second. A pipe is read up to 1 GiB ahead for them. Without them, give `--npol` or `--sample-rate`.
+
+Frames are placed by thread and time, so they may lie in any order and in any file. On a pipe a frame may be about 8 MiB
+late, and every thread must appear in the first 8 MiB. Frames that are missing, invalid, cut short or filled with
+`0x11223344` are gaps, as are the channels that an EDV 4 mask marks invalid. That holds for a whole thread or file, and at the start and
+the end, unless the frames there have lost their times too. Junk and packet serial numbers are left out.
+
+VDIF does not say what its threads are. With `--npol 1` they are adjoining sub-bands, in order of id, and with
+`--npol 2` they are paired. The option may be left out if `--bw` shows one polarisation, or two that are just two threads or channels. If only the frames' numbers give the rate, one polarisation shows only over two changes of second.
+With `--npol 2`, if their number is odd, or with `--layout channel-pol`, neighbouring channels are paired
+instead. Threads that do not adjoin, or differ in sideband, bits or channels, need a signal each, chosen with `--threads`.
+A thread whose station, sideband, width or tuning changes is refused, as are threads of several stations unless `--threads` names them.
+
+A thread that has no frame with its id is a gap if `--bw` shows that it fills a hole among the ids, or if `--threads` names it. Otherwise a hole, a `--bw`
+with room for more threads or that fits both with and without the hole, or a thread's worth of unnumbered invalid frames is refused.
+
+If some threads' clocks are over 10 s from the first frame's throughout, `--start` must give the true time, and they are moved to agree. One frame that is over 10 s from both its
+neighbours is left out, unless it lies between their times. A file's first or last frame is kept beside a pause of up to 10 minutes and 64 MiB. Two different frames for one thread and time are an error. Mark 5B payloads are refused.
+
+### Pipes and exports
+
+A pipe is read up to 1 GiB ahead of a gap, to count what follows it. An export follows a symbolic link, and appears only after any weights or `.inf` that go with it.
+A DADA export of real samples that were filtered without a DM is centred on the channel's edge and twice as wide, and takes one channel only.
+Only `--start` and `--samples` of a `.npy` can cut a profile's sub-integration, and an array that begins in mid-turn can't be ingested again.
+A `.fil` of four products has SIGPROC's key `period`, set to 0, so that PRESTO stops and does not misread it.
+An archive's epoch lies within a block of the predictions, and never in a leap second. With `--reference channel` it is at the whole band's centre.
+Its polyco is moved to the epochs' frequency, and a predictor's `FREQ_RANGE` is centred on that.

@@ -61,3 +61,12 @@ Relative L2 error for Gaussian noise and a Gaussian response, on three nodes:
 |---|---|---|---|
 | 2^26 | 2.3e-7 | 2.3e-7 | 3.4e-7 |
 | 67,108,859 (prime) | 4.5e-7 | 4.5e-7 | 7.1e-7 |
+
+## Appends, slices and silence, in detail
+
+- Fetched samples can't be appended if their own signal has another DM, or if both signals state a band, rate, kind or source and these differ.
+- All of a fetched signal brings its own `start` to an append, unless it or the signal that it joins has none. The results of a signal with no start begin early in 1970, which counts as none.
+  If neither has one, a `Signal` still brings that time, as `like` does, and its array follows the end.
+- Profiles with and without weights can't be joined. The spectrum of power with weights is refused: it is copied by a dump.
+- A read also fetches a short stretch that is quicker to throw away than to skip: up to 1 KiB between the samples of a step, or 256 KiB between streams.
+- A node is left once it has been silent for 2 s and does not answer on a second connection. So is a connection that has carried nothing for 20 s, not even TCP's acknowledgements.

@@ -32,3 +32,13 @@ was shared (load average above 200 on 32 cores) and the cores were not exclusive
 
 Four times the nodes gave 3.0 and 3.5 times the speed. With one of four nodes stopped by SIGSTOP just before the query,
 `power` took 0.61 s (one run). The loops are scalar Go; no vector kernel was tried. Nothing was measured on separate machines.
+
+## Sessions and limits, in detail
+
+- A statement ends when its client closes the connection. A cancel request may go to any node, and also stops the statements that were sent together with it.
+- A session ends when its user is removed, and waits while its node is paused. `RESET` and `DISCARD ALL` return to the settings given on connecting. `chirpdb sql` ignores the `PG` variables.
+- A SELECT waits for memory, unless its session has another result open. None waits for the memory of a client that has fetched nothing for 5 s: it runs in what is left, or fails with `53200`.
+- After 5 s, a result that waits for its client stops counting among the SELECTs that run at once.
+- A query of `signals` alone that wants only `name` and `version`, or their count, reads no descriptions.
+- A query of `trash` that names what to drop must select `version` too if the name is in use.
+- Segments that share a disk divide its `free_bytes` between them.

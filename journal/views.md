@@ -25,3 +25,11 @@ Three local nodes on 8 cores of a busy machine, with 2^28 samples of 400 MHz (0.
 | 0.5 ms of it at 1,024 DMs, to 16 channels (one run) | 5.0 |
 
 An hour's 50 ms at DM 71 reads under 57 million samples. [With a manifest of true size](long-jobs.md#a-burst-out-of-an-hour) it takes as long as from a short recording.
+
+## A band within a channel, exactly
+
+Its centre is within 1/16,384 of its width of the one asked for.
+
+- The input, zero beyond its ends, is mixed down from its first sample and filtered by the window whose tapers are 1/128 of the width and end at its edges.
+  Noise keeps the level that it has in the channel's complex samples. The window rings for 1,088 samples, which are read too. A sample is in a gap if any of its time is.
+- For the tolerance, the input's power is taken as at least the mean of what is read of that channel.

@@ -4,6 +4,26 @@
 // valid. Each frequency of a dedispersed sample arrived at a time of its own, so
 // a gap's edges become ramps as long as the sweep. Nothing here depends on the
 // method, and only the gaps within a sweep of the samples in hand are read.
+//
+// # Rarer cases
+//
+// These complete the definition in docs/numerics.md.
+//   - Cut a channel into 16 parts. A value's imbalance is the greatest difference, over the cuts, between one side's
+//     share of the valid data and of the band. The value is 0 if that is over 16/√n, for n valid spectra of input
+//     channels. In a filterbank, n is at least the channel's width times its sweep.
+//   - That rule spares channels of 1/64 of an input channel or less, and any within one whose width times sweep is 256
+//     or less. An input channel with a polarisation that is mostly gaps counts as no part of a wider one's band. A
+//     profile's bin is kept if it is within the limit of its sub-integration's mean.
+//   - What is lost in two ways, as in a swept gap and beyond an end, counts once. Padding is no gap of voltages.
+//   - A fine channel's band is its own share of the input channel. With real samples and a DM, a complex sample is lost
+//     if either real one is.
+//   - A listing of gaps has each sample once. Where a swept gap meets one that is not, the latter is listed. The
+//     weights still follow all of both.
+//   - If dedispersed voltages have a gap that is not swept, another dedispersion to voltages widens it to every sample
+//     that it touches. If that job wraps, and swept gaps lie within a sweep of an end, the samples that it takes from
+//     round the ends become such a gap too, unless the earlier job wrapped as well. A job that moves nothing in time
+//     changes no weight.
+//   - Of voltages, verify tests the gaps against the input's, at both ends and the middle of each, at 16 frequencies.
 package weight
 
 import (

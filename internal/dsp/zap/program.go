@@ -5,6 +5,49 @@
 // as tiles what is to be left out: blanks in time, and notches in frequency (marks.go). The method's
 // tasks then read the input filtered and blanked (read.go), and find blanks among its gaps. Or, if the
 // recipe drops frames, they read it as it is, and package detect drops those near the marks.
+//
+// # The definition in full
+//
+// docs/numerics.md defines blocks, cells and the three tests. These rules complete it.
+//
+// Cells and clean blocks:
+//   - The last cell also takes what is left over. The tests take 2-bit samples at their fixed levels.
+//   - If a polarisation has under 32 clean blocks, the cell is blanked outside that one's gaps and zeros, unless it is
+//     the only cell.
+//   - Near a swept gap, a block's share is that of 64 evenly spaced frequencies which are outside the gap at its
+//     middle. With no share it counts as zeros. Let w be the 32nd greatest share of the blocks that are otherwise
+//     clean. Those with under 15/16 of w are not clean, and the power of one with more than w is scaled down to w's. A
+//     bin that is in the gap in over 1/8 of test 2's blocks is not tested.
+//
+// The tests:
+//   - Test 1 sorts the n blocks that are clean in all polarisations. m and q are numbers n/2 and n/4, from 0 and
+//     rounded down. A polarisation that has further clean blocks is also tested by itself.
+//   - Test 2 passes over bins with under 1e-9 of the power, and finds no bursts in the two real bins of real samples.
+//   - Test 3 takes test 2's window and transform every B/2 samples, wherever they lie within blocks that are clean in
+//     every tested polarisation. A window's power is summed over polarisations, and over the bins that are steady in
+//     none. The limit is that of test 1, from the windows that are blocks, and at least 1e-9 of a window's mean power
+//     in all bins. The blocks under a louder window are blanked as in test 1.
+//   - A statistic that is near its limit in float32 is taken again in float64, so all nodes and the reference decide
+//     alike. A band within a channel is itself made in float32, and there they can differ on a statistic within that
+//     rounding of its limit. So that rounding is never tested, a block with under 1e-9 of the whole channel's mean
+//     power counts as zeros, and the other limits of 1e-9 are of that power if it is the greater.
+//
+// What is left out:
+//   - Listed bands are stop bands of every cell. A channel that one covers is blanked, and oversampled channels each
+//     lose what they hold of it. Stop bands repeat each cycle a sample, and are joined if no more than 2.001/B apart.
+//   - Listed times are rounded to samples. With a band within a channel, each grows by 512 of the band's samples on
+//     both sides, which hold all but 5e-9 of what rings out of it.
+//   - A carrier spreads where it starts or stops, and an impulse rings through a stop band. So a cell with a stop band
+//     also blanks each block within B samples of a gap, a listed time or an end. Of a gap that spares a polarisation,
+//     only the ends count.
+//   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
+//   - In a filterbank or profile, a stop band takes the share of a channel's noise that the response removes from its
+//     window. That loss is spread evenly over the part of the channel's band that it covers, measured in noise.
+//   - A profile's bin is 0, with its weight, if that is under 0.02 of what a sub-integration without losses gives it.
+//
+// The report neither adds gaps and trimmed ends to its shares, nor takes them away. Where frames are dropped, the
+// shares depend on the DM, and the job has the first result's. The warning about one phase needs over 0.1% of the
+// profile to be taken, and the one about 5% of the input does not count the blocks on each side of an impulse.
 package zap
 
 import (
