@@ -79,3 +79,30 @@ growing pause, a node keeps only its oldest log and its latest two, and a log se
 a crash, a cut, and a power cut with an old disk, at every step. The catalog must come back by itself with every commit. `-thorough` does so for all sizes. Of eight
 rules broken on purpose, it caught six. It missed asking only the new set of a changing roster, and never restarting a silent recovery, so each now has a test of its own. Its Raft has no
 elections and applies changes at once: those are left to the model, and to the tests on real processes in `internal/cluster/host`.
+
+## The checks for rot, as built
+
+A member that finds its database corrupt ends, and rejoins. One that would found the catalog leaves that to another.
+
+| What is checked | How | When |
+|---|---|---|
+| A record's key and value | by its checksum | at each read |
+| Its revision | against the index in memory | at each read, and on every member before it applies a commit that tests it |
+| The changes that a node reads to catch up | against a digest of each revision, in memory | at each read |
+| That no record is missing, or has come back | by the **tally**, a sum over all keys and revisions that each member keeps in its database | before a database or a copy is used; on the leader, at each rejoin; hourly |
+| The database's pages | by walking them | with the tally |
+| The members' addresses, and the version, in the leader's database | against its memory | at each rejoin; hourly |
+| Which entries of the log the database has | by the marks that commits leave | at a recovery |
+| The roster's copy, and the other small files in `catalog/` | by their checksums; the catalog's own roster overrules any copy | at each start |
+| `node.json` and `disks.json` | only that they parse: they have no checksum | at each start |
+| That the members agree | by comparing tallies | before a new member votes, and then in each election timeout |
+
+## Founding and seats, as built
+
+- If the node that is founding the catalog fails, another takes over, if it has the same log or the others are enough for a recovery. The first founder may take a minute, and each later one twice as long as the last.
+- A member gives up its seat for the sake of racks only while the others could lose one more.
+- On three nodes, a crash in the last moment of a rejoin can also stop the catalog until all three run.
+- A node reads the places that its member has used before, and clears their logs away once it has a new one. It changes nothing outside the directories that its options name.
+  Until its member votes again, each start reads a former `--data-dir`, and waits about 25 s if that disk hangs.
+- The leave to lose commits lapses as soon as the catalog runs. After such a restore, each node registers its own address and any nodes that the backup lacks.
+  New segments are then numbered from the seconds since 2026, so that none gets the number of one on a node that is still down.

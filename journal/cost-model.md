@@ -201,3 +201,55 @@ predictions at 2^26 with hogged holders miss by more than 25%, so that grid fail
 | 2^30 | paired float32 folded | blocks | quiet | stay 6 | 1024 | 3.04 | 3.45 | 0.88 | 1.00 |
 | 2^30 | paired float32 folded | blocks | holders hogged | stay 6 | 1024 | 4.55 | 5.74 | 0.79 | 1.00 |
 | 2^30 | paired float32 folded | blocks | hogs moved | stay 6 | 1024 | 3.04 | 5.74 | 0.53 | 1.00 |
+
+## A plan's time, as built
+
+A method describes each stage by its arithmetic, and by the bytes that it reads, fetches, keeps and stores. A node has processors, disks and the two directions
+of a link. Every byte also takes processor time, which adds to the arithmetic: on small machines it is the greater part. For each resource of each node,
+
+    time = serving + share × own
+
+`own` is the time of the whole stage's tasks, were they all to run there. `serving` is what the node does for others: sending rows and tiles, and taking second copies.
+The shares are those at which all nodes end together. A slow node therefore gets a small share, and still helps.
+Traffic and the holders' links limit a job's width.
+
+The stage takes as long as its busiest resource, and somewhat longer where processors and links are both nearly full. Two things are added, and both shrink as tasks get smaller:
+
+- A task fetches, computes and stores in turn, so its other resources hide behind the busiest only as far as there are other tasks to overlap with.
+- The last tasks end unevenly, the more so on many machines, and those that move must fetch their data.
+
+Against that, each task, request, file and new connection has a small cost, and smaller tasks repeat more of each other's work. The planner doubles the number of tasks for as long as that pays.
+It offers the admitter the quickest of those cuts, and the one with the least work.
+A stage whose tiles go only to its neighbours runs beside the next, so the two overlap where they need different resources.
+
+Uneven rows or nodes may not allow those shares. So up to four of the quickest plans are also dealt task by task, and balanced by the driver's own ledger. Such a plan lasts at least until its last node ends.
+
+### Caches
+
+A cache changes nothing about a signal, so anyone's job may fill one. Each batch has two homes among the job's nodes, in runs as on an even signal. A home fetches it when it is first asked, the second from the first,
+checks it at each read, and forgets it after an hour without one. A node gives its cache a tenth of its free disk at most, loses it when it stops, and gives it up for 10 minutes when a write finds the disks full. If a home fails, the real copies are read.
+
+The admitter remembers which sets of nodes have a signal cached. A later job takes one of those sets or fills another, whichever is cheaper, so a popular signal spreads over a busy cluster.
+Sets of one width never overlap, and each bears the price of its fill among its own share of the expected jobs.
+
+### What the planner knows
+
+Each node reports the share of its processors, disks and link that new work would get beside other programs, its memory
+and free disk, and the rates that its finished tasks have shown. The admitter asks the nodes in turn, every second on a small cluster, and other nodes copy its picture.
+An old report fades into the cluster's typical load. A node that is found slow or flapping gets no second copies, and joins only jobs of whose input it holds a tenth. Running jobs move tasks off it.
+
+Load counts once it has lasted, or a job has met it. So a script that computes and then submits is not taken for a hog.
+Other programs' load is read from `/proc`; without it, nodes look idle.
+
+Rates are learnt afresh when a node starts, and arithmetic for each kind of stage. A node is taken to have the cluster's typical rates unless its recent work has shown otherwise.
+A new cluster is assumed to be of small rented machines, so on better ones its first job or two end sooner than predicted. `--explain` shows the typical rates.
+
+A job shows only the least that a link can do, since its processors or the other end may be the limit. So a link is believed to be as quick as the most
+that it has lately carried, or as a usual one unless its fetches are slower than other nodes'.
+
+Nodes also time each peer's replies. Where two groups each find the other slow, they are two rooms behind one shared link. That link is then a resource like the others,
+at the rate that they have got through it, and `--explain` has a line for it. Nodes are granted with no regard to rooms, and only two rooms are recognised.
+
+A transpose's first stage runs where the rows are only if the job has all those nodes. Otherwise, or if it is cheaper, the job's own nodes read whole batches, and the input crosses the wire once more.
+
+Computed second copies are never chosen on one machine, and nodes with other kernels than the rest take no part in such a job. `chirpdb bench --second-copy` forces the choice.

@@ -81,3 +81,29 @@ It now reads the queue again when an offered job is overdue there. The cause has
 
 Planning 16 and 64 DMs of 4,096 channels takes 0.11 and 0.47 s for voltages, and 0.5 and 2.7 s for profiles, nearly all in building programs.
 Profiles of one channel are still worse than linear: 0.06 and 0.7 s.
+
+## The rules as built
+
+A job's length is its time on an idle cluster. It is due eight times its length after it was submitted. Each of its user's other unfinished jobs
+adds to that length: its own length, or this job's if that is less.
+
+With many users' batches queued, or on a slow cluster, work falls due faster than it is done. So that small jobs still pass it, these times are by a clock that slows down
+once some job has under four of its lengths left. With 24 users it then runs at a 24th of the true speed, plus the length of each new job whose user has no other. It catches up as the queue shortens.
+
+Short tasks that must run where their rows are get only their own stage's share of the job's time.
+
+In `price = wait + seconds + 2 × users × work / nodes`:
+
+| Term | Meaning |
+|---|---|
+| wait | the work that is due earlier on the plan's nodes; a transpose waits for the busiest of them, and other jobs for the mean. A node that is short of memory must first end all its jobs, and holders must first send the rows that are due earlier |
+| work | its node-seconds: those of processors and links, added in quadrature, or of disks if that is more |
+| users | how many users have other unfinished jobs that are due before this one, or within 8 of its lengths after it. While there are more than over the last 10 s, those with shorter, earlier jobs count for less, since they will soon be gone |
+
+At each width a job gets the nodes that would finish their share soonest. The delay to others is also added to the price of moving a task between the job's nodes, so on a busy cluster fewer move.
+
+A job also waits while its own user's jobs would keep its nodes busy for over half its own time, or a quarter of a second if that is more. Other users' jobs pass it meanwhile.
+So only a few jobs of a large batch run at once, which is as quick for the batch, and leaves the nodes free to answer others.
+
+A job reserves its memory on all its nodes at once, and waits until it can. It may take half of what is free, so that a smaller job still fits, and none that is due
+later passes it meanwhile. A running job never waits for memory: what does not fit spills to disk, where it has only the room that results have.

@@ -79,3 +79,32 @@ A driver that had lost the catalog told its waiting client for ever that the job
 
 The commit lists all the result's pieces, at about 500 bytes each: 335 MiB for the 64 TiB of voltages from 2^42 samples. Writing the manifest section by section needs rows in order of time, which jobs on many channels do not give.
 Detection without fine channels keeps 32 bytes for each join (24 MiB at 2^42), and the final check takes every proof at once. A transpose has no sections.
+
+## Sections, as built
+
+A job by sub-bands that is predicted to take a minute or more, or has over 131,072 tasks, runs as consecutive **sections**
+(`dsp/flow/section.go`). Each takes about 30 s (`--checkpoint`), and has at most about 65,536 tasks. A section has a share of the
+tasks of the stages that stream into each other, and repeats the few of its neighbours' that those need. The small tiles that
+outlast it, which are the edge series and sums of power, are saved in files with two copies.
+
+When a section ends, the driver writes a **checkpoint** (`job/service/sections.go`): a file with its tasks' proofs, the rows and tiles
+that it stored, and the name of the checkpoint before. The job's record names only the last. The tasks are those of the uncut
+job, so the result's bytes do not depend on where it was cut or interrupted. The self-check and the commit are still one each, at the end.
+Each checkpoint, and all that it lists, enters the job's holdings (`storage/version/progress.go`), and so is repaired and counted as stored rows are.
+When the job ends, in any way, its checkpoints and saved tiles are collected. Until then they take disk: at most as much as two copies of half what the job reads and of one
+and a half times what it stores, and usually far less. A search that can't be cut within that may save 16 MiB more for each second of a core's work, in up to an eighth of the room that the cluster has for pairs of copies. A node that is short of room passes its share on.
+If that is still too little, it runs whole.
+
+The driver and the workers keep the tasks of one section, and list at most 131,072 pieces of an input. The edge series is thinned until
+it fits one task, at any length.
+
+| Event | What happens | Cost |
+|---|---|---|
+| The driver, or a worker that is joining, loses only the catalog | Another takes its place. | 2 s after the node counts as down |
+| A machine is back from a crash before it is missed | A reply that it had half sent is fetched again. | 5 s (5 more for each 120 nodes, up to 20) |
+| A node is slow | Others take its tasks, and rows are read from their other copy. Its tiles are remade if most of the job waits for them three times as long as a task should take, or tasks on two nodes twelve times. That is at least 3 s or 12 s. | |
+| A disk spoils tiles that were spilled to it | Its node finds that by their checksums, and logs the directory. All that are there are remade, and no more go there for 10 minutes. | those tiles |
+| Both holders have lost them, or a new release finds a checkpoint | The job starts afresh. | the whole job |
+| The disks are full, after a driver or worker was lost | Rows that it had stored may be what fills them. It starts afresh after 45 s, or if it has a checkpoint after as long as it had run, up to 30 minutes. Any fresh start frees the earlier runs' files. | the whole job |
+
+A job's recorded `seconds` and `commit_seconds` may lack up to a second, for the transaction that records them.

@@ -54,3 +54,20 @@ who leads, where it used to dial each in turn, so it makes two handshakes at mos
 | Nodes counted as down without cause | none |
 
 One start of 300 took 22 s, on 24 cores with a load average of 366, and no lease lapsed. A thousand were not tried.
+
+## Who does what on a large cluster, as built
+
+| What | Where |
+|---|---|
+| The admitter, the janitor and the node that replaces the catalog's members | From 12 nodes, each has a home of its own, which takes the duty back when it restarts, or 30 s after it lost it. Sound nodes take it from one that is slow or flapping. The homes are nodes 6 to 8, or are spread over the racks. |
+| News for every node: joins, losses, full disks, dropped files | Nodes 0 to 37 watch the catalog. Nodes 6 to 37 pass the changes on to the rest, each of which has one such **relay** and a stand-in. |
+| Whether new files are committed, and old ones freed | Nodes ask the janitor, which reads the catalog once for all who have asked in a second (four on 1,000 nodes). Without a janitor, each reads for itself. |
+| Calls to the catalog | Its followers share them. |
+| Load and free space | The admitter asks 80 nodes a second for their load, and a node that plans gets the new reports from its relay. About 64 segments publish their free space, and any others that are short of it. |
+| A start | Each relay lets one of its nodes join at a time, so the catalog is never asked by more than it can answer. |
+
+With five or more members, each node calls one sound follower, and otherwise the leader. A follower catches up before it answers, so reads see the latest commit, and it passes on renewals in batches.
+A node whose member is silent or behind turns to the others, which are dialled at a bounded rate.
+
+Nodes 0 to 37 learn who is up from the catalog. The rest learn it from one of nodes 6 to 37, or from the catalog while theirs and its stand-in are down.
+When a whole cluster starts they wait for those, and then join in turn.

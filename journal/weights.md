@@ -62,3 +62,8 @@ They are set as samples are read, so every method and its self-check see the sam
 It takes 3.7 to 4.2 ns a complex sample at a load average of 70. Working on two floats in one 64-bit word, as the commit "Set 2-bit levels
 two floats at a time, to measure it" does, took 3.0 to 3.9, which did not pay for its obscurity. Counting states in the packed
 bytes and decoding once was not tried, and is the next step.
+
+## A plot's S/N beside a gap
+
+Each channel is measured against its own mean, and each step or bin against the noise of what is valid in it. While a gap's edge sweeps across a channel in 32 steps or more,
+the drift in that channel's level is taken out. That also lowers a pulse there whose width nears a sixteenth of that sweep.
