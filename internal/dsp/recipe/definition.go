@@ -10,7 +10,7 @@ import (
 // A definition is a numbered set of rules that turn a request into a result. A
 // release that changes what any request gives must add a number here. Resolve
 // then keeps the older rule behind a test of Args.Definition, or refuses the
-// requests that it no longer can answer. docs/numerics.md lists the differences.
+// requests that it no longer can answer. CHANGELOG.md lists the differences.
 const (
 	// FirstDefinition is that of release 0.2.0, whose records state none.
 	FirstDefinition = 1

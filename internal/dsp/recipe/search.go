@@ -21,7 +21,7 @@ type Searching struct {
 	KeepInterference bool    `json:"keep_interference,omitempty" for:"search" help:"also list candidates that are undispersed, or lie in few channels"`
 }
 
-// The constants of a search's definition, which docs/search.md gives in full.
+// The constants of a search's definition, which package pulse gives in full.
 const (
 	// LevelsPerDeviation is how many levels one deviation of a channel's noise spans.
 	LevelsPerDeviation = 16
