@@ -159,10 +159,11 @@ func openStored(t *testing.T, archive string) {
 	}
 }
 
-// awaitThirdCopies waits until a top page for each closed version is on three segments, and the recordings that were placed by hand survive two losses.
+// awaitThirdCopies waits until a top page for each closed version is on three segments, and the recordings that were placed by hand have a margin of two.
+// They survive only one loss, as the catalog of three nodes does.
 func awaitThirdCopies(t *testing.T, c *client.Client, dir string) {
 	messyCluster{t: t}.await("the third copies", func() bool {
-		copies, lacking := map[segment.Name]int{}, 0
+		copies, lacking, byHand := map[segment.Name]int{}, 0, map[string]int64{}
 		_ = filepath.WalkDir(dir, func(_ string, file fs.DirEntry, _ error) error { // files come and go
 			var name segment.Name
 			if name.UnmarshalText([]byte(file.Name())) == nil && name.Serial&version.TopBit != 0 && name.Origin == 0 && !version.IsNote(name) {
@@ -177,13 +178,18 @@ func awaitThirdCopies(t *testing.T, c *client.Client, dir string) {
 				continue
 			}
 			if lacking++; placement.ByHand(&s) {
-				if info, err := c.Inspect(t.Context(), s.Ref().String()); err != nil || *info.Survives != 2 {
+				if info, err := c.Inspect(t.Context(), s.Ref().String()); err != nil || *info.Survives != 1 {
 					return false
 				}
+				byHand[s.Name] = max(byHand[s.Name], s.Bytes)
 			}
 		}
 		health, err := c.Health(t.Context())
-		return err == nil && health.BytesShort == 0 && lacking <= 0
+		thrice := health.BytesByMargin[2]
+		for _, bytes := range byHand {
+			thrice -= bytes
+		}
+		return err == nil && health.BytesShort == 0 && lacking <= 0 && thrice >= 0
 	})
 }
 

@@ -37,14 +37,29 @@ type Gauge struct {
 // NewGauge returns a Gauge without asking any node.
 func (k *Keeper) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, keeper: k} }
 
-// Survives returns the least margin of the pages and rows of a version, and of any members, or -1 if some are out of reach.
+// leastLogs is how many of the catalog's logs the smallest cluster needs for a recovery. A larger one can lose as many as its rows can.
+const leastLogs = 2
+
+// Survives returns how many more nodes a version and the catalog may lose, or -1 if some of its files are out of reach.
 func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (int, error) {
+	roster, live := g.keeper.files.Roster(), 0
+	for node := range roster.Nodes {
+		if roster.IsLive(node) {
+			live++
+		}
+	}
+	margin, err := g.Margin(ctx, sig)
+	return min(margin, max(0, live-leastLogs)), err
+}
+
+// Margin is Survives for only the files of a version, and of any members.
+func (g *Gauge) Margin(ctx context.Context, sig *api.Signal) (int, error) {
 	least, err := g.ownMargin(ctx, sig)
 	for _, m := range sig.Members {
 		member, unread := g.keeper.versions.Load(ctx, m.Ref)
 		margin := -1
 		if unread == nil {
-			margin, unread = g.Survives(ctx, &member.Signal)
+			margin, unread = g.Margin(ctx, &member.Signal)
 		}
 		if least = min(least, margin); !errors.Is(unread, errs.NotFound) {
 			err = cmp.Or(err, unread)

@@ -108,7 +108,7 @@ func (c *cluster) survives(ref string, want int) error {
 	if err != nil {
 		return err
 	}
-	if got, err := s.NewGauge().Survives(c.ctx, &v.Signal); err != nil || got != want {
+	if got, err := s.NewGauge().Margin(c.ctx, &v.Signal); err != nil || got != want {
 		return errors.Join(err, fmt.Errorf("%s survives %d losses, want %d", ref, got, want))
 	}
 	return nil

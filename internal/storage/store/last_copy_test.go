@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // withOnlyThirds is withThree, with both homes down.
@@ -85,5 +84,7 @@ func TestAVersionSurvivesNoMoreLossesThanTheCatalog(t *testing.T) {
 	c.widen()
 	losses, err := c.stores[0].NewGauge().Survives(c.ctx, &sig)
 	c.must(err)
-	knownbug.Expect(t, "On three nodes, survives overstates", errIf(losses > 1))
+	if losses != 1 {
+		t.Errorf("x survives %d losses", losses)
+	}
 }
