@@ -54,6 +54,8 @@ The last is 1.334 files a piece, or 1.355 bytes a byte with each file's own pari
 - **Rows were lost** after a backup of format 1 was restored over a sealed recording. The conversion took the sealed manifest from lost+found, renamed each piece and kept its stripe. The janitor then mended files under the stripe's names,
   and took that for success, so lost+found could be purged. Now the conversion decodes such pieces into copies, no mover lists a stripe that it did not write, and a mark of hurt goes only on a survey.
 - An unsealed append got a week's spare, which kept its parent's stripes, and so held up the drain that had narrowed them. A spare that keeps stripes of another code now goes at the proof.
+- Draining a node of a small rack overfilled another, which then could not be lost. Stripes are now narrowed for lack of room in the racks too, and keep their parity.
+  That waits until every node names its rack, or naming them one by one would reseal everything at each step.
 - Status gave a margin of two to stripes whose homes were up but wiped. It now leaves out the homes that a comparison has found short.
 
 ## Found on the way

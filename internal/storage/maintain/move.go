@@ -81,7 +81,7 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 		if has, err := k.versions.CodeOf(ctx, &old.Record); err != nil {
 			return err
 		} else if !has.IsCopies() && placement.Sealable(&next) { // never by way of two copies
-			m.code = k.versions.CodeFor(has)
+			m.code = k.versions.RoomForStripes().CodeFor(has)
 		}
 		return m.rewrite(ctx, old, next.Distribution)
 	})

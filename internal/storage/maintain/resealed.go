@@ -51,7 +51,7 @@ func (k *Keeper) beginsSealed(ctx context.Context, src *source) bool {
 func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *source) error {
 	m := rowMover{Keeper: k, class: segment.Background, place: inPlace(v.OnSegments), moved: new(atomic.Int64), sameMirrors: true, found: src}
 	if v.Sealable() {
-		m.code = k.versions.CodeFor(placement.Code{})
+		m.code = k.versions.RoomForStripes().Best()
 	}
 	var base *version.Record
 	for a, err := range k.ancestors(ctx, v) {

@@ -46,7 +46,7 @@ func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Vers
 	}
 	for try := 1; !v.IsJoin(); try++ {
 		err := k.recode(ctx, v.Ref(), written, func(v *version.Version, has placement.Code) (placement.Code, error) {
-			code := k.versions.CodeFor(has)
+			code := k.versions.RoomForStripes().CodeFor(has)
 			if err := version.MustOwn(caller, v.Owner, v.Name); err != nil {
 				return code, err
 			}
@@ -75,8 +75,7 @@ func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
 	case !v.Sealable():
 		return errs.Invalid.Errorf("%s has no rows of its own to seal", v.Ref())
 	case code.IsCopies():
-		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes, and 2 outside the largest rack. This cluster has %d in use: add nodes",
-			v.Ref(), placement.LeastNodes, len(k.versions.NodesForStripes()))
+		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes in use, and 2 outside the largest rack: add nodes", v.Ref(), placement.LeastNodes)
 	}
 	return nil
 }

@@ -17,17 +17,15 @@ import (
 )
 
 const (
-	// sealedForKey holds the shape of the cluster for which every recording that needs a seal has been marked.
+	// sealedForKey holds a sealedFor, in which every recording that needs a seal has been marked.
 	sealedForKey = "table/sealed-for"
 	// sealWidth is how many recordings the janitor seals at once. Each keeps about one stripe in hand on every node.
 	sealWidth = 2
 )
 
-// shape is what decides the codes of a cluster's recordings.
-type shape struct {
-	Code placement.Code `json:"code"`
-	// Widest is the most homes that a stripe can have.
-	Widest int `json:"widest"`
+// sealedFor is the circumstances of the last walk.
+type sealedFor struct {
+	placement.Room
 	// Day has the walk repeated, for a recording that closed on a node which had yet to hear that the cluster had grown.
 	Day int `json:"day"`
 }
@@ -46,17 +44,17 @@ func (s *sealer) step(ctx context.Context) error {
 	return s.eachMarked(ctx, version.UnsealedPrefix, "", "a recording can't be sealed yet", s.seal)
 }
 
-// markAll walks the versions when the cluster's shape has changed. That also finds those of earlier releases.
+// markAll walks the versions when the room for stripes has changed. That also finds those of earlier releases.
 func (s *sealer) markAll(ctx context.Context) error {
-	now := shape{s.versions.CodeFor(placement.Code{}), min(len(s.versions.NodesForStripes()), placement.Widest), s.versions.Clock.Now().YearDay()}
-	var was shape
+	now := sealedFor{s.versions.RoomForStripes(), s.versions.Clock.Now().YearDay()}
+	var was sealedFor
 	e, err := s.versions.Catalog.Get(ctx, sealedForKey)
-	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now || e.Rev == 0 && now.Code.IsCopies() {
+	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now || e.Rev == 0 && now.Best().IsCopies() {
 		return err
 	}
 	marked := map[signal.Ref]bool{} // which keep their times
 	for ref, err := range s.versions.RefsUnder(ctx, version.UnsealedPrefix) {
-		if marked[ref] = was.Code == now.Code && was.Widest == now.Widest; err != nil {
+		if marked[ref] = was.Room == now.Room; err != nil {
 			return err
 		}
 	}
@@ -65,10 +63,10 @@ func (s *sealer) markAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		due := r.Sealable() && r.Seal == nil && !r.Dropped && !now.Code.IsCopies()
-		if !due && now.Widest < placement.Widest {
+		due := r.Sealable() && r.Seal == nil && !r.Dropped && !now.Best().IsCopies()
+		if !due && now.CrampsAny() {
 			has, err := s.versions.CodeOf(ctx, r)
-			if due = has.Width() > now.Widest || errors.Is(err, version.ErrRaced); err != nil && !due {
+			if due = now.Cramps(has) || errors.Is(err, version.ErrRaced); err != nil && !due {
 				return err
 			}
 		}
@@ -123,11 +121,12 @@ func (k *Keeper) unlessPurged(ctx context.Context, ref signal.Ref, err error) er
 
 // choose returns the code that a marked version is to have, or errEnough if it may stay as it is.
 func (s *sealer) choose(v *version.Version, has placement.Code) (code placement.Code, _ error) {
+	room := s.versions.RoomForStripes()
 	if v.Sealable() {
-		code = s.versions.CodeFor(has)
+		code = room.CodeFor(has)
 	}
 	switch {
-	case has.Width() > len(s.versions.NodesForStripes()) && (!v.Dropped || v.InTrash):
+	case room.Cramps(has) && (!v.Dropped || v.InTrash):
 		if v.Open {
 			return code, errOpen
 		}
@@ -152,7 +151,7 @@ func (s *sealer) freeSpares(ctx context.Context) error {
 
 // unsealed counts the versions that have yet to be sealed or proven.
 func (k *Keeper) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
-	if k.versions.CodeFor(placement.Code{}).IsCopies() {
+	if k.versions.RoomForStripes().Best().IsCopies() {
 		return all, nil
 	}
 	for e, err := range k.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {

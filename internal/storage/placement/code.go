@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -33,8 +35,8 @@ func (c Code) String() string {
 // codes are those that a cluster may choose, the safest first.
 var codes = []Code{{9, 3}, {4, 2}}
 
-// Widest is the most homes that a stripe has.
-const Widest = 12
+// widest and mostParity are those of the first.
+const widest, mostParity = 12, 3
 
 // LeastNodes is the fewest that get any code.
 const LeastNodes = 8
@@ -45,29 +47,69 @@ const freeNodes = 2
 // Sealable reports whether a version is of the kind that is kept in stripes: a closed recording that may lie anywhere.
 func Sealable(sig *api.Signal) bool { return sig.Made == nil && !sig.Open && !ByHand(sig) }
 
-// CodeFor returns the code for a recording on some nodes, given the one that it has, which it keeps if that is safer and still fits.
-//
-// Invariant: a code that is new to the recording has room for a home on each of Width nodes with at most M in any rack,
-// and takes no more space than two copies.
-func CodeFor(r *replica.Roster, nodes []int, has Code) (best Code) {
-	racks, sizes := racksOf(r), map[string]int{}
+// Room is what decides the codes of a cluster's recordings.
+type Room struct {
+	Nodes int `json:"nodes"`
+	// Homes has, by M, the most homes that a stripe can have with no more than M in a rack.
+	Homes [mostParity + 1]int `json:"homes"`
+	// Racked says that every node names its rack. While some do not, they are probably being named one by one.
+	Racked bool `json:"racked"`
+}
+
+// RoomOn returns that of some nodes. Clusters that differ only by more than any code needs have the same.
+func RoomOn(r *replica.Roster, nodes []int) Room {
+	room, racks, sizes := Room{Nodes: min(len(nodes), widest+freeNodes), Racked: true}, racksOf(r), map[string]int{}
 	for _, node := range nodes {
 		sizes[racks[node]]++
+		room.Racked = room.Racked && r.Nodes[node].Rack != ""
 	}
-	for _, code := range codes {
-		room := 0
+	for m := range room.Homes {
 		for _, size := range sizes {
-			room += min(size, code.M)
-		}
-		if k := min(code.K, room-code.M); len(nodes) >= code.Width()+freeNodes && k >= code.M {
-			best = Code{k, code.M}
-			break
+			room.Homes[m] = min(widest, room.Homes[m]+min(size, m))
 		}
 	}
-	if has.M > best.M && has.Width() <= len(nodes) {
-		return has
+	return room
+}
+
+// cut returns a code with as many of its pieces as the racks have room for, or copies if that would take more space than those.
+func (r Room) cut(c Code) Code {
+	if c.K = min(c.K, r.Homes[c.M]-c.M); c.K < c.M {
+		return Code{}
 	}
-	return best
+	return c
+}
+
+// Best returns the code for a new recording.
+//
+// Invariant: it has room for a home on each of Width nodes with at most M in any rack, and takes no more space than two copies.
+func (r Room) Best() Code {
+	for _, code := range codes {
+		if r.Nodes >= code.Width()+freeNodes && !r.cut(code).IsCopies() {
+			return r.cut(code)
+		}
+	}
+	return Code{}
+}
+
+// Cramps reports whether stripes of a code must give way to narrower ones: they have too few nodes, or could not lose a rack where others could.
+func (r Room) Cramps(c Code) bool {
+	return c.Width() > r.Nodes || r.Racked && r.cut(c) != c && !cmp.Or(r.cut(c), r.Best()).IsCopies()
+}
+
+// CrampsAny reports whether that is so of any code that a recording may have.
+func (r Room) CrampsAny() bool { return slices.ContainsFunc(codes, r.Cramps) }
+
+// CodeFor returns the code for a recording, given the one that it has. It keeps its parity if it can.
+//
+// Invariant: the room does not cramp the result.
+func (r Room) CodeFor(has Code) Code {
+	switch {
+	case has.M <= r.Best().M || has.Width() > r.Nodes:
+		return r.Best()
+	case r.Cramps(has):
+		return cmp.Or(r.cut(has), r.Best())
+	}
+	return has
 }
 
 // racksOf returns, by node, a name that those share which may fail together.

@@ -28,9 +28,11 @@ func TestTheCodeSuitsTheNodesAndRacks(t *testing.T) {
 		{nodes: 75, racks: 1, want: Code{9, 3}}, {nodes: 75, racks: 2, want: Code{3, 3}}, {nodes: 75, racks: 3, want: Code{6, 3}}, {nodes: 75, racks: 4, want: Code{9, 3}},
 		{nodes: 8, racks: 2, want: Code{2, 2}}, {nodes: 9, racks: 3, want: Code{4, 2}},
 		{nodes: 12, has: Code{9, 3}, want: Code{9, 3}}, {nodes: 11, has: Code{9, 3}, want: Code{4, 2}},
+		{nodes: 13, racks: 3, has: Code{9, 3}, want: Code{6, 3}}, {nodes: 7, racks: 2, has: Code{4, 2}, want: Code{2, 2}},
 		{nodes: 6, has: Code{4, 2}, want: Code{4, 2}}, {nodes: 5, has: Code{4, 2}}, {nodes: 14, has: Code{4, 2}, want: Code{9, 3}},
 	} {
-		if got := CodeFor(rosterOf(c.nodes, c.racks), firstNodes(c.nodes), c.has); got != c.want || got.Width() > Widest {
+		room := RoomOn(rosterOf(c.nodes, c.racks), firstNodes(c.nodes))
+		if got := room.CodeFor(c.has); got != c.want || room.Cramps(got) {
 			t.Errorf("%+v: got %s", c, got)
 		}
 	}
@@ -51,7 +53,7 @@ func TestEveryGroupOfATableSurvivesARackAndUsesOnlyUsableDisks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := rapid.IntRange(8, 30).Draw(t, "nodes")
 		r, out := rosterOf(nodes, rapid.IntRange(0, 6).Draw(t, "racks")), rapid.IntRange(-1, 4*nodes).Draw(t, "out")
-		code := CodeFor(r, firstNodes(nodes), Code{})
+		code := RoomOn(r, firstNodes(nodes)).Best()
 		table := Table(r, code, func(site replica.Site) bool { return site.Segment != out })
 		all := Table(r, code, everySite)
 		if len(table) == 0 {
@@ -80,7 +82,7 @@ func TestDealingFillsTheStripesAndLeavesMostPiecesOnTheirNodes(t *testing.T) {
 		mostMoved            float64
 	}{{8, 0, 1, 0}, {8, 0, 64, 0.05}, {18, 0, 64, 0.1}, {18, 5, 500, 0.02}, {75, 5, 64, 0.3}, {75, 5, 2048, 0.01}, {75, 0, 4096, 0.01}} {
 		r := rosterOf(c.nodes, c.racks)
-		code, all := CodeFor(r, firstNodes(c.nodes), Code{}), recording(r, "x", c.pieces)
+		code, all := RoomOn(r, firstNodes(c.nodes)).Best(), recording(r, "x", c.pieces)
 		stripes, moved, copied, files := 0, 0, 0, make([]int, c.nodes)
 		for lap := range slices.Chunk(all, Lap(c.nodes, int64(c.pieces), code)) {
 			var dealt []int

@@ -444,3 +444,14 @@ func TestTheMarginsLeaveOutHomesThatAreKnownToLackFiles(t *testing.T) {
 		return errors.Join(err, errIf(health.BytesByMargin[-1] == 0))
 	})
 }
+
+func TestADrainNarrowsStripesThatCouldNoLongerLoseARack(t *testing.T) {
+	c, src := withSealed(t, 8, 12)
+	for node, view := range c.members.Views {
+		c.must(view.SetRack(c.ctx, fmt.Sprint(node/3)))
+	}
+	c.run().drainAndRemove(7)
+	c.soon(func() error { return c.isSealed("x", placement.Code{K: 3, M: 2}, false) }) // node 7 may have had none of it
+	c.stopUntilLost(3, 4, 5)
+	c.must(c.reads("x", src))
+}

@@ -192,6 +192,9 @@ func (s *Store) PartRacks(h placement.Housed, within []int) (_ placement.Slots, 
 func (s *Store) ReplaceSites(h placement.Housed, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
 	r, place, crowds, elsewhere := s.Files.Roster(), h.Place, h.Group.Crowds, to
 	if h.Group.K > 0 {
+		if s.RoomForStripes().Cramps(h.Group.Code()) { // they are to be sealed afresh, so a home that can be read need not overfill a rack
+			slots = slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return !slices.Contains(h.ToFill(), slot) && !s.View(r).Out(place.Homes.At(slot)) })
+		}
 		goal := h.Rehome(r, s.View(r), slots, to.Not)
 		return goal, goal != place.Goal()
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 )
 
 // A join is a recording whose manifest lists no piece. Its record names other versions, its members, and readers open those.
@@ -70,7 +69,7 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 	detail := fmt.Sprintf("owner %s, %g MHz at %g MHz from %s", v.Owner, v.BWMHz, v.FreqMHz, v.Start)
 	ops = slices.Concat(ops, []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), detail)}, catalog.Outcome(ctx, v.Ref()))
 	return s.AsMover(ctx, func(w *Mover) error {
-		w.UseCode(ctx, s.CodeFor(placement.Code{})) // so that its page survives what its members' stripes do
+		w.UseCode(ctx, s.RoomForStripes().Best()) // so that its page survives what its members' stripes do
 		//guard:join-head h.Same
 		return w.Publish(ctx, v, []catalog.Cond{h.Same}, ops...)
 	})

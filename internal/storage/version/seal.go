@@ -177,13 +177,9 @@ func (s *Store) CodeOf(ctx context.Context, r *Record) (placement.Code, error) {
 	}
 }
 
-// CodeFor returns the code that a recording should have, given the one that it has.
-func (s *Store) CodeFor(has placement.Code) placement.Code {
-	return placement.CodeFor(s.Files.Roster(), s.NodesForStripes(), has)
-}
-
-// NodesForStripes returns the nodes that stripes can count on. One that is merely away is among them, unless it is lost and a drain needs its place.
-func (s *Store) NodesForStripes() (nodes []int) {
+// RoomForStripes returns that of the nodes in use. One that is merely away is among them, unless it is lost and a drain needs its place.
+func (s *Store) RoomForStripes() placement.Room {
+	var nodes []int
 	r := s.Files.Roster()
 	view, draining := s.View(r), slices.ContainsFunc(r.Nodes, func(n member.Node) bool { return n.State == member.Draining })
 	for _, site := range r.Sites {
@@ -192,7 +188,7 @@ func (s *Store) NodesForStripes() (nodes []int) {
 		}
 	}
 	slices.Sort(nodes)
-	return slices.Compact(nodes)
+	return placement.RoomOn(r, slices.Compact(nodes))
 }
 
 // AwaitSealing returns once no other node or request is sealing a name, and keeps them off until release. That only saves work.
