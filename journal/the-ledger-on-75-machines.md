@@ -77,3 +77,14 @@ Commit 59d2b3bc and 0.3.0 ran on another 75 such machines, in five turns. The li
 - No node's log has a verdict of health: none for the hogged nodes, and none for the slow disks either.
 - `--bits 8` gains only where disks are slow. Racks were not tried.
 - A search of the 21 s recording, with `--dm 0:2000:0.13 --channels 4096 --average 8`, took 16.6 and 11.1 s against a predicted 7.5 and 8.1, and sent 4 to 5 bytes a sample. Both runs listed the same eight pulses, 2.68 s apart, at the trial nearest the pulsar's DM. They were not verified. The last 7% of the tasks took about half of the time.
+
+## Questions for a third loan
+
+Fifteen machines showed the gain of fewer bytes and of kept edge series. They can't show these:
+
+- Does that gain hold on 75, where one driver serves five times the workers, and a sweep crosses more nodes?
+- What does the main job cost on a recording that is sealed 9+3 with no spare, and with a node dead? On 15, every stripe is on nearly every node. Sealing by default depends on it.
+- Are a tenth of the disks now named when they are slow, and what do they cost?
+- Where is the sixty users' p95 now, and has the search's tail gone?
+
+Eight of the machines would answer whether a flood of jobs is fair where each node has its own disk, so that has a small loan of its own.
