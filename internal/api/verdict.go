@@ -25,6 +25,8 @@ const (
 	OfLink    Component = "link"
 	OfDisk    Component = "disk"
 	OfCatalog Component = "catalog" // its member of the catalog
+	// OfThroughput is its disks' speed at large transfers. Rows are still stored on disks that are slow only at those.
+	OfThroughput Component = "throughput"
 )
 
 // Verdict says that a part of a node is not sound, and why.
@@ -50,6 +52,8 @@ func (v Verdict) String() string {
 		part += "'s link"
 	case OfCatalog:
 		part = "the catalog's member on " + part
+	case OfThroughput:
+		part = "the throughput of the disks on " + part
 	case OfDisk:
 		part = fmt.Sprintf("the disk of segment %d on %s", v.Segment, part)
 	}

@@ -16,6 +16,8 @@ const (
 	leastProbe = 4 * time.Millisecond
 	// leastDiskOp is more than a sound hard disk takes to seek, and to move a mebibyte.
 	leastDiskOp = 25 * time.Millisecond
+	// A large job moves so much that it waits for disks with 1/throughputFactor of the usual throughput. leastPerMiB is 200 MiB/s.
+	throughputFactor, leastPerMiB = 4, 5 * time.Millisecond
 	// leastSync and leastWake are what users notice in the catalog's leader, for which a small job waits many times.
 	// On an overloaded machine a leader wakes up to 55 ms late for its own work alone, as the next leader would.
 	leastSync, leastWake = 15 * time.Millisecond, leastPing
@@ -32,13 +34,17 @@ type finding struct {
 
 // compare weighs the time that a part takes over something against the times of its peers.
 func compare(what string, took time.Duration, peers []time.Duration, least time.Duration) finding {
+	return compareBy(slowFactor, what, took, peers, least)
+}
+
+func compareBy(factor int, what string, took time.Duration, peers []time.Duration, least time.Duration) finding {
 	if len(peers) < 2 {
 		return finding{quick: took <= least/2}
 	}
 	typical := max(median(peers), time.Microsecond)
-	limit := max(least, slowFactor*typical)
+	limit := max(least, time.Duration(factor)*typical)
 	return finding{
-		slow: took > limit, quick: took <= limit/2, factor: slowFactor * float64(took) / float64(limit),
+		slow: took > limit, quick: took <= limit/2, factor: float64(factor) * float64(took) / float64(limit),
 		evidence: fmt.Sprintf("%s takes %.1f ms, against %.1f ms for its peers", what, 1000*took.Seconds(), 1000*typical.Seconds()),
 	}
 }
@@ -210,4 +216,14 @@ func (h Neighbourhood) disk(node, segment int) finding {
 	queued, _ := h.ping(node)
 	f.slow = compare("", slices.Min(rounds)-queued, peers, leastDiskOp).slow
 	return f
+}
+
+// throughput finds a node whose disks are slow at large transfers, though each operation may be quick enough.
+func (h Neighbourhood) throughput(node int) finding {
+	own, heard := h[node]
+	if !heard {
+		return finding{}
+	}
+	peers := h.others(node, func(other int) (time.Duration, bool) { return h[other].DiskPerMiB, h[other].DiskPerMiB > 0 })
+	return compareBy(throughputFactor, "each MiB", own.DiskPerMiB, peers, leastPerMiB)
 }

@@ -94,6 +94,7 @@ func Judge(before History, e Evidence) (after History, verdicts []Verdict) {
 	// From outside, a link that comes and goes looks like a process that does.
 	judge(Verdict{Node: e.Node, Part: OfNode, Segment: NoSegment}, process, !e.Live || silent, e.Live && before.boot != "" && e.Boot != before.boot)
 	judge(Verdict{Node: e.Node, Part: OfCatalog, Segment: NoSegment}, sync, false, false)
+	judge(Verdict{Node: e.Node, Part: OfThroughput, Segment: NoSegment}, e.Reports.throughput(e.Node), false, false)
 	for _, segment := range e.Segments {
 		judge(Verdict{Node: e.Node, Part: OfDisk, Segment: segment}, e.Reports.disk(e.Node, segment), slices.Contains(e.Failed, segment), false)
 	}

@@ -29,10 +29,11 @@ const (
 	Flapping = api.Flapping
 	Down     = api.Down
 
-	OfNode    = api.OfNode
-	OfLink    = api.OfLink
-	OfDisk    = api.OfDisk
-	OfCatalog = api.OfCatalog
+	OfNode       = api.OfNode
+	OfLink       = api.OfLink
+	OfDisk       = api.OfDisk
+	OfCatalog    = api.OfCatalog
+	OfThroughput = api.OfThroughput
 )
 
 // NoSegment is the Segment of a part that is no disk.
@@ -55,14 +56,17 @@ type Picture struct {
 
 // NewPicture puts together the standings of the nodes, which are indexed by number.
 //
-// Invariant: at most half of the live nodes have verdicts. Each was judged beside a few others, and if
+// Invariant: at most half of the live nodes have verdicts that keep work off them. Each was judged beside a few others, and if
 // most are found wanting then the trouble is the whole cluster's, and the rest could not take their work.
 func NewPicture(nodes []Standing) *Picture {
 	p := &Picture{verdicts: map[int][]Verdict{}, nodes: map[int]State{}, disks: map[int]State{}}
 	live, marked := 0, 0
 	for _, n := range nodes {
 		if n.Live {
-			live, marked = live+1, marked+min(1, len(n.Verdicts))
+			live++
+			if slices.ContainsFunc(n.Verdicts, func(v Verdict) bool { return v.Part != OfThroughput }) {
+				marked++
+			}
 		}
 	}
 	worsen := func(states map[int]State, id int, to State) {
@@ -82,9 +86,11 @@ func NewPicture(nodes []Standing) *Picture {
 		}
 		p.verdicts[id] = n.Verdicts
 		for _, v := range n.Verdicts {
-			if v.Part == OfDisk {
+			switch v.Part {
+			case OfDisk:
 				worsen(p.disks, v.Segment, v.State)
-			} else if v.Part != OfCatalog {
+			case OfCatalog, OfThroughput:
+			case OfNode, OfLink:
 				worsen(p.nodes, id, v.State)
 			}
 		}

@@ -54,6 +54,8 @@ type Load struct {
 	Carried [2]float64 `json:"carried"`
 	// Computing says that its process has used at least half of its cores over the last few seconds.
 	Computing bool `json:"computing,omitempty"`
+	// DiskPerMiB is how long one of its disks has lately been busy for each mebibyte of large transfers, or 0 if they have had few.
+	DiskPerMiB time.Duration `json:"disk_per_mib,omitempty"`
 }
 
 // Sighting is what a witness has lately seen of a node.

@@ -21,6 +21,7 @@ func (m *Monitor) noteEffort(from, to *counters) {
 	e := effort{at: to.at, seconds: to.at.Sub(from.at).Seconds(), coreSeconds: to.ownCPU - from.ownCPU}
 	e.carried[health.In], e.carried[health.Out] = (to.received-from.received)/e.seconds, (to.sent-from.sent)/e.seconds
 	m.efforts = append(slices.DeleteFunc(m.efforts, func(old effort) bool { return to.at.Sub(old.at) > effortLasts }), e)
+	m.throughput.note(from, to)
 }
 
 // Effort returns how hard the node has lately worked, and Report.Disk.
@@ -35,6 +36,7 @@ func (m *Monitor) Effort() (load health.Load, diskShare float64) {
 		}
 	}
 	load.Computing = coreSeconds > seconds*float64(m.report.Cores)/2 // over all the spans, since a node that stutters works in bursts
+	load.DiskPerMiB = m.throughput.perMiB(m.made)
 	return load, m.report.Disk
 }
 
@@ -49,6 +51,8 @@ func (r *Report) heed(picture *health.Picture) {
 			share = &r.Network
 		case health.OfCatalog:
 			continue // no task waits for it
+		case health.OfThroughput:
+			continue // its Rates show that
 		case health.OfDisk:
 			share = &r.Disk
 		}

@@ -31,12 +31,14 @@ type counters struct {
 
 	diskBusy, diskWait float64 // means over the node's devices; wait counts each request
 	diskBytes, ownDisk float64
+	diskRequests       float64
+	devices            int
 	received, sent     float64 // apart from loopback
 }
 
 // readCounters returns what it could read, with an error for the rest.
 func (k kernel) readCounters(devices map[uint64]bool) (counters, error) {
-	c := counters{at: monotonic.Now(), busy: map[int64]float64{}}
+	c := counters{at: monotonic.Now(), busy: map[int64]float64{}, devices: len(devices)}
 	fs, errFS := procfs.NewDefaultFS()
 	block, errBlock := blockdevice.NewDefaultFS()
 	self, errSelf := procfs.Self()
@@ -61,6 +63,7 @@ func (k kernel) readCounters(devices map[uint64]bool) (counters, error) {
 			c.diskBusy += float64(d.IOsTotalTicks) / 1000 / float64(len(devices))
 			c.diskWait += float64(d.WeightedIOTicks) / 1000 / float64(len(devices))
 			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512
+			c.diskRequests += float64(d.ReadIOs + d.WriteIOs)
 		}
 	}
 	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, k.readLink(&c))

@@ -77,7 +77,8 @@ type Monitor struct {
 	totals    totals   // of work and starved only
 	history   []totals // at each tick
 
-	efforts []effort // of the recent spans
+	efforts    []effort // of the recent spans
+	throughput throughput
 
 	cpu, disk, network lasting
 }
