@@ -32,6 +32,7 @@ const (
 	Check              // rereading a version
 	Ingest             // beginning or closing an ingest
 	Batch              // storing a batch that has been received
+	Scan               // reducing samples on the nodes that hold them
 	kinds
 )
 
@@ -43,6 +44,7 @@ var terms = [kinds]struct {
 }{
 	Read:   {2, time.Second},
 	Check:  {1, 10 * time.Second},
+	Scan:   {1, time.Second},
 	Ingest: {1, time.Second},
 	Batch:  {32, time.Second}, // as many as a client sends at once, since a recorder can't wait
 }
@@ -57,7 +59,7 @@ const (
 // prompt returns the longest that a step with so many bytes takes if it meets no queue: 25 ms, and their time at 100 MB/s.
 func prompt(bytes int64) time.Duration { return 25*time.Millisecond + time.Duration(10*bytes) }
 
-// Shares keeps one user's reads, checks and ingests from filling the queues that all users share:
+// Shares keeps one user's reads, scans, checks and ingests from filling the queues that all users share:
 // those of the catalog, and of other nodes' links, disks and processors. Its zero value is ready.
 //
 // It works like TCP's congestion control. Each user has a window for each kind of step, which is how many may run
@@ -134,7 +136,7 @@ func InTurn(ctx context.Context, kind Kind, bytes int64, step func() error) erro
 	case <-turn:
 	case <-ctx.Done():
 		s.abandon(l, turn)
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	began := monotonic.Now()
 	leave := sync.OnceFunc(func() {

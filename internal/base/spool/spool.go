@@ -40,13 +40,11 @@ type Budget struct {
 	size    int64
 	dirs    []string
 	scratch disk.Scratch
-	room    *semaphore.Weighted
+	room    *priority.Room
 	demand  atomic.Int64 // bytes held or waited for
 	spoiled disk.Spoilers
 	// again admits one dropped transfer at a time to the line for room, so that a new one never waits behind them all.
 	again *semaphore.Weighted
-	// turnstiles has a *semaphore.Weighted for each user, which likewise admits one at a time. Users so get room in rotation.
-	turnstiles sync.Map
 }
 
 // NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
@@ -54,7 +52,7 @@ func NewBudget(size int64, dirs []string, scratch disk.Scratch) *Budget {
 	if len(dirs) == 0 {
 		dirs = []string{""}
 	}
-	return &Budget{size: size, dirs: dirs, scratch: scratch, room: semaphore.NewWeighted(size), again: semaphore.NewWeighted(1)}
+	return &Budget{size: size, dirs: dirs, scratch: scratch, room: priority.NewRoom(size), again: semaphore.NewWeighted(1)}
 }
 
 // Size returns all of the budget.
@@ -148,23 +146,12 @@ type transfer struct {
 func (t *transfer) acquire(ctx context.Context) error {
 	b := t.budget
 	b.demand.Add(t.size)
-	if err := b.reserve(ctx, min(t.size, b.size)); err != nil {
+	if err := b.room.Acquire(ctx, priority.User(ctx), min(t.size, b.size)); err != nil {
 		b.demand.Add(-t.size)
 		return err
 	}
 	t.buffer = memory.Get(int(t.size))
 	return nil
-}
-
-// reserve waits for room, behind at most one transfer of each other user.
-func (b *Budget) reserve(ctx context.Context, size int64) error {
-	stored, _ := b.turnstiles.LoadOrStore(priority.User(ctx), semaphore.NewWeighted(1))
-	turnstile := stored.(*semaphore.Weighted)
-	if err := turnstile.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer turnstile.Release(1)
-	return b.room.Acquire(ctx, size)
 }
 
 // acquireInTurn is acquire for a transfer that may have been dropped.

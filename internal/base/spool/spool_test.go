@@ -204,11 +204,9 @@ func TestUsersGetRoomInRotation(t *testing.T) {
 		b, shares := NewBudget(1, nil, nil), new(priority.Shares)
 		var all sync.WaitGroup
 		hold := func(user string) {
-			if err := b.reserve(shares.Visit(t.Context(), user), 1); err != nil {
+			if err := b.With(shares.Visit(t.Context(), user), 1, func([]byte) error { time.Sleep(time.Second); return nil }); err != nil {
 				t.Error(err)
 			}
-			time.Sleep(time.Second)
-			b.room.Release(1)
 		}
 		for range 20 {
 			all.Go(func() { hold("eve") })

@@ -16,7 +16,7 @@ func (s *services) openSQL() (run func(context.Context) error) {
 	scanner.Routes(s.routes)
 	service := sql.New(sql.Config{
 		Store: s.store, Jobs: s.jobs, Scanner: scanner, Now: s.clock.Now, Users: s.users.List, SetQuota: s.setQuota,
-		Accounts: s.users, Usage: s.usage,
+		Accounts: s.users, Usage: s.usage, Shares: &s.shares,
 		Nodes:    func() []api.Node { return s.nodeList().Nodes },
 		Maintain: s.Maintain, EndMaintenance: s.EndMaintenance, Machines: s.machines,
 		Memory: s.jobMemory(), SetAside: s.jobs.SetAside,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
@@ -94,7 +95,12 @@ func (d *dispatch) orphaned(i int, t task) bool {
 const lastResort = -1
 
 // run has the tasks done, and passes each answer to combine, in order.
+// They are one step of their user's, so that a single scan always has the whole cluster's width.
 func (s *Scanner) run(ctx context.Context, snap *read.Snapshot, tasks []task, combine func(task, []float64)) error {
+	return priority.InTurn(ctx, priority.Scan, 0, func() error { return s.deal(ctx, snap, tasks, combine) })
+}
+
+func (s *Scanner) deal(ctx context.Context, snap *read.Snapshot, tasks []task, combine func(task, []float64)) error {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)

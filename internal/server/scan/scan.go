@@ -15,11 +15,10 @@ import (
 	"slices"
 	"strconv"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -40,12 +39,12 @@ type Scanner struct {
 	peers *rpc.Peers
 	live  func(node int) bool
 	// lanes bounds the tasks that this node works on at once.
-	lanes *semaphore.Weighted
+	lanes *priority.Room
 }
 
 // New returns a scanner. live says which nodes are worth asking.
 func New(store *store.Store, peers *rpc.Peers, live func(node int) bool) *Scanner {
-	return &Scanner{store, peers, live, semaphore.NewWeighted(int64(width()))}
+	return &Scanner{store, peers, live, priority.NewRoom(int64(width()))}
 }
 
 // width is a few more than the node's cores, for each of which it has two threads.
@@ -61,13 +60,14 @@ type task struct {
 	Box    signal.Box  `json:"box"`
 	Origin int64       `json:"origin,omitempty"`
 	Width  int64       `json:"width,omitempty"`
+	User   string      `json:"user,omitempty"` // in whose turn it runs
 
 	holders []int
 }
 
 // tasksOf cuts the samples [from, to) into copies of a task.
 func tasksOf(ctx context.Context, snap *read.Snapshot, from, to int64, model task) (tasks []task, _ error) {
-	model.Signal = snap.Handle()
+	model.Signal, model.User = snap.Handle(), priority.User(ctx)
 	for piece, err := range snap.Pieces(ctx, from, to) {
 		if err != nil {
 			return nil, err
@@ -131,7 +131,7 @@ func (s *Scanner) ask(ctx context.Context, node int, snap *read.Snapshot, t task
 
 // work does a task here, reading from wherever the rows are.
 func (s *Scanner) work(ctx context.Context, snap *read.Snapshot, t task) ([]float64, error) {
-	if err := s.lanes.Acquire(ctx, 1); err != nil {
+	if err := s.lanes.Acquire(ctx, t.User, 1); err != nil {
 		return nil, err
 	}
 	defer s.lanes.Release(1)

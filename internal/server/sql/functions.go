@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
@@ -133,7 +134,7 @@ func samplesFunction() *view {
 			box := e.Range(from, min(from+max(8, together/int64(e.Streams())), e.to))
 			from = box.To
 			data, values := make([]byte, e.BoxBytes(box)), make([]float32, box.Len()*int64(box.Streams)*per)
-			if err := e.Read(r.live, box, data); err != nil {
+			if err := priority.InTurn(r.live, priority.Read, int64(len(data)), func() error { return e.Read(r.live, box, data) }); err != nil {
 				return err
 			}
 			weights := make([]float32, box.Len()*int64(box.Streams))

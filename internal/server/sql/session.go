@@ -154,9 +154,9 @@ func (s *Session) Run(ctx context.Context, statement *Statement, params []any) q
 	return statement.run(s.acting(ctx), params)
 }
 
-// acting returns a context whose changes are recorded as this session's.
+// acting returns a context whose changes are recorded as this session's, and whose steps take its user's turns.
 func (s *Session) acting(ctx context.Context) context.Context {
-	return event.By(ctx, event.Actor{User: s.caller.Name, Via: "sql", Now: s.Now})
+	return event.By(s.Shares.Visit(ctx, s.caller.Name), event.Actor{User: s.caller.Name, Via: "sql", Now: s.Now})
 }
 
 // command makes a statement that takes no parameters and returns no rows.

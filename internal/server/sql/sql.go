@@ -4,11 +4,13 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/job/service"
 	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
@@ -30,6 +32,8 @@ type Config struct {
 	Users    func(context.Context) ([]api.User, error)
 	Accounts *user.Registry
 	Usage    func(context.Context) ([]api.Usage, error)
+	// Shares are the node's, which its HTTP API uses too. If nil, SQL has its own.
+	Shares *priority.Shares
 	// SetQuota refuses a user who does not exist.
 	SetQuota func(context.Context, api.Caller, api.Quota) (api.Quota, error)
 	// Maintain puts a node under maintenance, and EndMaintenance ends that.
@@ -52,6 +56,7 @@ type Service struct {
 
 // New returns the service.
 func New(c Config) *Service {
+	c.Shares = cmp.Or(c.Shares, new(priority.Shares))
 	// Jobs can give up half of their budget at any time, by spilling tiles.
 	kept := max(c.Memory/8, leastKept)
 	return &Service{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 )
 
 func TestOpenResultsLeaveTheirTurnsToOthers(t *testing.T) {
@@ -55,5 +56,15 @@ func TestOpenResultsLeaveTheirTurnsToOthers(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestAStatementRunsInItsUsersTurns(t *testing.T) {
+	session, user := New(Config{Now: time.Now, SetAside: func(int64) {}}).Open(api.Caller{Name: "ann"}, nil), ""
+	for _, err := range session.Run(t.Context(), command("", func(ctx context.Context) error { user = priority.User(ctx); return nil }), nil) {
+		t.Error(err)
+	}
+	if user != "ann" {
+		t.Errorf("it ran as %q", user)
 	}
 }
