@@ -58,3 +58,19 @@ With one rack of five unplugged from that cluster, no call failed, and the longe
 
 Each node makes three small calls a second, sends and receives about 0.13 MB a second of probes, and syncs each idle disk every 3 s.
 A slow link is found only if it is under about 130 Mbit/s. Nodes that share a machine clear each other's link.
+
+## The verdicts' thresholds
+
+Three nodes watch each node. They ping it every second, and send 64 KiB each way every three. (All these times double at 120 nodes, and are four times as long from 360.)
+
+| Verdict | When | Until |
+|---|---|---|
+| A link is `slow` | every probe in one direction takes 10 times as long as is usual, and over 4 ms | it is quick again, and 10 s have passed. Each relapse within 10 minutes doubles that |
+| A disk is `slow` | its busy time for each read, write or sync is 10 times the usual, and over 25 ms | the same |
+| A node's disk `throughput` is `slow` | in large transfers of the last 10 minutes it is under a quarter of the usual, and under 200 MiB/s a disk. Jobs allow for that, and rows are still stored there | the same |
+| A member of the `catalog` is `slow` | for 5 s it takes 10 times as long as the others to sync, and over 15 ms. If it wakes that much later, and by over 75 ms, its node is | the same |
+| A node is `slow` | most pings take 10 times as long as is usual, and over 75 ms | the same |
+| A link is `down` | the node keeps its place in the catalog, but no ping is answered | one is |
+| A node or disk is `flapping` | outside maintenance, it goes away again within 10 s, or a third time with under 10 minutes between outages | it has been up four times as long as it was away, or 10 minutes |
+
+A link that several nodes of one machine share is never named.
