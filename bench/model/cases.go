@@ -17,6 +17,7 @@ type Case struct {
 	Nodes, Log2 int
 	Racks       int    // or 0 if none is named
 	Layout      string // see place
+	Sealed      bool   // an even layout, with no spare
 	Load        string // what ails a tenth of the nodes: see afflict
 	Rough       bool   // see roughen
 
@@ -69,6 +70,14 @@ var suites = map[string]func(seed uint64, i int) Case{
 	"transposes": func(seed uint64, i int) Case {
 		c := draw(seed, i, 75)
 		c.Method = method.Transpose
+		return c
+	},
+	"sealed": func(seed uint64, i int) Case { // in pairs: four jobs on two copies, and then four on stripes
+		c := draw(seed, i/2*24, 75)
+		c.Repeats, c.Caches = 4, true
+		if c.Nodes = max(c.Nodes, 8); i%2 == 1 {
+			c.Sealed, c.Name = true, c.Name+"/sealed"
+		}
 		return c
 	},
 	"measured": func(seed uint64, i int) Case {

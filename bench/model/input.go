@@ -23,6 +23,8 @@ type input struct {
 	uses   int
 	ring   []int // the order of the nodes in an even layout
 	cached map[cachedPiece]*fill
+	// sealedOn has the one holder of each piece, if it is sealed.
+	sealedOn []int
 }
 
 type cachedPiece struct{ piece, node int }
@@ -57,12 +59,18 @@ func place(c Case, name string, random *rand.Rand) *input {
 		in.pieces = append(in.pieces, plan.Piece{Bytes: sampleBytes * pieceSamples, Nodes: [2]int{firsts[turn], mirror}})
 		in.boxes = append(in.boxes, signal.Box{Streams: 1, From: int64(k) * pieceSamples, To: int64(k+1) * pieceSamples})
 	}
+	if c.Sealed {
+		in.seal(c.Nodes, c.Seed)
+	}
 	return in
 }
 
 // homes returns where each piece would be cached, among some nodes.
 func (in *input) homes(nodes []int) (all [][2]int) {
 	among := replica.InRuns(nodes, int64(len(in.boxes)))
+	if in.sealedOn != nil {
+		among = replica.AlongRuns(nodes, in.sealedOn)
+	}
 	for _, box := range in.boxes {
 		first, second := among.Of(&replica.Piece{Box: box})
 		all = append(all, [2]int{first, second})

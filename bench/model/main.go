@@ -20,7 +20,7 @@ import (
 )
 
 func main() {
-	suite := flag.String("suite", "alone", "alone, crashed, cached, crowded, burst, full, forced, transposes or measured")
+	suite := flag.String("suite", "alone", "alone, crashed, cached, crowded, burst, full, forced, transposes, sealed or measured")
 	count := flag.Int("cases", 360, "how many cases to draw")
 	seed := flag.Uint64("seed", 1, "fixes the cases")
 	only := flag.String("only", "", "run only the cases whose names match this `pattern`")

@@ -181,3 +181,15 @@ func TestSlowLinksDoNotMisleadThePlanner(t *testing.T) {
 	}
 	knownbug.Expect(t, "Beside slow nodes, a forced plan can beat the planner's", broken)
 }
+
+func TestRepeatedJobsOnASealedSignalCacheTheirTwinsRows(t *testing.T) {
+	results, err := simulate(Case{Seed: 1, Nodes: 15, Log2: 29, DM: 33, Layout: "even", Sealed: true, Users: 1, Repeats: 4, Caches: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, r := range results[1:] {
+		if first := results[0].Wire; r.Wire > 1.1*first || i == 2 && r.Wire > first-sampleBytes {
+			t.Errorf("job %d, by %s, sends %.1f bytes a sample, and the first sent %.1f", i+2, r.Plan, r.Wire, first)
+		}
+	}
+}

@@ -13,6 +13,7 @@ type layout struct {
 	pieces     int
 	runs       int // of neighbouring pieces with their first copies on one node
 	mirrorRuns int // the same for their second copies
+	lone       int // the pieces with one holder, as when they are sealed
 	// mostFirst is the most first copies on one node.
 	mostFirst int
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
@@ -43,7 +44,9 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 		case !upB || firstOnly:
 			b = a
 		}
-		firsts[p.Nodes[0]]++
+		if firsts[p.Nodes[0]]++; p.Nodes[0] == p.Nodes[1] {
+			l.lone++
+		}
 		copies[k], l.mostFirst = [2]int{a, b}, max(l.mostFirst, firsts[p.Nodes[0]])
 		if l.bytes += float64(p.Bytes); k == 0 || p.Nodes[0] != pieces[k-1].Nodes[0] {
 			l.runs++
@@ -109,9 +112,13 @@ func balance(copies [][2]int, parts, cost []float64) []float64 {
 // run returns the usual number of pieces in a run. Those at the ends may be short.
 func (l *layout) run() int { return (l.pieces + l.runs/2) / l.runs }
 
+// isLone reports whether most of the input has no second copy for twins to read.
+func (l *layout) isLone() bool { return 2*l.lone > l.pieces }
+
 // pairedRuns returns flow.Shape's PairedRuns. A few pieces may have strayed from their runs.
+// If a seal has moved any, the runs no longer go round the holders, and tasks that joined pieces would have to fetch them.
 func (l *layout) pairedRuns() int {
-	if l.mirrorRuns > 2*l.runs {
+	if l.mirrorRuns > 2*l.runs || l.isLone() && l.runs%len(l.holders) != 0 {
 		return 0
 	}
 	return l.runs

@@ -47,10 +47,18 @@ func homes(problem *worker.Problem, nodes []int) replica.Homes {
 		return nil
 	}
 	batch := int64(1)
+	var sealedOn []int
 	for _, piece := range problem.Listed[0].Pieces {
 		batch = max(batch, piece.Box.Len())
+		if piece.Stripe != nil {
+			sealedOn = append(sealedOn, piece.Copies[0].Node)
+		}
 	}
-	return replica.InRuns(nodes, (problem.Inputs[0].Samples+batch-1)/batch)
+	batches := (problem.Inputs[0].Samples + batch - 1) / batch
+	if int64(len(sealedOn)) == batches {
+		return replica.AlongRuns(nodes, sealedOn)
+	}
+	return replica.InRuns(nodes, batches)
 }
 
 // homesOfPieces returns the homes, among some nodes, of all that a job reads.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,5 +71,15 @@ func TestACacheEvictsWhatWasReadLongestAgo(t *testing.T) {
 	}
 	if !c.makeRoom(c.pieces[key(1)], 250/CacheShare-200) || c.pieces[key(2)] != nil || c.bytes != 200 {
 		t.Errorf("with room for 250 bytes it keeps %v", c.pieces)
+	}
+}
+
+func TestHomesKeepToTheRunsOfASealedSignal(t *testing.T) {
+	holders := []int{7, 7, 7, 2, 7, 7, 4, 4, 4, 4, 7, 2, 2, 2, 2, 2, 2, 4}
+	if got, want := AlongRuns([]int{2, 4, 7}, holders), (Homes{7, 7, 7, 7, 7, 7, 4, 4, 4, 4, 4, 2, 2, 2, 2, 2, 2, 2}); !slices.Equal(got, want) {
+		t.Errorf("the homes are %v, want %v", got, want)
+	}
+	if got := AlongRuns([]int{2, 4}, holders); slices.Contains(got, 7) {
+		t.Errorf("a node that was left out is among %v", got)
 	}
 }
