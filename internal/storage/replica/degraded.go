@@ -97,16 +97,25 @@ func (s *Store) decodesQuickly(p *Piece) bool {
 // Decoder returns the node that is to decode a piece and cache it: a home of its stripe, which has one source at hand.
 // Readers agree on it, so that they share one decoding, and a lost node's pieces are dealt among many.
 func (s *Store) Decoder(p *Piece) int {
-	members, r := p.Stripe.Members, s.Roster()
 	node, best := s.self, uint64(0)
-	for role, m := range members {
+	for _, m := range s.soundHomes(p) {
 		// The highest draw wins, so the loss of another home changes the decoder of only its own pieces.
-		draw := (members[p.Role].Sum ^ m.File.Serial) * 0x9e3779b97f4a7c15
-		if role != p.Role && draw >= best && s.Reachable(r, m.Node) && r.Health.Node(m.Node) == health.Sound {
+		if draw := (p.Stripe.Members[p.Role].Sum ^ m.File.Serial) * 0x9e3779b97f4a7c15; draw >= best {
 			node, best = m.Node, draw
 		}
 	}
 	return node
+}
+
+// soundHomes returns the other members of a piece's stripe whose nodes are within reach and in good health.
+func (s *Store) soundHomes(p *Piece) (homes []Member) {
+	r := s.Roster()
+	for role, m := range p.Stripe.Members {
+		if role != p.Role && s.Reachable(r, m.Node) && r.Health.Node(m.Node) == health.Sound {
+			homes = append(homes, m)
+		}
+	}
+	return homes
 }
 
 // Holders returns the nodes that a piece is best read on. A sealed one is held as it was while it has a spare, and

@@ -9,7 +9,7 @@
 //	what is where  piece, roster, disks
 //	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure)
 //	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
-//	stripes        stripe, code (the arithmetic), seal (writing one), decode (one member from the rest), degraded (when a read does that)
+//	stripes        stripe, code (the arithmetic), seal (writing one), solve and decode (one member from the rest), degraded (when a read does that)
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
 
@@ -99,10 +99,10 @@ type Store struct {
 		next [Copies]int // where choose looks first, for each role
 	}
 
-	// A copy may wait for a decoding, so those have room of their own.
-	batchRoom, copyRoom, decodeRoom *spool.Budget
-	detours                         detours
-	decoded                         atomic.Int64 // bytes
+	// A copy may wait for a decoding, and that for windows on other nodes. So each has room of its own.
+	batchRoom, copyRoom, decodeRoom, windowRoom *spool.Budget
+	detours                                     detours
+	decoded                                     atomic.Int64 // bytes
 
 	cache   cache
 	scratch disk.Scratch
@@ -123,7 +123,8 @@ func New(c Config) *Store {
 	s := &Store{
 		spared: c.Spared, self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
-		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers-buffers/4, nil, c.Scratch), decodeRoom: spool.NewBudget(buffers/4, nil, c.Scratch),
+		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers-buffers/4, nil, c.Scratch),
+		decodeRoom: spool.NewBudget(buffers/8, nil, c.Scratch), windowRoom: spool.NewBudget(buffers/8, nil, c.Scratch),
 		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
 	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch

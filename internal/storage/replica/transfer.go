@@ -193,6 +193,9 @@ type getRequest struct {
 	Cached *Piece `json:"cached,omitempty"`
 	// Decoded asks it to make this member from the rest of its stripe.
 	Decoded *Piece `json:"decoded,omitempty"`
+	// Solved asks it for only one range of that, unchecked, and made Without some roles.
+	Solved  *Piece `json:"solved,omitempty"`
+	Without []int  `json:"without,omitempty"`
 }
 
 func (r getRequest) spans() []segment.Span {
@@ -243,10 +246,13 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 }
 
 func (s *Store) answer(ctx context.Context, r getRequest, w io.Writer) error {
-	if r.Cached != nil {
+	switch {
+	case r.Cached != nil:
 		return s.getCached(ctx, r, w)
-	} else if r.Decoded != nil {
+	case r.Decoded != nil:
 		return s.getDecoded(ctx, r, w)
+	case r.Solved != nil:
+		return s.getSolved(ctx, r, w)
 	}
 	seg, err := s.local(r.Copy.Segment)
 	if err != nil {
