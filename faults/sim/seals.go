@@ -42,13 +42,20 @@ var sealScenarios = map[string]scenario{
 		defer s.atFault(func(rival *workload.Script) { rival.Seal(a, true) })()
 		s.Job(a, dedisperse("subbands", "stay", "computed", 1))
 	},
+	"seal-degraded-job": func(s *stage) { // with one home away, since a fault may take a second for good
+		a := s.sealed(5)
+		up := s.down(true, s.homes(1)...)
+		s.begin()
+		s.Job(a, dedisperse("auto", "auto", "", 2))
+		up()
+	},
 	"seal-rebuild": func(s *stage) { // two homes stay away until the others have made their files again
 		a := s.sealed(5)
 		up := s.down(true, s.homes(2)...)
 		defer s.slowCopies()()
 		defer s.watchStatus()()
 		s.begin()
-		s.Job(a, dedisperse("auto", "auto", "", 2))
+		s.work.ExpectReadable(a)
 		s.awaitMargins()
 		up()
 	},
