@@ -53,7 +53,7 @@ func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, 
 	}
 	plain := errSlow
 	if slices.ContainsFunc(near, s.isQuick) || !giveUp() {
-		if parts, plain = s.fetchCopies(ctx, class, near, sel, parts, giveUp); plain == nil || ctx.Err() != nil {
+		if parts, plain = s.fetchCopies(ctx, class, near, sel, parts, detour{open: giveUp}); plain == nil || ctx.Err() != nil {
 			return plain
 		}
 	}
@@ -62,7 +62,7 @@ func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, 
 		return coded
 	}
 	if len(near) < len(p.Copies) || errors.Is(plain, errSlow) {
-		if _, plain = s.fetchCopies(ctx, class, p.Copies, sel, parts, nil); !errors.Is(plain, ErrNoCopy) {
+		if _, plain = s.fetchCopies(ctx, class, p.Copies, sel, parts, detour{}); !errors.Is(plain, ErrNoCopy) {
 			return plain
 		}
 	}

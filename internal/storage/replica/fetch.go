@@ -33,14 +33,22 @@ var ErrNoCopy = errors.New("no copy can be read")
 var ErrEveryCopyBad = fmt.Errorf("%w", ErrNoCopy)
 
 // errSlow says that a read was given up, for another way to the same bytes.
-var errSlow = errors.New("every copy is slow")
+var errSlow = errors.New("every copy has stalled")
+
+// detour is such a way. The zero value is none.
+type detour struct {
+	// open is asked once every copy has sent nothing for a whole timeout. If it says yes, the read ends with errSlow.
+	open func() bool
+	// cheap says that it costs no more than another copy would, so the last copy is given no longer than the others.
+	cheap bool
+}
 
 // fetch fills parts with a selection of a piece.
 func (s *Store) fetch(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) error {
 	if p.Stripe != nil {
 		return s.fetchSealed(ctx, class, p, sel, parts)
 	}
-	_, err := s.fetchCopies(ctx, class, p.Copies, sel, parts, nil)
+	_, err := s.fetchCopies(ctx, class, p.Copies, sel, parts, detour{})
 	return err
 }
 
@@ -48,9 +56,8 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, p *Piece, sel se
 // When one is slow or breaks off, the other goes on from the same byte, so
 // changing copies costs no extra traffic and no extra memory. A slow last copy
 // is asked again too, since the fault may lie in one connection.
-// Once all have been slow it asks giveUp, unless that is nil, and may then return errSlow.
-func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte, giveUp func() bool) (left [][]byte, _ error) {
-	turns, timeouts := s.byPromise(ctx, held), 0
+func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte, or detour) (left [][]byte, _ error) {
+	turns, stalls := s.byPromise(ctx, held), 0
 	timeout := s.reads.timeout(totalLen(parts), leastReadTimeout)
 	deadline := monotonic.Now().Add(timeout + hung)
 	var failures []string
@@ -59,7 +66,7 @@ func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Cop
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
-		if giveUp == nil && !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
+		if !or.cheap && !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
 			timeout = max(timeout, leastLastTimeout)
 		}
 		attempt, cancel := context.WithTimeout(ctx, min(timeout, max(time.Until(deadline), leastLastTimeout)))
@@ -81,7 +88,9 @@ func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Cop
 		case slow && monotonic.Now().Before(deadline):
 			s.reads.shun(from.Segment)
 			turns, timeout = append(turns, from), 2*timeout
-			if timeouts++; timeouts >= len(turns) && giveUp != nil && giveUp() {
+			if stalls++; totalLen(parts) < request.Left { // the links may be busy, and more traffic would not help
+				stalls = 0
+			} else if stalls >= len(turns) && or.open != nil && or.open() {
 				return parts, errSlow
 			}
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page

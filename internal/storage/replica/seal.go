@@ -159,7 +159,7 @@ func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, first int
 		var reads errgroup.Group
 		for role := range st.K {
 			reads.Go(func() error {
-				stored, err := s.fetchShard(ctx, o.Class, st, role, int64(from), shards[role], nil)
+				stored, err := s.fetchShard(ctx, o.Class, st, role, int64(from), shards[role], detour{})
 				if len(stored) > 0 {
 					_, _ = io.MultiWriter(&asRows[role], &asBlob[role]).Write(stored) // it never fails
 				}

@@ -94,7 +94,7 @@ func (d *decoding) gather(ctx context.Context, from int64, size int, without []i
 		readers.Go(func() {
 			for role, ok := next(); ok && ctx.Err() == nil; role, ok = next() {
 				giveUp := func() bool { return len(near) > 0 && !passedOver[role] }
-				if _, d.failures[role] = d.fetchShard(ctx, d.class, d.stripe, role, from, shard[:size], giveUp); d.failures[role] == nil {
+				if _, d.failures[role] = d.fetchShard(ctx, d.class, d.stripe, role, from, shard[:size], detour{giveUp, true}); d.failures[role] == nil {
 					shards[role] = shard[:size]
 					return
 				} else if errors.Is(d.failures[role], errSlow) {
@@ -131,7 +131,7 @@ func (d *decoding) tooFew(read int) error {
 }
 
 // fetchShard fills dst with a member's bytes from an offset on, and with zeros past its end. It returns the part that it had to read.
-func (s *Store) fetchShard(ctx context.Context, class segment.Class, st *Stripe, role int, from int64, dst []byte, giveUp func() bool) (stored []byte, _ error) {
+func (s *Store) fetchShard(ctx context.Context, class segment.Class, st *Stripe, role int, from int64, dst []byte, or detour) (stored []byte, _ error) {
 	size := st.Members[role].Size
 	if from < size && !st.isFiller(role) {
 		stored = dst[:min(int64(len(dst)), size-from)]
@@ -141,7 +141,7 @@ func (s *Store) fetchShard(ctx context.Context, class segment.Class, st *Stripe,
 	}
 	copies, roster := st.CopiesOf(role), s.Roster()
 	asked := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return s.Lost(roster, c.Node) }) // which would take seconds not to answer
-	_, err := s.fetchCopies(ctx, class, asked, byteRange(Blob(size), segment.Span{From: from, To: from + int64(len(stored))}), [][]byte{stored}, giveUp)
+	_, err := s.fetchCopies(ctx, class, asked, byteRange(Blob(size), segment.Span{From: from, To: from + int64(len(stored))}), [][]byte{stored}, or)
 	mayReturn := func(c Copy) bool { return !slices.Contains(asked, c) && !roster.Is(c.Node, member.Removed) }
 	if slices.ContainsFunc(copies, mayReturn) && errors.Is(err, ErrEveryCopyBad) {
 		err = errs.Unavailable.Errorf("%w (its node is lost)", ErrNoCopy)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/reedsolomon"
@@ -268,6 +269,7 @@ func TestReadersShareOneDecoding(t *testing.T) {
 }
 
 func TestAReadGoesRoundHomesThatStall(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7)
 	pieces, data := c.sealed()
 	p, got := pieces[0], make([]byte, pieces[0].Size)
@@ -294,5 +296,25 @@ func TestANodeDecodesATenthOfItsReadsForSpeed(t *testing.T) {
 	}
 	if taken < reads/10 || taken > reads/10+mostDetours/size+1 {
 		t.Errorf("it decoded %d of %d", taken, reads)
+	}
+}
+
+func TestAPieceThatKeepsArrivingIsNotDecoded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	pieces, data := c.sealed()
+	var asked atomic.Bool
+	c.nets[0].Mux.HandleFunc("POST 127.0.0.1"+getPath, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Swap(true) {
+			c.stores[0].serveGet(w, r)
+			return
+		}
+		_, _ = w.Write(data[0][:codeWindow]) // the read fails if this does
+		<-c.ctx.Done()
+	})
+	p, got := pieces[0], make([]byte, pieces[0].Size)
+	c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got))
+	if !bytes.Equal(got, data[0]) || slices.ContainsFunc(c.stores, func(s *Store) bool { return s.Decoded() > 0 }) {
+		t.Error("the piece was misread, or decoded")
 	}
 }
