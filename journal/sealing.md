@@ -38,6 +38,28 @@ Each stripe takes the group whose homes have most of the pieces that are left, t
 
 The last is 1.334 files a piece, or 1.355 bytes a byte with each file's own parity.
 
+## On real processes
+
+`go run ./bench/year bin/chirpdb DIR sealing`: 18 nodes share one 32-core machine and a tmpfs. Jobs of 0.2 s run beside an ingest of 128 MB/s, twice the average. Three runs each, in turn.
+The runs without sealing ingested eight recordings of 500 MB, and the others five.
+
+| | Sealing only on request | Sealing unasked |
+|---|---|---|
+| Jobs' median beside the ingest, ms | 217, 246, 215 | 212, 236, 176 |
+| Their p95 | 470, 619, 597 | 615, 517, 535 |
+| Their p95 with no ingest | 592, 429, 606 | 355, 404, 774 |
+| Unsealed when the ingest ended | all | none |
+| Bytes a byte, once sealed | 1.377 | 1.378 |
+| A lost node's rebuild, MB/s | 235, 279, 246 | 277, 352, 345 |
+
+The p95 varies by far more than the tenth that sealing may add, so this shows only that no large cost is hidden. From 14 to 17 of the 17 nodes that were left took part in each rebuild, of 180 to 300 MB.
+On 75 nodes, in one run of `long`, 8 GB were sealed and proven at 2,076 MB/s, and took 1.356 bytes a byte. In ten draws of `losses`, three of 18 nodes died at once: every read was right, and no job failed.
+
+## Sealing unasked
+
+It is off. It was to go on only if the main job on a recording with no spare took at most 1.3 times as long. On 15 nodes with links of 700 Mbit/s a first job took 2.1 times as long,
+since twins must fetch the rows that the second copy gave them. With the rows cached it took 1.1 times, and with the spare no longer. Against that stands the chance of loss of whatever nobody seals.
+
 ## What was not obvious
 
 - **A move of stripes fills only the slots that change.** A pair's fills both. With twelve homes that would be 144 offers a file. It would also never end on 14 nodes with three dead, where two of the three roles have somewhere to go.

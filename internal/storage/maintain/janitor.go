@@ -32,7 +32,7 @@ func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leade
 // janitor has the duties that no node can do for its own files.
 type janitor struct {
 	*Keeper
-	// tried holds when the work for each mark last failed.
+	// tried holds the last failure of the work for each mark.
 	tried sync.Map
 	// counted is the nodes that were in trouble at the last census.
 	counted string
@@ -40,6 +40,21 @@ type janitor struct {
 	rebuilt string
 	// These count the ticks of the duties that do their work only at some.
 	reachTicks, censusTicks int
+}
+
+// failedTry is a try at the work for a mark.
+type failedTry struct {
+	at  time.Time
+	rev int64 // of the mark
+	err error
+}
+
+// holdsOff reports whether it is too soon for another try. Every recording may be waiting for a seal that nobody asks for, so those are seldom looked at.
+func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
+	if errors.Is(f.err, errUnasked) {
+		return f.rev == mark.Rev && time.Since(f.at) < reviewPaces*pace
+	}
+	return time.Since(f.at) < retryPaces*pace
 }
 
 // endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
@@ -109,11 +124,11 @@ func (j *janitor) followAppends(ctx context.Context) error {
 func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
 	return j.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
 		last, failedBefore := j.tried.Load(e.Key)
-		if failedBefore && time.Since(last.(time.Time)) < retryPaces*j.versions.Pace {
+		if failedBefore && last.(failedTry).holdsOff(e, j.versions.Pace) {
 			return nil
 		}
 		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); err != nil {
-			if j.tried.Store(e.Key, monotonic.Now()); !failedBefore && !errors.Is(err, errOpen) && !errors.Is(err, errUnasked) {
+			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !errors.Is(err, errOpen) && !errors.Is(err, errUnasked) {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil

@@ -73,7 +73,8 @@ type Keeper struct {
 	peers     *rpc.Peers
 	decodeTop TopDecoder
 
-	// SealsUnasked has the janitor seal every recording. Without it, only `chirpdb seal` does. Set it before Run.
+	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
+	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
 	SealsUnasked bool
 
 	doubted inbox[uint64] // owners that may have files to delete here

@@ -100,6 +100,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, grow := growing(t, 8, 10)
+			c.sealsUnasked(false)
 			c.useLeaf(4)
 			sources := map[string]*source{}
 			for i, batches := range lengths {
@@ -305,6 +306,7 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 func TestARebalanceOfARecordingCopiesNoMoreForAFailureHalfWay(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 8, 10)
+	c.sealsUnasked(false) // whose writes would be counted
 	src := c.appendTo("x", c.ingestSmall("x", 64, api.Distribution{}), 2)
 	c.eventually(func() error { c.chores(); return c.settled() })
 	grow()
