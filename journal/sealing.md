@@ -69,6 +69,7 @@ since twins must fetch the rows that the second copy gave them. With the rows ca
 - **Each of eleven homes asks a share whether its names are right**, which walks it. The answer is kept for half an hour. Having each compare only with the next in a ring was written and dropped: a home that gains its first file just after another is wiped has no doubt, and breaks the ring.
 - **A purge can break the rule of the proof.** An append may share unproven stripes whose own version, and so whose spare, is being purged. That purge waits. Likewise a second seal keeps the first spare until some stripes are proven.
 - **The janitor seals a name's last version first**, which takes the earlier ones with it. In the order of its queue, each would have had all the later ones rebased.
+- **The janitor took a cluster that it had never walked for one with no stripes.** So a drain below eight nodes, begun before its first walk, never ended. A test failed for that in about half its runs.
 - **Marks on small clusters** added a record for each append, which a test of the catalog's size caught. They are left out under eight nodes, and a daily walk covers the race with a growing cluster.
 
 ## What a tester found
@@ -88,6 +89,7 @@ since twins must fetch the rows that the second copy gave them. With the rows ca
 ## Costs and limits
 
 - A small append takes up to 1+m bytes a byte, and k+m files.
+- A backup of format 1, restored over sealed recordings, needs about 5.5 bytes a byte until lost+found is purged. With less room they stay unconverted.
 - A rebalance moves spares too, and counts their links twice.
 - With over m homes away for longer than `--repair-after`, a group moves to homes that can be given nothing. The old ones hand over their files when they return, and readers look there meanwhile.
 - Maintenance still refuses two nodes that are the homes of one page or one spare.

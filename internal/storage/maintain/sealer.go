@@ -38,6 +38,9 @@ type sealer struct {
 }
 
 func (s *sealer) step(ctx context.Context) error {
+	if len(s.files.Roster().Nodes) < placement.LeastNodes { // with those removed, so nothing has ever been sealed
+		return nil
+	}
 	if err := s.markAll(ctx); err != nil {
 		return err
 	}
@@ -49,7 +52,7 @@ func (s *sealer) markAll(ctx context.Context) error {
 	now := sealedFor{s.versions.RoomForStripes(), s.versions.Clock.Now().YearDay()}
 	var was sealedFor
 	e, err := s.versions.Catalog.Get(ctx, sealedForKey)
-	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now || e.Rev == 0 && now.Best().IsCopies() {
+	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now {
 		return err
 	}
 	marked := map[signal.Ref]bool{} // which keep their times
