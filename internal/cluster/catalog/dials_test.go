@@ -20,12 +20,12 @@ func TestACallOnALargeClusterGetsPastTwoLostMembersInTime(t *testing.T) {
 			port := (&reader{stuck: "none"}).serve(t)
 			members := func(roster int) (all []catalog.Member) {
 				for node := range 5 {
-					all = append(all, catalog.Member{Node: node, Addr: fmt.Sprintf("node%d:%d", node, roster)})
+					all = append(all, catalog.Member{Node: node, Addr: fmt.Sprintf("seat%d:%d", node, roster)})
 				}
 				return all
 			}
 			c := must(catalog.New(catalog.Config{Nodes: nodes, Members: members(1), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-				if addr < "node2" {
+				if addr < "seat2" {
 					<-ctx.Done()
 					return nil, ctx.Err()
 				}
@@ -50,7 +50,7 @@ func TestAChangeOfSeatsKeepsTheConnectionsToMembersThatStay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		port := (&reader{stuck: "none"}).serve(t)
 		var dials atomic.Int32
-		members := []catalog.Member{{Node: 1, Addr: "node1:1"}, {Node: 2, Addr: "node2:1"}, {Node: 3, Addr: "node3:1"}}
+		members := []catalog.Member{{Node: 1, Addr: "seat1:1"}, {Node: 2, Addr: "seat2:1"}, {Node: 3, Addr: "seat3:1"}}
 		c := must(catalog.New(catalog.Config{Members: members[1:], Dial: func(ctx context.Context, _ string) (net.Conn, error) {
 			dials.Add(1)
 			return port.DialContext(ctx)
