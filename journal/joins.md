@@ -25,6 +25,9 @@ Such a join is therefore read as floats.
 **Holes.** Transposes and SQL's scans need boxes that cover the signal. A join lists its holes as pieces of no size, beside the piece before them.
 At first a hole took only that piece's copies. Once the piece was sealed that was one node, and a job was refused while it was down, though every row could be decoded. A hole now takes the stripe too.
 
+**Changing hands.** Only a join of the member's owner keeps it, so giving a join away silently lifted that, and the giver's trash then deleted the samples. Worse, an amendment's copy from the trash was such a join,
+though it looked like any copy. That copy now has rows of its own. A join is given away only after its members, and a member only when it is out of the trash.
+
 **Purging a join with its members.** SQL tries each drop as it is given, alone, and so refused the members. That check is now left to the commit, which sees them all.
 
 ## Checks

@@ -7,4 +7,5 @@ while jobs ran, from before the first fault, and 9 a second afterwards, up to th
 What held the ingests to that rate was not found. The nodes used 7 to 13% of a core by then, so it was probably the network.
 
 At most 10 s' worth of each kind of call may now be unanswered. The rest are skipped, and the phase says how many. Waiting for room would have hidden the overload.
-The logs can't show that no call was stuck behind the backlog too.
+The logs can't show that no call was stuck behind the backlog too. So the same faults were put on 16 nodes in namespaces, with this limit. At 1,000 Mbit/s the run ended 2 s after its phase and skipped nothing.
+At 150 it ended after 10 s, and skipped 416 calls.

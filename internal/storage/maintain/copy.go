@@ -89,6 +89,13 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 			if src, err = unfinished(v); err != nil {
 				return err
 			}
+		} else if v.IsAmendment() {
+			rows, unpin, err := s.PinAsAmended(ctx, v)
+			if err != nil {
+				return err
+			}
+			defer unpin()
+			src = &source{Record: rows.Record, page: rows.All(), groups: rows.Groups}
 		}
 		//guard:copy-source v.Same
 		made, err = k.tryCopy(ctx, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })

@@ -213,6 +213,44 @@ func TestOnlyItsOwnersJoinsKeepAMember(t *testing.T) {
 	})
 }
 
+func TestACopyOfAnAmendmentHasItsOwnRows(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withBands()
+	c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "a", FreqMHz: 999})))
+	c.must(c.dropping("a")(c.ctx))
+	for range 2 {
+		c.must(c.undropping("a", "copy")(c.ctx))
+	}
+	c.refused(errs.Exists, c.undropping("a@1", "copy")(c.ctx))
+	c.purge("a")
+	c.chores()
+	c.expectConsistent()
+	c.must(c.reads("copy", band(0)))
+	if info, err := c.stores[0].Info(c.ctx, "copy"); err != nil || info.IsJoin() || info.FreqMHz != 999 {
+		t.Errorf("the copy is %+v, %v", info.Signal, err)
+	}
+}
+
+func TestAJoinIsGivenAwayOnlyAfterItsMembers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects().withBands()
+	give := func(name string) error {
+		return second(c.stores[0].Set(c.ctx, ann, api.SetRequest{Signal: name, Owner: bob.Name}))
+	}
+	c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "b", Header: map[string]string{"NOTE": "x"}})))
+	c.must(c.joining(ann, "j", "a", "b")(c.ctx))
+	c.must(c.dropping("a")(c.ctx))
+	c.must(c.dropping("b@1")(c.ctx))
+	c.must(give("b"))
+	c.refusedFor(errs.Conflict, "a@1", give("j"))
+	c.refusedFor(errs.Conflict, "j@1", give("a"))
+	c.must(c.undropping("a", "")(c.ctx))
+	c.must(give("a"))
+	c.must(give("j"))
+	c.refusedFor(errs.Conflict, "j@1", second(c.stores[0].Purge(c.ctx, bob, "a", 0)))
+	c.must(c.reads("j", bands()))
+}
+
 func TestAJoinsReaderMustBeLetInByEveryMember(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects().withBands()

@@ -3,6 +3,7 @@ package version
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -44,6 +45,44 @@ func (s *Store) Underlying(ctx context.Context, v *Version) (*Version, error) {
 		return v, nil
 	}
 	return s.Load(ctx, v.Members[0].Ref)
+}
+
+// PinAsAmended returns the version whose rows an amendment describes, with that description, to be copied as a plain recording.
+func (s *Store) PinAsAmended(ctx context.Context, amendment *Version) (_ *Version, unpin func(), err error) {
+	if unpin, err = s.Pin(ctx, amendment.Members[0].Ref); err != nil {
+		return nil, nil, err
+	}
+	v, err := s.Underlying(ctx, amendment)
+	if err != nil {
+		unpin()
+		return nil, nil, err
+	}
+	rows := *v
+	rows.Meta, rows.Created = amendment.Meta, amendment.Created
+	return &rows, unpin, nil
+}
+
+// checkParting refuses to give away some versions of a name, if a join would then have another owner than a member that it keeps.
+// Only a member outside the trash may go first.
+func (s *Store) checkParting(ctx context.Context, h Head, moving []*Version, owner string) error {
+	joins, err := s.joinsReading(ctx, h, []Doomed{{Ref: signal.Ref{Name: h.name}, Purge: true}}) // its amendments go with it
+	if err != nil {
+		return err
+	}
+	for _, v := range moving {
+		if join, joined := joins[ownedMember{v.Version, v.Owner}]; joined && v.InTrash {
+			return errs.Conflict.Errorf("%s is kept in the trash for %s, which could not read it there if it were %s's: undrop it first", v.Ref(), join, owner)
+		}
+		for _, m := range v.Members {
+			member, err := s.record(ctx, m.Ref)
+			if err != nil && !errors.Is(err, errs.NotFound) {
+				return err
+			} else if err == nil && !v.IsAmendment() && member.Owner == v.Owner {
+				return errs.Conflict.Errorf("%s is a join, and its samples are its members', such as %s: give those to %s first", v.Ref(), m.Ref, owner)
+			}
+		}
+	}
+	return nil
 }
 
 // PublishJoin commits v, which has its description, members and inherited terms, as the next version of a name.

@@ -264,6 +264,9 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 			}
 		}
 	}
+	if err := t.checkParting(ctx, t.head, moving, owner); err != nil {
+		return err
+	}
 	if charged > 0 && !t.caller.Admin {
 		fits, err := t.affordNow(ctx, owner, charged)
 		if err != nil {
