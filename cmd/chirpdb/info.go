@@ -40,7 +40,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 	}
 	describeAccess(w, s.Embargoes)
 	if s.Withheld {
-		fmt.Fprintf(w, "withheld\tits own start, DM, options and gaps, since you may not read it. The start below is its recording's\n")
+		fmt.Fprintf(w, "withheld\tits own start, rate, header, DM, options and gaps, since you may not read it. The start below is its recording's\n")
 	}
 	if !s.Expires.IsZero() {
 		fmt.Fprintf(w, "expires\t%s\n", timeText(s.Expires))
@@ -52,13 +52,13 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "mirrored\tmade from real samples: frequency 0 is a channel's edge, and negative frequencies are its mirror image\n")
 	}
 	fmt.Fprintf(w, "start\t%s\n", s.Start)
-	if s.Kind != client.Pulses {
+	if s.Kind != client.Pulses && !s.Withheld {
 		fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, s.Seconds())
 	}
 	if s.Kind.FromSearch() && !s.Withheld {
 		fmt.Fprintf(w, "searched\t%.9g s, in %d channels, at DM %.100s\n", s.Seconds(), s.Made.Request.Channels, s.Made.Request.DMText())
 	}
-	if bins := int64(s.Bins); s.Kind == client.Profile && bins > 0 && s.Samples > bins {
+	if bins := int64(s.Bins); s.Kind == client.Profile && bins > 0 && s.Samples > bins && !s.Withheld {
 		fmt.Fprintf(w, "subints\t%d of %g s; the last is %.9g s\n", s.Samples/bins, s.SecondsBefore(bins), s.Seconds()-s.SecondsBefore(s.Samples-bins))
 	}
 	if d := s.Dedispersed; d != nil && d.ReferenceMHz != 0 {

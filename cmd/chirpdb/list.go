@@ -43,12 +43,15 @@ func listCommand() *cobra.Command {
 						version += " (open)"
 					}
 					fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s", s.Name, version, s.Kind, s.Samples, s.NChan, s.NPol, sizeText(s.Bytes), s.Owner)
-					dm := "-"
+					dm, seconds := "-", "-"
+					if !s.Withheld {
+						seconds = fmt.Sprintf("%.4g", s.Seconds())
+					}
 					if s.Dedispersed != nil {
 						dm = fmt.Sprint(s.Dedispersed.DM)
 					}
 					source := strings.Join(strings.FieldsFunc(s.Header["SOURCE"], unicode.IsControl), " ")
-					fmt.Fprintf(w, "\t%s\t%s\t%.4g\t%.6g\t%s\t%s", cmp.Or(source, "-"), timeText(s.Start.UTC()), s.Seconds(), s.FreqMHz, dm, cmp.Or(s.Project, "-"))
+					fmt.Fprintf(w, "\t%s\t%s\t%s\t%.6g\t%s\t%s", cmp.Or(source, "-"), timeText(s.Start.UTC()), seconds, s.FreqMHz, dm, cmp.Or(s.Project, "-"))
 					if request.Trash {
 						fmt.Fprint(w, "\t", s.Expires.Format(time.RFC3339))
 					}

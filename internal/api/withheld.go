@@ -18,7 +18,11 @@ func (s Signal) ForOutsiders() Signal {
 	if made == nil {
 		return s
 	}
-	s.Withheld, s.Start, s.Dedispersed = true, *cmp.Or(made.RecordingStart, &signal.Time{}), nil
+	// The rest would show the job's options: the header has its RM, the rate its period, and the time folded its sweep.
+	s.Withheld, s.Meta = true, signal.Meta{
+		Kind: s.Kind, Coding: s.Coding, Samples: s.Samples, NChan: s.NChan, NPol: s.NPol, Bins: s.Bins,
+		FreqMHz: s.FreqMHz, BWMHz: s.BWMHz, Start: *cmp.Or(made.RecordingStart, &signal.Time{}),
+	}
 	s.Made = &Provenance{
 		Job: made.Job, Request: made.Request.forOutsiders(), Release: made.Release, Method: made.Method, Tolerance: made.Tolerance,
 		Input: made.Input, InputChecksum: made.InputChecksum, RecordingStart: made.RecordingStart, Response: made.Response, ResponseChecksum: made.ResponseChecksum,

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import lazy, search
+from . import errors, lazy, search
 from .cluster import Cluster
 from .read import Read
 
@@ -115,6 +115,8 @@ class Signal:
         """The true length of each sub-integration of a profile."""
         if self.kind != "profile":
             raise ValueError(f"{self.ref} is a {self.kind}, and only a profile has sub-integrations")
+        if self.info.get("withheld"):
+            raise errors.Denied(f"{self.ref} is private, and so are its sub-integrations")
         ends = np.arange(0, len(self) + 1, self.info["bins"]) / self.sample_rate_hz
         folded = self.info.get("folded_seconds", np.inf)
         if folded <= ends[-1] + 0.05 * self.info["bins"] / self.sample_rate_hz:  # the last may be so much longer
