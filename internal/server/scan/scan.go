@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
@@ -171,6 +172,7 @@ func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float6
 		}
 		values := signal.As[T](data)
 		size := len(values) / part.Streams
+		end := compute()
 		for i := range part.Streams {
 			row, out := values[i*size:][:size], answer[(part.Stream+i-t.Box.Stream)*share:][:share]
 			var own []float32
@@ -188,8 +190,19 @@ func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float6
 				momentsIn(out).merge(measure(row, part, snap.Meta))
 			}
 		}
+		end()
 	}
 	return answer, nil
+}
+
+// compute puts the calling goroutine below the node's requests and its member of the catalog, until end is called. It stays ahead of jobs.
+func compute() (end func()) {
+	runtime.LockOSThread()
+	raise := priority.Compute(time.Time{})
+	return func() {
+		raise()
+		runtime.UnlockOSThread()
+	}
 }
 
 // Power returns the power of one sample.
