@@ -3,11 +3,14 @@ package priority
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // flood has some clients of one user repeat a step until the test ends, and counts the steps.
@@ -146,4 +149,17 @@ func TestAbandonedAndFailedStepsKeepNoTurn(t *testing.T) {
 			t.Errorf("the lane is left as %+v", l)
 		}
 	})
+}
+
+func TestStepsThatAreSlowWithNoQueueAreNotHeldBack(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Shares)
+		s.Visit(t.Context(), "ann")
+		done := flood(t, s, "bob", Read, firstWindow, lasting(400*time.Millisecond))
+		if time.Sleep(4200 * time.Millisecond); done.Load() < 10*firstWindow/2 {
+			broken = fmt.Errorf("%d steps were done of a possible %d", done.Load(), 10*firstWindow)
+		}
+	})
+	knownbug.Expect(t, "A slow cluster is taken for a flood", broken)
 }
