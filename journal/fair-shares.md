@@ -39,4 +39,31 @@ With eight nodes on four busy cores, in one run, the others' reads went from 156
 - While others are present, a flood of checks or ingests loses about 40% of its rate, and one of reads 17%. A lone user never waits for a turn, which a test asserts. That was not timed.
 - **Beside large reads, the others still take seven times as long.** The likely cause is that replies, which are outside the turns, fill the nodes' links. That was not confirmed.
 - The 25 ms is a guess, and no other value was tried. On a cluster that is slower than that when idle, users who share a node get the least windows.
-- A node knows only the users who call it. SQL's scans take no turns.
+- A node knows only the users who call it.
+
+## SQL's scans
+
+Scans took no turns, filled their holders' lanes in order of arrival, and computed at the priority of requests. Now a scan is one step of its user's, the lanes go round the users, and the arithmetic runs below requests.
+A turn for each task was not built: on hard disks every task would be late, and one scan of a large cluster would run a task at a time.
+
+Sixteen sessions ran `stats` for 8 s on 12 nodes, which shared four cores of a busy machine with the clients. These are the others' medians in ms, with the builds in turn. The three changes were not timed apart.
+
+| Build | Read | Commit | Small job | One scan | The flood's statements |
+|---|---|---|---|---|---|
+| Before | 4,697, 3,234, 342 | 271, 508, 450 | 771, 901, 737 | 1,341, 1,181, 1,230 | 15, 15, 16 |
+| After | 104, 98, 150 | 139, 127, 243 | 366, 374, 361 | 775, 652, 608 | 9, 7, 18 |
+
+## Large reads, again
+
+Under that flood the nodes' links sent at 50 to 70% of their rate, and TCP's round trips were 2 to 13 ms. The guess was that replies of 2 MiB leave in bursts, and that spreading them would empty the queues at little cost.
+So a flood's step kept its turn for some multiple of its own time, and sent its reply over that. One run each, on a busy machine; reads took 15 to 19 ms without the flood.
+
+| The flood's steps | Others' reads, ms | The flood's answers |
+|---|---|---|
+| Unchanged | 113 | 421 |
+| A late one rests twice its time; and with its reply spread | 68; 119 | 329; 402 |
+| Each rests twice its time; and spread | 76; 76 | 285; 285 |
+| Each rests once, or three times, and is spread | 111, 77 | 323, 277 |
+| Once, spread, and one at a time | 67 | 228 |
+
+The guess was wrong: spreading gained nothing. Resting left the others at four times their usual wait, for a quarter to a half of the flood's rate. None was taken. The fetches between nodes, which were not spread, are the next suspect.

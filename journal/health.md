@@ -74,3 +74,38 @@ Three nodes watch each node. They ping it every second, and send 64 KiB each way
 | A node or disk is `flapping` | outside maintenance, it goes away again within 10 s, or a third time with under 10 minutes between outages | it has been up four times as long as it was away, or 10 minutes |
 
 A link that several nodes of one machine share is never named.
+
+## Disks that are slow only at large transfers
+
+[On 75 machines](the-ledger-on-75-machines.md), disks of 100 MiB/s doubled the main job's time and were never named. A mebibyte takes them 10 ms, which is under the floor, and between jobs their small syncs are quick.
+
+| Option | Verdict |
+|---|---|
+| Lower the floor | Not built. A hard disk that seeks would be marked, and a marked disk gets no new rows. |
+| Divide the segment's own busy time by its bytes | Not built. That has waits for a processor in it, and reads from the cache. |
+| **The kernel's busy time over its bytes, in spans of large requests** | Taken, as the part `throughput`. It keeps no rows away, so the evidence stays fresh. The planner has its own measure of the disks. |
+
+It has unit tests, and has not been run on capped disks. It takes the mean of a node's disks, so one slow disk among many is missed.
+
+## After followers took the calls
+
+Nine clusters of 12 nodes ran side by side, each on three or four cores of a quiet machine, which the lighter load nearly filled. Ranges of three runs' medians, in ms, from 10 s to 21 s into the fault. No call failed, and no answer was wrong.
+
+| Fault | Read | Commit | Ingest | Small job | p99 of acknowledgements, s | Longest call from the start, s |
+|---|---|---|---|---|---|---|
+| None, nine runs | 22–55 | 38–80 | 289–507 | 86–208 | 0.30–0.88 | 1.8 |
+| **The leader's link at 10 Mbit/s** | 37, 71, **1,156** | 42, 107, **1,058** | 342, 530, **2,972** | 131, 146, **929** | 0.52, 1.56, 2.80 | 17.6 |
+| Its disk at 20 ms | 28–37 | 43–61 | 295–302 | 109–175 | 0.23–0.40 | 2.7 |
+| It stutters | 27–39 | 42–49 | 260–298 | 80–126 | 0.27–0.31 | 4.6 |
+| A follower's link at 10 Mbit/s | 43–64 | 52–82 | 340–438 | 119–137 | 0.27–0.77 | 13.4 |
+| Its disk at 20 ms, at 200 ms, or hung | 20–44 | 28–55 | 249–393 | 62–188 | 0.25–0.58 | 4.3 |
+| It stutters | 29–38 | 37–62 | 301–354 | 114–117 | 0.34–0.58 | 3.0 |
+| It takes no calls, gets no replies, or loses large packets | 21–46 | 30–53 | 223–409 | 62–141 | 0.21–0.58 | 5.1 |
+| Another node's link or disk, 100 times slower | 23–43 | 30–62 | 258–361 | 81–137 | 0.23–0.54 | 6.3 |
+| The admitter flaps | 24–36 | 45–51 | 266–322 | 100–123 | 0.24–0.56 | 12.2 |
+
+The leader's link missed its target in one run, whose logs were not kept. With more cores it was met in nine runs of nine, and the leader handed over after 6 to 8 s.
+The likely cause is that a node which is short of processors counts as busy, which excuses its probes.
+
+Half an hour at the peak load, with three nodes on one core beside four hogs, moved the leader once, by an election. No node was seen down, at a look every 5 s, and one of the three was marked slow for 11 s.
+But one of them led for the first 15 minutes, under the floor for waking, and reads then took up to 20 s where commits took 9. Probably [the shares](fair-shares.md) took the slow catalog for a flood.
