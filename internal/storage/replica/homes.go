@@ -42,12 +42,11 @@ func InRuns(nodes []int, batches int64) Homes {
 // AlongRuns is InRuns for a signal whose batches lie in runs already, given the one holder of each. It keeps those runs, so that
 // only twins' rows need caching, and a batch that has strayed from one goes back. If some holder is not among the nodes, it deals afresh.
 func AlongRuns(nodes, holders []int) Homes {
-	const leastRun = 3
 	isLeftOut := func(holder int) bool { return !slices.Contains(nodes, holder) }
-	if len(holders) > mostLap || len(holders) < 2*leastRun*len(nodes) || slices.ContainsFunc(holders, isLeftOut) {
+	if len(holders) > mostLap || len(holders) < 2*len(nodes) || slices.ContainsFunc(holders, isLeftOut) {
 		return InRuns(nodes, int64(len(holders)))
 	}
-	homes := Homes(slices.Clone(holders))
+	homes, leastRun := Homes(slices.Clone(holders)), min(3, (len(holders)/len(nodes)+1)/2)
 	for i := 1; i < len(homes); i++ {
 		next := holders[i:min(len(holders), i+leastRun)]
 		if len(next) < leastRun || slices.Min(next) != slices.Max(next) { // no run starts here
