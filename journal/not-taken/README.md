@@ -19,3 +19,4 @@
 | `fewer-instructions.diff` | 74784b00, then `go generate`; for timing only, since its windows are wrong | windows by Horner's rule, and sums on the multipliers' ports (the same) |
 | `warming-only-after-growth.diff` | 8d227ee6 | a small result does not restart a local node's warming (the same) |
 | `resting-a-flood-of-reads.diff` | 581da05b | a flood's read keeps its turn for a while, and spreads its reply over that ([fair shares](../fair-shares.md)) |
+| `dealing-sealed-runs.diff` | 8d227ee6 | stretches that ignore a seal's strays, and twins' halves in turn ([decoding](../decoding.md)) |
