@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -388,7 +389,8 @@ func TestASealLeavesTheRoomThatIngestsNeed(t *testing.T) {
 	c.refused(errs.Overloaded, c.sealing("x", false)(c.ctx))
 }
 
-func TestABackupOfFormat1RestoresARecordingThatWasSealed(t *testing.T) {
+// withFormat1OverASeal seals the nine pieces of x, and then restores a backup from before their conversion.
+func withFormat1OverASeal(t *testing.T) (*cluster, *source) {
 	t.Parallel()
 	c, src := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 1, 9000)
 	old := c.oldWriter(src)
@@ -402,7 +404,25 @@ func TestABackupOfFormat1RestoresARecordingThatWasSealed(t *testing.T) {
 	c.eventually(c.settled)
 	restored := c.restoreWithLoss(backup)
 	c.commit(unmigrated)
-	c.run(restored...).eventually(func() error { return c.stores[0].PurgeFound(c.ctx) })
+	return c.run(restored...), src
+}
+
+func TestRestoringFormat1OverASealNeedsLittleMoreRoomThanTwoCopies(t *testing.T) {
+	c, src := withFormat1OverASeal(t)
+	c.found()
+	c.eventually(func() error { return c.reads("x", src) })
+	files := map[replica.Copy]bool{} // of a piece's size, with links as one
+	for file := range c.onDisk() {
+		if c.stores[file.Node].Files.Local()[file.Segment].Has(file.File, 1000) {
+			files[replica.Copy{Site: file.Site, File: file.File.First()}] = true
+		}
+	}
+	knownbug.Expect(t, "Restoring a backup of 0.2.0 over sealed recordings needs much room", errIf(len(files) > 3*9))
+}
+
+func TestABackupOfFormat1RestoresARecordingThatWasSealed(t *testing.T) {
+	c, src := withFormat1OverASeal(t)
+	c.eventually(func() error { return c.stores[0].PurgeFound(c.ctx) })
 	c.soon(func() error {
 		return errors.Join(errIf(len(c.under(c.ctx, "table/holding/")) > 1), c.settled(), c.reads("x", src))
 	})
