@@ -3,7 +3,8 @@
 //	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts, where scale 100 is a year's metadata
 //	go run ./bench/year bin/chirpdb DIR slow               ingest and reads beside slow clients
 //	go run ./bench/year bin/chirpdb DIR rebuild            the rates of a rebuild and of a scrub
-//	go run ./bench/year bin/chirpdb DIR sealing            jobs beside sealing, the room that stripes take, and the rate of their rebuild
+//	go run ./bench/year bin/chirpdb DIR sealing            jobs beside sealing, and the room that stripes take
+//	go run ./bench/year bin/chirpdb DIR decoding           jobs beside a rebuild of stripes, and its rate
 //	go run ./bench/year bin/chirpdb DIR long               the rate and room of a long seal, on 75 nodes
 //	go run ./bench/year bin/chirpdb DIR losses             reads and jobs on a sealed recording, as three nodes die at once
 //	go run ./bench/year bin/chirpdb DIR upgrade            the migrations, in a DIR that an earlier release's sizes has filled
@@ -37,10 +38,10 @@ func main() {
 		measure func(*site, []string)
 	}{
 		"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "upgrade": {3, nil, upgrade}, "rebuild": {6, []string{"--repair-after=6s", "--tick=200ms"}, rebuild},
-		"sealing": {18, []string{"--repair-after=6s"}, sealing}, "losses": {18, []string{"--repair-after=6s"}, threeLosses}, "long": {75, nil, longSeal},
+		"sealing": {18, nil, sealing}, "decoding": {18, []string{"--repair-after=8s"}, decoding}, "losses": {18, []string{"--repair-after=6s"}, threeLosses}, "long": {75, nil, longSeal},
 	}
 	if len(os.Args) < 4 || modes[os.Args[3]].nodes == 0 {
-		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild|sealing|long|losses|upgrade")
+		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild|sealing|decoding|long|losses|upgrade")
 	}
 	mode := modes[os.Args[3]]
 	s := start(must(filepath.Abs(os.Args[1])), must(filepath.Abs(os.Args[2])), mode.nodes, mode.options...)

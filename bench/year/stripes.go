@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,7 @@ import (
 // ingestRate is twice the observatory's average, in bytes a second.
 const ingestRate = 128e6
 
-// sealing measures jobs beside an ingest that is being sealed, the room that its stripes take, and their rebuild.
+// sealing measures jobs beside an ingest that is being sealed, and the room that its stripes take.
 func sealing(s *site, _ []string) {
 	const recordings, size = 8, 500e6
 	u, source := newUser(s), noise(size)
@@ -35,24 +36,51 @@ func sealing(s *site, _ []string) {
 	fmt.Printf("%d of %d recordings were then unsealed\n", must(s.admin.Health(ctx)).Unsealed.Versions, recordings)
 	took := timed(func() { s.run(append([]string{"seal", "--free-spare"}, names...)...) })
 	idle() // for the spares to be collected
-	before := s.held()
-	fmt.Printf("sealing the rest took %.1f s; the disks have %.3f bytes a byte\n", took.Seconds(), float64(sum(before))/float64(recordings*size+u.stored.Bytes))
+	fmt.Printf("sealing the rest took %.1f s; the disks have %.3f bytes a byte\n", took.Seconds(), float64(sum(s.held()))/float64(recordings*size+u.stored.Bytes))
+}
 
-	lost := len(s.Nodes) - 1
+// decoding kills a node that has stripes, and measures jobs while it is merely away, and then while it is rebuilt.
+func decoding(s *site, _ []string) {
+	u, source, lost := newUser(s), noise(1e9), len(s.Nodes)-1
+	for i := range 16 {
+		must(s.admin.Ingest(ctx, fmt.Sprint("recording", i), source, client.IngestOptions{}))
+		s.run("seal", "--free-spare", fmt.Sprint("recording", i))
+	}
+	time.Sleep(7 * time.Second) // for the spares to be collected
+	sealed := s.files()
 	s.kill(lost)
-	gained := func() int64 { return sum(s.held()) - sum(before) }
-	until := func(done func() bool) {
-		for !done() {
-			time.Sleep(20 * time.Millisecond)
+	// rebuilt counts the lost node's files that each other node has.
+	rebuilt := func() (counts []int64) {
+		for node, names := range s.files()[:lost] {
+			names = slices.DeleteFunc(names, func(name string) bool {
+				return !slices.Contains(sealed[lost], name) || slices.Contains(sealed[node], name)
+			})
+			counts = append(counts, int64(len(names)))
+		}
+		return counts
+	}
+	until := func(files int) {
+		for sum(rebuilt()) < int64(files) {
+			time.Sleep(100 * time.Millisecond)
 		}
 	}
-	until(func() bool { return gained() > 0 })
-	took = timed(func() { until(func() bool { return gained() > before[lost]*97/100 }) })
-	gains := s.held()
-	for node := range gains {
-		gains[node] = (gains[node] - before[node]) / 1e6
+	u.jobsBeside("the loss", func() { time.Sleep(4 * time.Second) })
+	u.jobsBeside("the wait", func() { until(1) })
+	u.jobsBeside("the rebuild", func() {
+		took := timed(func() { until(len(sealed[lost]) * 9 / 10) })
+		fmt.Printf("nine tenths of %d MB took %.1f s; the nodes gained %v files\n", s.held()[lost]/1e6, took.Seconds(), rebuilt())
+	})
+}
+
+// files lists each node's segment.
+func (s *site) files() [][]string {
+	names := make([][]string, len(s.Nodes))
+	for node := range names {
+		for _, entry := range must(os.ReadDir(s.segmentDir(node))) {
+			names[node] = append(names[node], entry.Name())
+		}
 	}
-	fmt.Printf("rebuilt %d MB at %.0f MB/s; the nodes gained %v MB\n", before[lost]/1e6, float64(before[lost])/1e6/took.Seconds(), gains)
+	return names
 }
 
 // longSeal times the seal of one recording of 8 GB, and measures its room.
