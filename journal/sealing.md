@@ -55,6 +55,19 @@ The runs without sealing ingested eight recordings of 500 MB, and the others fiv
 The p95 varies by far more than the tenth that sealing may add, so this shows only that no large cost is hidden. From 14 to 17 of the 17 nodes that were left took part in each rebuild, of 180 to 300 MB.
 On 75 nodes, in one run of `long`, 8 GB were sealed and proven at 2,076 MB/s, and took 1.356 bytes a byte. In ten draws of `losses`, three of 18 nodes died at once: every read was right, and no job failed.
 
+## Jobs beside a rebuild
+
+A rebuild was to add at most a quarter to the p95 of jobs. The guess was that the disks' queues would see to that, as they do for copies. They don't: the decodings take the cores. So while a node has jobs, it now decodes one file
+at a time, and rests twice as long as that took for each loss that the stripe could still take. By `decoding`, with 1.2 GB lost, three runs each. The first row is from a quiet machine, and the others from a busy one.
+
+| Rests, at a margin of two | Median before, ms | Meanwhile | p95 before | Meanwhile | Nine tenths took, s |
+|---|---|---|---|---|---|
+| none | 274, 162, 163 | 670, 814, 506 | 358, 322, 190 | 699, 1,134, 750, of five jobs or fewer | 2.0, 2.0, 2.6 |
+| **4** | 165, 152, 152 | 249, 212, 192 | 213, 225, 189 | 490, 643, 340 | 9.4, 11.8, 11.6 |
+| 9, in one run | 171 | 186 | 194 | 430 | 18.7 |
+
+The target is missed either way, on nodes that share their cores. Longer rests were not taken, since they lengthen the time at a lower margin. Of the 17 nodes, 16 or 17 took part.
+
 ## Sealing unasked
 
 It is off. It was to go on only if the main job on a recording with no spare took at most 1.3 times as long. On 15 nodes with links of 700 Mbit/s a first job took 2.1 times as long,

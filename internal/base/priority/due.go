@@ -15,7 +15,16 @@ type dueKey struct{}
 // WithDue returns a context for the work of a job with some deadline. Disks and links
 // serve the earliest first. Deadlines are only compared with each other, never with a clock.
 func WithDue(ctx context.Context, due time.Time) context.Context {
+	if !due.IsZero() {
+		machineOf(ctx).lastJob.Store(new(monotonic.Now()))
+	}
 	return context.WithValue(ctx, dueKey{}, due)
+}
+
+// HadJob reports whether this machine has lately begun any work of a job.
+func HadJob(ctx context.Context, lately time.Duration) bool {
+	at := machineOf(ctx).lastJob.Load()
+	return at != nil && time.Since(*at) < lately
 }
 
 // Due returns a context's deadline. Work that is no job's has the zero time, which is the earliest.

@@ -8,6 +8,7 @@ package priority
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
@@ -23,6 +24,7 @@ const (
 
 // machine is what work takes turns at.
 type machine struct {
+	lastJob atomic.Pointer[time.Time] // see HadJob
 	hold
 	outward link
 }

@@ -96,6 +96,7 @@ type Keeper struct {
 	gifts     sync.Map      // of share to gift: those that a move has no more need of, or no room for
 	booked    sync.Map      // of replica.Store.DiskOf to *bookings
 	tidying   chan struct{} // full during a round
+	decoding  chan struct{} // full during a turn of giveWayToJobs
 
 	lastRestore atomic.Pointer[catalog.Entry] // see restoredEntry
 }
@@ -103,6 +104,7 @@ type Keeper struct {
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, tidying: make(chan struct{}, 1)}
+	k.decoding = make(chan struct{}, 1)
 	k.repairer.Keeper, k.fillers = k, map[segment.Need]*filler{}
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
 		k.fillers[need] = &filler{Keeper: k, need: need}

@@ -174,6 +174,7 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 			return nil
 		}
 	}
+	defer k.giveWayToJobs(ctx, f.fileIn(slot, f.Sources), to)()
 	from := func(sources []replica.Copy, but replica.Copy) error {
 		p, roster := f.fileIn(slot, sources), k.files.Roster()
 		// A lost node would take seconds not to answer.
