@@ -29,7 +29,7 @@ Those versions share one version's files, so the audit's figure shows that it re
 
 ## On real processes
 
-`bench/year` gave [the table in the manual](../docs/storage.md#at-a-years-size). Its first form timed each size alone, and a load average of 60 to 150 drowned the differences, so it now
+`bench/year` gave [the table in the manual](#the-commands-at-three-sizes). Its first form timed each size alone, and a load average of 60 to 150 drowned the differences, so it now
 alternates with an empty cluster. A million versions on three members did not fit in the 12 GB of disk allowed. At 845,000, without the long recordings, eight commands took 0.7 to 1.5
 times an empty cluster's time, and a member held 1.7 GB just after the filling. The benchmarks in one process had missed all of these:
 
@@ -110,3 +110,23 @@ is written again if that has changed.
 - **Runs of batches on one pair.** A model gave 4.3 s against 5.3 for 2^33 samples at DM 71, but 9.1 against 8.5 at DM 500. Runs of four would also put the 32 batches that a client
   has in flight on a quarter as many links. So runs are used only on up to 16 nodes, where those batches still reach every node: see [fine channels](fine-channels-by-subbands.md).
 - **64 MiB batches start at 256 GiB,** so that a recording has at least 4,096 to deal out. A pipe's length is unknown, and its batches stay at 8 MiB.
+
+## The commands at three sizes
+
+`go run ./bench/year bin/chirpdb DIR sizes` fills three real nodes with true-size metadata, and runs 37 commands there in turn with an almost empty cluster. Manifests' pages,
+catalog records and the segments' small files are real; the long recordings' pieces are only listed. The machine was busy, and each ratio is of medians of up to 7 runs.
+The times of starts leave out the checks of each index and of the catalog's database. With those, recovering a million records took 1.7 times as long, in one run.
+
+| Versions | 10,000 | 100,000 | 320,000 |
+|---|---|---|---|
+| Ended jobs | 10,000 | 100,000 | 1,000,000 |
+| Files on each segment | 2,070 | 20,700 | 207,000 |
+| Pieces in the longest recording, and in an open ingest | 6,866 | 68,660 | 686,600 |
+| The commands not below, against 30 to 200 ms when empty | 0.8 to 1.5 times | 0.6 to 1.7 | 0.8 to 1.8 |
+| `jobs --user`, for a user with none | 1.3 times | 1.1 | 2.3 |
+| Planning a job on a whole recording, of up to an hour | 0.10 s | 0.30 s | 0.14 s |
+| `cluster status` with a node down, which lists 500 versions | 0.7 s | 0.8 s | 0.3 s |
+| Starting one node | 0.5 s | 2.6 s | 3.3 s |
+| Starting all nodes, which copies the catalog | 2.8 s | 7.5 s | 16 s |
+| The most memory of a node, whose budget is 256 MiB | 118 MiB | 405 MiB | 228 MiB |
+| Of its member of the catalog: its own, and the most with mapped files | 43 and 124 MiB | 123 and 583 | 336 and 1,436 |

@@ -82,3 +82,14 @@ The catalog's quota can't stop a migration, since it refuses only commits that b
   The collector and the repairer started theirs in the same way. A shared follower now lasts as long as the catalog's client.
 - **`cluster start` gave up on a large catalog.** A founder gets 60 s, and each next one twice as long. On five busy cores a million versions needed 81 s, so the start took 150.
   The time in which a member loads the catalog no longer counts towards the three minutes. The first try is still wasted.
+
+## What an upgrade takes
+
+By `go run ./bench/year bin/chirpdb DIR upgrade`, on four shared cores, a million versions of 0.3.0 take a minute, and 800 MiB on one node. Those of 0.2.0 go at about 350 a second.
+
+**Versions stored by 0.2.0** get new manifests, and their files new names by hard links. That copies no sample, and needs no room but a full disk's reserve.
+Lost rows and a node that is down don't hold it up. A version whose manifest, or both copies of some rows, are out of reach is converted later, and can't be read
+until then. `cluster status` gives the reason, and no node can be removed meanwhile. A recording's versions are then made to share their files, which `events` shows as moves.
+
+The old names stay for a week, so that 0.2.0's backup can be restored, and for as long as the version lacks copies. Until then `cluster status` counts those files twice.
+Drains and rebuilds copy only the new names, so that restore finds the files of removed nodes in `lost+found`.

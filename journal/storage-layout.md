@@ -89,3 +89,47 @@ to its node's throttle. Scattered is the default.
 - One client ingested 2 GiB into 6 local nodes at 1.3-1.7 GB/s, on the disk, with the page-cache build.
 - A manifest is plain JSON. That is simple and has been quick enough, but every worker of a job fetches its input's from
   two nodes. At a thousand nodes and 2^33 samples this may want a binary form. It has not been measured there.
+
+## Placement, reads and pages, as built
+
+A batch is a range of time in all streams, at the recorded width. It has about 8 MiB: less for a source under 512 MiB (1 MiB for one of 8 to 64 MiB, and 256 KiB at the least),
+and more from 64 GiB on, up to 64 MiB at 256 GiB or when there are thousands of streams.
+
+Scattered second copies of a run go to the node of the next run, in an order that differs from signal to signal. Those of a pipe or a packed signal go in turn over the other nodes, or about 33 of them.
+Repair moves a second copy that shares its first's rack, once another rack can take it.
+
+A disk with less than three quarters of the median disk's free space takes fewer new copies, in proportion to what it has. They go to another of the node's disks
+if one has room, and otherwise to other nodes. That does not apply to a segment that was asked for, or to a result's copies on the nodes that compute them.
+
+A signal that has the default distribution, and keeps it, moves as few copies as will spread it evenly: a fifth of them from four nodes to five. Each old node gives
+the ends of its part, so it still has one unbroken stretch of each lap. The versions that a signal was appended to share its files, and so move with it, each in
+a transaction of its own. Later versions then take up the new files too, and their own rows stay where they are. An append that is still open does so soon after it closes.
+
+At each disk, ingest and users' reads go before jobs, and jobs before repair, redistribution, sealing and scrubbing. A lower class
+still gets at least one turn in nine. While a node serves a read or a batch, it also pauses the lower classes' transfers,
+for at most 30 ms a request and half of the time in all.
+
+A node that has served two users in the last 30 s limits how many steps of reads, checks and ingests each runs at once. The limit halves when a step takes over 25 ms,
+plus 10 ms a megabyte, and otherwise grows. It always allows two parts of reads, one check, one beginning or closing of an ingest, and 32 batches. Further steps wait for that user's own, and none is refused.
+
+A node has a sixteenth of its memory budget, within 64 to 256 MiB, for batches on their way in, and as much for samples on their way out. Once half of either is wanted, a transfer
+that needs more than another half second moves to a nameless file on a segment's disk, so slow clients don't hold up others. Users get this memory in rotation.
+Its checksums stay in memory, and a transfer that the disk spoils fails. Samples on their way out get only the room that results have. Without it they are dropped, and read again when the client is ready. A batch on its way in may use any room but the catalog's, and otherwise stays in memory.
+
+**A manifest** is a tree of pages, each stored as such a file. A leaf lists up to 1,024 pieces, and an inner page lists 16 pages
+with the totals of each. An inner page also sums up the rows of each group and the gaps under it, so `info` reads at most 15 pages of each level, unless a group has split. The top page, which has the top bit of its serial set, lists what has yet to fill a page, and repeats the
+version's catalog record. A page is `CHPM` and the byte 2, and then the record, the children, the pieces and any summary, in varints. A piece has its
+redundancy scheme (0 for two copies, 1 if it names a further home, and 2 if it is sealed), box, size, group, sum, copies and gaps. A sealed one has its role, its spare and its stripe, of which each page lists every file's site, name, size and checksum once. A result's pieces hold the gaps
+that it inherited. A filterbank or profile keeps its weights in further streams, one for each channel, which are stored only where some weight is not 1.
+
+**A join** has a top page that lists no piece. Its record names its members, and the catalog lists it under each.
+
+**An open ingest** has no top page, so notes stand in for it until it closes. They are pages that its holding lists, with the top 24 bits of their serials set. One
+lists the pieces of each batch that has gaps or is split by stream. Any other batch has bit 62 of its serial set, and its index in bits 32 to 61. A full note has the record, the pages so far and
+those lists. One is written as the ingest begins or is resumed, as batches with notes go into a page, and if a note is lost in both copies.
+
+**Every kept file is listed by a holding**, and so lies in a group. A load has one with no name, which becomes its version's. A job has one for its checkpoints.
+A committed file that the catalog does not know is first **unclaimed**: it is renamed as a link whose owner is `ffffffffffffffff`, and `sorted-TIME` shows that a segment has been through
+that since a restore. The janitor then links it into a holding of lost+found.
+
+A result, or a recording in the trash, expires only when two nodes' clocks agree that it is due.
