@@ -29,7 +29,7 @@ Those versions share one version's files, so the audit's figure shows that it re
 
 ## On real processes
 
-`bench/year` gave [the table in the manual](#the-commands-at-three-sizes). Its first form timed each size alone, and a load average of 60 to 150 drowned the differences, so it now
+`bench/year` gave [the table below](#the-commands-at-three-sizes). Its first form timed each size alone, and a load average of 60 to 150 drowned the differences, so it now
 alternates with an empty cluster. A million versions on three members did not fit in the 12 GB of disk allowed. At 845,000, without the long recordings, eight commands took 0.7 to 1.5
 times an empty cluster's time, and a member held 1.7 GB just after the filling. The benchmarks in one process had missed all of these:
 

@@ -46,7 +46,7 @@ sections of a few seconds, and a sweep near a node's share of one will cross the
 With all three nodes killed at once, 37 of 85, 22 of 66 and 62 of 122 tasks had been saved (voltages, a filterbank and a profile), and exactly the rest ran afterwards.
 On seven nodes, three of which came back a minute late, a job waited, redid 13 of 394 tasks, and was right to 8.8e-8.
 
-[The manual](figures-before-0.4.0.md#long-recordings) has the memory at 2^37, 2^40 and 2^42. Only a job's first sections ran at those sizes.
+[Another entry](figures-before-0.4.0.md#long-recordings) has the memory at 2^37, 2^40 and 2^42. Only a job's first sections ran at those sizes.
 
 ### A burst out of an hour
 
