@@ -95,11 +95,28 @@ func (in *Ingester) healGaps(ctx context.Context, v *version.Version) (healed bo
 // offerHealing takes an ingest that was refused. A recording that comes back from an archive has a new
 // fingerprint, so if a scan with the source's description has lost pieces, it asks for all of that scan.
 func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.IngestRequest, refusal error) (api.Ingest, error) {
-	v, err := in.versions.Resolve(ctx, r.Name)
-	if err == nil {
-		v, err = in.versions.Underlying(ctx, v)
+	latest, err := in.versions.Resolve(ctx, r.Name)
+	if err != nil {
+		return api.Ingest{}, refusal
 	}
-	if err != nil || v.Ingest == nil || !caller.Owns(v.Owner) || !mayRestore(v.Meta, r.Meta) {
+	v, err := in.versions.Underlying(ctx, latest)
+	if err != nil {
+		return api.Ingest{}, refusal
+	}
+	offer, err := in.offerHealingOf(ctx, caller, v, r, refusal)
+	if latest.IsAmendment() && errors.Is(err, refusal) { // the source may have either description
+		amended := *v
+		amended.Meta = latest.Meta
+		offer, err = in.offerHealingOf(ctx, caller, &amended, r, err)
+	}
+	if err == nil {
+		offer.Ref = latest.Ref() // the version with the rows may be in the trash
+	}
+	return offer, err
+}
+
+func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *version.Version, r api.IngestRequest, refusal error) (api.Ingest, error) {
+	if v.Ingest == nil || !caller.Owns(v.Owner) || !mayRestore(v.Meta, r.Meta) {
 		return api.Ingest{}, refusal
 	}
 	scans, err := in.scansLike(ctx, v, r)
@@ -125,7 +142,7 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 		for i, st := range stored {
 			stored[i].From, stored[i].To, stored[i].Resend = st.From+scan.skipped, st.To+scan.skipped, !st.Blank
 		}
-		return api.Ingest{Ref: v.Ref(), BatchSamples: batch, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base - scan.skipped, Stored: stored}, nil
+		return api.Ingest{BatchSamples: batch, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base - scan.skipped, Stored: stored}, nil
 	}
 	if gaps {
 		return api.Ingest{}, fmt.Errorf("the lost gaps of %s are stored again, but %w", v.Ref(), refusal)
@@ -210,6 +227,9 @@ func (in *Ingester) scansLike(ctx context.Context, v *version.Version, r api.Ing
 // heal compares samples with what a version holds there, and stores again any piece that may have no copy left.
 func (in *Ingester) heal(ctx context.Context, b *saving) error {
 	v, err := in.versions.Load(ctx, b.Ref)
+	if err == nil {
+		v, err = in.versions.Underlying(ctx, v)
+	}
 	if err != nil {
 		return err
 	}
