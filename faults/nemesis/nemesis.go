@@ -90,6 +90,9 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	defer out.Close()
 	n := &nemesis{Config: c, Rand: rand.New(rand.NewPCG(c.Seed, ^uint64(0))), ctx: ctx, log: history.NewLog(out)}
 	first := min(cmp.Or(c.From, c.Nodes), c.Nodes)
+	if slices.Contains(c.Faults, LoseHomes) {
+		first = c.Nodes // the workload seals only if it starts on enough
+	}
 	plan := slices.Repeat([]string{"add"}, c.Nodes-first)
 	for range c.Rounds {
 		for _, i := range n.Perm(len(c.Faults)) {
