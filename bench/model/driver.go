@@ -28,7 +28,8 @@ type driver struct {
 	copies   copies
 	timeline []client.Span
 	finished map[flow.Task]bool
-	wants    map[int]*want // by node
+	ranOn    map[int][]flow.Task // by node, without duplicates, whose loss nobody makes up for
+	wants    map[int]*want       // by node
 
 	events                   []func()
 	asleep                   *activity // nil while the loop is busy
@@ -38,7 +39,7 @@ type driver struct {
 func newDriver(j *job) *driver {
 	d := &driver{
 		job: j, node: j.choice.Nodes[j.random.IntN(len(j.choice.Nodes))], began: j.now, reported: j.now,
-		runs: map[*schedule.Attempt]*run{}, finished: map[flow.Task]bool{}, wants: map[int]*want{},
+		runs: map[*schedule.Attempt]*run{}, finished: map[flow.Task]bool{}, ranOn: map[int][]flow.Task{}, wants: map[int]*want{},
 	}
 	d.copies = copies{driver: d, nodes: map[flow.Task][]int{}}
 	holders := map[int]bool{}
@@ -175,11 +176,13 @@ func (d *driver) retire(a *schedule.Attempt, counts bool) {
 	d.runs[a].stop()
 	delete(d.runs, a)
 	d.timeline = append(d.timeline, client.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: d.time().Seconds(), Wasted: !counts})
-	counts = counts && !a.Duplicate
-	if counts && d.finished[a.Task] && !a.Remake {
+	if !counts || a.Duplicate {
+		return
+	}
+	if d.finished[a.Task] && !a.Remake {
 		d.result.Redone += d.share(a.Stage)
 	}
-	d.finished[a.Task] = d.finished[a.Task] || counts
+	d.finished[a.Task], d.ranOn[a.Node] = true, append(d.ranOn[a.Node], a.Task)
 }
 
 // share returns the part of the job's arithmetic that one task of a stage has.
@@ -207,11 +210,9 @@ func (d *driver) lose(node int) {
 // weighLoss sets the result's Lost, Feeding and Resending.
 func (d *driver) weighLoss(node int) {
 	lost, feeding := map[flow.Task]bool{}, map[flow.Task]bool{}
-	for _, span := range d.timeline {
-		if span.Node == node && !span.Wasted {
-			lost[flow.Task{Stage: span.Stage, Index: span.Task}] = true
-			d.result.Lost += d.share(span.Stage)
-		}
+	for _, t := range d.ranOn[node] {
+		lost[t] = true
+		d.result.Lost += d.share(t.Stage)
 	}
 	feeders := make([]float64, len(d.stages))
 	for t := range lost {
