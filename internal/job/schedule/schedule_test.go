@@ -75,6 +75,8 @@ type simulation struct {
 	tiles     []map[flow.Task]bool
 	ran       map[flow.Task]int
 	mostTiles int
+	// made has the tasks that each node has finished since it joined.
+	made map[int]map[flow.Task]bool
 	// fetched counts the needed tasks of Along stages, and far those on other nodes.
 	fetched, far float64
 	// A solve takes solveTime. The one under way ends at solvedAt.
@@ -86,7 +88,7 @@ const step = 10 * time.Millisecond
 
 func simulate(t *testing.T, graph Graph, nodes int) *simulation {
 	s := &simulation{Schedule: New(rowsAtNear(graph, 1)), t: t, speed: slices.Repeat([]float64{1}, nodes), left: map[*Attempt]float64{}, ran: map[flow.Task]int{}}
-	s.told = map[*Attempt]map[flow.Task]int{}
+	s.told, s.made = map[*Attempt]map[flow.Task]int{}, map[int]map[flow.Task]bool{}
 	for node := range nodes {
 		s.tiles = append(s.tiles, nil)
 		s.join(node, 3)
@@ -95,7 +97,7 @@ func simulate(t *testing.T, graph Graph, nodes int) *simulation {
 }
 
 func (s *simulation) join(node, slots int) {
-	s.tiles[node] = map[flow.Task]bool{}
+	s.tiles[node], s.made[node] = map[flow.Task]bool{}, map[flow.Task]bool{}
 	s.Join(Worker{Node: node, Cores: 1, Slots: slots, Speed: 1, Memory: 8, Chosen: true}, nil)
 }
 
@@ -158,6 +160,9 @@ func (s *simulation) run(each func()) time.Duration {
 		for _, a := range s.Offer(s.now) {
 			s.left[a], s.live = cmp.Or(100*s.stages[a.Stage].Seconds/float64(s.stages[a.Stage].Tasks), 10), append(s.live, a)
 			s.told[a] = map[flow.Task]int{}
+			if a.Duplicate && s.made[a.Node][a.Task] {
+				s.t.Fatalf("node %d redoes %+v as a duplicate", a.Node, a.Task)
+			}
 			for _, t := range a.Free {
 				delete(s.tiles[a.Node], t)
 			}
@@ -177,7 +182,8 @@ func (s *simulation) run(each func()) time.Duration {
 				s.checkNeeds(a)
 				_, beaten := s.Finish(a, s.now+step)
 				s.stop(append(beaten, a))
-				if s.tiles[a.Node][a.Task] = true; a.Duplicate {
+				s.tiles[a.Node][a.Task], s.made[a.Node][a.Task] = true, true
+				if a.Duplicate {
 					s.duplicated++
 				} else {
 					s.runs, s.ran[a.Task] = s.runs+1, a.Node
