@@ -3,12 +3,14 @@ package etcd
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/notify"
 	"go.etcd.io/etcd/server/v3/lease"
 )
 
@@ -92,5 +94,25 @@ func TestALeaseThatHasRunOutDoesNotHoldUpItsBatch(t *testing.T) {
 	timer.tenure.Store(&tenure{holders: map[lease.LeaseID]holder{over: {over: true}}})
 	if renewed := timer.renewAll(over, unknown, kept); len(renewed) != 1 || renewed[kept] != 3600 {
 		t.Errorf("the leader renewed %v", renewed)
+	}
+}
+
+// deposedLeader loses an election as soon as it is called, and never answers.
+type deposedLeader struct{ elections *notify.Notifier }
+
+func (l deposedLeader) RoundTrip(r *http.Request) (*http.Response, error) {
+	l.elections.Notify()
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAnElectionAbandonsABatchOfRenewals(t *testing.T) {
+	t.Parallel()
+	s := foundAlone(t.TempDir(), "")
+	defer s.HardStop()
+	<-s.ReadyNotify()
+	*field[http.RoundTripper](s, "peerRt") = deposedLeader{*field[*notify.Notifier](s, "leaderChanged")}
+	if _, err := newRenewer(s).sendToLeader([]lease.LeaseID{1}); !errors.Is(err, context.Canceled) {
+		t.Errorf("the call ended with error %v", err)
 	}
 }
