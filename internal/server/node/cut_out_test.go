@@ -69,14 +69,14 @@ func TestOnlyReadersSeeWhatWasFoundInAPrivateRecording(t *testing.T) {
 	} {
 		must(ann.sql.Exec(ctx, statement))
 	}
-	const start, dm, rejected = "00:00:00.14925", "1.23456789", `"rejected"`
+	const start, from, dm, rejected = "00:00:00.14925", `"from"`, "1.23456789", `"rejected"`
 	jobOf := func(name string) string { return "/v1/jobs/" + must(annClient.Info(ctx, name)).Made.Job }
 	secrets := map[string][]string{
 		"/v1/signal?name=burst": {start, dm}, "/v1/signal?name=finer&survives=true": {start, dm}, "/v1/signal?name=found": {rejected},
 		"/v1/signal/request?name=burst": {dm}, "/v1/signals": {start, dm, rejected}, "/v1/signals?versions=true": {start, dm, rejected},
-		"/v1/jobs": {dm}, jobOf("finer"): {dm}, jobOf("found"): {rejected},
+		"/v1/jobs": {from, dm}, jobOf("burst"): {from, dm}, jobOf("finer"): {dm}, jobOf("found"): {rejected},
 		"SELECT * FROM signals": {start, dm}, "SELECT * FROM signals WHERE name = 'finer'": {start, dm},
-		"SELECT * FROM versions": {start, dm}, "SELECT * FROM jobs": {dm},
+		"SELECT * FROM versions": {start, dm}, "SELECT * FROM jobs": {from, dm},
 		"SELECT name FROM signals WHERE start > '2020-01-01 00:00:00.1Z'": {"burst"},
 	}
 	check := func(p person, reads func(question string) bool) {
