@@ -24,6 +24,8 @@ type Case struct {
 	DM    float64
 	Edges string
 	Fold  bool
+	// Search, unless empty, is the range of DMs of a search for pulses.
+	Search string
 	// Method, SecondCopy, Placement and Width force a plan. With Rivals, the case is also run under each plan that bench grid forces.
 	Method, SecondCopy, Placement string
 	Width                         int

@@ -46,6 +46,9 @@ func (j *job) price() (err error) {
 	if j.Fold {
 		args.Output, args.Period, args.Channels = signal.Profile, 0.0894, 512
 	}
+	if j.Search != "" {
+		args = recipe.Args{Op: recipe.Search, DMRange: j.Search, Channels: 4096, Average: 8}
+	}
 	if j.recipe, err = recipe.Resolve(args, meta, nil); err != nil {
 		return err
 	}

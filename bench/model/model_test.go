@@ -193,3 +193,14 @@ func TestRepeatedJobsOnASealedSignalCacheTheirTwinsRows(t *testing.T) {
 		}
 	}
 }
+
+// Each of a search's stages frees the tiles of the one before. So to remake one late task is to redo seconds of the filterbank.
+func TestASearchOnUnevenMachinesMakesItsFilterbankOnce(t *testing.T) {
+	var results []Result
+	for _, c := range []Case{{Seed: 3}, {Seed: 8, Load: "late"}, {Seed: 12, Load: "disk"}} {
+		c.Nodes, c.Log2, c.Search, c.Layout, c.Rough, c.Users, c.Repeats = 75, 33, "0:2000:0.13", "even", true, 1, 1
+		results = append(results, must(simulate(c))...)
+	}
+	hold(t, results, measure{"wire bytes a sample", func(r *Result) float64 { return r.Wire }}, 4.4, 4.8)
+	hold(t, results, measure{"share redone", func(r *Result) float64 { return r.Redone }}, 0, 0)
+}

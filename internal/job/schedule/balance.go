@@ -155,10 +155,13 @@ func (s *Schedule) places(l *lane) []ledger.Place {
 
 // mayRemake reports whether a finished task's tiles may be made again on another node. Its rows are a quarter of
 // their size, so that can cost a late holder far less than sending them. It happens once at most, so that the job ends.
+//
+// Invariant: a remake runs one task, which is all that the ledger prices. So none is of a stage that drains
+// another: the tiles that it needs may have been freed, and so may all that those were made from.
 func (s *Schedule) mayRemake(t flow.Task) bool {
 	task := s.task(t)
 	st := &s.stages[t.Stage]
-	if !st.streamed || st.KeepBytes < st.ReadBytes || task.holder == Nobody || task.remade {
+	if !st.streamed || st.drains || st.KeepBytes < st.ReadBytes || task.holder == Nobody || task.remade {
 		return false
 	}
 	// All that need it wait meanwhile. Where the sweep spans many stretches, that pays only if the holder is plainly slow.
