@@ -88,3 +88,44 @@ Fifteen machines showed the gain of fewer bytes and of kept edge series. They ca
 - Where is the sixty users' p95 now, and has the search's tail gone?
 
 Eight of the machines would answer whether a flood of jobs is fair where each node has its own disk, so that has a small loan of its own.
+
+## The third loan's answers
+
+The order was 87f1d1dc, then 0.3.0, then 37bb2a44, on the same machines. Each cell has every job's seconds, in order, and a semicolon parts the two builds. All but the searches and the mix were checked in patches, and the worst error was 6.1e-7.
+
+| 2^33 samples | 0.3.0 | Now | Gain, by medians |
+|---|---|---|---|
+| Voltages, the first job | 6.76 | 4.70; 4.35 | 1.5 |
+| Later ones | 5.10, 5.68, 5.16, 4.88 | 4.55, 4.00, 3.93, 3.77, 3.49; 3.72, 3.50, 3.30 | 1.4, where 2 is wanted |
+| DM 500 | 11.19, 9.75, 10.08 | 10.50, 7.64, 7.93 | 1.3, where 1.6 is wanted |
+| A profile | 2.52, 2.49, 2.58, 1.86 | 1.76, 1.27, 1.43, 1.34; 1.65, 1.58, 1.29 | 1.75 |
+| A tenth hogged | 5.32, 5.99, 6.80 | 4.21, 4.36, 4.24, 4.41 | 1.4 |
+| Seven nodes' disks at 100 MiB/s, with the edge series kept | | 5.94, 5.13, 5.23, 4.88, 5.41 | 1.4 times the quiet job |
+| The second copy sent | | 7.80, 6.92, 7.75 | |
+| 2^28 samples | 1.83, 1.38, 1.28, 1.26 | 1.07, 1.04, 1.04, 0.84 | 1.3 |
+| 2^30, packed on three nodes, a long sweep | | 4.19, 4.26, 2.48 | it took 2.4 on the second loan |
+
+**Fifteen machines flattered the gain.** They gave 1.9 at both DMs. On 75 the bytes are as modelled, but the job takes 3.7 s where the model gives 2.9. Jobs also got steadily quicker over the first six. Neither is explained, and nor are the two slow packed jobs.
+
+**The slow disks were still not named** after 40 s and five jobs, though the build had the verdict on throughput.
+
+**Sealed 9+3, with no spare** (37bb2a44). The seal of 16 GiB and its proof took 4.4 s.
+
+| | Seconds | Over two copies |
+|---|---|---|
+| Voltages with `--placement stay`, so with no cache | 6.93, 5.86 | 1.6 |
+| Then by default: the job that fills the caches, and later ones | 7.62; 4.16, 4.07, 3.79 | 2.0; 1.1 |
+| The second copy sent | 8.68, 7.54 | 1.1 |
+| A profile | 1.83, 1.70, 1.73 | 1.2 |
+| A node just killed: `stay`; a profile | 6.51, 5.22; 1.59 | as with none dead, but caches may have spared it the decoding |
+
+The aims were 1.3 for voltages and 1.1 for a profile, so sealing stays on request. The commit that makes it the default is in `not-taken/`.
+
+**Sixty users**, once, with no hog and no crash: in bursts the p50 was 0.96 s and the p95 4.13, and full load gave 27,560 jobs an hour. The second loan's p95 was 4.3 with both, so it has hardly moved.
+The two slowest jobs were of 2^28 hashed samples, planned as `cache` on 8 nodes, whose `decimate` took 2.4 and 3.1 s where 0.05 was predicted. At full load, jobs of 2^30 were spread on only 4 nodes and took 43 s.
+The p99 of acknowledgements there was 10 s, against 2.8 on the second loan.
+
+**The search** took 45 and 48 s, where it had taken 11 to 17, and sent 126 GB.
+
+**A flood on eight machines** with their own disks (37bb2a44). A job of 50 million samples took 0.54 s alone, and 0.49 afterwards. Beside 90 like it, three medians of seven were 0.84, 1.00 and 0.83: 1.6 to 1.9 times, where 1.5 is wanted.
+So the shared disk was not the whole cause. The flood's rate fell from 2.75 jobs a second to between 1.7 and 2.1, while the other user ran about 0.7. Only the first two jobs were checked by the reference.

@@ -494,6 +494,9 @@ func TestWhatBrightNeighboursStillHide(t *testing.T) {
 			}
 		},
 		"a giant pulse hides faint ones during its sweep": func(f filterbank) { f.add(2600, 200, 16, 3000, 0, 64) },
+		"a step in gain hides faint pulses near it": func(f filterbank) {
+			f.scale(func(_, t int) float64 { return map[bool]float64{true: 1.7, false: 1}[t > 3100] })
+		},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
