@@ -35,8 +35,10 @@ demo: build
 # The fault harness runs alone, because it holds the cluster to time limits.
 # One package's clusters can fill eight cores, so a package for each core would starve them all.
 PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
+# The timeout is only there to end a hang. On a busy machine faults/sim, which runs one case at a time, can take ten minutes.
+TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
 test: build
-	$(GO) test -vet=off -p $(PACKAGES) -timeout 10m $$($(GO) list ./... | grep -v /faults/nemesis)
+	$(GO) test -vet=off -p $(PACKAGES) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -v /faults/nemesis)
 ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif

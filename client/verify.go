@@ -36,6 +36,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	var filter *Signal
 	var responseMeta *Meta
 	var readResponse reference.Reader
 	if s.Made.Response.Name != "" {
@@ -43,7 +44,10 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		if err != nil {
 			return Report{}, err
 		}
-		responseMeta, readResponse = &response.Meta, c.Reader(response.Signal)
+		filter, responseMeta, readResponse = &response.Signal, &response.Meta, c.Reader(response.Signal)
+	}
+	if err := s.CheckDescription(&input.Signal, filter); err != nil {
+		return Report{}, err
 	}
 	recipe, err := recipe.Resolve(s.Made.Args().AsFolded(s.Meta), input.Meta, responseMeta)
 	if err == nil && input.HasGaps {

@@ -52,7 +52,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "A recording has waited over a day to be sealed, so two lost nodes could still take some of it."
+          summary: "A seal was tried over a day ago and has not finished, so two lost nodes could still take some of its recording."
           description: "`chirpdb seal NAME` seals it, or says what is in the way. In SQL, `versions` has the column `sealed`."
 
       - alert: ChirpDBNodeDown

@@ -41,7 +41,7 @@ tests:
       - {expr: *firing, eval_time: 700m, exp_samples: []}
       - {expr: *firing, eval_time: 770m, exp_samples: [{labels: '{alertname="ChirpDBThirdCopiesMissing"}', value: 1}]}
 
-  - name: a recording that stays unsealed for a day
+  - name: a seal that stays unfinished for a day
     interval: 1m
     input_series:
       - {series: 'chirpdb_catalog_up{job="chirpdb",instance="a"}', values: '1x3000'}

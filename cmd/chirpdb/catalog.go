@@ -70,7 +70,7 @@ func backUpCatalog(ctx context.Context, c *client.Client, args []string) error {
 			return err
 		}
 		if info, records, err = checkBackup(io.NewSectionReader(file, 0, size)); err != nil {
-			return errs.Unavailable.Errorf("the node broke off the backup: try again")
+			return err
 		}
 		return writeOutput(args[0], 0o600, func(w io.Writer) error {
 			_, err := io.Copy(w, io.NewSectionReader(file, 0, size))
@@ -85,13 +85,18 @@ func backUpCatalog(ctx context.Context, c *client.Client, args []string) error {
 	})
 }
 
+// checkBackup reads to its end a backup that a node has sent.
 func checkBackup(r io.Reader) (info catalog.BackupInfo, records int, err error) {
 	info, entries, err := catalog.ReadBackup(r)
-	if err != nil {
-		return info, 0, err
+	if err == nil {
+		for _, err = range entries {
+			records++
+		}
 	}
-	for _, err = range entries {
-		records++
+	if info.Format > 0 && errors.Is(err, errs.Invalid) {
+		err = fmt.Errorf("this command is older than the cluster, so can't check its backup, and saved nothing: %w", err)
+	} else if err != nil {
+		err = errs.Unavailable.Errorf("the node broke off the backup: try again")
 	}
 	return info, records, err
 }

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
 	"errors"
 	"io"
 	"os"
@@ -69,4 +72,28 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 		t.Errorf("a user added after the backup is listed:\n%s", users)
 	}
 	run(true, "ingest", "new", "a.dada")
+}
+
+func TestALaterReleasesBackupIsNotTakenForABrokenOne(t *testing.T) {
+	packed := func(lines string) []byte {
+		var b bytes.Buffer
+		w := gzip.NewWriter(&b)
+		_, err := io.WriteString(w, lines)
+		succeed(t, errors.Join(err, w.Close()))
+		return b.Bytes()
+	}
+	expect := func(backup []byte, kind errs.Kind, words string) {
+		t.Helper()
+		if _, _, err := checkBackup(bytes.NewReader(backup)); !errors.Is(err, kind) || !strings.Contains(err.Error(), words) {
+			t.Errorf("got %v, want %q", err, words)
+		}
+	}
+	const head = `{"chirpdb_catalog_backup":2}`
+	migration := `{"key":"` + base64.StdEncoding.EncodeToString([]byte("migration/unheard-of")) + `"}`
+	expect(packed(`{"chirpdb_catalog_backup":99}{}`), errs.Invalid, "older than the cluster")
+	expect(packed(head+migration+"{}"), errs.Invalid, "older than the cluster")
+	whole := packed(head + "{}")
+	for n := range whole {
+		expect(whole[:n], errs.Unavailable, "broke off")
+	}
 }

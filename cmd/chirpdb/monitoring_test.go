@@ -198,6 +198,8 @@ func fireStripeAlerts(t *testing.T, program string, seen map[string]bool) {
 		s.Kill(node)
 	}
 	s.run(true, "ingest", "later", "raw.dada")
+	p.await(`chirpdb_unsealed_versions == 1 and chirpdb_unsealed_oldest_timestamp_seconds == 0`) // nobody has asked for its seal
+	s.run(false, "seal", "later")
 	p.fire("RecordingsUnsealed")
 	s.Restart()
 	s.run(true, "seal", "later")

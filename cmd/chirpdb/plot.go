@@ -209,6 +209,8 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		input, err := c.Info(ctx, info.Made.Input.String())
 		if err == nil && input.Checksum != info.Made.InputChecksum {
 			err = errs.NotFound.Errorf("%s is not the signal that %s was made from; give --kind waterfall", input.Ref(), info.Ref())
+		} else if err == nil && info.CheckDescription(&input.Signal, nil) != nil {
+			err = errs.NotFound.Errorf("%s was made from %s with another description; give --kind waterfall", info.Ref(), input.Ref())
 		}
 		if err == nil {
 			var releaseInput func()

@@ -38,6 +38,8 @@ func drawCandidate(ctx context.Context, c *client.Client, s client.Signal, table
 	input, err := c.Info(ctx, s.Made.Input.String())
 	if err == nil && input.Checksum != s.Made.InputChecksum {
 		err = errs.NotFound.Errorf("it is now another signal")
+	} else if err == nil {
+		err = s.CheckDescription(&input.Signal, nil)
 	}
 	if err != nil {
 		return nil, errs.From(err).Kind.Errorf("a pulse is drawn from the signal that was searched, %s: %w", s.Made.Input, err)

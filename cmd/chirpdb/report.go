@@ -89,3 +89,11 @@ func madeText(p *api.Provenance) string {
 	}
 	return fmt.Sprintf("%s (definition %d, release %s)", text, args.Definition, cmp.Or(p.Release, "0.2.0"))
 }
+
+// countText follows a number with the words that agree with it.
+func countText[N int | int64](n N, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
+}

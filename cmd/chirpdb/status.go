@@ -208,7 +208,8 @@ func (s clusterStatus) print(w io.Writer) {
 		fmt.Fprintln(w, "Some files in lost+found may have fewer than two copies within reach.")
 	}
 	if s.Storage.Restricted > 0 {
-		fmt.Fprintf(w, "The upgrade could not tell who may read %d versions, and has restricted them: SELECT name, version, detail FROM events WHERE action = 'restrict'\n", s.Storage.Restricted)
+		fmt.Fprintf(w, "The upgrade could not tell who may read %s: SELECT name, version, detail FROM events WHERE action = 'restrict'\n",
+			countText(s.Storage.Restricted, "version, and has restricted it", "versions, and has restricted them"))
 	}
 	describeMargins(w, s.Storage)
 	switch {
@@ -239,10 +240,13 @@ func describeMargins(w io.Writer, h *api.StorageHealth) {
 		fmt.Fprintf(w, "Margin, in nodes that may yet be lost: %s.\n", strings.Join(parts, ", "))
 	}
 	if h.Weakened > 0 {
-		fmt.Fprintf(w, "%d versions lack some of their files, but could still lose a node.\n", h.Weakened)
+		fmt.Fprintf(w, "%s files, but could still lose a node.\n", countText(h.Weakened, "version lacks some of its", "versions lack some of their"))
 	}
 	if u := h.Unsealed; u.Versions > 0 {
-		fmt.Fprintf(w, "Not yet sealed: %s, in %d versions of recordings. The first has waited since %s.\n", sizeText(u.Bytes), u.Versions, timeText(u.Oldest))
+		fmt.Fprintf(w, "Not sealed: %s, in %s. `chirpdb seal NAME` seals one.\n", sizeText(u.Bytes), countText(u.Versions, "version of a recording", "versions of recordings"))
+	}
+	if since := h.Unsealed.Oldest; !since.IsZero() {
+		fmt.Fprintf(w, "A seal has been unfinished since %s.\n", timeText(since))
 	}
 	if h.BytesShort > 0 {
 		fmt.Fprintf(w, "Third copies of %s are out of reach, or yet to be made. They need a disk that is over a quarter free.\n", sizeText(h.BytesShort))

@@ -32,7 +32,7 @@ import (
 const (
 	messyDir = storedDir + "/messy"
 	// Each messy cluster has ports of its own, below storedPort.
-	firstMessyPort, messyPorts = 32021, 20
+	firstMessyPort, messyPorts = 32021, 30
 	// interruptedResult is what the job with a checkpoint makes. Its last bits depend on the machine, so no record has it.
 	interruptedResult = "long.filterbank"
 )
@@ -42,6 +42,8 @@ type messyRecord struct {
 	Port int
 	// HasPrivacy is false for release 0.2.0, which also had no trash, dumps, checkpoints or lost+found.
 	HasPrivacy bool
+	// HasStripes is true from release 0.4.0, which also brought joins, searches and narrow voltages.
+	HasStripes bool `json:",omitempty"`
 	// Job was running, and had a checkpoint.
 	Job    string `json:",omitempty"`
 	Stored messySurvey
@@ -62,8 +64,9 @@ type messyVersion struct {
 	Rows       int64
 	Missing    int64 `json:",omitempty"` // rows of a found version
 	Checksum   string
-	Values     string `json:",omitempty"` // the SHA-256 of what each reader gets
-	Readers    string `json:",omitempty"` // every other user is denied
+	Seal       api.Seal `json:",omitzero"`
+	Values     string   `json:",omitempty"` // the SHA-256 of what each reader gets
+	Readers    string   `json:",omitempty"` // every other user is denied
 }
 
 // corrections gives, by archive and by a record's key, the readers that rightly differ from the record's.
@@ -106,7 +109,7 @@ func (r *messyRecord) correct(archive string) {
 func summarize(s api.Signal) messyVersion {
 	return messyVersion{
 		Owner: s.Owner, Project: s.Project, PublicFrom: s.PublicFrom.UTC(), Expires: s.Expires.UTC(),
-		Open: s.Open, Samples: s.Samples, Rows: s.Rows, Checksum: s.Checksum,
+		Open: s.Open, Samples: s.Samples, Rows: s.Rows, Checksum: s.Checksum, Seal: *cmp.Or(s.Seal, new(api.Seal)),
 	}
 }
 
@@ -172,11 +175,27 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 	}
 	for s, err := range admin.List(t.Context(), client.ListRequest{Versions: true}) {
 		succeed(t, err)
-		if check, err := admin.Check(t.Context(), s.Ref().String()); err != nil || check.Checksum != s.Checksum || check.SingleRows != 0 {
+		if check, err := admin.Check(t.Context(), s.Ref().String()); err != nil || check.Checksum != s.Checksum || check.SingleRows+check.ShortRows != 0 {
 			t.Errorf("%s has checksum %s, but the disks give %+v and %v", s.Ref(), s.Checksum, check, err)
 		}
 	}
-	awaitThirdCopies(t, admin, m.dir)
+	awaitThirdCopies(t, c)
+	if m.HasStripes {
+		m.expectParityToServe(c)
+	}
+}
+
+// expectParityToServe stops two nodes that have pieces of a recording with no spare, so that those must be decoded.
+func (m messyCluster) expectParityToServe(c *clustertest.Cluster) {
+	info, err := c.Client().Info(m.t.Context(), "sealed")
+	succeed(m.t, err)
+	holders := slices.DeleteFunc(slices.Clone(c.Nodes[1:]), func(n config.Node) bool { // node 0 takes the requests
+		return !slices.ContainsFunc(info.Segments, func(s api.SegmentRows) bool { return s.Node == n.ID })
+	})
+	succeed(m.t, c.Stop(m.t.Context(), holders[:2]...))
+	if got, want := m.read(info.Signal), m.Stored.Listed["sealed@1"]; got != want {
+		m.t.Errorf("with two nodes down, sealed@1 is\n%+v, and was\n%+v", got, want)
+	}
 }
 
 func unpack(t *testing.T, archive, dir string) {
@@ -193,6 +212,9 @@ func unpack(t *testing.T, archive, dir string) {
 func expectVersions(t *testing.T, where string, got, want map[string]messyVersion) {
 	t.Helper()
 	for key, v := range want {
+		if due := v.Seal.SpareUntil; !due.IsZero() && time.Until(due) < time.Hour { // the spare may have been freed
+			v.Seal.SpareUntil = got[key].Seal.SpareUntil
+		}
 		if got[key] != v {
 			t.Errorf("%s, %s is\n%+v, and was\n%+v", where, key, got[key], v)
 		}

@@ -114,8 +114,7 @@ ada ingest disbanded 21:256 | --project R
 | admin project remove R
 
 ada ingest base 22:100000 | --project P
-ada ingest freed 23:100000
-admin catalog backup DIR/early.gz`
+ada ingest freed 23:100000`
 
 	// A restore with loss sets these aside. Release 0.2.0 lists them again by itself.
 	afterBackup = `
@@ -138,6 +137,47 @@ admin cluster drain 3
 admin cluster remove 3`
 )
 
+// A build with HasStripes adds these to the parts above.
+const (
+	stripesBeforeBackup = `
+# Stripes with a spare and without, under an append that is not sealed, and in the trash.
+ada ingest sealed 31:600000 --project P
+ada seal sealed --free-spare
+ada ingest spared 32:300000
+ada ingest spared 33:256@300000 --append
+ada seal spared
+ada ingest spared 34:256@300256 --append
+dan ingest sealed.binned 35:100000
+dan seal sealed.binned --free-spare
+dan drop sealed.binned
+
+# A join of two sidebands with a band missing. One member is amended and sealed, and the other private and in the trash.
+bob ingest low 36:4096
+bob amend low --freq 1368 --bw -16 --header OBSERVER=bob
+bob seal low --free-spare
+bob ingest high 37:2048@1024 --project Q
+bob join joined low high
+bob drop high
+
+# Narrow voltages, a search, several pulsars and single turns.
+bob dedisperse joined --dm 0.1 --bits 16 --rm 30 --into narrow.16
+bob dedisperse low --dm 0.1 --bits 8 --into narrow.8
+ada generate -o DIR/bursts.dada --samples 32768 --bw 1 --dm 100 --period 0.012 --width 0.000015
+ada ingest bursts DIR/bursts.dada --project P
+ada search bursts --dm 0,100,200 --max-width 0.001 --into pulses
+ada search bursts --dm 100 --output series --into series
+bob dedisperse low --dm 0.1 --output profile --bins 8 --period 0.00005 --period 0.00007 --turns 1 --into turns`
+
+	stripesAfterBackup = `
+ada ingest lost.sealed 38:100000
+ada seal lost.sealed --free-spare
+ada amend lost.sealed --freq 1500`
+
+	stripesAfterRestore = `
+ada dedisperse unfinished --so-far --dm 0.1 --output filterbank --average 256 --into so.far
+admin cluster drain 1 --segment 2`
+)
+
 // storeMessyCluster has a build make a messy cluster, and record what it gives.
 func storeMessyCluster(t *testing.T) {
 	name, program, other := strings.Cut(*storeWith, "=")
@@ -151,13 +191,20 @@ func storeMessyCluster(t *testing.T) {
 	record := messyRecord{
 		Port:       firstMessyPort + messyPorts*len(archivesIn(messyDir)),
 		HasPrivacy: exec.Command(program, "project", "--help").Run() == nil,
+		HasStripes: exec.Command(program, "seal", "--help").Run() == nil,
 	}
 	takeTurnAtPorts(t, record.Port)
 	m := messyCluster{t, program, t.TempDir(), &record}
 	t.Cleanup(func() { m.play("admin cluster stop") })
 
-	m.play(fmt.Sprint("admin cluster start --nodes 4 --segments-per-node 2 --memory 256MiB --repair-after 6s --port ", record.Port))
-	m.play(beforeBackup + afterBackup)
+	nodes := 4
+	if record.HasStripes {
+		nodes = 9 // stripes need eight, and one is removed
+	}
+	m.play(fmt.Sprint("admin cluster start --nodes ", nodes, " --segments-per-node 2 --memory 256MiB --repair-after 6s --port ", record.Port))
+	m.playPart(beforeBackup, stripesBeforeBackup)
+	m.play("admin catalog backup DIR/early.gz")
+	m.playPart(afterBackup, stripesAfterBackup)
 	if record.HasPrivacy {
 		m.sendBatch(m.beginIngest("lost.open"), 0)
 	}
@@ -166,7 +213,7 @@ func storeMessyCluster(t *testing.T) {
 	m.play("admin cluster start")
 	m.found()
 	m.sendBatch(m.beginIngest("unfinished"), 0)
-	m.play(afterRestore)
+	m.playPart(afterRestore, stripesAfterRestore)
 	if record.HasPrivacy {
 		m.play("ada ingest long 30:2000000")
 		m.beginLoad()
@@ -192,6 +239,13 @@ func storeMessyCluster(t *testing.T) {
 	plain, err := os.ReadFile(packed)
 	succeed(t, err)
 	succeed(t, os.WriteFile(archive, encoder.EncodeAll(plain, nil), 0o600))
+}
+
+func (m messyCluster) playPart(always, withStripes string) {
+	m.play(always)
+	if m.HasStripes {
+		m.play(withStripes)
+	}
 }
 
 // writeRecording writes a DADA file for SEED:SAMPLES or SEED:SAMPLES@FIRST. Its samples repeat, so that they compress well.
@@ -232,15 +286,20 @@ func (m messyCluster) crashAfterCheckpoint() {
 		Job, State string
 		Saved      int `json:"tasks_saved"`
 	}
+	cluster, err := config.Open(m.dir)
+	succeed(m.t, err)
 	m.call("ada", "POST", "/v1/jobs", []byte(`{"op":"dedisperse","input":"long","into":"`+interruptedResult+
 		`","dm":[3],"output":"filterbank","channels":16,"average":256,"method":"subbands","checkpoint":0.001}`), &job)
 	for job.Saved == 0 && !api.JobState(job.State).Ended() {
 		m.call("ada", "GET", "/v1/jobs/"+job.Job, nil, &job)
 	}
-	for node := range 3 {
-		pid, err := (&config.Cluster{Dir: m.dir}).PID(node)
+	for _, node := range cluster.Nodes {
+		if node.Removed {
+			continue
+		}
+		pid, err := cluster.PID(node.ID)
 		if succeed(m.t, err); pid == 0 {
-			m.t.Fatalf("node %d is not running", node)
+			m.t.Fatalf("node %d is not running", node.ID)
 		}
 		succeed(m.t, syscall.Kill(-pid, syscall.SIGKILL))
 	}

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -22,10 +24,12 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -114,7 +118,7 @@ func openStored(t *testing.T, archive string) {
 	want.expect(t, readContents(t, c.Client()))
 
 	expectEarlierReleasesShutOut(t, c.Cluster)
-	awaitThirdCopies(t, c.Client(), dir)
+	awaitThirdCopies(t, c)
 
 	url, err := user.SQLURL(t.Context())
 	succeed(t, err)
@@ -159,26 +163,16 @@ func openStored(t *testing.T, archive string) {
 	}
 }
 
-// awaitThirdCopies waits until a top page for each closed version is on three segments, and the recordings that were placed by hand have a margin of two.
-// They survive only one loss, as the catalog of three nodes does.
-func awaitThirdCopies(t *testing.T, c *client.Client, dir string) {
+// awaitThirdCopies waits until a top page for each closed version is on three nodes, and the recordings that were placed by hand have a margin of two.
+// On three nodes they survive only one loss, as the catalog does.
+func awaitThirdCopies(t *testing.T, cluster *clustertest.Cluster) {
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n config.Node) bool { return n.Removed })
+	c, survives := cluster.Client(), min(2, len(nodes)-2)
 	messyCluster{t: t}.await("the third copies", func() bool {
-		copies, lacking, byHand := map[segment.Name]int{}, 0, map[string]int64{}
-		_ = filepath.WalkDir(dir, func(_ string, file fs.DirEntry, _ error) error { // files come and go
-			var name segment.Name
-			if name.UnmarshalText([]byte(file.Name())) == nil && name.Serial&version.TopBit != 0 && name.Origin == 0 && !version.IsNote(name) {
-				if copies[name]++; copies[name] == 3 {
-					lacking--
-				}
-			}
-			return nil
-		})
+		byHand := map[string]int64{}
 		for s, err := range c.List(t.Context(), client.ListRequest{Versions: true}) {
-			if succeed(t, err); s.Open {
-				continue
-			}
-			if lacking++; placement.ByHand(&s) {
-				if info, err := c.Inspect(t.Context(), s.Ref().String()); err != nil || *info.Survives != 1 {
+			if succeed(t, err); !s.Open && placement.ByHand(&s) {
+				if info, err := c.Inspect(t.Context(), s.Ref().String()); err != nil || *info.Survives != survives {
 					return false
 				}
 				byHand[s.Name] = max(byHand[s.Name], s.Bytes)
@@ -189,8 +183,70 @@ func awaitThirdCopies(t *testing.T, c *client.Client, dir string) {
 		for _, bytes := range byHand {
 			thrice -= bytes
 		}
-		return err == nil && health.BytesShort == 0 && lacking <= 0 && thrice >= 0
+		return err == nil && health.BytesShort == 0 && thrice >= 0 && haveThirdCopies(t, cluster, nodes)
 	})
+}
+
+// haveThirdCopies looks on the nodes' disks for each closed version's top page, and for every file of those that were placed by hand.
+func haveThirdCopies(t *testing.T, cluster *clustertest.Cluster, nodes []config.Node) bool {
+	paths := map[string]map[int]string{} // by name and node
+	for _, n := range nodes {
+		_ = filepath.WalkDir(cluster.NodeDir(n.ID), func(path string, _ fs.DirEntry, _ error) error { // files come and go
+			name := filepath.Base(path)
+			if paths[name] == nil {
+				paths[name] = map[int]string{}
+			}
+			paths[name][n.ID] = path
+			return nil
+		})
+	}
+	copiesOf := func(p replica.Piece) map[int]string {
+		all := map[int]string{}
+		for _, c := range p.Copies {
+			maps.Copy(all, paths[c.File.String()])
+		}
+		return all
+	}
+	open := func(page replica.Piece) (*manifest.Page, error) {
+		for _, path := range copiesOf(page) {
+			if data, err := os.ReadFile(path); err == nil && int64(len(data)) >= page.Size {
+				return manifest.Decode(data[:page.Size])
+			}
+		}
+		return nil, fs.ErrNotExist
+	}
+	for _, r := range closedVersions(t, cluster.Client()) {
+		top := manifest.Page{Children: []manifest.Child{r.Root}}
+		for file, err := range top.Files(open, func(*manifest.Child) bool { return true }) {
+			if err != nil || len(copiesOf(file)) < 3 {
+				return false
+			} else if !placement.ByHand(&r.Signal) {
+				break
+			}
+		}
+	}
+	return true
+}
+
+// closedVersions reads the catalog's records by way of a backup.
+func closedVersions(t *testing.T, admin *client.Client) (closed []version.Record) {
+	var backup bytes.Buffer
+	succeed(t, admin.BackUpCatalog(t.Context(), func(r io.Reader) error { _, err := backup.ReadFrom(r); return err }))
+	_, entries, err := catalog.ReadBackup(&backup)
+	succeed(t, err)
+	for e, err := range entries {
+		if succeed(t, err); !strings.HasPrefix(e.Key, version.RecordPrefix) {
+			continue
+		}
+		var r version.Record
+		if succeed(t, json.Unmarshal(e.Value, &r)); !r.Dropped && !r.Open {
+			closed = append(closed, r)
+		}
+	}
+	if len(closed) == 0 {
+		t.Fatal("the catalog has no closed version")
+	}
+	return closed
 }
 
 // expectEarlierReleasesShutOut looks for what releases up to 0.3.0 refuse: settings of a format above 2, and a segment with a marker, but not the one that they wrote.

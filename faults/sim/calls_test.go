@@ -194,7 +194,7 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 		}
 
 		m.measure(func() { read(input.Signal) }, quiet) // so that the node knows the epoch
-		expect("the start of an ingest", cost{5, 2, 9}, unmeasured, func() {
+		expect("the start of an ingest", cost{2, 2, 9}, unmeasured, func() {
 			r := api.IngestRequest{Name: "one", Meta: input.Meta, Source: "zeros", MostBatchSamples: 1 << 12}
 			r.Meta.Samples = 2 * r.MostBatchSamples
 			must(nil, recorder.Call(ctx, node, "/v1/ingest", r, &open))

@@ -59,6 +59,30 @@ var sealScenarios = map[string]scenario{
 		s.awaitMargins()
 		up()
 	},
+	"seal-rebuild-job": func(s *stage) { // with two homes away, which return if a fault holds the job up for long, as by taking the catalog's majority
+		a := s.sealed(5)
+		up := s.down(true, s.homes(2)...)
+		defer s.slowCopies()()
+		defer s.watchStatus()()
+		s.begin()
+		returned := make(chan struct{})
+		heldUp := time.AfterFunc(5*repairAfter, func() {
+			select {
+			case <-s.faults.first:
+			default:
+				s.log.Miss(history.Finishes, "with two homes away and no fault, a job or the rebuild has been held up")
+			}
+			up()
+			close(returned)
+		})
+		s.Job(a, dedisperse("auto", "auto", "", 2))
+		s.awaitMargins()
+		if heldUp.Stop() {
+			up()
+		} else {
+			<-returned
+		}
+	},
 	"seal-rebuild-and-trash":  besideRebuild(func(s *stage, a client.Ref) { s.TrashAndUndrop(a) }),
 	"seal-rebuild-and-append": besideRebuild(func(s *stage, a client.Ref) { s.Seal(s.Spread("a", 2), true); s.Purge(a) }),
 	"seal-rebuild-and-remove": besideRebuild(func(s *stage, _ client.Ref) { s.remove(s.fullest(nil)) }),

@@ -64,6 +64,6 @@ func (s Sealed) Outcome() string {
 type Unsealed struct {
 	Versions int   `json:"versions"`
 	Bytes    int64 `json:"bytes"` // of one copy
-	// Oldest is since when the first of them has waited.
+	// Oldest is since when a seal has been unfinished. It is zero if nobody has tried to seal any of them.
 	Oldest time.Time `json:"oldest,omitzero"`
 }

@@ -101,15 +101,26 @@ func (o Overrides) Amend(m signal.Meta) (signal.Meta, error) {
 	header := map[string]string{}
 	maps.Copy(header, m.Header)
 	for key, value := range o.header() {
-		if key == "" || strings.ContainsFunc(key, unicode.IsSpace) {
+		switch {
+		case key == "" || strings.ContainsFunc(key, unicode.IsSpace):
 			return m, errs.Invalid.Errorf("%.40q is not a header's key: give one word", key)
-		} else if header[key] = value; value == "" {
+		case value == "":
 			delete(header, key)
+		case onlyIngestReads(key):
+			return m, errs.Invalid.Errorf("the key %s is read only at ingest; amend the band or times with --freq, --bw, --sample-rate or --start, "+
+				"or ingest the file again to read its samples another way", key)
+		default:
+			header[key] = value
 		}
 	}
 	m.Header = header
 	err := cmp.Or(o.apply(&m), TakeDedispersion(&m))
 	return m, err
+}
+
+// onlyIngestReads reports whether a key sets a file's band, times or layout, and so means nothing in a stored header.
+func onlyIngestReads(key string) bool {
+	return (dadaStructure[key] || guppiStructure[key]) && !slices.Contains([]string{keyDM, keyReference, keyConstant}, key)
 }
 
 // RateNote says how a signal's channels are not critically sampled, or is empty if they are.

@@ -36,17 +36,23 @@ const (
 	kinds
 )
 
-// terms has each kind's least window, and the time after which a turn lapses,
-// so that a step which waits for a dead node does not hold up the user's others.
+// terms has each kind's limits.
 var terms = [kinds]struct {
+	// least is the least window.
 	least int
+	// modest is how many steps a user may have running and waiting without being a flood.
+	// So few are late because the cluster is slow, and holding them back would help nobody.
+	modest int
+	// lapse is the longest turn of a small step, so that one which waits for a dead node does not hold up the user's others.
+	// A line therefore moves by least steps in each lapse. Reads and ingests keep arriving however slow
+	// the cluster is, so theirs must move faster than an ordinary user asks, or a backlog would never clear.
 	lapse time.Duration
 }{
-	Read:   {2, time.Second},
-	Check:  {1, 10 * time.Second},
-	Scan:   {1, time.Second},
-	Ingest: {1, time.Second},
-	Batch:  {32, time.Second}, // as many as a client sends at once, since a recorder can't wait
+	Read:   {2, firstWindow, 100 * time.Millisecond},
+	Check:  {1, 1, 10 * time.Second},
+	Scan:   {1, 1, time.Second},
+	Ingest: {1, firstWindow, 100 * time.Millisecond},
+	Batch:  {32, 32, time.Second}, // as many as a client sends at once, since a recorder can't wait
 }
 
 const (
@@ -59,6 +65,11 @@ const (
 // prompt returns the longest that a step with so many bytes takes if it meets no queue: 25 ms, and their time at 100 MB/s.
 func prompt(bytes int64) time.Duration { return 25*time.Millisecond + time.Duration(10*bytes) }
 
+// longestTurn returns when the turn of a step with so many bytes lapses. By then the step is late.
+func longestTurn(kind Kind, bytes int64) time.Duration {
+	return max(terms[kind].lapse, 4*prompt(bytes))
+}
+
 // Shares keeps one user's reads, scans, checks and ingests from filling the queues that all users share:
 // those of the catalog, and of other nodes' links, disks and processors. Its zero value is ready.
 //
@@ -68,7 +79,7 @@ func prompt(bytes int64) time.Duration { return 25*time.Millisecond + time.Durat
 //
 // Invariants:
 //  1. A step waits only for steps of the same user and kind, and is never refused.
-//  2. No step begins to wait unless another user is present.
+//  2. No step begins to wait unless another user is present, and its own has more than a modest number in hand.
 //  3. No window is below its kind's least.
 type Shares struct {
 	mu    sync.Mutex
@@ -83,6 +94,7 @@ type share struct {
 
 // lane is one user's steps of one kind.
 type lane struct {
+	kind            Kind
 	window, running int
 	waiting         []chan struct{} // in order of arrival; each is closed when its turn comes
 }
@@ -104,7 +116,7 @@ func (s *Shares) see(user string) *share {
 	if own == nil {
 		own = new(share)
 		for kind := range kinds {
-			own.lanes[kind].window = max(firstWindow, terms[kind].least)
+			own.lanes[kind] = lane{kind: kind, window: max(firstWindow, terms[kind].least)}
 		}
 		s.users[user] = own
 	}
@@ -152,7 +164,7 @@ func InTurn(ctx context.Context, kind Kind, bytes int64, step func() error) erro
 		s.admit(l)
 	})
 	defer leave()
-	defer time.AfterFunc(terms[kind].lapse, leave).Stop()
+	defer time.AfterFunc(longestTurn(kind, bytes), leave).Stop()
 	return step()
 }
 
@@ -169,7 +181,8 @@ func (s *Shares) abandon(l *lane, turn chan struct{}) {
 }
 
 func (s *Shares) admit(l *lane) {
-	for len(l.waiting) > 0 && (l.running < l.window || len(s.users) == 1) {
+	exempt := len(s.users) == 1 || l.running+len(l.waiting) <= terms[l.kind].modest
+	for len(l.waiting) > 0 && (l.running < l.window || exempt) {
 		close(l.waiting[0])
 		l.waiting = l.waiting[1:]
 		l.running++

@@ -152,14 +152,97 @@ func TestAbandonedAndFailedStepsKeepNoTurn(t *testing.T) {
 }
 
 func TestStepsThatAreSlowWithNoQueueAreNotHeldBack(t *testing.T) {
-	var broken error
+	for _, kind := range []Kind{Read, Ingest} {
+		synctest.Test(t, func(t *testing.T) {
+			s := new(Shares)
+			s.Visit(t.Context(), "ann")
+			done := flood(t, s, "bob", kind, firstWindow, lasting(400*time.Millisecond))
+			if time.Sleep(4200 * time.Millisecond); done.Load() != 10*firstWindow {
+				t.Errorf("%d steps of kind %d were done of a possible %d", done.Load(), kind, 10*firstWindow)
+			}
+		})
+	}
+}
+
+func TestABacklogOfIngestsClearsWhileTheCatalogIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commit = 400 * time.Millisecond
+		s := new(Shares)
+		s.Visit(t.Context(), "ann")
+		var all sync.WaitGroup
+		defer all.Wait()
+		for i := range 70 { // thirty at once, and then four a second
+			all.Go(func() { timeOf(t, s, "bob", Ingest, lasting(commit)) })
+			if i >= 30 {
+				time.Sleep(time.Second / 4)
+			}
+		}
+		if took := timeOf(t, s, "bob", Ingest, lasting(commit)); took != commit {
+			t.Errorf("a step of %v took %v", commit, took)
+		}
+	})
+}
+
+func TestAStallLeavesASteadyReaderNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, stalledUntil := new(Shares), time.Now().Add(2*time.Second)
+		s.Visit(t.Context(), "ann")
+		var all sync.WaitGroup
+		var held atomic.Int64
+		for range 300 { // fifteen a second
+			asked := time.Now()
+			all.Go(func() {
+				timeOf(t, s, "bob", Read, func() error {
+					if time.Since(asked) > 0 {
+						held.Add(1)
+					}
+					time.Sleep(max(time.Until(stalledUntil), 200*time.Millisecond))
+					return nil
+				})
+			})
+			time.Sleep(time.Second / 15)
+		}
+		if all.Wait(); held.Load() > 0 {
+			t.Errorf("%d steps of 300 waited for a turn", held.Load())
+		}
+	})
+}
+
+func TestAFloodOfLargeReadsIsHeldThoughItsTurnsLapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := new(Shares)
 		s.Visit(t.Context(), "ann")
-		done := flood(t, s, "bob", Read, firstWindow, lasting(400*time.Millisecond))
-		if time.Sleep(4200 * time.Millisecond); done.Load() < 10*firstWindow/2 {
-			broken = fmt.Errorf("%d steps were done of a possible %d", done.Load(), 10*firstWindow)
+		var all sync.WaitGroup
+		defer all.Wait()
+		var begun atomic.Int64
+		for range 100 {
+			all.Go(func() {
+				_ = InTurn(s.Visit(t.Context(), "eve"), Read, 8<<20, func() error { // it can't fail
+					begun.Add(1)
+					return lasting(time.Minute)()
+				})
+			})
+		}
+		if time.Sleep(time.Second); begun.Load() > 2*firstWindow {
+			t.Errorf("%d reads of 8 MiB began in a second, and none had ended", begun.Load())
 		}
 	})
-	knownbug.Expect(t, "A slow cluster is taken for a flood", broken)
+}
+
+func TestMoreReadersOfASlowNodeGetNoLess(t *testing.T) {
+	steps := func(readers int) (n int64) {
+		synctest.Test(t, func(t *testing.T) {
+			s := new(Shares)
+			s.Visit(t.Context(), "ann")
+			done := flood(t, s, "bob", Read, readers, lasting(70*time.Millisecond))
+			time.Sleep(10 * time.Second)
+			n = done.Load()
+		})
+		return n
+	}
+	var broken error
+	if few, many := steps(firstWindow), steps(4*firstWindow); many < few {
+		broken = fmt.Errorf("%d readers did %d steps, and four times as many did %d", firstWindow, few, many)
+	}
+	knownbug.Expect(t, "While two users call a slow node, one with over eight reads waiting there is taken for a flood", broken)
 }

@@ -51,10 +51,13 @@ type slots struct {
 	room, bulk *semaphore.Weighted
 	mu         sync.Mutex
 	free       []*slot
+	// abandoned has the slots of commits that put a key InSession and were given up on, each at the revision that its copies expect.
+	abandoned map[slot]bool
 }
 
 func (s *slots) init(node int) {
 	s.room, s.bulk = semaphore.NewWeighted(maxSlots), semaphore.NewWeighted(bulkRoom)
+	s.abandoned = map[slot]bool{}
 	for i := range maxSlots {
 		s.free = append(s.free, &slot{key: fmt.Sprintf("%scommit/%d/%d", OwnPrefix, node, i)})
 	}
@@ -76,6 +79,39 @@ func (s *slots) give(top *slot) {
 	defer s.mu.Unlock()
 	s.free = append(s.free, top)
 	s.room.Release(1)
+}
+
+func (s *slots) setAbandoned(used slot, abandoned bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if abandoned {
+		s.abandoned[used] = true
+	} else {
+		delete(s.abandoned, used)
+	}
+}
+
+func (s *slots) anyAbandoned() (_ slot, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for used := range s.abandoned {
+		return used, true
+	}
+	return slot{}, false
+}
+
+// voidAbandoned writes each abandoned slot, unless that has been done since. A commit that is using one just then is sent again.
+//
+// Invariant: a put InSession that was given up on takes effect before this node's next commit, or never. A copy that
+// a cut has held up could otherwise arrive after the key's deletion, and the key would stay for as long as the node runs.
+func (c *Catalog) voidAbandoned(ctx context.Context) error {
+	for used, ok := c.slots.anyAbandoned(); ok; used, ok = c.slots.anyAbandoned() {
+		if _, err := c.send(ctx, used, &pb.TxnRequest{Success: []*pb.RequestOp{Put(used.key, nil).request()}}); err != nil {
+			return err
+		}
+		c.slots.setAbandoned(used, false)
+	}
+	return nil
 }
 
 // Commit makes all the changes if all the conditions hold, and returns the
@@ -149,6 +185,9 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 		return 0, err
 	}
 	defer c.slots.give(slot)
+	if err := c.voidAbandoned(ctx); err != nil {
+		return 0, err
+	}
 
 	token := rand.Text()
 	applied, refused := "+"+token, "-"+token
@@ -177,6 +216,9 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	}
 	switch {
 	case err != nil:
+		if slices.ContainsFunc(ops, func(op Op) bool { return op.verb == pin }) {
+			c.slots.setAbandoned(*slot, true)
+		}
 		return 0, err
 	case got.token == refused:
 		return 0, why

@@ -148,7 +148,7 @@ func (c *Checkup) report() health.Report {
 	load, _ := c.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := health.Report{Node: c.Members.Self(), Load: load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
+	r := health.Report{Node: c.Members.Self(), Boot: c.Members.OwnBoot(), Load: load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
 	if n := len(c.mu.overslept); n > 0 {
 		r.Overslept = slices.Sorted(slices.Values(c.mu.overslept))[n/2]
 	}

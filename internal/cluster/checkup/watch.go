@@ -111,12 +111,13 @@ func (c *Checkup) watch(ctx context.Context, node int) {
 	for next := monotonic.Now(); c.sleepTimed(ctx, time.Until(next)); {
 		began := monotonic.Now()
 		next = began.Add(c.round()/2 + rand.N(c.round()))
-		if err := c.ping(ctx, node); err != nil {
+		boot, err := c.ping(ctx, node)
+		if err != nil {
 			s = sighting{Sighting: health.Sighting{Silent: errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, context.Canceled)}}
 			share()
 			continue
 		}
-		s.Silent, s.Pings = false, withLatest(s.Pings, time.Since(began), health.KeptPings)
+		s.Silent, s.Boot, s.Pings = false, boot, withLatest(s.Pings, time.Since(began), health.KeptPings)
 		share()
 		if time.Since(s.probed) >= c.probeGap(node, s) { // the ping has left a connection open, so the probe times no handshake
 			s.note([2]time.Duration{health.In: c.probe(ctx, node, http.MethodPut, padding[:]), health.Out: c.probe(ctx, node, http.MethodGet, nil)}, began)
@@ -157,8 +158,9 @@ func (c *Checkup) probeGap(node int, last sighting) time.Duration {
 	return max(health.Witnesses*c.round()-c.round()/2, probeRest*took)
 }
 
-// ping swaps reports with a node. Its time limit is counted in ticks, so that a witness which was itself paused blames nobody.
-func (c *Checkup) ping(ctx context.Context, node int) error {
+// ping swaps reports with a node, and returns which of its processes answered.
+// Its time limit is counted in ticks, so that a witness which was itself paused blames nobody.
+func (c *Checkup) ping(ctx context.Context, node int) (boot string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -170,18 +172,18 @@ func (c *Checkup) ping(ctx context.Context, node int) error {
 	request, _ := json.Marshal(c.report()) // finite numbers
 	reply, err := c.Peers.Do(ctx, node, http.MethodPost, pingPath, request)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer reply.Close()
 	text, err := io.ReadAll(reply)
 	if err != nil {
-		return err
+		return "", err
 	}
 	var theirs health.Report
 	if err = json.Unmarshal(text, &theirs); err == nil {
 		c.hear(theirs)
 	}
-	return err
+	return theirs.Boot, err
 }
 
 // probe times a transfer, for half a round at most. It returns 0 if that fails sooner.

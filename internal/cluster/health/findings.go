@@ -89,6 +89,11 @@ func (h Neighbourhood) silent(node int) bool {
 	return len(seen) >= 2 && !slices.ContainsFunc(seen, func(s Sighting) bool { return !s.Silent })
 }
 
+// answered reports whether some witness's last ping of a node was answered by one process.
+func (h Neighbourhood) answered(node int, boot string) bool {
+	return slices.ContainsFunc(h.sightings(node), func(s Sighting) bool { return s.Boot == boot })
+}
+
 // ping returns the median of all the recent pings of a node.
 func (h Neighbourhood) ping(node int) (_ time.Duration, ok bool) {
 	var all []time.Duration

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -35,7 +36,7 @@ type Evidence struct {
 // History is what a witness remembers of a node. It is immutable. The zero History is that of a new witness.
 type History struct {
 	at    time.Time
-	boot  string
+	boot  string // of the last process that was live
 	parts []part
 }
 
@@ -51,6 +52,7 @@ type part struct {
 	lastDown time.Time
 	outages  int
 	relapsed bool // the last outage came within leastHold of a return
+	begun    bool // a new process has begun in this outage. If another does, that one has gone too
 	// away is its time down in this run of outages, and told is what that was when it last went or came.
 	away, told time.Duration
 }
@@ -64,8 +66,10 @@ type part struct {
 //  3. A link that carries much, or a process that computes hard, is not marked for the delay that this causes.
 //  4. A slow part stays marked until it is found quick, and at least leastHold after it was last found slow.
 //  5. The verdicts change only when a state does, a flapping part goes or comes, or a slow one becomes much slower.
+//  6. A node's outage lasts until the process that has its place in the catalog answers a ping. So a restart is one outage,
+//     in whatever order the pings and the catalog tell of it.
 func Judge(before History, e Evidence) (after History, verdicts []Verdict) {
-	after = History{at: e.At, boot: e.Boot}
+	after = History{at: e.At, boot: cmp.Or(e.Boot, before.boot)}
 	elapsed := e.At.Sub(before.at)
 	judge := func(name Verdict, f finding, down, restarted bool) {
 		p := before.part(name, e)
@@ -92,7 +96,9 @@ func Judge(before History, e Evidence) (after History, verdicts []Verdict) {
 		verdicts = []Verdict{linkName}
 	}
 	// From outside, a link that comes and goes looks like a process that does.
-	judge(Verdict{Node: e.Node, Part: OfNode, Segment: NoSegment}, process, !e.Live || silent, e.Live && before.boot != "" && e.Boot != before.boot)
+	nodeName, restarted := Verdict{Node: e.Node, Part: OfNode, Segment: NoSegment}, e.Live && before.boot != "" && e.Boot != before.boot
+	awaited := (restarted || before.part(nodeName, e).inOutage()) && !e.Reports.answered(e.Node, e.Boot)
+	judge(nodeName, process, !e.Live || silent || awaited, restarted)
 	judge(Verdict{Node: e.Node, Part: OfCatalog, Segment: NoSegment}, sync, false, false)
 	judge(Verdict{Node: e.Node, Part: OfThroughput, Segment: NoSegment}, e.Reports.throughput(e.Node), false, false)
 	for _, segment := range e.Segments {
@@ -121,6 +127,9 @@ func (h History) part(name Verdict, e Evidence) part {
 	return p
 }
 
+// inOutage reports whether it is down, and not merely awaiting its first start.
+func (p part) inOutage() bool { return p.down && p.outages > 0 }
+
 func (p *part) noteSpeed(f finding, now time.Time) {
 	since := now.Sub(p.lastSlow)
 	if !f.slow {
@@ -142,14 +151,14 @@ func (p *part) noteSpeed(f finding, now time.Time) {
 
 func (p *part) notePresence(down, restarted bool, now time.Time, elapsed time.Duration) {
 	switch {
-	case p.down && p.outages > 0:
+	case p.inOutage():
 		p.away += elapsed
 	case now.Sub(p.lastDown) > memory:
 		p.outages, p.relapsed, p.away = 0, false, 0
 	default:
 		p.away = max(0, p.away-elapsed/forgiveness)
 	}
-	if !p.down && (down || restarted) {
+	if !p.down && down || restarted && (!p.down || p.begun) {
 		p.relapsed = p.outages > 0 && now.Sub(p.lastDown) < leastHold
 		p.outages++
 	}
@@ -159,7 +168,7 @@ func (p *part) notePresence(down, restarted bool, now time.Time, elapsed time.Du
 	if down || p.down || restarted {
 		p.lastDown = now
 	}
-	p.down = down
+	p.down, p.begun = down, down && (p.begun || restarted)
 }
 
 func (p *part) verdict(now time.Time) Verdict {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -32,6 +33,7 @@ func reports(ring []machine) Neighbourhood {
 			other := (id + k) % len(ring)
 			o := ring[other]
 			r.Seen[other] = Sighting{
+				Boot:  "first",
 				Pings: slices.Repeat([]time.Duration{max(m.answer, o.answer)}, KeptPings),
 				Probe: [2]time.Duration{max(m.link[Out], o.link[In]), max(m.link[In], o.link[Out])},
 			}
@@ -152,10 +154,25 @@ func (w *watch) setDisk(took time.Duration) {
 	w.Reports[2].Disks[2] = slices.Repeat([]time.Duration{took}, KeptDiskRounds)
 }
 
+// sight sets what every witness has seen.
+func (w *watch) sight(s Sighting) {
+	for _, r := range w.Reports {
+		if _, watches := r.Seen[w.Node]; watches {
+			r.Seen[w.Node] = s
+		}
+	}
+}
+
+// restart has a new process take the node's place, and answer.
+func (w *watch) restart() {
+	w.Live, w.Boot = true, w.At.String()
+	w.sight(Sighting{Boot: w.Boot})
+}
+
 func (w *watch) outage(down, up int) (marked int) {
 	w.Live, w.Boot = false, ""
 	marked = w.pass(down)
-	w.Live, w.Boot = true, w.At.String()
+	w.restart()
 	return marked + w.pass(up)
 }
 
@@ -205,12 +222,72 @@ func TestANodeThatGoesAgainAtOnceIsFlapping(t *testing.T) {
 	}
 }
 
+func TestOneRestartIsOneOutageInWhateverOrderItShows(t *testing.T) {
+	news := map[string]func(*watch){
+		"silent":  func(w *watch) { w.sight(Sighting{Silent: true}) },
+		"refuses": func(w *watch) { w.sight(Sighting{}) }, // as a process does while it waits for the catalog
+		"answers": func(w *watch) { w.sight(Sighting{Boot: "second"}) },
+		"lapses":  func(w *watch) { w.Live, w.Boot = false, "" },
+		"joins":   func(w *watch) { w.Live, w.Boot = true, "second" },
+	}
+	for _, order := range []string{
+		"silent lapses joins answers",
+		"silent refuses lapses joins answers",
+		"silent refuses joins answers",
+		"silent answers joins",
+		"joins silent answers",
+	} {
+		w := newWatch()
+		marked := w.pass(1)
+		for what := range strings.FieldsSeq(order) {
+			news[what](w)
+			w.pass(1)
+		}
+		if marked += w.pass(1); marked > 0 {
+			t.Errorf("%s: the verdicts are %v", order, w.Verdicts)
+		} else if w.outage(1, 1) == 0 {
+			t.Errorf("%s: a second restart was not flapping", order)
+		}
+	}
+}
+
+func TestAnOutageBeforeANodesFirstAnswerCounts(t *testing.T) {
+	w := newWatch()
+	boot := w.Boot
+	w.sight(Sighting{})
+	for _, live := range []bool{false, true, false, true} { // the wait for its first start, and a cut
+		w.Live = live
+		w.pass(1)
+	}
+	w.sight(Sighting{Boot: boot})
+	if w.pass(1) > 0 {
+		t.Errorf("after one outage the verdicts are %v", w.Verdicts)
+	} else if w.outage(1, 1) == 0 {
+		t.Error("a second outage was not flapping")
+	}
+}
+
+func TestANodeThatKeepsDyingBeforeItAnswersIsFlapping(t *testing.T) {
+	w := newWatch()
+	w.pass(1)
+	w.sight(Sighting{})
+	for range 5 {
+		w.Live, w.Boot = false, ""
+		w.pass(3)
+		w.Live, w.Boot = true, w.At.String()
+		w.pass(1)
+	}
+	if len(w.Verdicts) != 1 || w.Verdicts[0].State != Flapping || w.Verdicts[0].AwaySeconds < 14 {
+		t.Errorf("the verdicts are %+v", w.Verdicts)
+	}
+}
+
 func TestEveryKindOfOutageCountsButMaintenance(t *testing.T) {
 	for name, c := range map[string]struct {
 		toggle func(w *watch, away bool)
 		want   []string
 	}{
-		"quick restarts": {func(w *watch, _ bool) { w.Boot += "+" }, []string{"node flapping"}},
+		"quick restarts": {func(w *watch, _ bool) { w.restart() }, []string{"node flapping"}},
 		"short cuts": {func(w *watch, away bool) {
 			ring := alike(6, ms/2)
 			ring[2].deaf = away

@@ -22,6 +22,8 @@ const (
 // Report is what a node tells its neighbours in each round.
 type Report struct {
 	Node int `json:"node"`
+	// Boot identifies its process.
+	Boot string `json:"boot,omitempty"`
 	Load
 	// Overslept is how late it has usually woken, of late, when a ping was due.
 	Overslept time.Duration `json:"overslept,omitempty"`
@@ -62,6 +64,8 @@ type Load struct {
 type Sighting struct {
 	// Silent says that the last ping found the node out of reach. Nothing else is then known.
 	Silent bool `json:"silent,omitempty"`
+	// Boot identifies the process that answered the last ping, if any did.
+	Boot string `json:"boot,omitempty"`
 	// Pings are the round trips of the last small calls.
 	Pings []time.Duration `json:"pings,omitempty"`
 	// Probe is how long ProbeBytes took to go In to the node, and Out of it, at the better of the last two tries. It is zero if those are not recent.

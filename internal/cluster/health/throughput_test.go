@@ -1,9 +1,14 @@
 package health
 
 import (
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 func TestDisksOfLowThroughputAreNamedOnlyBesideMuchQuickerOnes(t *testing.T) {
@@ -28,4 +33,28 @@ func TestDisksOfLowThroughputStillTakeRowsAndHideNoOtherVerdict(t *testing.T) {
 	if len(p.Verdicts(0)) != 1 || p.Disk(0) != Sound || !slices.Equal(p.Unsound(), []int{2}) {
 		t.Errorf("the picture is %+v", p)
 	}
+}
+
+// A node hears only its neighbours in the ring, so amid a few slow ones it takes their speed for the usual.
+func TestSevenNeighboursWithDisksOfLowThroughputAreNamedAmongSeventyFive(t *testing.T) {
+	const first, slow = 30, 7
+	ring := alike(75, ms/2)
+	for i := range ring {
+		ring[i].DiskPerMiB = ms
+	}
+	for i := range slow {
+		ring[first+i].DiskPerMiB = 10 * ms
+	}
+	var unnamed error
+	for node := first; node < first+slow; node++ {
+		heard, witness := reports(ring), node-1
+		if _, verdicts := Judge(History{}, evidence(heard, node)); len(verdicts) == 0 {
+			t.Errorf("node %d is not named even on every node's report", node)
+		}
+		maps.DeleteFunc(heard, func(other int, _ Report) bool { return other < witness-Witnesses || other > witness+Witnesses })
+		if _, verdicts := Judge(History{}, evidence(heard, node)); len(verdicts) == 0 {
+			unnamed = errors.Join(unnamed, fmt.Errorf("node %d is not named", node))
+		}
+	}
+	knownbug.Expect(t, "A few nodes with slow disks may go unnamed", unnamed)
 }

@@ -511,6 +511,29 @@ func TestWhatBrightNeighboursStillHide(t *testing.T) {
 	}
 }
 
+// A pulse that saturates its channels gives a candidate on every track that crosses it, and each is summed again over all channels.
+func TestAGiantPulseLeavesFewCandidatesToJudge(t *testing.T) {
+	judged := func(snr float64) int64 {
+		s := newSearch(t, recipe.Args{DMRange: "0:1000:1", Channels: 256, Average: 16}, 1<<14)
+		f := noise(s, 1)
+		f.add(6000, 300, 4, snr, 0, 256)
+		rows, unlisted := search(t, s, f.levels(t, 2048), 8, dirty)
+		if len(rows) != 1 {
+			t.Fatalf("a pulse of S/N %g gave %+v", snr, rows)
+		}
+		return 1 + unlisted.Rejected
+	}
+	const few = 100
+	if n := judged(30); n > few {
+		t.Errorf("an ordinary pulse has %d candidates judged", n)
+	}
+	var broken error
+	if n := judged(3000); n > few {
+		broken = fmt.Errorf("a giant has %d candidates judged", n)
+	}
+	knownbug.Expect(t, "Very bright pulses slow a search", broken)
+}
+
 func TestAGiantPulseHidesNoFaintOneInItsCell(t *testing.T) {
 	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
 	f.add(1000, 200, 16, 3000, 0, 64)

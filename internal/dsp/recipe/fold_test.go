@@ -1,13 +1,11 @@
 package recipe
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -55,23 +53,4 @@ func TestAnEphemerisAloneNamesItsPredictor(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), `-pred "pks 59999.998611 60000.001389 1399.5 1400.5 12 2 1200"`) {
 		t.Error(err)
 	}
-}
-
-func TestSeveralPulsarsResultsAreInTheOrderGiven(t *testing.T) {
-	var pulsars []Folding
-	for i, dm := range []float64{24.6, 30, 24.6} {
-		name := fmt.Sprintf("J002%d-7204", i)
-		pulsars = append(pulsars, Folding{
-			Par:    fmt.Sprintf("PSRJ %s\nF0 600\nDM %g\n", name, dm),
-			Polyco: name + " b c 58244.0\n3.25 600 x 12 3 1440\n0.5 -2 0.02\n",
-		})
-	}
-	r := mustResolve(t, Args{Op: Dedisperse, Output: signal.Profile}.WithFoldings(pulsars...), voltages(1400, 16, 1, 1<<24))
-	var broken error
-	for i, result := range r.Results {
-		if result.Pulsar != i {
-			broken = fmt.Errorf("result %d is of pulsar %d", i, result.Pulsar)
-		}
-	}
-	knownbug.Expect(t, "Several pulsars' results are listed by DM", broken)
 }

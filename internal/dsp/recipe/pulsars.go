@@ -156,6 +156,18 @@ func (r *Recipe) FirstOfEachPulsar() []int {
 	return first
 }
 
+// OrderGiven returns the results' numbers as a job lists them: each pulsar at its first DM, then each at its second, and so on.
+func (r *Recipe) OrderGiven() []int {
+	order := make([]int, len(r.Results))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int {
+		return cmp.Or(r.Results[a].trial-r.Results[b].trial, r.Results[a].Pulsar-r.Results[b].Pulsar)
+	})
+	return order
+}
+
 // Sharing returns the end of the results from i on that have the same voltages and power.
 func (r *Recipe) Sharing(i int) (end int) {
 	end = i + 1

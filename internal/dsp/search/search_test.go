@@ -253,3 +253,18 @@ func TestBadSearchesAreRefusedWithTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestGiantPulsesGiveTheSameTableHoweverTheJobIsCut(t *testing.T) {
+	r := record(1, 2, slices.Concat(bursts, []burst{{0.18, 40, 64e-6, 3000}, {0.33, 90, 8e-6, 20000}})...)
+	job := r.resolve(t, usual(nil))
+	want := rowsOf(t, r.run(t, job, usualShape).Results[0])
+	cut := r.run(t, job, flow.Shape{Tasks: 64, TaskMemory: 5 << 20, Seed: 2}).Results[0]
+	same := func(a, b signal.Pulse) bool {
+		return a.Time == b.Time && a.DM == b.DM && a.Width == b.Width && math.Abs(float64(a.SNR-b.SNR)) <= job.Args.Tolerance()
+	}
+	giant := func(p signal.Pulse) bool { return p.SNR > 250 }
+	if got := rowsOf(t, cut); !slices.ContainsFunc(want, giant) || !slices.EqualFunc(got, want, same) {
+		t.Errorf("small tasks give\n%+v, and large ones\n%+v", got, want)
+	}
+	check(t, r.verify(t, job, cut))
+}

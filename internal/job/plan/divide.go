@@ -39,6 +39,9 @@ func (b *burden) capacity(seconds float64) (share, slope float64) {
 	slope = 1 / (b.starved + nothing)
 	share = seconds * slope
 	limit := func(own, serving float64) {
+		if own <= nothing*serving { // only rounding, whose slope would make divide's steps too small to add
+			return
+		}
 		// The second test picks the lesser slope where the two meet, as all do at the start.
 		if left := seconds - serving; left < share*own || left == share*own && own*slope > 1 {
 			slope = 1 / own

@@ -35,6 +35,9 @@ type layoutPlan struct {
 	dealt  bool // equal shares, whatever the nodes' speeds
 }
 
+// width returns how many of the plan's nodes get tasks of a stage that is not AtData.
+func (plan *layoutPlan) width(s int) int { return max(1, min(len(plan.nodes), plan.stages[s].Tasks)) }
+
 // priced is a layoutPlan with its outcome.
 type priced struct {
 	layoutPlan

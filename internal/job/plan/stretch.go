@@ -10,9 +10,10 @@ func streams(stages []flow.Stage, s int) bool {
 	return s >= 0 && s+1 < len(stages) && stages[s].Along && stages[s+1].Along && source(stages, s+1) == s
 }
 
-// sameStretches reports whether a stage and the next give each of so many nodes the same share.
-func sameStretches(stages []flow.Stage, s, nodes int) bool {
-	return streams(stages, s) && min(stages[s].Tasks, stages[s+1].Tasks) >= nodes && !stages[s].AtData
+// sameStretches reports whether a stage and the next give each node the same share.
+// They must run on the same nodes, or the next one's shares would not sum to 1.
+func (plan *layoutPlan) sameStretches(s int) bool {
+	return streams(plan.stages, s) && plan.width(s) == plan.width(s+1) && !plan.stages[s].AtData
 }
 
 // farFraction returns how much of what a stretch fetches comes from other stretches.

@@ -50,17 +50,17 @@ func TestANodeThatIsKnownToBeSlowKeepsOnlyTheMiddleOfItsRun(t *testing.T) {
 		s.Join(Worker{Node: node, Cores: 1, Slots: 3, Speed: 3 - 2*float64(node/slow), Chosen: true}, nil)
 	}
 	s.review()
-	var own []int
+	var own, elsewhere []int
 	for i, task := range s.stages[splitStage].tasks {
 		if task.owner == slow && len(own) > 0 && own[len(own)-1] != i-1 && len(own) < each/4 {
-			own = nil // a part of what its neighbours had no room for
+			own, elsewhere = nil, append(elsewhere, own...) // a part of what its neighbours had no room for
 		}
 		if task.owner == slow {
 			own = append(own, i)
 		}
 	}
-	if n := len(own); n < 2*each/3 || n > each || own[n-1]-own[0] != n-1 || own[0]%each == 0 {
-		t.Errorf("it was dealt splits %v", own)
+	if n := len(own); n < 2*each/3 || n+len(elsewhere) > each || len(elsewhere) >= each/4 || own[n-1]-own[0] != n-1 || own[0]%each == 0 {
+		t.Errorf("it was dealt splits %v and %v", elsewhere, own)
 	}
 }
 

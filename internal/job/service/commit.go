@@ -33,8 +33,9 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	job.LeftOut, job.Unlisted = results[0].Made.LeftOut, results[0].Made.Unlisted
-	for i := 0; i < len(results) && job.LeftOut != nil; i++ {
-		job.Results[i].LeftOutShare = results[i].Made.LeftOut.Share
+	order := d.problem.Recipe.OrderGiven()
+	for listed := 0; listed < len(results) && job.LeftOut != nil; listed++ {
+		job.Results[listed].LeftOutShare = results[order[listed]].Made.LeftOut.Share
 	}
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
@@ -42,8 +43,8 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	var hasTimeline bool
 	//guard:job-commit-record r.unchanged()
 	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
-		for i, version := range versions {
-			job.Results[i].Version = version
+		for listed, i := range order {
+			job.Results[listed].Version = versions[i]
 		}
 		job.JobResult = job.Results[0]
 		stopClock()

@@ -74,7 +74,10 @@ type driver struct {
 	// takingOver is set until a driver that is not the job's first has been counted.
 	takingOver bool
 	// littered says that a driver or a worker has been lost, so the disks may have rows of the job's that nobody will use.
+	// The rows of beaten attempts don't count, since a fresh start would leave as many.
 	littered bool
+	// lastJoined has the run that each worker last joined. One that no longer knows that run has restarted.
+	lastJoined map[int]worker.Run
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
@@ -123,7 +126,7 @@ func (s *Service) driverFor(r *record) *driver {
 	d := &driver{
 		Service: s, id: r.ID, epoch: r.Epoch, record: r, serial: int64(r.Epoch) << 40,
 		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), published: make(chan struct{}),
-		calls: make(chan func(*run), 1024),
+		calls: make(chan func(*run), 1024), lastJoined: map[int]worker.Run{},
 	}
 	switch {
 	case r.needsPlan():

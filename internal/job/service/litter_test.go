@@ -3,9 +3,9 @@ package service
 import (
 	"bytes"
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -38,39 +39,56 @@ func TestAJobThatGaveUpItsCheckpointStillWaitsForDisksThatOthersHaveFilled(t *te
 // crowdOut has the worker restart in a section, or a later one. The disks stay full for a while after the job's files have gone.
 func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section int, stayFull time.Duration) {
 	c := newCluster(t, 3, smallMemory)
-	var restarted atomic.Bool
-	c.on("/run", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		body, _ := io.ReadAll(r.Body)
-		var order worker.Order
-		_ = json.Unmarshal(body, &order)
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		reply := httptest.NewRecorder()
+	type task struct {
+		worker.Run
+		flow.Task
+	}
+	var first atomic.Pointer[task] // to store rows. Each worker that does so for it restarts, so no spare can end the section.
+	fillDisks := sync.OnceFunc(func() { c.disksFull.Store(true) })
+	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		run, reply := orderIn(r).Run, httptest.NewRecorder()
 		next.ServeHTTP(reply, r)
-		// Only once a task has run is there sure to be a call at which the job has stored rows. The driver never hears the answer to one that it has hung up.
-		if order.Run.Section >= section && !restarted.Load() && c.filesOf(order.Run.Job) > 0 && r.Context().Err() == nil && !restarted.Swap(true) {
-			c.disksFull.Store(true)
-			httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
-			return
+		var outcome worker.Outcome
+		_ = json.Unmarshal(reply.Body.Bytes(), &outcome)
+		for _, o := range append(outcome.With, outcome) {
+			if run.Section < section || len(o.Report.Stored) == 0 {
+				continue
+			}
+			if this := (task{run, o.Report.Task}); first.CompareAndSwap(nil, &this) || *first.Load() == this {
+				c.restartWorker(node, run)
+				fillDisks()
+				httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
+				return
+			}
 		}
 		w.WriteHeader(reply.Code)
 		_, _ = reply.Body.WriteTo(w)
 	})
 	job := c.submit(request(c))
-	makeRoom := sync.OnceFunc(func() {
+	for id, gone := job.ID, false; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), id, 100*time.Millisecond) {
+		if gone || !c.disksFull.Load() || c.filesOf(id) > 0 {
+			continue
+		}
+		gone = true
 		if stayFull > 0 {
-			c.expectAnotherDriverToWait(job.ID)
+			c.expectAnotherDriverToWait(id)
 		}
 		time.AfterFunc(stayFull, func() { c.disksFull.Store(false) })
-	})
-	for ; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), job.ID, 100*time.Millisecond) {
-		if c.disksFull.Load() && c.filesOf(job.ID) == 0 {
-			makeRoom()
-		}
 	}
-	if !restarted.Load() {
+	if first.Load() == nil {
 		t.Fatal("no task stored any rows")
 	}
 	c.verify(0, job)
+}
+
+// restartWorker has a worker lose all that it knew of a run.
+func (c *testCluster) restartWorker(node int, run worker.Run) {
+	body, _ := json.Marshal(run)
+	reply := httptest.NewRecorder()
+	c.links[node].Mux.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, worker.ForgetPath, bytes.NewReader(body)))
+	if reply.Code != http.StatusOK {
+		c.t.Errorf("node %d did not forget the run: %s", node, reply.Body)
+	}
 }
 
 // expectAnotherDriverToWait checks that a job's record alone has a driver wait for room for longer than stallLimit.
@@ -81,5 +99,33 @@ func (c *testCluster) expectAnotherDriverToWait(id string) {
 	}
 	if next := (&driver{Service: c.nodes[0], record: r}); !next.mayWait(&stall{since: time.Now().Add(-2 * stallLimit)}, errs.Overloaded) {
 		c.t.Error("another driver would fail the job")
+	}
+}
+
+// No call fails, so only the next try's joins can show the restart.
+func TestAWorkerThatRestartsWhileItsJobWaitsForRoomMayHaveLeftRows(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, smallMemory)
+	c.disksFull.Store(true)
+	joined := make([]atomic.Bool, len(c.nodes))
+	c.on(worker.JoinPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if joined[node].Swap(true) {
+			c.restartWorker(node, orderIn(r).Run)
+		}
+		next.ServeHTTP(w, r)
+	})
+	job := c.submit(c.request())
+	var d *driver
+	c.await("the job to be held up", func() bool {
+		return slices.ContainsFunc(c.nodes, func(s *Service) bool {
+			d = s.driverOf(job.ID)
+			return d != nil && d.tracker.status().Error != nil
+		})
+	})
+	c.disksFull.Store(false)
+	c.verify(0, c.wait(0, job.ID))
+	<-d.done
+	if !d.crowdedByItself(errs.Overloaded) {
+		t.Error("the job would not have started afresh on full disks")
 	}
 }

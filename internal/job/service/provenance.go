@@ -30,26 +30,27 @@ func (r *record) checkDescriptions(problem *worker.Problem) error {
 	return err
 }
 
-// results describes the job's results, still without their pieces.
+// results describes the job's results, in the recipe's order and still without their pieces.
 func (r *record) results(problem *worker.Problem) []version.Result {
 	all := version.Result{Caller: r.Caller, Keep: time.Duration(r.Request.Keep * float64(time.Second))}
 	for _, input := range problem.Inputs {
 		all.Inherit(input.Signal, input.IDs)
 	}
 	results := slices.Repeat([]version.Result{all}, len(r.Results))
-	for i, result := range r.Results {
-		results[i].Name, results[i].Meta, results[i].Made = result.Signal, problem.Recipe.Results[i].Meta, r.provenance(problem, i)
+	for listed, i := range problem.Recipe.OrderGiven() {
+		name := r.Results[listed].Signal
+		results[i].Name, results[i].Meta, results[i].Made = name, problem.Recipe.Results[i].Meta, r.provenance(problem, i, name)
 	}
 	return results
 }
 
 // provenance returns the record that result i keeps. Options that only say
 // where to compute, or how long to keep the result, stay in the job's record.
-func (r *record) provenance(problem *worker.Problem, i int) api.Provenance {
+func (r *record) provenance(problem *worker.Problem, i int, name string) api.Provenance {
 	made := api.Provenance{
 		Job: r.ID, Input: r.Refs[0], InputChecksum: problem.Inputs[0].Checksum, Release: api.Release, Method: r.Method,
 		Request: api.JobRequest{
-			Args: problem.Recipe.ArgsOf(i), Input: r.Refs[0].String(), Into: r.Results[i].Signal,
+			Args: problem.Recipe.ArgsOf(i), Input: r.Refs[0].String(), Into: name,
 			Method: r.Request.Method, Key: r.Request.Key, Label: r.Request.Label, InputSamples: r.InputSamples,
 		},
 		RecordingStart: problem.Inputs[0].RecordingStart(),
@@ -60,6 +61,9 @@ func (r *record) provenance(problem *worker.Problem, i int) api.Provenance {
 	if made.Request.Period != 0 || made.Request.Output == signal.Pulses {
 		start := problem.Inputs[0].Start
 		made.InputStart = &start
+	}
+	if made.Request.Band != "" {
+		made.InputFreqMHz = problem.Inputs[0].FreqMHz
 	}
 	if len(r.Refs) > 1 {
 		made.Response, made.ResponseChecksum = r.Refs[1], problem.Inputs[1].Checksum

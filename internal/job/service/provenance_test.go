@@ -110,3 +110,30 @@ func TestARecordMakesItsResultAgain(t *testing.T) {
 		t.Errorf("a job whose names are too long for one commit: %v", err)
 	}
 }
+
+// The recipe puts the first and third together, since they share a DM.
+func TestSeveralPulsarsResultsAreInTheOrderGiven(t *testing.T) {
+	c, dms := newCluster(t, 2, 1<<30), []float64{1, 2, 1}
+	day, seconds := c.describe("raw").Start.MJD()
+	var pulsars []recipe.Folding
+	for i, dm := range dms {
+		name := fmt.Sprintf("J002%d-7204", i)
+		pulsars = append(pulsars, recipe.Folding{
+			Pulsar: name, Par: fmt.Sprintf("PSRJ %s\nF0 600\nDM %g\n", name, dm),
+			Polyco: fmt.Sprintf("%s b c %.9f\n3.25 600 x 12 3 1440\n0.5 -2 0.02\n", name, float64(day)+seconds/86400),
+		})
+	}
+	c.run(api.JobRequest{Args: recipe.Args{Op: recipe.FFT}, Input: "raw", Into: pulsars[1].Pulsar}) // so that the versions differ
+	fold := recipe.Args{Op: recipe.Dedisperse, Output: signal.Profile}.WithFoldings(pulsars...)
+	job := c.run(api.JobRequest{Args: fold, Input: "raw", Into: recipe.PulsarName})
+	for i, pulsar := range pulsars {
+		listed, stored := job.Results[i], c.describe(pulsar.Pulsar)
+		if listed.Signal != stored.Name || listed.Version != stored.Version {
+			t.Errorf("result %d is %+v, want %s", i, listed, stored.Ref())
+		}
+		if r := stored.Made.Request; r.Pulsar != stored.Name || r.Into != stored.Name || stored.Dedispersed.DM != dms[i] {
+			t.Errorf("%s is of %s at DM %g, and to be remade as %s", stored.Name, r.Pulsar, stored.Dedispersed.DM, r.Into)
+		}
+		c.remake(stored.Name)
+	}
+}

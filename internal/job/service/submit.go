@@ -235,7 +235,8 @@ func takeSoFar(ctx context.Context, request api.JobRequest, inputs []*read.Snaps
 }
 
 func (r *record) nameResults(rec *recipe.Recipe) error {
-	for i, result := range rec.Results {
+	for _, i := range rec.OrderGiven() {
+		result := &rec.Results[i]
 		name := rec.Name(i, strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, r.User)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)

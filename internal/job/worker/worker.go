@@ -151,9 +151,10 @@ func (w *Worker) forget(id Run) {
 
 func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	r, err := w.find(j.Run, j.Epoch)
-	if errors.Is(err, errs.NotFound) {
+	isNew := errors.Is(err, errs.NotFound)
+	if isNew {
 		if j.IfKnown {
-			return Joined{}, nil
+			return Joined{New: true}, nil
 		}
 		if r, err = w.open(ctx, j); err == nil {
 			w.recall(ctx, r)
@@ -162,7 +163,7 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	if err != nil {
 		return Joined{}, err
 	}
-	joined := Joined{Slots: w.gate.slots, Memory: int64(float64(w.Memory) * aheadShare), Load: w.Monitor.Report()}
+	joined := Joined{Slots: w.gate.slots, Memory: int64(float64(w.Memory) * aheadShare), Load: w.Monitor.Report(), New: isNew}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if j.Epoch >= r.epoch {

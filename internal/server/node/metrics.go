@@ -133,7 +133,7 @@ func (s *services) collectCluster(out emitter, v survey) {
 	out.gauge("third_copies_missing_bytes", "Manifests, and rows that were placed by hand, with no third copy within reach.", float64(v.BytesShort))
 	out.gauge("unsealed_versions", "Closed recordings that could be sealed, and are not yet sealed and proven.", float64(v.Unsealed.Versions))
 	out.gauge("unsealed_bytes", "One copy of those.", float64(v.Unsealed.Bytes))
-	out.gauge("unsealed_oldest_timestamp_seconds", "Since when the first of those has waited, or 0.", float64(max(0, v.Unsealed.Oldest.Unix())))
+	out.gauge("unsealed_oldest_timestamp_seconds", "Since when a seal that was tried has been unfinished, or 0.", float64(max(0, v.Unsealed.Oldest.Unix())))
 	out.gauge("survey_partial", "1 if more rows may lack copies than were counted.", oneIf(v.Partial))
 	out.gauge("survey_may_be_unavailable", "1 if rows that were not counted may have no copy within reach.", oneIf(v.Unsure))
 	out.gauge("survey_age_seconds", "The age of the figures of the whole cluster.", v.Age)

@@ -112,7 +112,9 @@ func checkShortBatches(r api.IngestRequest) error {
 	case most == 0:
 	case most < 0 || most&(most-1) != 0:
 		return errs.Invalid.Errorf("most_batch_samples is %d, but must be a power of two", most)
-	case most < 8 || most < batchSamples(r.Meta)/shortening && (r.Meta.Samples == 0 || r.Meta.Samples/most > fewBatches):
+	case most < batchSamples(r.Meta)/shortening && r.Meta.Samples == 0:
+		return errs.Invalid.Errorf("most_batch_samples is %d, too few for an ingest of unknown length: give its samples, or ask for at least %d", most, max(8, batchSamples(r.Meta)/shortening))
+	case most < 8 || most < batchSamples(r.Meta)/shortening && r.Meta.Samples/most > fewBatches:
 		return errs.Invalid.Errorf("the samples have over %d gaps within %d samples, too many for an ingest: copy the signal with `chirpdb dump` and `load`", api.MaxBatchGaps, 2*most)
 	}
 	return nil
@@ -184,7 +186,7 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	}
 	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
-		if err := in.versions.RenewNote(ctx, v.Ref()); err != nil {
+		if err := in.versions.NoteOpening(ctx, v); err != nil {
 			return api.Ingest{}, in.versions.MakeRoom(ctx, err)
 		}
 		look = replica.ByName // a resumed one is in a hurry
@@ -210,11 +212,16 @@ func (otherLast) Error() string { return "the name has had other versions" }
 // begin is one try of BeginIngest. The samples may have been made from private ones of some projects.
 func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest, projects []string) (*version.Version, error) {
 	s := in.versions
-	h, err := s.Head(ctx, r.Name)
+	together := catalog.Expecting(ctx, version.EpochKey)
+	h, err := s.Head(together, r.Name)
 	if err != nil {
 		return nil, err
 	}
-	v := &version.Version{Record: version.Record{Format: version.Format}, Groups: &placement.Groups{}}
+	groups, err := s.Groups(together)
+	if err != nil {
+		return nil, err
+	}
+	v := &version.Version{Record: version.Record{Format: version.Format}, Groups: groups}
 	v.Meta, v.Distribution = r.Meta, r.Distribution
 	v.Samples = 0
 	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Noted: true}
@@ -319,7 +326,7 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 		return append(ops, v.Put(), v.Held.Put(), s.Renew(owner))
 	}
 	if v.Samples == v.Ingest.Base {
-		return s.Commit(ctx, conds, writtenBy(rand.Uint64())...)
+		return s.CommitOpening(ctx, v, conds, writtenBy(rand.Uint64())...)
 	}
 	return s.AsMover(ctx, func(w *version.Mover) (err error) {
 		if v.Held.Tree, err = in.bridge(ctx, w, &v.Record, v.Held.Tree); err != nil {

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -12,6 +14,20 @@ func TestBatchesGrowWithTheSource(t *testing.T) {
 	} {
 		if got := 4 * batchSamples(signal.Meta{Coding: signal.ComplexInt8, NChan: 1, NPol: 2, Samples: c.source / 4}); got != c.batch {
 			t.Errorf("a source of %d bytes has batches of %d, want %d", c.source, got, c.batch)
+		}
+	}
+}
+
+func TestShortBatchesWithNoLengthAreRefusedForThat(t *testing.T) {
+	r := api.IngestRequest{Meta: signal.Meta{Coding: signal.ComplexInt8, NChan: 1, NPol: 2}, MostBatchSamples: 4096}
+	if err := checkShortBatches(r); err == nil || !strings.Contains(err.Error(), "unknown length") || !strings.Contains(err.Error(), "at least 131072") {
+		t.Errorf("the refusal is %v", err)
+	}
+	longer, known := r, r
+	longer.MostBatchSamples, known.Meta.Samples = 131072, 1<<20
+	for _, advised := range []api.IngestRequest{longer, known} {
+		if err := checkShortBatches(advised); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -29,6 +29,7 @@ func (in *Ingester) Join(ctx context.Context, caller api.Caller, r api.JoinReque
 		}
 		var members []api.Signal
 		var terms version.Result
+		var widened signal.Coding
 		for _, name := range r.Members {
 			m, err := in.reader.Peek(ctx, name)
 			if err != nil {
@@ -39,19 +40,35 @@ func (in *Ingester) Join(ctx context.Context, caller api.Caller, r api.JoinReque
 			if m.Name == r.Name {
 				return nil, errs.Invalid.Errorf("%s can't be a member of itself: give all its members again", r.Name)
 			}
-			members = append(members, m.Signal)
+			member := m.Signal
+			if member.Coding, err = in.recordedCoding(ctx, m.Signal); err != nil {
+				return nil, err
+			}
+			members, widened.Bits = append(members, member), max(widened.Bits, m.Coding.Bits)
 			terms.Inherit(m.Signal, m.IDs)
 		}
 		join, err := fitTogether(members)
 		if err := cmp.Or(err, terms.CheckSources()); err != nil {
 			return nil, err
 		}
-		join.Embargoes = terms.Embargoes
+		join.Embargoes, join.Coding.Bits = terms.Embargoes, max(join.Coding.Bits, widened.Bits)
 		if latest != nil && slices.Equal(latest.Members, join.Members) {
 			return &latest.Record, nil // with any amendment since
 		}
 		return &version.Record{Signal: join, Sources: terms.Sources}, nil
 	})
+}
+
+// recordedCoding returns the coding of the rows that a version reads. A join of both sidebands may give them more bits than that.
+func (in *Ingester) recordedCoding(ctx context.Context, sig api.Signal) (signal.Coding, error) {
+	for sig.IsJoin() {
+		first, err := in.versions.Load(ctx, sig.Members[0].Ref)
+		if err != nil {
+			return signal.Coding{}, err
+		}
+		sig = first.Signal
+	}
+	return sig.Coding, nil
 }
 
 // Amend makes a new version of a recording's rows with another description, unless the latest has that already.

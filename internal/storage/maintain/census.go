@@ -147,7 +147,7 @@ func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped [
 		}
 		surveys.Go(func() error {
 			risk, _, err := j.riskOf(ctx, ref, math.MaxInt, j.versions.SurveyHomes)
-			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
+			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || risk.pageless || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
 				return j.versions.Commit(ctx, nil, version.MarkHurt(ref))
 			}
 			mu.Lock()

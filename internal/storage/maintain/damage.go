@@ -16,15 +16,25 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
+// backoff is how long to wait after a failure.
+type backoff struct {
+	failed time.Time
+	wait   time.Duration
+}
+
+// doubled returns that after another. It grows from a tick to a writer's term, since a file may be lost for good.
+func (b backoff) doubled(pace time.Duration) backoff {
+	return backoff{monotonic.Now(), min(max(2*b.wait, pace), version.TermPaces*pace)}
+}
+
 // MendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
-// A report is forgotten only once its file is mended or its versions are marked, since until then it is among the doubts.
+//
+// Invariant: a report is forgotten only once its file is mended or needless. A mark of hurt won't do, since the janitor mends no further copy.
 func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 	reports := k.files.Damaged()
 	var fresh []segment.Name
-	for name, count := range reports {
-		if at, ok := k.hopeless.Get(name); ok && time.Since(at) <= version.TermPaces*k.versions.Pace {
-			k.files.ForgetDamage(name, count)
-		} else if len(fresh) < ownersAtOnce {
+	for name := range reports {
+		if last, ok := k.unmended.Get(name); (!ok || time.Since(last.failed) > last.wait) && len(fresh) < ownersAtOnce {
 			fresh = append(fresh, name)
 		}
 	}
@@ -39,30 +49,36 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 		byOwner[name.Owner][name] = true
 	}
 	for owner, names := range byOwner {
-		if err := k.mendFiles(ctx, owner, names); err != nil {
+		unmended, err := k.mendFiles(ctx, owner, names)
+		if err != nil {
 			failure = err
 			continue
 		}
 		for name := range names {
-			k.files.ForgetDamage(name, reports[name])
+			if last, _ := k.unmended.Get(name); unmended[name] {
+				k.unmended.Add(name, last.doubled(k.versions.Pace))
+			} else {
+				k.unmended.Remove(name)
+				k.files.ForgetDamage(name, reports[name])
+			}
 		}
 	}
 	return failure
 }
 
-// mendFiles leaves what it can't mend to the janitor, by marking the versions as hurt.
-func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) error {
+// mendFiles returns the files that it can't mend. Unless those are further copies, it marks their versions as hurt.
+func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
 	owners, err := k.versions.Owners(ctx, []uint64{owner}, true)
 	if err != nil || len(owners[0].Holdings) == 0 {
-		return err
+		return nil, err
 	}
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	o := owners[0]
 	var hurt []*version.Holding
-	var unmended []segment.Name
+	unmended := map[segment.Name]bool{}
 	unread := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		var further []replica.Copy
 		if need.Further() {
@@ -78,22 +94,19 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 				continue // it has given way, or is about to
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
-			if k.restore(ctx, c, offered{label: labelOf(p, id), Sources: placesOf(located), Further: further}, p.Role) != nil && !slices.Contains(further, c) { // the homes offer those again
-				unmended = append(unmended, c.File)
+			if k.restore(ctx, c, offered{label: labelOf(p, id), Sources: placesOf(located), Further: further}, p.Role) == nil {
+				continue
+			}
+			unmended[c.File] = true
+			if !slices.Contains(further, c) {
 				hurt = append(hurt, o.Holdings[id])
 			}
 		}
 	})
 	if unread != nil {
-		unmended, hurt = slices.Collect(maps.Keys(names)), slices.Collect(maps.Values(o.Holdings))
+		unmended, hurt = names, slices.Collect(maps.Values(o.Holdings))
 	}
-	if err := k.markHurt(ctx, hurt); err != nil {
-		return err
-	}
-	for _, name := range unmended {
-		k.hopeless.Add(name, monotonic.Now())
-	}
-	return nil
+	return unmended, k.markHurt(ctx, hurt)
 }
 
 // hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.

@@ -138,6 +138,11 @@ func (d *doubts) unproven() []int {
 	return without(union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)), d.down...)
 }
 
+// exposure asks for the files that have a home in doubt.
+func (d *doubts) exposure() exposure {
+	return exposure{Nodes: union(d.down, d.removed, d.unproven()), Segments: d.failed}
+}
+
 // blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
 // Only the manifests then tell of them.
 func (d *doubts) blind() bool {

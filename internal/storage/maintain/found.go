@@ -136,6 +136,12 @@ func (k *Keeper) trueSize(ctx context.Context, rivals []replica.Piece) (_ replic
 // readFound reads a top page in lost+found, or the note that has an open ingest's record.
 func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, error) {
 	data, err := k.readWhole(ctx, file)
+	if name := file.Copies[0].File; err != nil && name.Owner == segment.Unclaimed { // adoption may have renamed it since it was listed
+		files, _, unsearched := k.lostEverywhere(ctx, new(name.First().Owner))
+		if now, ok := files[name.First()]; ok && unsearched == nil {
+			data, err = k.readWhole(ctx, now)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +164,16 @@ func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
 			break
 		} else if len(p.Copies) > 0 {
 			missing -= int64(p.Box.Streams)
+		}
+	}
+	return missing
+}
+
+// missingMembersRows counts a join's rows in the members that it can't read as the catalog now has them.
+func (k *Keeper) missingMembersRows(ctx context.Context, join *api.Signal) (missing int64) {
+	for _, m := range join.Members {
+		if now, err := k.versions.Load(ctx, m.Ref); err != nil || version.CheckMember(join, m, &now.Record) != nil {
+			missing += m.Rows
 		}
 	}
 	return missing
@@ -188,6 +204,10 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.id, Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
 		leftOut := (&manifest.Page{Pieces: src.leftOut}).Totals().Rows
 		v.Signal.Rows, v.MissingRows = v.Signal.Rows+leftOut, v.MissingRows+leftOut
+		if src.IsJoin() {
+			v.Signal.CountMembers()
+			v.MissingRows = k.missingMembersRows(ctx, &src.Signal)
+		}
 		key := contents{id, src.Checksum}
 		if src.Open {
 			key.checksum = src.id // it has none, and its tries all differ

@@ -98,7 +98,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 
 // addExposed adds the versions that may have a copy on a node or a segment that is in doubt.
 func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]bool) (partial bool, _ error) {
-	found := k.exposedAnywhere(ctx, d, exposure{Nodes: union(d.down, d.removed, d.unproven()), Segments: d.failed})
+	found := k.exposedAnywhere(ctx, d, d.exposure())
 	holdings, err := k.versions.Holdings(ctx, found.Holdings)
 	if err != nil {
 		return false, err
@@ -139,6 +139,8 @@ type assessment struct {
 	lacking []int
 	// shortNotes says that a note of an open ingest lacks a copy, and unnoted that only a new one will do.
 	shortNotes, unnoted bool
+	// pageless says that it is a join whose page is out of reach, which makes no rows unavailable.
+	pageless bool
 }
 
 func (a assessment) addTo(health *api.StorageHealth) {
@@ -194,6 +196,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 		switch page := add(file, found); {
 		case page.UnavailableRows > 0:
 			risk.UnavailableRows += c.Rows
+			risk.pageless = v.IsJoin()
 			return false
 		case page.SingleRows > 0:
 			underSingle = max(underSingle, c.Rows)

@@ -156,7 +156,11 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	if v.Held != nil && v.Held.Dissolved {
 		return k.finishDissolving(ctx, v.Held)
 	}
-	if err := k.takeUpStripes(ctx, v); err != nil {
+	if v.IsJoin() {
+		if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); lost != nil && err == nil {
+			return cmp.Or(k.versions.RenewPage(ctx, v), version.ErrRaced)
+		}
+	} else if err := k.takeUpStripes(ctx, v); err != nil {
 		return err
 	}
 	_, notes, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)

@@ -78,8 +78,8 @@ type Keeper struct {
 	SealsUnasked bool
 
 	doubted inbox[uint64] // owners that may have files to delete here
-	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
-	hopeless *lru.Cache[segment.Name, time.Time]
+	// unmended has the damaged files whose last try failed.
+	unmended *lru.Cache[segment.Name, backoff]
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied *lru.Cache[replica.Copy, segment.Name]
 	// served has when shares of stripes were last found to have the right files.
@@ -111,7 +111,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 	}
 	k.reclaimer.Keeper, k.files.Reclaiming = k, k.reclaimer.isReclaiming
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
-	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
+	k.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	k.served, _ = lru.New[serving, time.Time](1 << 12)
 	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)

@@ -186,6 +186,8 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	action, detail := "move", fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
 	if !m.code.IsCopies() {
 		action, detail = "seal", fmt.Sprintf("%s, %d bytes written", m.code, w.Copied)
+		//guard:seal-pages-first return m.spreadPages(ctx, w, all) => return nil
+		w.BeforeCommit = func(all *manifest.Page) error { return m.spreadPages(ctx, w, all) }
 	}
 	return w.Replace(ctx, old, held, next, event.OfSignal(ctx, action, old.Ref(), detail))
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Drained reports whether nothing has a copy on a node that is draining, so
-// that it can be removed without anything being left with one copy. A Conflict says what else the removal waits for.
+// Drained reports whether a node that is draining may be removed: nothing has a copy on it, and no file has a home in doubt or awaits mending.
+// A Conflict says what the removal waits for, other than the node's own files.
 func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
 	// The first look spares commits in flight a new epoch at every poll.
 	if vacant, err := k.vacant(ctx, node); !vacant {
@@ -42,7 +42,11 @@ func (k *Keeper) DrainedSegments(ctx context.Context) (drained []int) {
 			continue
 		}
 		for _, id := range n.Draining {
-			if vacant, _ := k.vacantIn(ctx, n.ID, exposure{Segments: []int{id}, Coming: true}); vacant { // it is false after any failure
+			d, err := k.doubts(ctx)
+			if err != nil {
+				continue
+			}
+			if vacant, _ := k.vacantIn(ctx, d, n.ID, exposure{Segments: []int{id}, Coming: true}); vacant { // it is false after any failure
 				drained = append(drained, id)
 			}
 		}
@@ -50,16 +54,51 @@ func (k *Keeper) DrainedSegments(ctx context.Context) (drained []int) {
 	return drained
 }
 
+// vacant is one look for Drained. A removal can't be undone, so it also waits for the groups in which
+// the node had no part. Their repair may yet need its disks.
 func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
-	return k.vacantIn(ctx, node, exposure{Nodes: []int{node}, Coming: true})
-}
-
-// vacantIn reports whether nothing depends on a node, or on the part of it that a question names.
-func (k *Keeper) vacantIn(ctx context.Context, node int, part exposure) (bool, error) {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return false, err
 	}
+	if vacant, err := k.vacantIn(ctx, d, node, exposure{Nodes: []int{node}, Coming: true}); !vacant {
+		return false, err
+	}
+	others := d.exposure()
+	others.Nodes = without(others.Nodes, node)
+	//guard:drain-no-rebuild others => exposure{}
+	ref, err := k.anyExposed(ctx, d, others)
+	if ref != nil {
+		err = errs.Conflict.Errorf("node %d is drained, but rows of %s may lack copies on nodes %v or segments %v, which are down, have failed or are catching up: "+
+			"bring those back, or wait for the repair that `chirpdb cluster status` shows", node, version.Title(*ref), others.Nodes, others.Segments)
+	} else if err == nil {
+		err = k.checkMended(ctx, d, node)
+	}
+	return err == nil, err
+}
+
+// checkMended returns a Conflict while a hurt version lacks a file that may yet be made. One that is lost for good holds up nothing.
+func (k *Keeper) checkMended(ctx context.Context, d *doubts, node int) error {
+	for ref, err := range k.hurt(ctx, d) {
+		if err != nil {
+			return err
+		}
+		v, err := k.versions.LoadKept(ctx, ref)
+		if errors.Is(err, errs.NotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		//guard:drain-mended k.findsMissing(ctx, v, func(p replica.Piece) replica.Piece { return p })
+		if k.findsMissing(ctx, v, func(p replica.Piece) replica.Piece { return p }) {
+			return errs.Conflict.Errorf("node %d is drained, but %s lacks files that may yet be mended: bring back or give up any node that is down, and see `chirpdb cluster status`", node, version.Title(ref))
+		}
+	}
+	return nil
+}
+
+// vacantIn reports whether nothing depends on a node, or on the part of it that a question names.
+func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposure) (bool, error) {
 	// Unclaimed files come first, since adoption takes them from here into groups.
 	//guard:drain-unclaimed node => -1
 	if some, err := k.unclaimedOn(ctx, node); some {
@@ -71,7 +110,10 @@ func (k *Keeper) vacantIn(ctx context.Context, node int, part exposure) (bool, e
 	// No node can report the files that it lacks, or has in no group. Those versions are marked as hurt, unless the loss is too recent for that.
 	refs, needs := k.hurt(ctx, d), k.holdsMissing
 	if slices.Contains(d.out(), node) {
-		if needs = k.uses; d.blind() {
+		needs = k.uses
+		// Even a node that has been rebuilt may have the last copy, if both of its heirs have come back empty.
+		//guard:drain-heirs-unproven len(d.unproven()) > replica.LeastMargin
+		if d.blind() || len(d.unproven()) > replica.LeastMargin {
 			refs = k.versions.AllKept(ctx)
 		}
 	}
@@ -95,14 +137,20 @@ func (k *Keeper) vacantIn(ctx context.Context, node int, part exposure) (bool, e
 
 // holdsMissing reports whether a node that answers has, under any name, a file that one of its homes lacks, or might have.
 func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int) bool {
+	return k.findsMissing(ctx, v, func(p replica.Piece) replica.Piece {
+		p.Stripe, p.Copies = nil, slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
+		return p
+	})
+}
+
+// findsMissing reports whether a file that one of its homes lacks might be read. narrow is given all the places where it may be, and picks those that count.
+func (k *Keeper) findsMissing(ctx context.Context, v *version.Version, narrow func(replica.Piece) replica.Piece) bool {
 	roster := k.files.Roster()
 	return k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
 		var missing []replica.Piece
 		for i, p := range chunk.listed {
 			if chunk.pieces[i].Margin(chunk.found[i]) < replica.LeastMargin || !chunk.found[i][0].Readable() {
-				p = v.Groups.Everywhere(roster, p)
-				p.Stripe, p.Copies = nil, slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
-				missing = append(missing, p)
+				missing = append(missing, narrow(v.Groups.Everywhere(roster, p)))
 			}
 		}
 		found, err := k.files.Survey(ctx, missing, replica.ByName, replica.EveryNode)

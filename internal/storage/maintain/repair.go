@@ -522,7 +522,14 @@ func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) err
 	if !ok {
 		return version.ErrSplit
 	}
-	return work(place, func(files []held) error { return k.discard(ctx, files, catalog.LastRestore(entries[1])) })
+	restore := catalog.LastRestore(entries[1])
+	return work(place, func(files []held) error {
+		// Until they are sorted they could only be set aside, and lost+found would keep copies of versions that were never lost.
+		if slices.ContainsFunc(files, func(f held) bool { return f.seg.AwaitsSorting(f.Name.Owner, restore) }) {
+			return errWaiting
+		}
+		return k.discard(ctx, files, restore)
+	})
 }
 
 // staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving

@@ -74,6 +74,8 @@ func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
 		return errs.Invalid.Errorf("%s was placed by hand, and has three copies instead of stripes: to seal it, first run `chirpdb redistribute %[1]s --distributed-by block --mirrors scattered`", v.Ref())
 	case !v.Sealable():
 		return errs.Invalid.Errorf("%s has no rows of its own to seal", v.Ref())
+	case code.IsCopies() && !k.versions.RoomOnceMended().Best().IsCopies():
+		return errs.Unavailable.Errorf("%s can't be sealed just now, since some nodes are draining and others are lost or have failed disks: see `chirpdb cluster status`", v.Ref())
 	case code.IsCopies():
 		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes in use, and 2 outside the largest rack: add nodes", v.Ref(), placement.LeastNodes)
 	}
@@ -101,6 +103,9 @@ func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int
 				return err
 			}
 			return version.ErrRaced
+		}
+		if err := k.versions.NoteSealTried(ctx, ref); err != nil {
+			return err
 		}
 		chain, base, err := k.toRecode(ctx, v, code)
 		if err != nil {

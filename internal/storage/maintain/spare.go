@@ -120,6 +120,8 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away
 		}
 		if err := k.spareOfHurt(ctx, ref, onlyOnNode); errors.Is(err, errEnough) {
 			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(ref))
+		} else if errors.Is(err, errPageAway) {
+			return errs.Conflict.Errorf("node %d may not be safe to stop: %s lacks copies, and the list of its rows is out of reach. Bring back or give up any node that is down", node, version.Title(ref))
 		} else if err != nil && !errors.Is(err, errs.NotFound) {
 			return err
 		}
@@ -174,15 +176,22 @@ func (k *Keeper) conditionsOf(ctx context.Context, pieces []replica.Piece) (map[
 	return conditions, err
 }
 
-// filesInReach is filesOf, but passes over whatever is under a page that can't be read.
+// errPageAway is the error of filesInReach for a page that may yet be read.
+var errPageAway = errors.New("a page of the manifest is out of reach")
+
+// filesInReach is filesOf, but passes over whatever is under a page that is lost for good. One that is only away may list anything.
 func (k *Keeper) filesInReach(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
 	open := k.versions.Opener(ctx, segment.Background, v.Groups)
 	openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
 		page, err := open(file)
-		if errors.Is(err, replica.ErrNoCopy) {
-			return &manifest.Page{}, nil
+		if !errors.Is(err, replica.ErrNoCopy) {
+			return page, err
 		}
-		return page, err
+		found, err := k.files.Survey(ctx, []replica.Piece{v.Groups.Everywhere(k.files.Roster(), file)}, replica.ByName, replica.EveryNode)
+		if err == nil && !replica.LostForGood(found[0]) {
+			err = errPageAway
+		}
+		return &manifest.Page{}, err
 	}
 	return v.Files(openOrSkip)
 }

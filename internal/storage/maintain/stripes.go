@@ -121,6 +121,39 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 	return cmp.Or(failures...)
 }
 
+// spreadPages returns nil once each page that w has written for a manifest has its further copies.
+//
+// Invariant: stripes are committed with pages that survive as many losses as they do. They may replace proven ones,
+// whose original has long gone, and no read or repair falls back on the spare's manifest.
+func (m *rowMover) spreadPages(ctx context.Context, w *version.Mover, all *manifest.Page) error {
+	var pages []replica.Piece
+	enter := func(c *manifest.Child) bool {
+		own := c.File.Copies[0].File.Owner == w.Owner
+		if own {
+			pages = append(pages, c.File)
+		}
+		return own && c.Level != 0
+	}
+	for _, err := range all.Files(m.opener(ctx, m.class, w.Groups), enter) {
+		if err != nil {
+			return err
+		}
+	}
+	for failures := 0; len(pages) > 0; {
+		page, found, err := m.withFurtherCopies(ctx, w.Groups, pages[0], replica.ByName)
+		if err != nil {
+			return err
+		}
+		//guard:seal-pages-shown page.Margin(found) >= w.Code.M => len(found) >= len(page.Copies)
+		if page.Margin(found) >= w.Code.M {
+			pages = pages[1:]
+		} else if failures++; failures == lapTries || !sleep.For(ctx, m.versions.Pace) {
+			return errs.Unavailable.Errorf("the list of the new stripes could not be given its %d copies, so the rows stay where they were: try again", w.Code.M+1)
+		}
+	}
+	return nil
+}
+
 // withSpare has a sealed piece name the copies that it had before.
 func withSpare(sealed, was replica.Piece) replica.Piece {
 	if sealed.Spare = was.Spare; was.Stripe == nil {

@@ -21,6 +21,8 @@ func (g Group) Margin(homes Slots, inDoubt func(replica.Site) bool) int {
 type Fitness struct {
 	// Unfit says that it should hold nothing: its disk has Failed, its node is lost, or it is being drained or has flapped too long.
 	Unfit, Failed bool
+	// OnlyFlaps says that it is up, and is Unfit for no other reason than that it has flapped too long.
+	OnlyFlaps bool
 	// Away says that a call to its node is unlikely to be answered.
 	Away bool
 	Full bool

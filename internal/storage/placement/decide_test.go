@@ -33,7 +33,10 @@ func drawHoused(t *rapid.T) Housed {
 }
 
 func drawView(t *rapid.T) View {
-	troubles := []Fitness{{Away: true}, {Away: true, Unfit: true}, {Unfit: true}, {Unfit: true, Failed: true}, {Full: true}, {Maintained: true}, {Maintained: true, Stopped: true, Away: true}}
+	troubles := []Fitness{
+		{Away: true}, {Away: true, Unfit: true}, {Unfit: true}, {Unfit: true, OnlyFlaps: true}, {Unfit: true, Failed: true},
+		{Full: true}, {Maintained: true}, {Maintained: true, Stopped: true, Away: true},
+	}
 	all := rapid.MapOf(anySite, rapid.SampledFrom(troubles)).Draw(t, "troubles")
 	return func(site replica.Site) Fitness { return all[site] }
 }
@@ -139,14 +142,18 @@ func TestFurtherHomesAreFitApartAndStay(t *testing.T) {
 		r.Sites = rapid.SliceOfDistinct(anySite, rapid.ID).Draw(t, "active")
 		homes, has := drawSlots(t, 2), drawSlots(t, rapid.IntRange(0, 1).Draw(t, "further"))
 		got := Appoint(r, view, homes, has, FurtherHomes)
-		if again := Appoint(r, view, homes, got, FurtherHomes); again != got || got.Any(view.Unfit) || (Group{}).Margin(homes.And(got), func(replica.Site) bool { return false }) != 1+got.Len() {
+		if again := Appoint(r, view, homes, got, FurtherHomes); again != got || (Group{}).Margin(homes.And(got), func(replica.Site) bool { return false }) != 1+got.Len() {
 			t.Fatalf("it appoints %v, and then %v", got, again)
+		}
+		onlyFlaps := got.Any(func(site replica.Site) bool { return view(site).OnlyFlaps })
+		if got.Any(view.Unfit) && !onlyFlaps {
+			t.Fatalf("it appoints %v, which is unfit", got)
 		}
 		inRack := func(site replica.Site) bool {
 			return homes.Any(func(home replica.Site) bool { return r.SameRack(home.Node, site.Node) })
 		}
 		for _, site := range r.Sites {
-			if view(site) == (Fitness{}) && !homes.HasNode(site.Node) && (got.Len() < FurtherHomes || got.Any(inRack) && !inRack(site) && !r.Tight[site.Segment]) {
+			if view(site) == (Fitness{}) && !homes.HasNode(site.Node) && (got.Len() < FurtherHomes || onlyFlaps || got.Any(inRack) && !inRack(site) && !r.Tight[site.Segment]) {
 				t.Fatalf("it appoints %v, and not %v", got, site)
 			}
 		}

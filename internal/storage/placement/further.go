@@ -21,11 +21,13 @@ func ByHand(sig *api.Signal) bool {
 //
 // Invariant: they are fit or are awaited with their rack, and are on other nodes than the homes and each other. There are fewer only if too few nodes
 // can take one. One that it has gives way only to a site with room to spare in a rack that has no copy, so appointing again changes nothing.
+// A site that only flaps is taken if there is no other: nothing counts on a further copy, and one there is better than none.
 // Among equals a hash of the homes decides. So all nodes agree, and the pieces that share their homes also share a group.
 func Appoint(r *replica.Roster, view View, homes, has Slots, n int) Slots {
 	const (
 		inRack = 1 << iota
 		tight
+		flapping
 		barred
 	)
 	taken := homes
@@ -36,6 +38,9 @@ func Appoint(r *replica.Roster, view View, homes, has Slots, n int) Slots {
 			}
 			if (r.Tight[site.Segment] || !r.Sound(site)) && !has.Has(site) {
 				c |= tight
+			}
+			if view(site).OnlyFlaps {
+				c |= flapping
 			}
 			return c
 		}
@@ -48,7 +53,7 @@ func Appoint(r *replica.Roster, view View, homes, has Slots, n int) Slots {
 			if c > least || c == least && draw >= lowest || taken.HasNode(site.Node) {
 				continue
 			}
-			if f := view(site); has.Has(site) && !view.GivenUp(site) || !f.Unfit && !f.Full && !f.Away {
+			if f := view(site); has.Has(site) && !view.GivenUp(site) || (!f.Unfit || f.OnlyFlaps) && !f.Full && !f.Away {
 				best, least, lowest = site, c, draw
 			}
 		}

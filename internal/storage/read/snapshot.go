@@ -96,12 +96,25 @@ func (r *Reader) OpenFor(ctx context.Context, caller api.Caller, ref string) (sn
 }
 
 // Peek is Open without the pin: it writes nothing, and needs no Close.
-func (r *Reader) Peek(ctx context.Context, ref string) (*Snapshot, error) {
-	v, err := r.versions.Resolve(ctx, ref)
+func (r *Reader) Peek(ctx context.Context, ref string) (snap *Snapshot, _ error) {
+	err := version.UntilSettled(ctx, func() error {
+		v, err := r.versions.Resolve(ctx, ref)
+		if err != nil {
+			return err
+		}
+		if snap, err = r.withMembers(ctx, v, false); err != nil || snap.lacking == nil {
+			return err
+		}
+		// Members are read after their join, so it lacks one only if it has outlived that.
+		if _, err = r.versions.Resolve(ctx, v.Ref().String()); errors.Is(err, errs.NotFound) {
+			return version.ErrRaced
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return r.withMembers(ctx, v, false)
+	return snap, nil
 }
 
 // PeekHeld is Peek for a reader that has the version open on some node, and so may go on after a drop.
@@ -120,7 +133,10 @@ func (r *Reader) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.withMembers(ctx, v, true)
+	if snap, err = r.withMembers(ctx, v, true); err == nil && v.Dropped && snap.lacking != nil { // nobody has the whole of it open
+		return nil, version.NotFound(ref)
+	}
+	return snap, err
 }
 
 // Close gives up the snapshot's pin.

@@ -135,8 +135,9 @@ func (s *Segment) tryWrite() {
 	if s.Status().Failure != nil {
 		return
 	}
-	if err := rewrite(directories(s.disk)[0], s.probeName()); !noSpace(err) {
-		_ = s.writeFailed(err) // it shows in Status
+	probe := s.probeName()
+	if err := rewrite(directories(s.disk)[0], probe); !noSpace(err) {
+		_ = s.writeFailed(s.remountedOr(probe, err)) // it shows in Status
 	}
 }
 

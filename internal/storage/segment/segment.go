@@ -1,11 +1,3 @@
-// Package segment keeps immutable, checksummed files on one disk. It knows
-// nothing of signals or of other nodes.
-//
-// A segment whose disk refuses a write is failed until Probe finds it working
-// again. It takes no writes meanwhile, but still tries every read.
-//
-// No method waits for a disk that is found hung, but for a read or write of a file's data that was
-// already under way. That has its caller's memory, so it is the caller who must give it up: see Awake.
 package segment
 
 import (
@@ -147,6 +139,18 @@ func (s *Segment) leftOver(entry string) bool {
 	return strings.HasPrefix(entry, probePrefix) && !strings.HasPrefix(entry, s.probe) && entry != s.nextProbe
 }
 
+// errRemounted is the failure of work that was under way when the disk failed and was mounted again.
+var errRemounted = errors.New("its disk has been mounted again meanwhile")
+
+// remountedOr returns errRemounted in place of an error with a probe or a draft of an earlier mount.
+// A mount removes those. If their loss failed the disk, the next mount would remove those of the next writes, and so on without end.
+func (s *Segment) remountedOr(entry string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) && s.leftOver(entry) {
+		return errRemounted
+	}
+	return err
+}
+
 // touch makes a small file durably. Only its name matters if the disk is full.
 func touch(d Disk, name string) error {
 	f, err := d.Create(name, int64(len(magic1)))
@@ -218,7 +222,7 @@ func (s *Segment) writeFailed(err error) error {
 		s.space.refused = true
 		return s.errFull()
 	}
-	if !shortage(err) && !errors.Is(err, errOlderHung) {
+	if !shortage(err) && !errors.Is(err, errOlderHung) && !errors.Is(err, errRemounted) {
 		s.failure = err
 	}
 	return errs.Unavailable.Errorf("writing to segment %d: %w", s.ID, err)

@@ -111,9 +111,10 @@ func (s *Segment) linkOver(path string, to Name, damaged bool) error {
 		return err
 	}
 	size, err := s.dataSize(to.String())
-	if err == nil {
-		s.index(to, size)
+	if err != nil {
+		size = doubted // the next try finds the link made, and would not index it
 	}
+	s.index(to, size)
 	return err
 }
 

@@ -50,3 +50,35 @@ func TestAPowerCutLosesNoFileThatIsBeingTakenIn(t *testing.T) {
 		}
 	}
 }
+
+// Lost+found and the collector know only the files that are in the index.
+func TestALinkIsIndexedWhicheverStepOfItsMakingFails(t *testing.T) {
+	name := segment.Name{Owner: 1, Serial: 7}
+	for owner, link := range map[uint64]func(*segment.Segment){
+		2: func(s *segment.Segment) { _ = s.Link(name, 2) }, // a mover does not try again
+		segment.Unclaimed: func(s *segment.Segment) {
+			if s.SetAside(t.Context(), name) != nil {
+				_ = s.SetAside(t.Context(), name) // the disk may have failed
+			}
+		},
+	} {
+		for step, met := int64(1), true; met; step++ {
+			disk := segmenttest.NewDisk()
+			s := open(disk)
+			must(t, write(t, s, name, noise(10)))
+			s.Owners() // waits for the index
+			var taken atomic.Int64
+			disk.Intercept(func(string) error {
+				if taken.Add(1) == step {
+					return syscall.EIO
+				}
+				return nil
+			})
+			link(s)
+			met = taken.Swap(step) >= step
+			if _, err := disk.Size(name.As(owner).String()); err == nil && s.Status().Failure == nil && len(s.Entries(owner)) == 0 {
+				t.Errorf("after a failure at step %d, the index lacks %s", step, name.As(owner))
+			}
+		}
+	}
+}

@@ -36,7 +36,7 @@ func (s *Segment) takePath(from, path string) error {
 	if err == nil {
 		s.unfinished.Delete(path)
 	}
-	return err
+	return s.remountedOr(from, err)
 }
 
 // isUnfinished reports whether a file is still being written. It may have its whole length, but has not been synced.

@@ -78,3 +78,25 @@ func TestTheIndexingOfOneMountSparesTheProbeOfTheNext(t *testing.T) {
 		}
 	})
 }
+
+// Or a disk that has failed once would go on failing for as long as it was sent copies.
+func TestACopyThatOutlastsAMountDoesNotFailTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, name, data := segmenttest.NewDisk(), segment.Name{Owner: 1}, noise(100)
+		s := open(d)
+		from, link := io.Pipe()
+		ended := make(chan error)
+		go func() { ended <- s.Replace(t.Context(), segment.Job, name, 100, from) }()
+		synctest.Wait()
+		d.Intercept(func(string) error { return syscall.EIO })
+		s.Probe()
+		d.Intercept(nil)
+		returned := s.Probe()
+		synctest.Wait()
+		_, _ = link.Write(data)
+		link.Close()
+		if err := <-ended; !returned || s.Status().Failure != nil || s.Has(name, 100) != (err == nil) {
+			t.Errorf("the copy gave %v, and the segment is %+v", err, s.Status())
+		}
+	})
+}

@@ -106,6 +106,11 @@ func (c *cluster) skewClocks(by map[int]time.Duration) { c.skew.Store(&by) }
 
 // boot gives a node a new Store, on whatever its disks now hold.
 func (c *cluster) boot(node int) {
+	if old := c.stores[node]; old != nil { // its indexing outlives it, as no process's does, and would remove the new mount's probe
+		for _, seg := range old.Files.Local() {
+			c.eventually(func() error { return errIf(seg.Status().Indexing) })
+		}
+	}
 	dirs := map[int]string{}
 	for id := node * perNode; id < (node+1)*perNode; id++ {
 		dirs[id] = filepath.Join(c.root, strconv.Itoa(id))
@@ -146,6 +151,7 @@ func (c *cluster) scratch(string) (disk.ScratchFile, error) {
 
 // run starts the background work of some nodes, or of all.
 func (c *cluster) run(nodes ...int) *cluster {
+	c.endClaimsOfHalted()
 	for node, s := range c.stores {
 		if len(nodes) > 0 && !slices.Contains(nodes, node) {
 			continue
@@ -161,6 +167,20 @@ func (c *cluster) run(nodes ...int) *cluster {
 		c.halts[node] = func() { cancel(); c.must(<-done) }
 	}
 	return c
+}
+
+// endClaimsOfHalted frees the janitor's name if a halted node has it, as after a claim or a release that was cut short.
+// A real node's claims end with its process, but a halted one keeps its session.
+func (c *cluster) endClaimsOfHalted() {
+	client := c.running()[0].Catalog
+	claims, _, err := client.List(c.ctx, "member/lead/", catalog.ListOptions{})
+	c.must(err)
+	for _, held := range claims {
+		var holder int
+		if c.must(held.Decode(&holder)); c.halts[holder] == nil {
+			_, _ = client.Commit(c.ctx, []catalog.Cond{held.Same()}, catalog.Delete(held.Key)) // or it has just gone
+		}
+	}
 }
 
 func (c *cluster) halt(node int) {

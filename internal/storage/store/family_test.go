@@ -166,9 +166,15 @@ func TestSetOnADeletedAppendThatHasACopyIsNotConfirmedInVain(t *testing.T) {
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw@2", "copy")))
 	c.must(errors.Join(second(c.stores[0].Purge(c.ctx, ann, "raw@1", 0)), second(c.stores[0].Purge(c.ctx, ann, "raw@2", 0))))
-	c.chores()
 	c.ingest("raw", tiny(9), api.Distribution{})
-	c.chores()
+	for _, project := range []string{"ann", api.NoProject} { // its record lasts while the copy's pin lingers, and says whose it was
+		c.must(c.setProject(root, "raw@2", project))
+		c.expectReaders(eve, map[string]bool{"copy": project == api.NoProject, "raw": true})
+	}
+	c.eventually(func() error {
+		c.chores()
+		return errIf(len(c.under(c.ctx, "table/drop/")) > 0)
+	})
 	c.refused(errs.NotFound, c.setProject(root, "raw@2", "ann"))
 	c.must(c.setProject(root, "raw@1", "ann"))
 	c.expectReaders(eve, map[string]bool{"copy": false, "raw": true})

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/ingest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -275,7 +276,32 @@ func TestAJoinComesBackFromLostAndFoundOnlyWithItsMembers(t *testing.T) {
 	c.acceptLoss(backup)
 	c.comesBack("j", bands())
 	c.refusedFor(errs.Conflict, "j.back", c.purging("a")(c.ctx))
-	c.refusedFor(errs.Conflict, "c@1", second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: c.found()["k"].ID, Into: "k"})))
+	k := c.found()["k"]
+	if k.MissingRows != 1 || k.Signal.Rows != 2 {
+		t.Errorf("without one of its two members, the join lacks %d of %d rows", k.MissingRows, k.Signal.Rows)
+	}
+	c.refusedFor(errs.Conflict, "c@1", second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: k.ID, Into: "k"})))
+}
+
+func TestAJoinOfBothSidebandsIsJoinedAgainByItsRecordedBits(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 2), newSource(0, signal.Coding{Bits: 32, Complex: true}, 4, 100)
+	for n, name := range []string{"a", "b", "c", "d"} {
+		src := band(n)
+		if src.raw[1] = 0x80; name == "c" { // -128
+			src.meta.BWMHz = -1
+		}
+		c.ingest(name, src, api.Distribution{})
+		whole.joinedByHand(src, n, 0, make([]float32, 400))
+	}
+	c.must(c.joining(ann, "bc", "b", "c")(c.ctx))
+	c.must(c.joining(ann, "abc", "a", "bc")(c.ctx))
+	c.must(c.joining(ann, "abcd", "d", "abc")(c.ctx))
+	c.must(c.reads("abcd", whole))
+	wide := band(3)
+	wide.meta.Coding.Bits, wide.meta.Samples = 16, 50
+	c.ingest("wide", wide, api.Distribution{})
+	c.refusedFor(errs.Invalid, "bits", c.joining(ann, "j", "bc", "wide")(c.ctx))
 }
 
 //proves:join-head join-member join-member-head
@@ -308,5 +334,26 @@ func TestADumpCannotNameMembers(t *testing.T) {
 	}
 	if head.Signal.Members = []api.Member{{Ref: signal.Ref{Name: "private", Version: 1}}}; ingest.CheckHead(head, "x") == nil {
 		t.Error("a load would take it, and then read the member")
+	}
+}
+
+func TestAnAmendmentThatIsPurgedWhileItIsOpenedIsNotFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withBands()
+	s, member := c.stores[0], version.RefKey(version.RecordPrefix, signal.Ref{Name: "a", Version: 1})
+	c.must(second(s.Amend(c.ctx, ann, api.AmendRequest{Signal: "a", FreqMHz: 999})))
+	unpin, err := s.Pin(c.ctx, signal.Ref{Name: "a", Version: 2}) // as a reader that has yet to pin the member
+	c.must(err)
+	defer unpin()
+	var readers []*paused
+	for _, ref := range []string{"a", "a@2"} {
+		for _, open := range []func(context.Context, string) (*read.Snapshot, error){s.Open, s.Peek, s.PeekHeld} {
+			atMember := &paused{atGet: func(keys []string) bool { return keys[0] == member }}
+			readers = append(readers, c.runUntil(atMember, func(ctx context.Context) error { return second(open(ctx, ref)) }))
+		}
+	}
+	c.purge("a")
+	for _, reader := range readers {
+		c.refused(errs.NotFound, reader.finish())
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,6 +108,33 @@ func TestNewRowsKeepOffANodeThatIsBeingEmptiedForFlapping(t *testing.T) {
 	src := c.ingestSmall("x", 24, api.Distribution{})
 	c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: api.Distribution{Mirrors: api.Paired}})))
 	c.must(errors.Join(errIf(c.status(2).Files+c.status(3).Files > 0), c.reads("x", src)))
+}
+
+func TestOnThreeNodesOneThatFlapsKeepsOnlyThirdCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.ingestSmall("x", 4, onePair)
+	c.chores()
+	c.mark(flappingForLong(0))
+	c.run().soon(func() error {
+		margin, err := c.stores[1].NewGauge().Margin(c.ctx, &c.peek("x").Signal)
+		return errors.Join(err, second(c.safe(0)), errIf(margin != 2))
+	})
+}
+
+// It would be sent back at once, and each change of its place begins an epoch.
+func TestAGroupThatLacksRoomIsNotSentToAFlappingNode(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.7, ingestX)
+	c.roomy.Store(4)
+	c.mark(flappingForLong(4 / perNode))
+	c.drain(1)
+	ctx, cancel := context.WithTimeout(c.ctx, 1000*testPace)
+	defer cancel()
+	c.soon(func() error {
+		_, _ = c.stores[0].Repair(ctx), c.stores[1].Repair(ctx) // a move that has not ended fails
+		return second(c.safe(1, 4/perNode))
+	})
 }
 
 // Each return of a flapping node begins an epoch, so every try of a move may meet one.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -36,6 +37,29 @@ func withUnproven(t *testing.T) (*cluster, *source) {
 	src := c.ingestSmall("x", 8, api.Distribution{})
 	c.leaveUnproven()
 	return c, src
+}
+
+//proves:seal-tried-mark
+func TestASealIsUnfinishedOnlyFromItsFirstTryToItsProof(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 8).sealsUnasked(false)
+	expect := func(versions int, unfinished bool) {
+		t.Helper()
+		if h, err := c.stores[0].Health(c.ctx); err != nil || h.Unsealed.Versions != versions || h.Unsealed.Oldest.IsZero() == unfinished {
+			t.Fatalf("%+v are unsealed: %v", h.Unsealed, err)
+		}
+	}
+	c.ingestSmall("x", 8, api.Distribution{})
+	expect(1, false)
+	c.leaveUnproven()
+	expect(1, true)
+	c.must(c.sealing("x", false)(c.ctx))
+	expect(0, false)
+
+	c.ingestSmall("y", 1, api.Distribution{})
+	noting := c.pause(changing(version.UnsealedPrefix), c.sealing("y", false))
+	c.forget(version.UnsealedPrefix) // as a purge does
+	c.refused(errs.Conflict, noting.commit())
 }
 
 //proves:proof-margin
@@ -160,4 +184,30 @@ func TestHomesThatTradeRolesKeepTheirOldFilesUntilAllHaveTheirOwn(t *testing.T) 
 	c.must(c.stores[0].SetPlace(c.ctx, h.Group, h.Place.MovedTo(h.Place.Homes.With(0, members[1].Site).With(1, members[0].Site))))
 	c.run().soon(c.settled)
 	c.must(c.reads("x", src))
+}
+
+//proves:seal-pages-first
+func TestARecordingSurvivesTwoLossesAsSoonAsItIsSealedAfresh(t *testing.T) {
+	c, src := withSealed(t, 8, 12)
+	c.must(errors.Join(c.moving("x", api.Distribution{})(c.ctx), c.survives("x", 2)))
+	for _, home := range c.record("x").Root.File.Copies {
+		c.wipe(home.Node)
+	}
+	for node := range c.stores {
+		c.boot(node) // so that none has the page in memory
+	}
+	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), c.settled(), c.reads("x", src)) })
+}
+
+//proves:seal-pages-shown
+func TestProvenStripesStayIfTheNewPagesGetNoFurtherCopies(t *testing.T) {
+	c, _ := withSealed(t, 8, 4)
+	for node := range c.stores {
+		refusing := http.NewServeMux()
+		refusing.Handle("/", c.routes[node].Load())
+		refusing.Handle("/node/maintain/offer", http.NotFoundHandler())
+		c.routes[node].Store(refusing)
+	}
+	c.refused(errs.Unavailable, c.moving("x", api.Distribution{})(c.ctx))
+	c.must(c.isSealed("x", narrow, false))
 }

@@ -190,7 +190,12 @@ func (c *cluster) status(id int) segment.Status {
 func TestHalfCopiesOnTwoDisksHoldUpNoRebuild(t *testing.T) {
 	t.Parallel()
 	c := newWedge(t)
-	c.soon(c.step)
+	const mostSteps = 40 // it takes about 10, or 20 if pauses make bookings lapse
+	for steps, err := 1, c.step(); err != nil; steps, err = steps+1, c.step() {
+		if steps == mostSteps {
+			t.Fatal(err)
+		}
+	}
 }
 
 // The rot is silent, so only a read shows it.

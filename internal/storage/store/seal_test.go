@@ -369,6 +369,22 @@ func TestNoNodeMayStopIfAHurtStripeNeedsIt(t *testing.T) {
 	c.refused(errs.Conflict, c.stores[0].Keeper.Spare(c.ctx, members[5].Node, nil))
 }
 
+func TestNoNodeMayStopWhileAHurtVersionsPageIsAway(t *testing.T) {
+	c, _ := withSealed(t, 8, 4)
+	v, members := c.record("x"), c.fullStripe().Members
+	page := slices.DeleteFunc(v.Groups.Anywhere(v.Root.File).Copies, func(file replica.Copy) bool {
+		return !c.stores[file.Node].Files.Local()[file.Segment].Has(file.File, v.Root.File.Size)
+	})
+	slices.SortFunc(page, func(a, b replica.Copy) int { return b.Node - a.Node }) // so that node 0 stays up
+	others := slices.DeleteFunc(slices.Clone(members), func(m replica.Member) bool { return replica.OnNode(page, m.Node) })
+	c.commit(version.MarkHurt(v.Ref()))
+	c.lose(others[:2]...)
+	c.remove(page[1:]...)
+	c.stop(page[0].Node)
+	third := others[2].Node // which, unlike node 0, has not cached the page
+	c.refused(errs.Conflict, c.stores[third].Keeper.Spare(c.ctx, third, nil))
+}
+
 func TestAJoinIsSealedAndSurvivesAsItsMembersAre(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8).withBands()

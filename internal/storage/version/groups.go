@@ -164,9 +164,10 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 // View returns what this node knows of each site.
 func (s *Store) View(r *replica.Roster) placement.View {
 	return func(site replica.Site) placement.Fitness {
-		maintained := s.Files.Maintained(r, site.Node)
+		maintained, unfit := s.Files.Maintained(r, site.Node), s.Unfit(r, site)
 		return placement.Fitness{
-			Unfit: s.Unfit(r, site), Failed: r.Failed[site.Segment], Away: !s.Files.Reachable(r, site.Node), Full: r.Full[site.Segment],
+			Unfit: unfit, Failed: r.Failed[site.Segment], OnlyFlaps: unfit && r.IsLive(site.Node) && r.TakesWrites(site),
+			Away: !s.Files.Reachable(r, site.Node), Full: r.Full[site.Segment],
 			Maintained: maintained, Stopped: maintained && !r.IsLive(site.Node),
 			Unsound: r.IsLive(site.Node) && !r.Sound(site), Absence: s.Files.Absence(r, site.Node),
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // A join is a recording whose manifest lists no piece. Its record names other versions, its members, and readers open those.
@@ -111,6 +112,20 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 		w.UseCode(ctx, s.RoomForStripes().Best()) // so that its page survives what its members' stripes do
 		//guard:join-head h.Same
 		return w.Publish(ctx, v, []catalog.Cond{h.Same}, ops...)
+	})
+}
+
+// RenewPage gives a join a new page. That only repeats its record, so it needs no copy of the old one.
+func (s *Store) RenewPage(ctx context.Context, join *Version) error {
+	held, err := s.Holding(ctx, join.Holding)
+	if err != nil {
+		return err
+	}
+	return s.AsMover(ctx, func(w *Mover) error {
+		w.Builder = s.newBuilder(ctx, segment.Interactive, w.Owner, w.Groups, s.RoomForStripes().Best().FurtherHomes())
+		next := join.Record
+		next.OnlyRebased()
+		return w.Replace(ctx, join, held, &next, event.OfSignal(ctx, "move", join.Ref(), "its lost manifest was written again"))
 	})
 }
 

@@ -33,6 +33,8 @@ type Mover struct {
 	OldNames string
 	// Code is that of the stripes that it lists, if it lists nothing else. UseCode sets it.
 	Code placement.Code
+	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
+	BeforeCommit func(*manifest.Page) error
 
 	store *Store
 	// These are set by Replace, for the record that Publish saves.
@@ -190,6 +192,9 @@ func (w *Mover) fit(p replica.Piece, found []replica.Condition) bool {
 // Publish commits v as a closed version of the pieces that have been added, and ends the mover.
 func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, ops ...catalog.Op) error {
 	page, same, rest, err := w.finish(ctx, v)
+	if err == nil && w.BeforeCommit != nil {
+		err = w.BeforeCommit(page)
+	}
 	if err != nil {
 		return err
 	}

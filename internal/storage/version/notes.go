@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -79,21 +80,46 @@ func (s *Store) RenewNote(ctx context.Context, ref signal.Ref) error {
 		if err := s.Revive(ctx, v); err != nil {
 			return err
 		}
-		page := pageOf(v.Held.Tree, slices.DeleteFunc(v.Tail, func(b Batch) bool { return v.isPlain(b.Pieces) }))
-		if page.Note, err = json.Marshal(&v.Record); err != nil {
-			return err
-		}
-		notes, err := s.writeNote(ctx, v, page)
-		if err != nil {
-			return err
-		}
-		ops := ListNotes(notes)
-		for _, earlier := range v.Notes[:min(len(v.Notes), catalog.MaxOps/2)] {
-			ops = append(ops, catalog.Delete(noteKey(earlier.Copies[0].File)))
-		}
-		//guard:note-writing v.Writing()
-		return s.Commit(ctx, v.Writing(), ops...)
+		return s.putFullNote(ctx, v)
 	})
+}
+
+// CommitOpening is Commit for the transaction that saves a new ingest v and its holding.
+func (s *Store) CommitOpening(ctx context.Context, v *Version, conds []catalog.Cond, ops ...catalog.Op) error {
+	rev, err := s.commitRev(ctx, conds, ops...)
+	if err == nil {
+		v.Held.Same, v.justOpened = catalog.Cond{Key: v.Held.ID.key(holdingPrefix), Rev: rev}, true
+	}
+	return err
+}
+
+// NoteOpening is RenewNote for an ingest that has just begun, or been resumed. A recorder waits for
+// each call to the catalog, so what CommitOpening saved is read back only if it has changed.
+func (s *Store) NoteOpening(ctx context.Context, v *Version) error {
+	if v.justOpened {
+		if err := s.putFullNote(ctx, v); !errors.Is(err, ErrRaced) {
+			return err
+		}
+	}
+	return s.RenewNote(ctx, v.Ref())
+}
+
+// putFullNote replaces an open ingest's Notes with a full one, unless it has changed since it was v.
+func (s *Store) putFullNote(ctx context.Context, v *Version) (err error) {
+	page := pageOf(v.Held.Tree, slices.DeleteFunc(v.Tail, func(b Batch) bool { return v.isPlain(b.Pieces) }))
+	if page.Note, err = json.Marshal(&v.Record); err != nil {
+		return err
+	}
+	notes, err := s.writeNote(ctx, v, page)
+	if err != nil {
+		return err
+	}
+	ops := ListNotes(notes)
+	for _, earlier := range v.Notes[:min(len(v.Notes), catalog.MaxOps/2)] {
+		ops = append(ops, catalog.Delete(noteKey(earlier.Copies[0].File)))
+	}
+	//guard:note-writing v.Writing()
+	return s.Commit(ctx, v.Writing(), ops...)
 }
 
 // NoteBatch writes a batch's note, if it needs one. Commit it with ListNotes.

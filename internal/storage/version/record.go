@@ -164,6 +164,8 @@ type Version struct {
 	Tail []Batch
 	// Notes are the files of its notes, if LoadKept read it.
 	Notes []replica.Piece
+
+	justOpened bool // by CommitOpening, so it has no batches and no notes
 }
 
 // Batch is one batch of an open ingest.

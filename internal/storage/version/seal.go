@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -33,7 +35,7 @@ const spareTime = 7 * 24 * time.Hour
 // Unsealed is the value of a key under UnsealedPrefix.
 type Unsealed struct {
 	Bytes int64     `json:"bytes"` // but for those of the version that it continues
-	Since time.Time `json:"since"`
+	Since time.Time `json:"since"` // zero until a seal has been tried
 }
 
 // Code returns that of the version's stripes, if all its rows are in some.
@@ -60,11 +62,26 @@ func (s *Store) AskSeal(r *Record) []catalog.Op {
 
 // MarkUnsealed has the janitor look at a version's code.
 func (s *Store) MarkUnsealed(r *Record) catalog.Op {
-	u := Unsealed{r.Bytes, s.Clock.Now()}
+	u := Unsealed{Bytes: r.Bytes}
+	if r.Seal != nil {
+		u.Since = s.Clock.Now()
+	}
 	if r.Ingest != nil && r.Samples > 0 {
 		u.Bytes -= int64(float64(r.Bytes) * float64(r.Ingest.Base) / float64(r.Samples))
 	}
 	return catalog.PutJSON(RefKey(UnsealedPrefix, r.Ref()), u)
+}
+
+// NoteSealTried records the time of the first try at sealing a marked version, so that monitoring shows a seal that never finishes.
+func (s *Store) NoteSealTried(ctx context.Context, ref signal.Ref) error {
+	var u Unsealed
+	mark, err := s.Catalog.Get(ctx, RefKey(UnsealedPrefix, ref))
+	if err := cmp.Or(err, mark.Decode(&u)); err != nil || mark.Rev == 0 || !u.Since.IsZero() {
+		return err
+	}
+	u.Since = s.Clock.Now()
+	//guard:seal-tried-mark mark.Same()
+	return s.Commit(ctx, []catalog.Cond{mark.Same()}, catalog.PutJSON(mark.Key, u))
 }
 
 func spareKey(r *Record) string { return RefKey(timeKey(SparePrefix, r.Seal.SpareUntil), r.Ref()) }
@@ -179,11 +196,20 @@ func (s *Store) CodeOf(ctx context.Context, r *Record) (placement.Code, error) {
 
 // RoomForStripes returns that of the nodes in use. One that is merely away is among them, unless it is lost and a drain needs its place.
 func (s *Store) RoomForStripes() placement.Room {
-	var nodes []int
 	r := s.Files.Roster()
 	view, draining := s.View(r), slices.ContainsFunc(r.Nodes, func(n member.Node) bool { return n.State == member.Draining })
+	return roomWithout(r, func(site replica.Site) bool { return draining && view.GivenUp(site) })
+}
+
+// RoomOnceMended is what RoomForStripes would be if every node in use were up, and its disks worked.
+func (s *Store) RoomOnceMended() placement.Room {
+	return roomWithout(s.Files.Roster(), func(replica.Site) bool { return false })
+}
+
+func roomWithout(r *replica.Roster, leftOut func(replica.Site) bool) placement.Room {
+	var nodes []int
 	for _, site := range r.Sites {
-		if !draining || !view.GivenUp(site) {
+		if !leftOut(site) {
 			nodes = append(nodes, site.Node)
 		}
 	}

@@ -23,9 +23,15 @@ var ErrRaced = errs.Conflict.Errorf("the signal kept changing: try again")
 // Commit is a catalog transaction whose failed conditions are ErrRaced. So is a large drop's lock
 // on a name that they depend on, which it sees off before it returns.
 func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
+	_, err := s.commitRev(ctx, conds, ops...)
+	return err
+}
+
+// commitRev is Commit, and returns the revision of the keys that it wrote.
+func (s *Store) commitRev(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) (int64, error) {
 	if slices.ContainsFunc(ops, func(op catalog.Op) bool { return op.Key() == EpochKey }) {
 		if err := s.giveWay(ctx); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	locks := locksOf(conds)
@@ -34,12 +40,12 @@ func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog
 		//guard:commit-unlocked catalog.Cond{Key: lock}
 		conds = append(conds, catalog.Cond{Key: lock})
 	}
-	if _, err := s.Catalog.Commit(ctx, conds, ops...); !errors.Is(err, errs.Conflict) {
-		return err
+	if rev, err := s.Catalog.Commit(ctx, conds, ops...); !errors.Is(err, errs.Conflict) {
+		return rev, err
 	} else if len(locks) == 0 {
-		return ErrRaced
+		return 0, ErrRaced
 	}
-	return cmp.Or(s.awaitUnlocked(ctx, locks), ErrRaced)
+	return 0, cmp.Or(s.awaitUnlocked(ctx, locks), ErrRaced)
 }
 
 // partBytes is about the most that one transaction writes, of work that can be divided.

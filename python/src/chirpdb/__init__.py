@@ -23,7 +23,7 @@ from .job import Job
 from .many import Jobs
 from .signal import Signal
 
-__version__ = "0.4.0.dev0"
+__version__ = "0.4.0.dev1"
 
 __all__ = [
     "Cancelled",

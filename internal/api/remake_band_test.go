@@ -1,0 +1,35 @@
+package api
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+func TestAnOldResultOfABandIsNotRemadeFromOtherChannels(t *testing.T) {
+	input := Signal{Name: "raw", Version: 1, Checksum: "a"}
+	input.Meta = signal.Meta{Kind: signal.Voltage, Coding: signal.Int8, Samples: 100000, NChan: 4, NPol: 2, FreqMHz: 1400, BWMHz: 16, Rate: 8e6}
+	made := &Provenance{Release: "0.3.0", Input: input.Ref(), InputChecksum: input.Checksum, RecordingStart: input.RecordingStart()}
+	made.Request.Op, made.Request.DMs, made.Request.Band = recipe.Dedisperse, []float64{3}, "1400:1404"
+	r, err := recipe.Resolve(made.Args(), input.Meta, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := Signal{Name: "x", Version: 1, Meta: r.Results[0].Meta, Made: made}
+	describe := func(signal.Ref) (Signal, error) { return input, nil }
+	if _, err := result.RemakeRequest(describe); err != nil {
+		t.Fatal(err)
+	}
+	input.FreqMHz += input.ChannelBW()
+	var broken error
+	if _, err := result.RemakeRequest(describe); err == nil {
+		broken = errors.New("it would be remade from the next channel")
+	} else if !errors.Is(err, errs.Conflict) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "An old result of --band can be remade from other channels", broken)
+}

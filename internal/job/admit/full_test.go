@@ -1,0 +1,58 @@
+package admit
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+// Each of sixty users has a tiny job, and as many have lately had some.
+func TestAJobIsNotMadeSlowerThanIfItWaitedForAllTheOthers(t *testing.T) {
+	w := newWorld(t, 75)
+	c := ClusterOf(w.reports)
+	var jobs []*Job
+	submit := func(user string, log2 int) *Job {
+		job := &Job{ID: user, User: user, Length: w.alternatives(log2).Length(), Alternatives: w.alternatives(log2)}
+		job.Due, jobs = Deadline(job, epoch, jobs), append(jobs, job)
+		if Start(jobs, c); job.Grant == nil {
+			t.Fatalf("the job of %s does not start", user)
+		}
+		return job
+	}
+	ends := func(job *Job) float64 { return job.Grant.Wait + job.Alternatives.Plans[job.Grant.Plan].Seconds }
+	var othersEnd float64
+	for user := range 60 {
+		othersEnd = max(othersEnd, ends(submit(fmt.Sprint(user), 24)))
+	}
+	var broken error
+	if large := submit("large", 30); ends(large) > othersEnd+large.Length {
+		broken = fmt.Errorf("it takes %.1f s on %d nodes, but the others end in %.1f s, and it would then take %.1f s", ends(large), len(large.Grant.Nodes), othersEnd, large.Length)
+	}
+	knownbug.Expect(t, "At full load a job may get too few nodes", broken)
+}
+
+func TestAJobThatWaitsForMemoryDoesNotHoldUpOneOnOtherNodes(t *testing.T) {
+	c := Cluster{Memory: map[int]int64{0: 1000, 1: 1000}}
+	on := func(node int, user string, submitted time.Duration) *Job {
+		only := plan.Alternative{Holders: 1, Speed: 1, Seconds: 1, Work: 0.1, Memory: 400}
+		job := &Job{ID: user, User: user, Length: 1, Alternatives: &plan.Alternatives{Holders: []int{node}, Plans: []plan.Alternative{only}}}
+		job.Due = Deadline(job, epoch.Add(submitted), nil)
+		return job
+	}
+	running, waiting, later := on(0, "running", 0), on(0, "waiting", time.Second), on(1, "later", 2*time.Second)
+	if Start([]*Job{running, waiting, later}, c); running.Grant == nil || waiting.Grant != nil {
+		t.Fatalf("a node with memory for one job gave %v and %v", running.Grant, waiting.Grant)
+	}
+	var broken error
+	if later.Grant == nil {
+		broken = errors.New("the job waits while its node is idle")
+	}
+	if Start([]*Job{running, later}, c); later.Grant == nil {
+		t.Fatal("the job waits even at the head of the queue")
+	}
+	knownbug.Expect(t, "At full load a job may wait behind one that lacks room", broken)
+}
