@@ -262,3 +262,43 @@ The set-up now waits until every node has heard. It then failed in none of 480.
 `TestAJobThatEndsLeavesNoCheckpoints` failed under the race detector, and in 7 of 66 runs on a busy machine. What was left were new copies of the job's saved files, and once six files in their old places too. A second collection, at once, left none in all seven.
 That test and one other now collect up to three times, with no pause, and expect the same counts. Which part of upkeep made the copies was not traced.
 In 2 of 84 further runs the test's own `Tidy` lost a race, presumably with the janitor. It is now repeated then.
+
+## Changes from de4f56ff to 0.4.0
+
+A model that had written none of them read each change that removed or altered a line of a test, checker or harness that de4f56ff had. Of test files that were added since, it read such changes only in `faults`, `cmd`, `cluster`, `server`, `store`, `replica` and `service`.
+The verdicts come from reading, unless a run is named. No case's seed was changed.
+
+| Tests | Verdict |
+|---|---|
+| `awaitThirdCopies`, for the stored clusters | **Weaker**: on three nodes, margins were checked only as a total that the cluster reports. It now also looks on the disks for each version's files, which must be on three nodes. That passes for all nine archives, but was not tried against a broken build. |
+| The scenario `seal-rebuild` | **Weaker**: it lost its job, and `seal-degraded-job` has only one home away. **Put back** as `seal-rebuild-job`. Its homes return if the job is long held up, which fails a case with no fault. Any fault excuses that, not only one that takes the catalog's majority. |
+| `TestANodeThatIsKnownToBeSlowKeepsOnlyTheMiddleOfItsRun` | **Weaker**: it passed over any number of short runs outside the node's own. They count towards its limit again, and must add up to under a quarter of it. |
+| `make test` | **Looser in time**, and accepted. A package may take 20 minutes, or 60 on a small machine, not 10. On two cores `faults/sim` took 15 and `cmd/chirpdb` 12, partly beside other work. No test's own limit changed, nor the fault harness's. |
+| The simulation's sample and steps | As strict for the older scenarios. Those of seals get drawn faults but no enumerated case, and half of the paired ones are left out, so they rely on `make sim`. No fault strikes at a ping. |
+| `TestEachAlertFiresAndClears` | Stricter. The alert for unsealed recordings has another promise, and the test checks both sides of it. |
+| `TestStepsThatAreSlowWithNoQueueAreNotHeldBack` | Stricter. An expected failure that asked for half the steps is a check of all, for ingests too. |
+| `crowdOut`, changed twice | As strict. A worker really forgets its run, where one reply had said so. The final checks are the same. Two tests of unanswered attempts went with their code, so none covers rows that a beaten attempt leaves. |
+| `TestSetOnADeletedAppendThatHasACopyIsNotConfirmedInVain` | Stricter. It waits for the record to go, where it had counted two rounds, and also checks access while the record lasts. |
+| `TestAJoinComesBackFromLostAndFoundOnlyWithItsMembers`, `TestWhatEachRequestCostsTheCatalog`, the bounds in `bench/model` | Stricter. |
+| The seats in racks of 6, 1 and 1; a flapping node's third copies | **Another promise** each, and checked as closely. |
+| `settled` and `safe` in `store`; files in `found_test.go` | Sound. They allow third copies only of pages and of rows placed by hand, and a copy may go only if lost+found has two. Several older tests now run with two copies, as they had before. |
+| `TestFailedAndFullDisksAreSteppedAround` | Sound. The kind of refusal may take a moment to settle, but any success still fails it. |
+| The outages in `health` | Sound. Witnesses report a restart too, and one test's gaps are longer since quick returns now count as flapping, which has its own test. |
+| Renewals through a follower; outsiders' view of a job's times | Each lost a check, and each has had it **put back**. |
+| Tests of thefts, of the order of several pulsars' results, and of a grown cluster's wiped founders | Rightly deleted with their code, or replaced by tests of a whole job or cluster. |
+| `TestHalfCopiesOnTwoDisksHoldUpNoRebuild` has 40 steps, not 20 s | As strict. It passed 25 runs, and failed 3 of 3 when no surplus was deleted. |
+| `boot` and `run` in `store` | Sound. They end only what a process's exit would end: its indexing, and its claim to be janitor. |
+| The rest | As strict or stricter: moved scenarios, new signatures and added cases. |
+
+### Do the stored clusters age?
+
+Their trash and spare expire on 15 and 16 January 2027, and their jobs a month after they ran. A copy of the toolchain whose `time.Now` runs ahead built both the tests and the nodes.
+All nine archives passed at 200 hours and at 400 days. Once its trash has expired, an archive tests `undrop` only after a restore, which renews it.
+
+### Guards, and two cores
+
+`make guards` held for all 211 proofs, `seal-tried-mark` among them.
+
+`make test` on two cores, from a lone clone, failed two tests. Both were the system's fault, and neither test was changed: [surplus copies went to lost+found](bugs/surplus-copies-went-to-lost-and-found.md), and [a listing raced with adoption](bugs/found-listing-raced-with-adoption.md).
+With both fixed it took 33 minutes, on a busy machine and with 22 packages' results cached, and failed only the case `flap,9,0`. That failed 2 of 27 runs by itself, and none of 71 without 844b120a's wait for a ping. Counting a rejoin as a restart was a wrong guess: 13 of 80 failed.
+Neither run reached `faults/nemesis`.

@@ -107,3 +107,21 @@ So only a few jobs of a large batch run at once, which is as quick for the batch
 
 A job reserves its memory on all its nodes at once, and waits until it can. It may take half of what is free, so that a smaller job still fits, and none that is due
 later passes it meanwhile. A running job never waits for memory: what does not fit spills to disk, where it has only the room that results have.
+
+## Two faults at full load
+
+Both are expected failures in `admit/full_test.go`.
+
+**Too few nodes.** Each present user stands for one to come, however small their job, and a job never widens. Beside sixty jobs of 2^24 on 75 nodes, one of 2^30 gets 8 nodes and is priced at 5.6 s.
+The others end in 2.7 s, and it would then take 1.5. Refusing slow plans is the obvious cure, but narrow plans do less work, so it raises the p95.
+These are three seeds of `admit`'s simulation, with 400 jobs of 2^26 to 2^30 hashed samples, four a second, half of them in bursts of 16.
+
+| Plans refused | p95, s |
+|---|---|
+| **None** | 40.2, 22.7, 41.3 |
+| Over twice the job's length | 46.5, 24.3, 49.0 |
+| Over 1.5 times | 60.2, 34.1, 63.0 |
+
+A cure would have to widen a running job as nodes fall idle. That was not built.
+
+**Waiting behind a job that lacks room.** Letting others pass [showed no gain](a-core-among-a-thousand.md#what-was-tried-in-the-model).

@@ -1,6 +1,6 @@
 # The design review
 
-The reviewer had written none of the code. The questions were whether a newcomer can follow a sample from ingest to
+The reviewer, a model, had written none of the code. The questions were whether a newcomer can follow a sample from ingest to
 result, and find where a new response or file format goes; and what is dead, repeated, or doing two jobs.
 
 ## What was read

@@ -85,7 +85,7 @@ A link that several nodes of one machine share is never named.
 | Divide the segment's own busy time by its bytes | Not built. That has waits for a processor in it, and reads from the cache. |
 | **The kernel's busy time over its bytes, in spans of large requests** | Taken, as the part `throughput`. It keeps no rows away, so the evidence stays fresh. The planner has its own measure of the disks. |
 
-It has unit tests, and has not been run on capped disks. It takes the mean of a node's disks, so one slow disk among many is missed.
+It has unit tests, but did not name seven capped disks among 75. One cause is enough for that: peers are neighbours in the ring, so slow nodes in a row are judged beside each other. A test expected to fail shows it. It takes the mean of a node's disks, so one slow disk among many is missed.
 
 ## After followers took the calls
 

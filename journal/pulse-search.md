@@ -110,6 +110,9 @@ Programs were built, but not run, for an hour of 400 MHz to DM 2,000 in 4,096 ch
 
 ## A survey's rate
 
+A search of noise takes 1.05 to 1.16 times the arithmetic of its filterbanks, or 1.22 to 1.25 with samples of 1 µs. Its own part takes 0.56 to 0.59 s for 1,001 trials of 65,536 samples in 1,024 channels.
+Those are three runs of f219326c on one AVX2 core of an AMD EPYC, by `go test -run '^$' -bench 'Against|Search' ./internal/dsp/search ./internal/dsp/pulse`.
+
 `cost.py survey` searches 4 GiB of 400 MHz at 15,385 DMs up to 2,000, in 4,096 channels of 82 µs, with six coherent DMs. It ran on four nodes of one AVX2 machine with 32 cores, in turn before and after layouts were priced as they fit:
 
 | | Core-seconds | On the wire, GiB | A node's peak, GiB |

@@ -12,7 +12,7 @@ On 75 machines, 69% of all pairs of nodes would lose rows if they failed togethe
 | Sealing when cold | A week's recordings use nearly every pair of disks, so most of the risk stays. |
 | **Sealing whole pieces at close** | Chosen. Only this was built. |
 
-The chances of loss in the manual come from a Monte Carlo model over real tables of groups, with forced and weighted failures. It counts no disk as rebuilt until all are, which overstates the risk.
+The [chances of loss](#the-chance-of-loss) come from a Monte Carlo model over real tables of groups, with forced and weighted failures. It counts no disk as rebuilt until all are, which overstates the risk.
 
 ## Where the first design was changed
 
@@ -107,3 +107,16 @@ since twins must fetch the rows that the second copy gave them. With the rows ca
 - With over m homes away for longer than `--repair-after`, a group moves to homes that can be given nothing. The old ones hand over their files when they return, and readers look there meanwhile.
 - Maintenance still refuses two nodes that are the homes of one page or one spare.
 - Small racks beside a large one take more than their share, since each must give a stripe its m homes.
+
+## The chance of loss
+
+These are yearly chances of losing any row, from a Monte Carlo model of 75 nodes in five racks, with 300 disks of 14 TB that are 80% full. Each column is a separate risk.
+The rates are guesses: 2% of disks and 1% of nodes fail each year, and each node gives a rebuild 100 MB/s.
+
+| | Failures are independent | They are ten times likelier in a rebuild | A yearly power cut kills 0.2% of disks | It kills 1% of nodes | Hours to rebuild a disk |
+|---|---|---|---|---|---|
+| Two copies | 0.6% | 6% | 10% | 16% | 0.8 |
+| 9+3 | 0.000004% | 0.005% | 0.004% | 0.7% | 4.1 |
+| 9+3, with four recordings unsealed | 0.005% | 0.05% | 0.4% | 2% | |
+
+The figures were recorded in commit 31f710e9. The model was a prototype that is not in the repository, so no command here repeats them.

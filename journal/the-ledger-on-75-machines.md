@@ -51,7 +51,7 @@ The cures were fitted to those timelines in the model, which had been wrong abou
 
 ## The second run
 
-Commit 59d2b3bc and 0.3.0 ran on another 75 such machines, in five turns. The links were not probed. [The manual](../docs/performance.md#sixty-users) has the sixty users.
+Commit 59d2b3bc and 0.3.0 ran on another 75 such machines, in five turns. The links were not probed. [Another page](figures-before-0.4.0.md) has the sixty users.
 
 | Seconds, every job | 59d2b3bc | 0.3.0 |
 |---|---|---|
@@ -78,7 +78,7 @@ Commit 59d2b3bc and 0.3.0 ran on another 75 such machines, in five turns. The li
 - `--bits 8` gains only where disks are slow. Racks were not tried.
 - A search of the 21 s recording, with `--dm 0:2000:0.13 --channels 4096 --average 8`, took 16.6 and 11.1 s against a predicted 7.5 and 8.1, and sent 4 to 5 bytes a sample. Both runs listed the same eight pulses, 2.68 s apart, at the trial nearest the pulsar's DM. They were not verified. The last 7% of the tasks took about half of the time.
 
-## Questions for a third loan
+## Questions for a third run
 
 Fifteen machines showed the gain of fewer bytes and of kept edge series. They can't show these:
 
@@ -87,9 +87,9 @@ Fifteen machines showed the gain of fewer bytes and of kept edge series. They ca
 - Are a tenth of the disks now named when they are slow, and what do they cost?
 - Where is the sixty users' p95 now, and has the search's tail gone?
 
-Eight of the machines would answer whether a flood of jobs is fair where each node has its own disk, so that has a small loan of its own.
+Eight of the machines would answer whether a flood of jobs is fair where each node has its own disk, so that is a small run of its own.
 
-## The third loan's answers
+## The third run
 
 The order was 87f1d1dc, then 0.3.0, then 37bb2a44, on the same machines. Each cell has every job's seconds, in order, and a semicolon parts the two builds. All but the searches and the mix were checked in patches, and the worst error was 6.1e-7.
 
@@ -103,7 +103,7 @@ The order was 87f1d1dc, then 0.3.0, then 37bb2a44, on the same machines. Each ce
 | Seven nodes' disks at 100 MiB/s, with the edge series kept | | 5.94, 5.13, 5.23, 4.88, 5.41 | 1.4 times the quiet job |
 | The second copy sent | | 7.80, 6.92, 7.75 | |
 | 2^28 samples | 1.83, 1.38, 1.28, 1.26 | 1.07, 1.04, 1.04, 0.84 | 1.3 |
-| 2^30, packed on three nodes, a long sweep | | 4.19, 4.26, 2.48 | it took 2.4 on the second loan |
+| 2^30, packed on three nodes, a long sweep | | 4.19, 4.26, 2.48 | it took 2.4 in the second run |
 
 **Fifteen machines flattered the gain.** They gave 1.9 at both DMs. On 75 the bytes are as modelled, but the job takes 3.7 s where the model gives 2.9. Jobs also got steadily quicker over the first six. Neither is explained, and nor are the two slow packed jobs.
 
@@ -121,9 +121,9 @@ The order was 87f1d1dc, then 0.3.0, then 37bb2a44, on the same machines. Each ce
 
 The aims were 1.3 for voltages and 1.1 for a profile, so sealing stays on request. The commit that makes it the default is in `not-taken/`.
 
-**Sixty users**, once, with no hog and no crash: in bursts the p50 was 0.96 s and the p95 4.13, and full load gave 27,560 jobs an hour. The second loan's p95 was 4.3 with both, so it has hardly moved.
+**Sixty users**, once, with no hog and no crash: in bursts the p50 was 0.96 s and the p95 4.13, and full load gave 27,560 jobs an hour. The second run's p95 was 4.3 with both, so it has hardly moved.
 The two slowest jobs were of 2^28 hashed samples, planned as `cache` on 8 nodes, whose `decimate` took 2.4 and 3.1 s where 0.05 was predicted. At full load, jobs of 2^30 were spread on only 4 nodes and took 43 s.
-The p99 of acknowledgements there was 10 s, against 2.8 on the second loan.
+The p99 of acknowledgements there was 10 s, against 2.8 in the second run.
 
 **The search** took 45 and 48 s, where it had taken 11 to 17, and sent 126 GB.
 

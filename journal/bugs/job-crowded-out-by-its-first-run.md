@@ -16,6 +16,15 @@ Jobs with a checkpoint were left out, as having few rows to lose. Another tester
 A third tester filled the disks from outside. The job gave up its checkpoint, and with it its 30 minutes of patience, and failed. Its driver then kept the patience, and lost it at a takeover, so now its record does
 (`TestAJobThatGaveUpItsCheckpointStillWaitsForDisksThatOthersHaveFilled`).
 
+**The tests hung now and then.** Their worker only said once that it had restarted, and sometimes to an attempt that a spare had just beaten. The driver ignores such an answer, so it knew of no loss, and waited its 30 minutes.
+With the waits shortened, 15 of 240 runs hung, still in the job's first run.
+
+- The first cure counted every beaten attempt as a loss. That ended the hangs, but most jobs beat some attempt, even of a task that stores nothing. They would have given up their checkpoints whenever others filled the disks.
+- A later report of two stalls in 24 blamed the collector. It did not repeat in over 1,100 runs, most with shortened waits, and was probably slowness. With twelve processes on three cores, a sound run takes 120 to 150 s.
+  For most of that the driver is in `awaitRoom`, and the test went on collecting even after the files had gone.
+- The product's own fault was that only a failed call told of a restart. A worker that restarted while its job waited for room was never counted. A worker now says, as it joins, whether the run is new to it,
+  and the driver knows whether it should be (`TestAWorkerThatRestartsWhileItsJobWaitsForRoomMayHaveLeftRows`). That replaced the first cure. The tests' worker now does forget its run, just after it has stored rows.
+
 **Cost.** Such a job still waits first: 45 s, or with a checkpoint as long as it had run. One that can't fit at all fails after one more run.
 
 **Test.** `TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem`. The tester's job is done after 61 s.

@@ -20,3 +20,9 @@
 | `warming-only-after-growth.diff` | 8d227ee6 | a small result does not restart a local node's warming (the same) |
 | `resting-a-flood-of-reads.diff` | 581da05b | a flood's read keeps its turn for a while, and spreads its reply over that ([fair shares](../fair-shares.md)) |
 | `dealing-sealed-runs.diff` | 8d227ee6 | stretches that ignore a seal's strays, and twins' halves in turn ([decoding](../decoding.md)) |
+| `caching-far-rows.diff` | 396704cb | a node caches its neighbours' rows, so that repeated jobs send nearly nothing ([fewer bytes](../fewer-bytes.md)) |
+| `last-joins-stay.diff` | 2017d597 | the planner does not expect a job's last joins to move (the same) |
+| `passing-on-other-nodes.diff` | 772ecfd5 | jobs on other nodes pass one that waits for memory, with the model's workloads for 500 nodes ([a core among a thousand](../a-core-among-a-thousand.md)) |
+| `bounded-passing.diff` | 729fe3b8 | such passing, with a bound on how long the passed job waits (the same) |
+| `sealing-by-default.diff` | 0b645b7b | recordings are sealed unasked ([why not](../the-ledger-on-75-machines.md#the-third-run)) |
+| `cheaper-verdicts.diff` | 7ae9a93a | a search judges a giant pulse's candidates in two thirds of the processor time ([giant pulses](../bugs/giant-pulses-slowed-a-search.md)) |
