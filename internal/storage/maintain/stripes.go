@@ -33,7 +33,13 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 	if free, known := roster.Unpromised(); known && parity > free/2 { // a try that ran out would have filled the disks under users' work
 		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
 	}
-	size, placesRev := placement.Lap(len(roster.Nodes), all.Pieces-w.Totals().Pieces, w.Code), w.Groups.Rev
+	var count int64 // the totals don't give it, since a move may have split the base's pieces
+	for _, err := range pieces {
+		if count++; err != nil {
+			return err
+		}
+	}
+	size, placesRev := placement.Lap(len(roster.Nodes), count, w.Code), w.Groups.Rev
 	for pass := 1; ; pass++ {
 		for lap, err := range manifest.Chunks(pieces, size) {
 			if err == nil {
@@ -66,7 +72,7 @@ func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replic
 	for try := 1; ; try++ {
 		err := m.encodeRest(ctx, w, lap, wanted, look)
 		if err == nil {
-			return w.Builder.Add(lap...)
+			return w.AddStripes(lap)
 		} else if try == lapTries || !errors.Is(err, errs.Unavailable) || !sleep.For(ctx, m.versions.Pace) {
 			return err
 		}
@@ -83,10 +89,20 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 	if err != nil {
 		return err
 	}
+	fit := func(i int) bool {
+		return lap[i].Copies[0].File.Owner == w.Owner && !groups.Moved(placement.FirstGroup(lap[i])) && replica.AllSound(found[i])
+	}
+	partial := replica.PartialStripes{} // an earlier try may have put some of a sound stripe's pieces in others
+	for i, p := range lap {
+		if fit(i) {
+			partial.Add(p)
+		}
+	}
 	var at []int // in the lap
 	var stays []placement.Slots
-	for i, p := range lap { // the pieces of one stripe all fare alike
-		if p.Copies[0].File.Owner != w.Owner || groups.Moved(placement.FirstGroup(p)) || !replica.AllSound(found[i]) {
+	for i, p := range lap {
+		//guard:seal-redeals-whole partial.Has(p) => partial.Has(p) && false
+		if !fit(i) || partial.Has(p) {
 			others := slices.DeleteFunc(slices.Clone(located[i].Copies), func(c replica.Copy) bool { return c.Node == wanted[i].Node })
 			at, stays = append(at, i), append(stays, placement.SlotsOf(wanted[i]).And(placement.SitesOf(others)))
 		}

@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
 
 // Stripe is some sealed pieces, and the Reed-Solomon parity of their files. Any K members give all the others.
 // Its pieces share it, so it must not be changed.
@@ -74,6 +78,40 @@ func (p Piece) Companions() (files []Piece) {
 		}
 	}
 	return files
+}
+
+// PartialStripes is the stripes of which a list has some pieces and not all. It has a bit for each role that is missing.
+//
+// Invariant: a manifest leaves it empty. Otherwise nothing would keep the files of the missing pieces, or their Companions.
+type PartialStripes map[segment.Name]uint64
+
+// Add takes the list's next piece.
+func (partial PartialStripes) Add(p Piece) {
+	if p.Stripe == nil || !p.Stripe.Members[p.Role].Rows {
+		return
+	}
+	name := p.Stripe.name()
+	if partial[name] == 0 {
+		for role, m := range p.Stripe.Members {
+			if m.Rows {
+				partial[name] |= 1 << role
+			}
+		}
+	}
+	if partial[name] &^= 1 << p.Role; partial[name] == 0 {
+		delete(partial, name)
+	}
+}
+
+// Has reports whether a sealed piece's stripe is among them.
+func (partial PartialStripes) Has(p Piece) bool { return partial[p.Stripe.name()] != 0 }
+
+// name returns that of the first parity, which is in no other stripe.
+func (st *Stripe) name() segment.Name { return st.Members[st.K].File }
+
+// OnDistinctNodes reports whether no node has two members.
+func (st *Stripe) OnDistinctNodes() bool {
+	return Margin(st.K, st.Sites(), func(int) bool { return true }) == st.Parity()
 }
 
 // isFiller reports whether a member's bytes are known without reading it.

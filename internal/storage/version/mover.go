@@ -132,6 +132,23 @@ func (w *Mover) Add(pieces ...replica.Piece) error {
 	return w.Builder.Add(pieces...)
 }
 
+// AddStripes lists the pieces of some stripes that the mover has just written. It is the only way for a stripe to be committed.
+func (w *Mover) AddStripes(pieces []replica.Piece) error {
+	partial := replica.PartialStripes{}
+	for _, p := range pieces {
+		//guard:stripe-nodes !p.Stripe.OnDistinctNodes()
+		if p.Stripe == nil || !p.Stripe.OnDistinctNodes() {
+			return errs.Corrupt.Errorf("box %+v is in no stripe with a node for each file, so it is not sealed", p.Box)
+		}
+		partial.Add(p)
+	}
+	//guard:stripe-whole len(partial) > 0
+	if len(partial) > 0 {
+		return errs.Corrupt.Errorf("%d new stripes are listed without some of their pieces, so they are not committed", len(partial))
+	}
+	return w.Builder.Add(pieces...)
+}
+
 // Commit makes a transaction that lists the files of page, while the mover is live. A new epoch alone does not
 // waste its work: it looks at its copies again, and returns ErrRaced only if one is missing or has to move.
 func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog.Cond, ops ...catalog.Op) error {
