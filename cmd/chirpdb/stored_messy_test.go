@@ -42,7 +42,7 @@ type messyRecord struct {
 	Port int
 	// HasPrivacy is false for release 0.2.0, which also had no trash, dumps, checkpoints or lost+found.
 	HasPrivacy bool
-	// HasStripes is true from release 0.4.0, which also brought joins, searches and narrow voltages.
+	// HasStripes is true from release 0.4.0.dev0, which also brought joins, searches and narrow voltages.
 	HasStripes bool `json:",omitempty"`
 	// Job was running, and had a checkpoint.
 	Job    string `json:",omitempty"`

@@ -170,8 +170,7 @@ bob dedisperse low --dm 0.1 --output profile --bins 8 --period 0.00005 --period 
 
 	stripesAfterBackup = `
 ada ingest lost.sealed 38:100000
-ada seal lost.sealed --free-spare
-ada amend lost.sealed --freq 1500`
+ada seal lost.sealed --free-spare`
 
 	stripesAfterRestore = `
 ada dedisperse unfinished --so-far --dm 0.1 --output filterbank --average 256 --into so.far
