@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"maps"
@@ -38,8 +39,9 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 			fresh = append(fresh, name)
 		}
 	}
+	unscrubbed := slices.DeleteFunc(slices.Clone(fresh), k.uncommitted.Remove)
 	for _, seg := range k.files.Local() {
-		seg.ScrubLinks(ctx, fresh)
+		seg.ScrubLinks(ctx, unscrubbed)
 	}
 	byOwner := map[uint64]map[segment.Name]bool{}
 	for _, name := range fresh {
@@ -50,7 +52,12 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 	}
 	for owner, names := range byOwner {
 		unmended, err := k.mendFiles(ctx, owner, names)
-		if err != nil {
+		if errors.Is(err, errUncommitted) {
+			for name := range names {
+				k.uncommitted.Add(name, true)
+			}
+			continue
+		} else if err != nil {
 			failure = err
 			continue
 		}
@@ -66,19 +73,34 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 	return failure
 }
 
+// errUncommitted says that an owner has listed no files so far, but may yet.
+var errUncommitted = errors.New("the files have yet to be committed")
+
 // mendFiles returns the files that it can't mend. Unless those are further copies, it marks their versions as hurt.
 func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
 	owners, err := k.versions.Owners(ctx, []uint64{owner}, true)
-	if err != nil || len(owners[0].Holdings) == 0 {
+	if err != nil {
 		return nil, err
+	}
+	o := owners[0]
+	if len(o.Holdings) == 0 {
+		//guard:damage-awaits-commit o.Live
+		if o.Live {
+			return nil, errUncommitted
+		}
+		return nil, nil
 	}
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o := owners[0]
 	var hurt []*version.Holding
 	unmended := map[segment.Name]bool{}
+	for name := range names { // a rotten file that is not listed yet may be in the owner's next commit
+		for _, seg := range k.files.Local() {
+			unmended[name] = unmended[name] || o.Live && seg.IsRotten(name)
+		}
+	}
 	unread := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		var further []replica.Copy
 		if need.Further() {
@@ -86,6 +108,9 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 		}
 		located := groups.Locate(p)
 		homes := located.Copies
+		for _, c := range homes {
+			delete(unmended, c.File)
+		}
 		for _, c := range slices.Concat(homes, further) {
 			if c.Node != k.versions.Node || !names[c.File] {
 				continue

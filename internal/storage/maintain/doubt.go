@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -38,6 +39,8 @@ type doubts struct {
 	unclaimed bool
 	// damaged is the owners of files that reads have found missing or rotten, and that have yet to be mended or marked.
 	damaged []uint64
+	// unconverted is a version of an earlier release, if any is left. Its files are in no group, so any disk may have them.
+	unconverted *signal.Ref
 	// margins is only for showing, since it is up to a tick old.
 	margins margins
 }
@@ -70,13 +73,21 @@ func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
 
 // doubts asks every node, and then the catalog.
 func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
+	unconverted, err := k.Unconverted(ctx, 1) // first, so that one which is converted meanwhile is in groups when the nodes are asked
+	if err != nil {
+		return nil, err
+	}
 	roster := k.files.Roster()
 	present, silent := askAll[presence](ctx, k, rollCallPath, struct{}{})
 	d, err := k.recordedDoubts(ctx, roster, present)
-	if err == nil {
-		d.down = union(d.down, silent)
+	if err != nil {
+		return nil, err
 	}
-	return d, err
+	d.down = union(d.down, silent)
+	if len(unconverted) > 0 {
+		d.unconverted = &unconverted[0].Ref
+	}
+	return d, nil
 }
 
 // recordedDoubts goes by the catalog for the nodes that are not among those present.

@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -76,10 +77,14 @@ type Keeper struct {
 	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
 	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
 	SealsUnasked bool
+	// Unconverted lists up to limit versions of an earlier release that have yet to be converted. Set it before any use.
+	Unconverted func(ctx context.Context, limit int) ([]api.AtRisk, error)
 
 	doubted inbox[uint64] // owners that may have files to delete here
 	// unmended has the damaged files whose last try failed.
 	unmended *lru.Cache[segment.Name, backoff]
+	// uncommitted has those that await their owner's commit. They are tried at every tick, but their links are scrubbed only once.
+	uncommitted *lru.Cache[segment.Name, bool]
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied *lru.Cache[replica.Copy, segment.Name]
 	// served has when shares of stripes were last found to have the right files.
@@ -95,6 +100,7 @@ type Keeper struct {
 	leaving   sync.Map      // of share: those that are deleting files
 	gifts     sync.Map      // of share to gift: those that a move has no more need of, or no room for
 	booked    sync.Map      // of replica.Store.DiskOf to *bookings
+	fenced    sync.Map      // of segment to *replica.Roster: see isSegmentDrained
 	tidying   chan struct{} // full during a round
 	decoding  chan struct{} // full during a turn of giveWayToJobs
 
@@ -112,6 +118,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 	k.reclaimer.Keeper, k.files.Reclaiming = k, k.reclaimer.isReclaiming
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
+	k.uncommitted, _ = lru.New[segment.Name, bool](1 << 16)
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	k.served, _ = lru.New[serving, time.Time](1 << 12)
 	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)

@@ -42,16 +42,34 @@ func (k *Keeper) DrainedSegments(ctx context.Context) (drained []int) {
 			continue
 		}
 		for _, id := range n.Draining {
-			d, err := k.doubts(ctx)
-			if err != nil {
-				continue
-			}
-			if vacant, _ := k.vacantIn(ctx, d, n.ID, exposure{Segments: []int{id}, Coming: true}); vacant { // it is false after any failure
+			if k.isSegmentDrained(ctx, n.ID, id) {
 				drained = append(drained, id)
 			}
 		}
 	}
 	return drained
+}
+
+// isSegmentDrained is false after any failure. Like Drained it begins an epoch and looks again, for the sake of commits in flight.
+// But status asks for as long as the disk stays in, so one epoch serves until the roster changes.
+func (k *Keeper) isSegmentDrained(ctx context.Context, node, id int) bool {
+	roster := k.files.Roster()
+	look := func() bool {
+		d, err := k.doubts(ctx)
+		if err != nil {
+			return false
+		}
+		vacant, _ := k.vacantIn(ctx, d, node, exposure{Segments: []int{id}, Coming: true})
+		return vacant
+	}
+	if last, _ := k.fenced.Load(id); last != roster {
+		//guard:drain-segment-epoch version.NewEpoch()
+		if !look() || k.versions.Commit(ctx, nil, version.NewEpoch()) != nil {
+			return false
+		}
+		k.fenced.Store(id, roster)
+	}
+	return look()
 }
 
 // vacant is one look for Drained. A removal can't be undone, so it also waits for the groups in which
@@ -99,6 +117,10 @@ func (k *Keeper) checkMended(ctx context.Context, d *doubts, node int) error {
 
 // vacantIn reports whether nothing depends on a node, or on the part of it that a question names.
 func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposure) (bool, error) {
+	//guard:drain-unconverted d.unconverted != nil
+	if d.unconverted != nil {
+		return false, nil
+	}
 	// Unclaimed files come first, since adoption takes them from here into groups.
 	//guard:drain-unclaimed node => -1
 	if some, err := k.unclaimedOn(ctx, node); some {

@@ -28,6 +28,9 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 		return err
 	}
 	away := without(union(maintained, d.down), node)
+	if d.unconverted != nil && len(away) > 0 {
+		return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, away[0], BringThemBack)
+	}
 	starting := without(d.unproven(), away...)
 	var out exposure // each question adds to those before it, since a group's homes may be out for different reasons
 	refuse := func(q exposure, why string, args ...any) error {

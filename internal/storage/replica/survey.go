@@ -233,7 +233,7 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 		case seg == nil:
 			seen[i] = Gone
 		case in.Depth == ByName:
-			seen[i] = conditionAfter(seg, seg.Check(c.File, p.Size))
+			seen[i] = s.lookFor(seg, c.File, p.Size)
 		default:
 			group.Go(func() error {
 				sum, err := SumOnDevice(ctx, seg, in.Class, c.File, p)
@@ -245,6 +245,16 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 		}
 	}
 	return seen, group.Wait()
+}
+
+// lookFor returns the condition of a file by its name, and reports it as damaged if the segment should have it. Surveys also ask for files that never were here.
+func (s *Store) lookFor(seg *segment.Segment, name segment.Name, size int64) Condition {
+	found := conditionAfter(seg, seg.Check(name, size))
+	//guard:survey-reports found == Gone
+	if found == Gone && !seg.Status().Indexing && !seg.Unlisted(name) { // an audit follows the indexing
+		s.noteDamage(name)
+	}
+	return found
 }
 
 // SumOnDevice rereads a file, and returns the Sum that it has as a copy of p.

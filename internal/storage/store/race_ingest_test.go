@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -55,6 +56,29 @@ func TestABatchIsNotCommittedToANodeThatHasBeenDrained(t *testing.T) {
 	}
 	c.must(batch.finish())
 	c.must(second(c.safe(3)))
+}
+
+// drainSegment returns once every node has heard of it.
+func (c *cluster) drainSegment(id int) {
+	c.must(c.stores[id/perNode].upgrader.MigrateDisks(c.ctx)) // as its start would have
+	c.must(c.members.Views[0].DrainSegment(c.ctx, id/perNode, id, true))
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return !s.Files.Roster().Draining[id] }))
+	})
+}
+
+//proves:drain-segment-epoch
+func TestABatchIsNotCommittedToADiskThatHasBeenDrained(t *testing.T) {
+	t.Parallel()
+	c, disk := newCluster(t, 4), onNodes1And3.OnSegments[0]
+	_, batch := c.pauseBatch(small(1))
+	c.forgetNotes()
+	c.drainSegment(disk)
+	c.must(errIf(len(c.stores[0].DrainedSegments(c.ctx)) == 0))
+	c.must(batch.finish())
+	if copies := c.pieces("x")[0].Copies; copies[0].Segment == disk {
+		t.Errorf("segment %d is drained, and then has a batch: %v", disk, copies)
+	}
 }
 
 //proves:drain-second-look

@@ -51,7 +51,7 @@ func New(c Config) *Store {
 	})
 	keeper := maintain.New(versions, c.Peers, upgrade.DecodeTop)
 	upgrader := upgrade.New(versions, keeper.ListedInLost)
-	upgrader.Jobs = c.Jobs
+	upgrader.Jobs, keeper.Unconverted = c.Jobs, upgrader.Unconverted
 	ingester := ingest.New(versions)
 	ingester.UpgradeDump = upgrader.UpgradeDump
 	return &Store{versions, read.New(versions), ingester, keeper, upgrader}

@@ -3,18 +3,12 @@ package store
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 )
-
-// The Keeper knows nothing of migrations, or of the versions that they could not convert, whose files are in no group.
-// So this file adds them to each of its all-clears.
 
 // Migrating describes the migration that the gate waits for, or returns nil.
 func (s *Store) Migrating(ctx context.Context) (*api.Migration, error) {
@@ -57,30 +51,6 @@ func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
 		health.Restricted, err = s.upgrader.Restricted(ctx)
 	}
 	return health, err
-}
-
-// Drained is the Keeper's, but no node is while any version is unconverted.
-func (s *Store) Drained(ctx context.Context, node int) (bool, error) {
-	if unconverted, err := s.upgrader.Unconverted(ctx, 1); len(unconverted) > 0 || err != nil {
-		return false, err
-	}
-	return s.Keeper.Drained(ctx, node)
-}
-
-// Spare is the Keeper's, but only one node may be away while any version is unconverted.
-func (s *Store) Spare(ctx context.Context, node int, maintained []int) error {
-	unconverted, err := s.upgrader.Unconverted(ctx, 1)
-	if err != nil {
-		return err
-	}
-	roster := s.Files.Roster()
-	for other := range roster.Nodes {
-		away := slices.Contains(maintained, other) || !roster.Is(other, member.Removed) && !s.Files.Reachable(roster, other)
-		if len(unconverted) > 0 && other != node && away {
-			return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, other, maintain.BringThemBack)
-		}
-	}
-	return s.Keeper.Spare(ctx, node, maintained)
 }
 
 // PurgeFound is the Keeper's, but is refused while any version is unconverted.

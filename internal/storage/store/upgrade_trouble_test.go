@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -218,6 +219,7 @@ func TestAnOldVersionIsReadWhileOneOfItsNodesIsDown(t *testing.T) {
 	}
 }
 
+//proves:drain-unconverted
 func TestNoNodeIsGivenUpWhileAVersionIsUnconverted(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 4), newSource(1, signal.Int8, 1, 1000)
@@ -240,13 +242,22 @@ func TestNoNodeIsGivenUpWhileAVersionIsUnconverted(t *testing.T) {
 	c.start(3)
 	c.drain(1)
 	c.chores()
-	c.eventually(func() error { // no group has its files
-		drained, err := s.Keeper.Drained(c.ctx, 1)
-		return errors.Join(err, errIf(!drained))
+	c.eventually(func() error {
+		return errIf(!s.Files.Reachable(s.Files.Roster(), 2) || !s.Files.Reachable(s.Files.Roster(), 3))
 	})
 	if drained, err := s.Drained(c.ctx, 1); drained || err != nil {
 		t.Errorf("with a copy of its rows on node 1, drained is %v, %v", drained, err)
 	}
+	disk := pieces[0].Copies[0].Segment
+	c.drainSegment(disk)
+	c.chores()
+	if drained := s.DrainedSegments(c.ctx); len(drained) > 0 {
+		t.Errorf("with a copy of its rows on segment %d, segments %v are drained", disk, drained)
+	}
+	c.run().eventually(func() error { return errIf(len(s.DrainedSegments(c.ctx)) == 0) })
+	c.drainAndRemove(1)
+	c.disks[disk].Intercept(failing(syscall.EIO, "open"))
+	c.must(c.reads("x", src))
 }
 
 func TestNodesHearOfFullDisksAfterAnUpgrade(t *testing.T) {
