@@ -239,6 +239,9 @@ func describeMargins(w io.Writer, h *api.StorageHealth) {
 	if len(parts) > 0 {
 		fmt.Fprintf(w, "Margin, in nodes that may yet be lost: %s.\n", strings.Join(parts, ", "))
 	}
+	if h.BytesCrowded > 0 {
+		fmt.Fprintf(w, "%s would not survive the loss of a rack, until the other racks have enough nodes that are up and have room.\n", sizeText(h.BytesCrowded))
+	}
 	if h.Weakened > 0 {
 		fmt.Fprintf(w, "%s files, but could still lose a node.\n", countText(h.Weakened, "version lacks some of its", "versions lack some of their"))
 	}

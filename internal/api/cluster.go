@@ -167,6 +167,8 @@ type StorageHealth struct {
 	BytesByMargin map[int]int64 `json:"bytes_by_margin,omitempty"`
 	// BytesShort is those of them that should have three copies, and have fewer within reach.
 	BytesShort int64 `json:"bytes_without_third_copy"`
+	// BytesCrowded is those that would be out of reach without one named rack.
+	BytesCrowded int64 `json:"bytes_needing_one_rack,omitempty"`
 	// Weakened counts the versions that lack some file, but can still lose a node.
 	Weakened int `json:"weakened,omitempty"`
 	// Unsealed is zero if the cluster is too small for stripes.

@@ -11,7 +11,7 @@ type Seal struct {
 	// A stripe has Data pieces and Parity more files, each on a node of its own. Any Parity of them may be lost.
 	Data   int `json:"data"`
 	Parity int `json:"parity"`
-	// Proven says that every file has since been read back from its device.
+	// Proven says that every file has since been read back from its device, and that no rack now has more than Parity of a stripe.
 	Proven bool `json:"proven"`
 	// SpareUntil is when the copies from before the seal are to be freed. It is zero once they have been.
 	SpareUntil time.Time `json:"spare_until,omitzero"`
@@ -26,6 +26,12 @@ func (s Seal) String() string {
 	default:
 		return code + ", proven, with a spare until " + s.SpareUntil.UTC().Format(time.DateOnly)
 	}
+}
+
+// Unproven returns a copy that is not Proven.
+func (s Seal) Unproven() *Seal {
+	s.Proven = false
+	return &s
 }
 
 // LeastSeal returns that of a join, given its members': the one that survives least, with the last of the spares. It is nil if any is.

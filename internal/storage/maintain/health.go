@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -38,19 +37,21 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		return health, err
 	}
 	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
-	health.BytesByMargin, health.BytesShort = d.margins.Bytes, d.margins.Short
+	health.BytesByMargin, health.BytesShort, health.BytesCrowded = d.margins.Bytes, d.margins.Short, d.margins.Crowded
 	health.LostAndFound = unknown.pending() || d.unclaimed
 	if health.Unsealed, err = k.unsealed(ctx); err != nil {
 		return health, err
 	}
-	hurt, _, err := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
-	if err != nil {
-		return health, err
-	}
 	refs := map[signal.Ref]bool{}
-	var sorted []signal.Ref // the hurt ones first, since only they can have lost both copies to one node's trouble
-	for _, e := range hurt {
-		refs[version.RefIn(e.Key)], sorted = true, append(sorted, version.RefIn(e.Key))
+	var hurt []signal.Ref // these go first, since only they can have lost both copies to one node's trouble
+	for ref, err := range k.hurt(ctx, d) {
+		if err != nil {
+			return health, err
+		} else if len(hurt) > maxAssessed {
+			break
+		} else if !refs[ref] {
+			refs[ref], hurt = true, append(hurt, ref)
+		}
 	}
 	partial, err := k.addExposed(ctx, d, refs)
 	if err == nil && d.blind() {
@@ -61,12 +62,12 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if err != nil {
 		return health, err
 	}
-	for _, ref := range sorted {
+	for _, ref := range hurt {
 		delete(refs, ref)
 	}
-	sorted = append(sorted, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
+	sorted := slices.Concat(hurt, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version))
-	})...)
+	}))
 	risks := make([]assessment, min(len(sorted), maxAssessed))
 	var surveyed atomic.Int64
 	var cut, hurtCut atomic.Bool

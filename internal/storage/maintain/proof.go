@@ -59,7 +59,7 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref) error {
 // showStripes returns nil if each file of a sealed version's holding is on its home, and each page has copies enough to survive what the stripes do.
 // Otherwise it has what is missing made.
 func (k *Keeper) showStripes(ctx context.Context, v *version.Version, depth replica.Depth) (short error) {
-	look := surveyor(k.versions.SurveyCopies)
+	look, racks := surveyor(k.versions.SurveyCopies), placement.RacksOf(k.files.Roster())
 	files := (&version.Owner{ID: v.Holding.Owner}).Files(k.versions.Opener(ctx, segment.Background, v.Groups), v.NewHolding())
 	err := look.all(ctx, v.Groups, files, depth, func(chunk surveyed) (err error) {
 		for i, p := range chunk.pieces {
@@ -71,6 +71,10 @@ func (k *Keeper) showStripes(ctx context.Context, v *version.Version, depth repl
 			}
 			if p.Stripe != nil && found[0] == replica.Gone && depth == replica.ByReread { // its pages may pass their checksums, and then no repair would look twice
 				k.mendCopy(ctx, v.Groups, chunk.listed[i], 0, offered{Wrong: true})
+			}
+			//guard:proof-racks racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) => racks == nil
+			if short == nil && p.Stripe != nil && racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) {
+				short = errs.Unavailable.Errorf("the stripes of %s have too many files in one rack, so %w", v.Ref(), errUnproven)
 			}
 			//guard:proof-margin p.Margin(found) < v.Seal.Parity
 			if short == nil && p.Margin(found) < v.Seal.Parity {

@@ -71,6 +71,11 @@ type shareState struct {
 	due             time.Time
 }
 
+// margin returns how many more nodes the share's group may lose, as far as this node knows.
+func (s *shareState) margin(g placement.Group, view placement.View) int {
+	return g.Margin(s.place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(s.lacking, home) })
+}
+
 func (r *repairer) step(ctx context.Context) (err error) {
 	s := r.versions
 	epochs, err := s.Catalog.FollowShared(ctx, version.EpochKey)
@@ -186,11 +191,12 @@ func (r *repairer) startDue(ctx context.Context) {
 		margin int
 		draw   uint64 // the same on every node, so that a group's homes come to it together
 	}
-	view := r.versions.View(r.files.Roster())
+	roster := r.files.Roster()
+	view, racks := r.versions.View(roster), placement.RacksOf(roster)
 	var due []ranked
 	for sh, state := range r.states {
-		if !state.busy && monotonic.Now().After(state.due) && r.needsWork(view, sh, state) {
-			due = append(due, ranked{sh, sh.group.Margin(state.place.Homes, view.Out), xxh3.HashString(sh.group.String())})
+		if !state.busy && monotonic.Now().After(state.due) && (r.needsWork(view, sh, state) || r.mayPart(view, racks, sh, state)) {
+			due = append(due, ranked{sh, state.margin(sh.group, view), xxh3.HashString(sh.group.String())})
 		}
 	}
 	slices.SortFunc(due, func(a, b ranked) int { return cmp.Or(a.margin-b.margin, cmp.Compare(a.draw, b.draw)) })
@@ -239,6 +245,19 @@ func (r *repairer) needsWork(view placement.View, sh share, state *shareState) b
 	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.place.Homes.Any(view.Out)
 	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, compared)
 	return step != placement.Rest && step != placement.Wait
+}
+
+// mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the
+// group, so nothing that happens there puts the share in doubt. The search is costly, so one that fails puts off the next.
+func (r *repairer) mayPart(view placement.View, racks placement.Racks, sh share, state *shareState) bool {
+	if !racks.Crowded(sh.group, state.place.Homes) || state.place.Homes.Any(view.Out) {
+		return false
+	}
+	_, ok := r.versions.PartRacks(placement.Housed{Group: sh.group, Place: state.place}, nil)
+	if !ok {
+		state.due = monotonic.Now().Add(retryPaces * r.versions.Pace)
+	}
+	return ok
 }
 
 func (r *repairer) work(ctx context.Context, sh share) {

@@ -199,10 +199,13 @@ type margins struct {
 	Bytes map[int]int64 `json:"bytes,omitempty"` // by margin
 	// Short is those that should have further copies, and have too few copies within reach.
 	Short int64 `json:"short,omitempty"`
+	// Crowded is those that could not lose some rack.
+	Crowded int64 `json:"crowded,omitempty"`
 }
 
 func (m *margins) add(o margins) {
-	if m.Short += o.Short; m.Bytes == nil {
+	m.Short, m.Crowded = m.Short+o.Short, m.Crowded+o.Crowded
+	if m.Bytes == nil {
 		m.Bytes = map[int]int64{}
 	}
 	for margin, bytes := range o.Bytes {
@@ -217,14 +220,18 @@ func (r *repairer) margins() (all margins) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster := r.files.Roster()
-	view := r.versions.View(roster)
+	view, racks := r.versions.View(roster), placement.RacksOf(roster)
 	for sh, state := range r.states {
 		place, here := state.place, r.site(sh.segment)
+		crowded := racks.Crowded(sh.group, place.Homes)
 		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
 			data, _ := place.Homes.Cut(sh.group.K)
 			counted := data.Where(func(home replica.Site) bool { return home == here || view.Out(home) && place.Lead(here, view) })
-			margin := sh.group.Margin(place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(state.lacking, home) })
-			all.add(margins{Bytes: map[int]int64{margin: int64(len(counted)) * state.digest.Bytes}})
+			bytes := int64(len(counted)) * state.digest.Bytes
+			all.add(margins{Bytes: map[int]int64{state.margin(sh.group, view): bytes}})
+			if crowded {
+				all.Crowded += bytes
+			}
 			continue
 		} else if !place.Lead(here, view) {
 			continue
@@ -247,7 +254,10 @@ func (r *repairer) margins() (all margins) {
 		if margin >= replica.LeastMargin { // with a home out, a further copy is only the second
 			wanted = max(0, wanted-copied)
 		}
-		all.add(margins{map[int]int64{margin: state.digest.Bytes - copied, margin + max(placement.FurtherHomes, place.Further.Len()): copied}, wanted})
+		all.add(margins{Bytes: map[int]int64{margin: state.digest.Bytes - copied, margin + max(placement.FurtherHomes, place.Further.Len()): copied}, Short: wanted})
+		if crowded {
+			all.Crowded += state.digest.Bytes
+		}
 	}
 	return all
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -35,6 +35,9 @@ func (c Code) String() string {
 // codes are those that a cluster may choose, the safest first.
 var codes = []Code{{9, 3}, {4, 2}}
 
+// narrowest is the least that they are cut to.
+var narrowest = Code{2, 2}
+
 // widest and mostParity are those of the first.
 const widest, mostParity = 12, 3
 
@@ -54,11 +57,31 @@ type Room struct {
 	Homes [mostParity + 1]int `json:"homes"`
 	// Racked says that every node names its rack. While some do not, they are probably being named one by one.
 	Racked bool `json:"racked"`
+	// Shrunk says that the racks would hold stripes, but for the nodes that have been drained or removed.
+	// Otherwise a lone node outside the largest rack is probably the first of a new one.
+	Shrunk bool `json:"shrunk,omitempty"`
 }
 
 // RoomOn returns that of some nodes. Clusters that differ only by more than any code needs have the same.
 func RoomOn(r *replica.Roster, nodes []int) Room {
-	room, racks, sizes := Room{Nodes: min(len(nodes), widest+freeNodes), Racked: true}, racksOf(r), map[string]int{}
+	once := slices.Clone(nodes)
+	for node, n := range r.Nodes {
+		if n.State == member.Draining || n.State == member.Removed {
+			once = append(once, node)
+		}
+	}
+	room := countRoom(r, nodes)
+	room.Shrunk = !room.Holds(narrowest) && countRoom(r, once).Holds(narrowest)
+	return room
+}
+
+// RoomInUse returns that of the nodes which have a segment in use, whether or not they are up.
+func RoomInUse(r *replica.Roster) Room {
+	return RoomOn(r, slices.Compact(slices.Sorted(slices.Values(SlotsOf(r.Sites...).Nodes()))))
+}
+
+func countRoom(r *replica.Roster, nodes []int) Room {
+	room, racks, sizes := Room{Nodes: min(len(nodes), widest+freeNodes), Racked: true}, RacksOf(r), map[string]int{}
 	for _, node := range nodes {
 		sizes[racks[node]]++
 		room.Racked = room.Racked && r.Nodes[node].Rack != ""
@@ -79,6 +102,9 @@ func (r Room) cut(c Code) Code {
 	return c
 }
 
+// Holds reports whether the racks have room for stripes of a code, with at most M in each.
+func (r Room) Holds(c Code) bool { return r.cut(c) == c }
+
 // Best returns the code for a new recording.
 //
 // Invariant: it has room for a home on each of Width nodes with at most M in any rack, and takes no more space than two copies.
@@ -91,9 +117,9 @@ func (r Room) Best() Code {
 	return Code{}
 }
 
-// Cramps reports whether stripes of a code must give way to narrower ones: they have too few nodes, or could not lose a rack where others could.
+// Cramps reports whether stripes of a code must give way to narrower ones, or to copies: they have too few nodes, or could not lose a rack where others could.
 func (r Room) Cramps(c Code) bool {
-	return c.Width() > r.Nodes || r.Racked && r.cut(c) != c && !cmp.Or(r.cut(c), r.Best()).IsCopies()
+	return c.Width() > r.Nodes || r.Racked && !r.Holds(c) && (r.Shrunk || !cmp.Or(r.cut(c), r.Best()).IsCopies())
 }
 
 // CrampsAny reports whether that is so of any code that a recording may have.
@@ -110,15 +136,4 @@ func (r Room) CodeFor(has Code) Code {
 		return cmp.Or(r.cut(has), r.Best())
 	}
 	return has
-}
-
-// racksOf returns, by node, a name that those share which may fail together.
-func racksOf(r *replica.Roster) []string {
-	racks, named := make([]string, len(r.Nodes)), r.HasRacks()
-	for node, n := range r.Nodes {
-		if racks[node] = strconv.Itoa(node); named && n.Rack != "" {
-			racks[node] = "rack " + n.Rack
-		}
-	}
-	return racks
 }

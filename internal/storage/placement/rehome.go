@@ -12,7 +12,8 @@ import (
 // Rehome returns the goal of a group of stripes with other sites, but for some, in as many of some slots as can have one.
 // Those that can't be read go first. A slot for which there is none goes back to its home, if it can.
 //
-// Invariant: the sites stay on different nodes. A rack gets more than the group can lose only if no other has a node for it.
+// Invariant: the sites stay on different nodes. A rack gets more than the group can lose only if no other has a node for it,
+// and a file that can still be read waits for such a node, if the cluster has one in use.
 func (h Housed) Rehome(r *replica.Roster, view View, slots []int, not []replica.Site) Slots {
 	const (
 		unsound = 1 << iota
@@ -21,12 +22,13 @@ func (h Housed) Rehome(r *replica.Roster, view View, slots []int, not []replica.
 		overfull
 		barred
 	)
-	homes, goal, racks := h.Place.Homes, h.Place.Goal(), racksOf(r)
+	homes, goal, racks := h.Place.Homes, h.Place.Goal(), RacksOf(r)
 	isOut := func(slot int) bool { return view.Out(homes.At(slot)) }
 	urgent := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return !isOut(slot) })
 	for _, slot := range append(urgent, slices.DeleteFunc(slices.Clone(slots), isOut)...) {
 		others := goal.Without(slot)
 		best, least, soonest := homes.At(slot), barred, math.Inf(1)
+		waits := view.Unfit(best) && !isOut(slot) && !racks.crowdedAt(h.Group, homes, best) && RoomInUse(r).Holds(h.Group.Code())
 		for _, site := range r.Sites {
 			if others.HasNode(site.Node) || site == goal.At(slot) || slices.Contains(not, site) {
 				continue
@@ -37,6 +39,9 @@ func (h Housed) Rehome(r *replica.Roster, view View, slots []int, not []replica.
 			}
 			cost := onlyIf(f.Unsound, unsound) | onlyIf(homes.Without(slot).HasNode(site.Node), wasHome) | onlyIf(f.Maintained, maintained) |
 				onlyIf(others.inRackOf(racks, site.Node) >= h.Group.Code().M, overfull)
+			if waits && cost&overfull != 0 {
+				continue
+			}
 			draw := rand.ExpFloat64() / r.Share(site.Segment) // the least falls to each site in proportion to its share
 			if cmp.Or(cost-least, cmp.Compare(draw, soonest)) < 0 {
 				best, least, soonest = site, cost, draw
@@ -54,9 +59,4 @@ func onlyIf(set bool, n int) int {
 		return n
 	}
 	return 0
-}
-
-// Crowds reports whether the site in one slot shares a rack with so many others that the group could not lose it.
-func (g Group) Crowds(r *replica.Roster, homes Slots, slot int) bool {
-	return homes.inRackOf(racksOf(r), homes.At(slot).Node) > homes.Len()-g.Needs()
 }

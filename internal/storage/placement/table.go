@@ -41,7 +41,7 @@ func bySegment(sites []replica.Site) map[int]*replica.Site {
 // drawGroups gives each site some groups. Each takes the first sites that fit from its own fixed sequence
 // of segment numbers, so a disk that is added or lost changes only the groups that draw it.
 func drawGroups(r *replica.Roster, code Code, sites []replica.Site) (table []Slots) {
-	index, racks, highest := bySegment(sites), racksOf(r), 0
+	index, racks, highest := bySegment(sites), RacksOf(r), 0
 	for _, site := range r.Sites {
 		highest = max(highest, site.Segment)
 	}

@@ -57,11 +57,15 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 		return api.SignalInfo{}, err
 	}
 	held := [3]map[int]api.SegmentRows{{}, {}, {}} // first, second and further copies
+	sig, racks := snap.Signal, placement.RacksOf(snap.store.Files.Roster())
 	for _, share := range sum.Shares {
 		place, _ := tally.Groups.Of(share.Group) // it has counted by these groups
 		sites := place.Homes.Sites()
 		if share.Group.K > 0 {
 			sites = sites[share.Role:][:1]
+			if sig.Seal != nil && racks.Crowded(share.Group, place.Homes) {
+				sig.Seal = sig.Seal.Unproven()
+			}
 		} else if share.Group.Further.Len() > 0 || placement.ByHand(&snap.Signal) {
 			sites = append(sites, place.Further.Sites()...)
 		}
@@ -73,7 +77,7 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	}
 	return api.SignalInfo{
 		ID: snap.IDs[0], Sources: snap.IDs[1:],
-		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), ThirdSegments: inOrder(held[2]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
+		Signal: sig, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), ThirdSegments: inOrder(held[2]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
 		Gaps: first[:min(len(first), api.GapsInInfo)], GapCount: int(sum.GapCount) - len(tally.Listed) + len(first), GapSamples: sum.GapSamples,
 		KeepsWeights: snap.Kind == signal.Spectrum && snap.StoresWeights(),
 	}, nil

@@ -3,17 +3,23 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // nameRacks puts each two nodes in a rack.
-func (c *cluster) nameRacks() {
+func (c *cluster) nameRacks() { c.inRacks("aabbccdd") }
+
+// inRacks gives each node the rack of one letter.
+func (c *cluster) inRacks(racks string) {
 	for node, view := range c.members.Views {
-		c.must(view.SetRack(c.ctx, fmt.Sprint("r", node/2)))
+		c.must(view.SetRack(c.ctx, racks[node:][:1]))
 	}
 	c.eventually(func() error {
 		for _, s := range c.stores {
@@ -59,4 +65,89 @@ func TestRepairPartsCopiesThatShareARack(t *testing.T) {
 		return errors.Join(errIf(c.inOneRack("x")), c.settled())
 	})
 	c.must(c.reads("x", src))
+}
+
+// sealedInRacks is withSealed for nodes whose racks are named before the seal.
+func sealedInRacks(t *testing.T, racks string, freeSpare bool) (*cluster, *source) {
+	t.Parallel()
+	c := newCluster(t, len(racks)).sealsUnasked(false)
+	c.inRacks(racks)
+	src := c.ingestSmall("x", 8, api.Distribution{})
+	c.must(c.sealing("x", freeSpare)(c.ctx))
+	c.collect()
+	return c, src
+}
+
+// outlivesARack returns nil if no rack has more files of a stripe of x than it has parity.
+func (c *cluster) outlivesARack() error {
+	nodes := c.stores[0].Files.Roster().Nodes
+	for _, p := range c.pieces("x") {
+		inRack := map[string]int{}
+		for _, m := range p.Stripe.Members {
+			inRack[nodes[m.Node].Rack]++
+		}
+		if slices.Max(slices.Collect(maps.Values(inRack))) > len(p.Stripe.Members)-p.Stripe.K {
+			return fmt.Errorf("the racks have %v files of a stripe", inRack)
+		}
+	}
+	return nil
+}
+
+// countsAsProven returns nil if all that describe x, and status, agree on that.
+func (c *cluster) countsAsProven(want bool) error {
+	s := c.stores[0]
+	info, err := s.Info(c.ctx, "x")
+	one, undescribed := s.Describe(c.ctx, c.record("x").Ref())
+	list, unlisted := s.List(c.ctx, api.ListRequest{Name: "x"})
+	health, unknown := s.Health(c.ctx)
+	if err := errors.Join(err, undescribed, unlisted, unknown); err != nil {
+		return err
+	}
+	if got := []bool{info.Seal.Proven, one.Seal.Proven, list.Signals[0].Seal.Proven, health.BytesCrowded == 0}; slices.Contains(got, !want) {
+		return fmt.Errorf("by its info, its description, the list and status, x is proven: %v", got)
+	}
+	return nil
+}
+
+//proves:proof-racks
+func TestStripesThatARebuildHasCrowdedAreUnprovenUntilANodeReturnsToTakeThem(t *testing.T) {
+	c, src := sealedInRacks(t, "aaabbbcc", false)
+	c.run().awaitAudits()
+	c.stopUntilLost(7)
+	c.eventually(func() error { return errors.Join(second(c.safe(7)), c.survives("x", 2), c.countsAsProven(false)) })
+	c.must(errIf(c.outlivesARack() == nil))
+	if err := c.sealing("x", true)(c.ctx); err == nil || !c.record("x").HasSpare() {
+		t.Fatalf("freeing the spare gave %v", err)
+	}
+	c.members.Start(7)
+	c.wipe(7)
+	c.run(7).soon(func() error { return errors.Join(c.outlivesARack(), c.countsAsProven(true)) })
+	c.must(c.reads("x", src))
+}
+
+func TestARemovalThatLeavesNoRacksForStripesGivesTwoCopies(t *testing.T) {
+	c, src := sealedInRacks(t, "baaaaaab", true)
+	c.run().drainAndRemove(7)
+	c.must(c.isSealed("x", placement.Code{}, false))
+	c.loseTogether(1, 2, 3, 4, 5, 6)
+	c.must(c.reads("x", src))
+}
+
+func TestADrainWaitsForANodeRatherThanCrowdARack(t *testing.T) {
+	c, _ := sealedInRacks(t, "aaabbbcc", true)
+	homes := placement.SlotsOf(c.fullStripe().Sites()...)
+	idle := 3 + slices.IndexFunc([]int{3, 4, 5}, func(node int) bool { return !homes.HasNode(node) })
+	leaving := 3 + (idle+1)%3
+	c.maintain(idle, time.Hour)
+	c.stop(idle)
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return s.Files.Roster().IsLive(idle) }))
+	})
+	c.drain(leaving)
+	c.tryRepairs()
+	c.must(c.outlivesARack())
+	c.start(idle)
+	c.maintain(idle, -time.Hour)
+	c.run().drainAndRemove(leaving)
+	c.soon(c.outlivesARack)
 }

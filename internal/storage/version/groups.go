@@ -174,6 +174,16 @@ func (s *Store) View(r *replica.Roster) placement.View {
 	}
 }
 
+// MayBeCrowded reports whether some stripes of a code may be unable to lose a rack. Those that could be parted soon have a record.
+func (s *Store) MayBeCrowded(ctx context.Context, code placement.Code) (bool, error) {
+	r := s.Files.Roster()
+	if !r.HasRacks() {
+		return false, nil
+	}
+	groups, err := s.Groups(ctx)
+	return err == nil && (!placement.RoomInUse(r).Holds(code) || groups.AnyCrowded(placement.RacksOf(r))), err
+}
+
 // PartRacks returns a group's homes with one moved out of a rack that the group could not lose, if any is in one and can be.
 func (s *Store) PartRacks(h placement.Housed, within []int) (_ placement.Slots, ok bool) {
 	r, homes, crowds := s.Files.Roster(), h.Place.Homes, h.Group.Crowds
