@@ -46,6 +46,8 @@ type Source struct {
 	hash string
 	// empty says that FromBytes was given no samples, so a length of 0 is not an unknown one.
 	empty bool
+	// derived is as in a Recording, or zero if the caller stated Meta.
+	derived api.Derivation
 	// mostBatchSamples is as in api.IngestRequest.
 	mostBatchSamples int64
 	// leadingGap and trailingGap are as in a Recording. A signal that lacks only those samples has all of the source.
@@ -67,7 +69,7 @@ func OpenRecording(paths []string, o Overrides) (*Recording, error) { return for
 
 // FromRecording returns the samples of a recording.
 func FromRecording(r *Recording) Source {
-	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: r.TrailingGap, weights: r.ReadWeights}
+	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, derived: r.Derived, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: r.TrailingGap, weights: r.ReadWeights}
 }
 
 // FromBytes returns samples that lie in memory, stream by stream. Equal samples
@@ -132,6 +134,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	}
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
 	r.MostBatchSamples, r.LeadingGap, r.Weights = source.mostBatchSamples, source.leadingGap, source.weights != nil
+	r.Derived = cmp.Or(source.derived, api.Derivation{Format: api.Array, RateGiven: true})
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
 		r.PublicFrom = &o.PublicFrom
 	}

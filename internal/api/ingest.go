@@ -12,6 +12,8 @@ type IngestRequest struct {
 	Name string `json:"name"`
 	// Meta describes the new samples. Its Samples is 0 if not yet known.
 	Meta signal.Meta `json:"meta"`
+	// Derived says how Meta was worked out. Without it, an amendment of the bandwidth or rate must state all that may follow from them.
+	Derived Derivation `json:"derived,omitzero"`
 	// Source is a fingerprint of the input, of at most 128 bytes. It makes the
 	// request safe to repeat. For a pipe, draw one at random.
 	Source string `json:"source"`

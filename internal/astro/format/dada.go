@@ -76,13 +76,13 @@ func (d *dadaReader) describe(first dadaFile) error {
 	}
 	epoch := dadaEpoch(f)
 	skipped := 8 * first.offset / d.stepBits
-	if float64(skipped)/d.Meta.Rate > 1e9 {
+	if float64(skipped)/d.Meta.Rate > maxSkippedSeconds {
 		f.failf("OBS_OFFSET %d is more than thirty years of data; give --start TIME", first.offset)
 	}
 	if f.err != nil {
 		return first.errorf("%w", f.err)
 	}
-	d.Meta.Start = epoch.AddSamples(skipped, d.Meta.Rate)
+	d.startAfter(epoch, skipped)
 	return nil
 }
 

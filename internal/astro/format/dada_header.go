@@ -26,6 +26,8 @@ const (
 	keyConstant  = "DEDISPERSED_CONSTANT"
 )
 
+var dedispersionKeys = []string{keyDM, keyReference, keyConstant}
+
 // dadaStructure holds the keys that describe a file, not an observation. They
 // are not kept with a signal, and an export writes its own.
 var dadaStructure = setOf(`HEADER HDR_VERSION HDR_SIZE DADA_VERSION FILE_NAME FILE_NUMBER FILE_SIZE

@@ -172,13 +172,18 @@ func TakeDedispersion(m *signal.Meta) error {
 		return errs.Invalid.Errorf("%w", f.err)
 	}
 	m.Dedispersed, m.Header = d, maps.Clone(m.Header)
-	maps.DeleteFunc(m.Header, func(key, _ string) bool { return key == keyDM || key == keyReference || key == keyConstant })
+	maps.DeleteFunc(m.Header, func(key, _ string) bool { return slices.Contains(dedispersionKeys, key) })
 	return nil
 }
 
-// dedispersion reads the keys that record one. What they leave out stays as m has it, or else is what a job would have used.
+// usualDedispersion has the reference and constant that a job would have used.
+func usualDedispersion(m signal.Meta) *signal.Dedispersion {
+	return &signal.Dedispersion{ReferenceMHz: m.FreqMHz, Constant: recipe.DispersionConstant}
+}
+
+// dedispersion reads the keys that record one. What they leave out stays as m has it, or else is as usual.
 func (f *fields) dedispersion(m signal.Meta) *signal.Dedispersion {
-	d := *cmp.Or(m.Dedispersed, &signal.Dedispersion{ReferenceMHz: m.FreqMHz, Constant: recipe.DispersionConstant})
+	d := *cmp.Or(m.Dedispersed, usualDedispersion(m))
 	for key, value := range map[string]*float64{keyDM: &d.DM, keyReference: &d.ReferenceMHz, keyConstant: &d.Constant} {
 		if f.has(key) {
 			*value = f.number(key)

@@ -121,7 +121,8 @@ func guppiMeta(f *fields, o Overrides) signal.Meta {
 			delete(m.Header, card)
 		}
 	}
-	maps.Copy(m.Header, (&fields{values: o.header()}).descriptive(guppiStructure))
+	o.applyHeader(&m) // which may give those names
+	maps.DeleteFunc(m.Header, func(key, _ string) bool { return guppiStructure[key] })
 
 	// Readers differ on whether one channel, or packets of VDIF, mean real samples. The rate tells.
 	var interval *reading

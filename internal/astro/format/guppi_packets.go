@@ -128,9 +128,9 @@ func (g *guppiReader) setStart() {
 	switch {
 	case blocks < -1:
 		f.failf("PKTIDX %d is more than a block before PKTSTART; give --start TIME", g.origin)
-	case before/g.Meta.Rate > 1e9 || before > 1<<53:
+	case before/g.Meta.Rate > maxSkippedSeconds || before > 1<<53:
 		f.failf("PKTIDX %d is too far into an observation; give --start TIME", g.origin)
 	default:
-		g.Meta.Start = guppiEpoch(f).AddSamples(int64(before), g.Meta.Rate)
+		g.startAfter(guppiEpoch(f), int64(before))
 	}
 }

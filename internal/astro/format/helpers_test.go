@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -19,6 +20,7 @@ type tester interface {
 // contents is a whole recording, decoded, with zeros in its gaps.
 type contents struct {
 	signal.Meta
+	derived api.Derivation
 	streams [][]complex64
 	gaps    []signal.Gap
 	notes   []string
@@ -30,7 +32,7 @@ func read(paths []string, o Overrides, batch int64) (contents, error) {
 		return contents{}, err
 	}
 	defer r.Close()
-	c := contents{Meta: r.Meta, streams: make([][]complex64, r.Meta.Streams())}
+	c := contents{Meta: r.Meta, derived: r.Derived, streams: make([][]complex64, r.Meta.Streams())}
 	for from := int64(0); ; from += batch {
 		data := bytes.Repeat([]byte{0xa5}, c.Streams()*int(c.Coding.Bytes(batch)))
 		n, gaps, err := r.Read(data, from, from+batch)

@@ -1,21 +1,26 @@
 package format
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
 
 // A codec recognises a format from a file's first bytes. Its open function sets
 // the recording's Meta, but for Samples.
 type codec struct {
 	name    string
+	source  api.SourceFormat
 	matches func(*input) (bool, error)
 	open    func(*Recording) (sampleReader, error)
 }
 
 // codecs is ordered from the surest signature to the weakest.
 var codecs = []codec{
-	{"NumPy", isNPY, openNPY},
-	{"GUPPI RAW", isGUPPI, openGUPPI},
-	{"PSRDADA", isDADA, openDADA},
-	{"VDIF", isVDIF, openVDIF},
+	{"NumPy", api.Array, isNPY, openNPY},
+	{"GUPPI RAW", api.GUPPI, isGUPPI, openGUPPI},
+	{"PSRDADA", api.DADA, isDADA, openDADA},
+	{"VDIF", api.VDIF, isVDIF, openVDIF},
 }
 
 // foreign lists the signatures of files that are often mistaken for voltages.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -90,32 +89,27 @@ func openNPY(r *Recording) (sampleReader, error) {
 			return nil, err
 		}
 	}
-	header := map[string]string{}
-	maps.Copy(header, m.Header) // from an export
-	for key, value := range o.header() {
-		if value != "" {
-			header[key] = value
-		} else if delete(header, key); key == keyDM {
-			m.Dedispersed = nil
-		}
-	}
-	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding, header
+	m.Kind, m.Coding = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding
 	if o.Kind != "" && m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
 	}
 	if err := o.apply(m); err != nil {
 		return nil, err
 	}
+	o.applyHeader(m)
 	if err := n.readGaps(); err != nil {
 		return nil, err
 	}
 	r.MostBatchSamples = mostBatchSamples(n.gaps, n.length)
-	m.Rate = cmp.Or(m.Rate, criticalRate(*m), 1)
+	r.Derived.RateGiven, m.Rate = m.Rate != 0, cmp.Or(m.Rate, arrayRate(*m))
 	if m.FreqMHz != 0 && m.Kind != signal.Filterbank && m.Kind != signal.Profile {
 		return n, r.requireBand()
 	}
 	return n, nil
 }
+
+// arrayRate returns the rate of an array that is given none.
+func arrayRate(m signal.Meta) float64 { return cmp.Or(criticalRate(m), 1) }
 
 func (n *npyReader) parse() error {
 	head, err := n.head(12)

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/pflag"
 
@@ -22,6 +21,8 @@ const (
 	// maxLostBytes is how far lost data may exceed recorded data. More than that
 	// is a wrong time stamp, or two observations, and would fill disks with zeros.
 	maxLostBytes = 64 << 20
+	// maxSkippedSeconds is how long after its observation began a recording may start: about thirty years.
+	maxSkippedSeconds = 1e9
 	// maxLostRatio is how many lost bytes each recorded byte may add to that.
 	maxLostRatio = 10
 	// maxPipeLookAhead is how much of a pipe may be held, to see that enough follows a gap.
@@ -96,31 +97,30 @@ func (o Overrides) apply(m *signal.Meta) error {
 	return nil
 }
 
-// Amend returns a description with the overrides' band, rate, start and header keys. An empty value removes its key.
-func (o Overrides) Amend(m signal.Meta) (signal.Meta, error) {
-	header := map[string]string{}
-	maps.Copy(header, m.Header)
-	for key, value := range o.header() {
-		switch {
-		case key == "" || strings.ContainsFunc(key, unicode.IsSpace):
-			return m, errs.Invalid.Errorf("%.40q is not a header's key: give one word", key)
-		case value == "":
-			delete(header, key)
-		case onlyIngestReads(key):
-			return m, errs.Invalid.Errorf("the key %s is read only at ingest; amend the band or times with --freq, --bw, --sample-rate or --start, "+
-				"or ingest the file again to read its samples another way", key)
-		default:
+// applyHeader gives m a header with the overriding keys. One with no value is removed, and so is what it had set. Call it once m has its band.
+func (o Overrides) applyHeader(m *signal.Meta) {
+	given := &fields{values: o.header()}
+	header := given.descriptive(nil)
+	for key, value := range m.Header {
+		if _, replaced := given.values[strings.ToUpper(key)]; !replaced {
 			header[key] = value
 		}
 	}
 	m.Header = header
-	err := cmp.Or(o.apply(&m), TakeDedispersion(&m))
-	return m, err
-}
 
-// onlyIngestReads reports whether a key sets a file's band, times or layout, and so means nothing in a stored header.
-func onlyIngestReads(key string) bool {
-	return (dadaStructure[key] || guppiStructure[key]) && !slices.Contains([]string{keyDM, keyReference, keyConstant}, key)
+	removed := func(key string) bool { _, named := given.values[key]; return named && !given.has(key) }
+	if m.Dedispersed == nil || removed(keyDM) {
+		m.Dedispersed = nil
+		return
+	}
+	d, usual := *m.Dedispersed, usualDedispersion(*m)
+	if removed(keyReference) {
+		d.ReferenceMHz = usual.ReferenceMHz
+	}
+	if removed(keyConstant) {
+		d.Constant = usual.Constant
+	}
+	m.Dedispersed = &d
 }
 
 // RateNote says how a signal's channels are not critically sampled, or is empty if they are.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -24,6 +25,8 @@ import (
 type Recording struct {
 	// Meta describes the signal. Its Samples is 0 for a pipe.
 	Meta signal.Meta
+	// Derived says how Meta was worked out.
+	Derived api.Derivation
 	// Pipe says that the length is unknown, and that reads must come in order.
 	Pipe bool
 	// Fingerprint is the same for the same unchanged and unmoved files, opened in
@@ -92,6 +95,7 @@ func (r *Recording) open(paths []string) error {
 			return in.errorf("this is %s but %s is %s; ingest them as separate signals", other.name, first.name, format.name)
 		}
 	}
+	r.Derived = api.Derivation{Format: format.source, RateGiven: r.overrides.Rate != 0}
 	if r.samples, err = format.open(r); err != nil {
 		return err
 	}
@@ -109,6 +113,11 @@ func (r *Recording) open(paths []string) error {
 		return first.errorf("no whole samples follow the header; check that the file was copied completely")
 	}
 	return r.fingerprint()
+}
+
+// startAfter sets the start of a recording that lacks its observation's first samples.
+func (r *Recording) startAfter(epoch signal.Time, skipped int64) {
+	r.Meta.Start, r.Derived.Epoch, r.Derived.Skipped = epoch.AddSamples(skipped, r.Meta.Rate), epoch, skipped
 }
 
 // fingerprint includes modification times, since a file rewritten in its middle

@@ -63,7 +63,8 @@ func openVDIF(r *Recording) (sampleReader, error) {
 	if len(v.chunks) == 0 {
 		return nil, r.inputs[0].errorf("the VDIF frames' times are jumbled; the recording is corrupted")
 	}
-	v.Meta.Kind, v.Meta.Header = signal.Voltage, v.overrides.header()
+	v.Meta.Kind = signal.Voltage
+	v.overrides.applyHeader(&v.Meta)
 	if err := v.settleStreams(); err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (v *vdifReader) setStart() error {
 	if v.delivered = v.origin; v.overrides.Start != "" {
 		return nil
 	}
-	m.Start = signal.FromElapsed(v.origin.second()).AddSamples(v.origin.number()*v.length, m.Rate)
+	v.startAfter(signal.FromElapsed(v.origin.second()), v.origin.number()*v.length)
 	return v.checkClocks()
 }
 

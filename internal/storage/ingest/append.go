@@ -190,6 +190,7 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 		// Segments that have been drained since are left out. If all have, the new rows go anywhere.
 		v.OnSegments = slices.DeleteFunc(slices.Clone(base.OnSegments), func(id int) bool { _, ok := roster.Site(id); return !ok })
 	}
+	v.Derived = base.Derived.Appending(r, base.Samples+missing)
 	v.Ingest.Scan, v.Ingest.Base, v.Ingest.Blocks = base.Ingest.Scan+1, base.Samples+missing, int(base.Root.Pieces)
 	return nil
 }

@@ -224,6 +224,9 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	v := &version.Version{Record: version.Record{Format: version.Format}, Groups: groups}
 	v.Meta, v.Distribution = r.Meta, r.Distribution
 	v.Samples = 0
+	if r.Derived.Known() {
+		v.Derived = r.Derived
+	}
 	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Noted: true}
 	if r.MostBatchSamples > 0 {
 		v.Ingest.BatchSamples = min(v.Ingest.BatchSamples, r.MostBatchSamples)

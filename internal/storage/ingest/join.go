@@ -90,14 +90,14 @@ func (in *Ingester) Amend(ctx context.Context, caller api.Caller, r api.AmendReq
 		case latest.Made != nil:
 			return nil, errs.Invalid.Errorf("%s is the result of a job, which used its input's description: amend the recording, and run the job again", latest.Ref())
 		}
-		meta, err := changes.Amend(latest.Meta)
+		meta, derived, err := changes.Amend(latest.Meta, latest.Derived)
 		if err := cmp.Or(in.versions.MayRead(ctx, caller, latest.Signal), err, checkAmended(latest.Signal, meta)); err != nil {
 			return nil, err
 		}
 		if difference(meta, latest.Meta) == "" && meta.Start == latest.Start && maps.Equal(meta.Header, latest.Header) {
 			return &latest.Record, nil
 		}
-		v := &version.Record{Signal: api.Signal{Meta: meta, Members: latest.Members}, Sources: latest.Sources}
+		v := &version.Record{Signal: api.Signal{Meta: meta, Members: latest.Members}, Sources: latest.Sources, Derived: derived}
 		if !latest.IsJoin() {
 			v.Members, v.Sources = []api.Member{latest.AsMember()}, latest.IDs() // which still bind a copy under another name
 		}

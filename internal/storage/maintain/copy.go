@@ -32,10 +32,10 @@ type source struct {
 // allLeftOut reports whether none of an open ingest's batches can be brought back, though it has some.
 func (src *source) allLeftOut() bool { return len(src.leftOut) > 0 && src.Samples == src.Ingest.Base }
 
-// wasCopiedAs reports whether a version is a copy with all that the source has now.
+// wasCopiedAs reports whether a version was made as a copy of the source, and has all that the source has now.
 // An open ingest has no checksum. It may have gained batches, or be another try with the same counts.
 func (k *Keeper) wasCopiedAs(ctx context.Context, src *source, v *version.Version) (bool, error) {
-	if v.Ref() == src.Ref() || !v.Created.Equal(src.Created) {
+	if v.CopyOf != src.Ref() || !v.Created.Equal(src.Created) {
 		return false, nil
 	} else if !src.Open {
 		return v.Checksum == src.Checksum, nil
@@ -55,6 +55,24 @@ func (k *Keeper) wasCopiedAs(ctx context.Context, src *source, v *version.Versio
 		}
 	}
 	return sum == src.page.Totals().Sum, nil
+}
+
+// earlierCopy answers a request for a copy under a name that is taken. Only a repeat succeeds: the version
+// there must be that very copy, still the caller's, and readable.
+func (k *Keeper) earlierCopy(ctx context.Context, caller api.Caller, src *source, ref signal.Ref) (api.Signal, error) {
+	made, err := k.versions.Load(ctx, ref)
+	if err != nil {
+		return api.Signal{}, err
+	}
+	switch same, err := k.wasCopiedAs(ctx, src, made); {
+	case err != nil:
+		return api.Signal{}, err
+	case !same || !caller.Owns(made.Owner):
+		return api.Signal{}, errs.Exists.Errorf("signal %s exists: choose another name", ref.Name)
+	case !k.isInReach(ctx, made):
+		return api.Signal{}, errs.Exists.Errorf("%s exists, and is a copy of %s, but some of its rows are out of reach: start any node that is down, or choose another name", ref, src.Ref())
+	}
+	return k.versions.Describe(ctx, ref)
 }
 
 // CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.
@@ -98,7 +116,7 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 			src = &source{Record: rows.Record, page: rows.All(), groups: rows.Groups}
 		}
 		//guard:copy-source v.Same
-		made, err = k.tryCopy(ctx, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
+		made, err = k.tryCopy(ctx, caller, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
 		return err
 	})
 	return broughtBack(made), err
@@ -109,32 +127,23 @@ func broughtBack(made api.Signal) api.Dropped {
 }
 
 // copyAs gives a source's rows new files, and commits them as the only version of a name.
-func (k *Keeper) copyAs(ctx context.Context, src *source, name, from string) (made api.Signal, err error) {
+func (k *Keeper) copyAs(ctx context.Context, caller api.Caller, src *source, name, from string) (made api.Signal, err error) {
 	err = version.UntilSettled(ctx, func() error {
-		made, err = k.tryCopy(ctx, src, name, from, nil, nil)
+		made, err = k.tryCopy(ctx, caller, src, name, from, nil, nil)
 		return err
 	})
 	return made, err
 }
 
 // tryCopy is one try of copyAs, under some conditions. reply, unless it is nil, gives the request's outcome.
-func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
+func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
 	s := k.versions
 	h, err := s.Head(ctx, name)
 	if err != nil {
 		return api.Signal{}, err
 	}
 	if h.Latest != 0 {
-		made, err := s.Load(ctx, signal.Ref{Name: name, Version: h.Latest})
-		if err != nil {
-			return api.Signal{}, err
-		}
-		if same, err := k.wasCopiedAs(ctx, src, made); err != nil {
-			return api.Signal{}, err
-		} else if !same {
-			return api.Signal{}, errs.Exists.Errorf("signal %s exists: choose another name", name)
-		}
-		return s.Describe(ctx, made.Ref()) // a repeat of the request
+		return k.earlierCopy(ctx, caller, src, signal.Ref{Name: name, Version: h.Latest})
 	}
 	if seen := catalog.Seen(ctx); seen != 0 && h.Same.Rev > seen {
 		return api.Signal{}, errs.Conflict.Errorf("a signal %s has been dropped since this request was made, so nothing is done: make it again", name)
@@ -143,6 +152,7 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 		return api.Signal{}, err
 	}
 	v := src.Record
+	v.CopyOf = src.Ref()
 	v.Expires, v.Open, v.Dropped, v.InTrash = time.Time{}, false, false, false
 	v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
 	err = s.AsMover(ctx, func(w *version.Mover) error {

@@ -271,7 +271,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 
 // BringBack copies a version in lost+found to a name that is free, for its former owner.
 // A repeat of the request returns the same version.
-func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackRequest) (api.Signal, error) {
+func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBackRequest) (api.Signal, error) {
 	if err := signal.CheckName(r.Into); err != nil {
 		return api.Signal{}, err
 	}
@@ -309,7 +309,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, missing, m.Rows)
 	}
 	m.Withhold()
-	return k.copyAs(ctx, m, r.Into, "lost+found")
+	return k.copyAs(ctx, caller, m, r.Into, "lost+found")
 }
 
 // closedFormOf returns the whole version that stands in for an open ingest in a full list, or else that ingest.

@@ -59,7 +59,7 @@ func (s *Store) PinAsAmended(ctx context.Context, amendment *Version) (_ *Versio
 		return nil, nil, err
 	}
 	rows := *v
-	rows.Meta, rows.Created = amendment.Meta, amendment.Created
+	rows.Meta, rows.Derived, rows.Created = amendment.Meta, amendment.Derived, amendment.Created
 	return &rows, unpin, nil
 }
 

@@ -28,10 +28,14 @@ type Record struct {
 	ID      string   `json:"lineage,omitempty"`
 	Sources []string `json:"sources,omitempty"`
 	// Original is the ID that the samples of a copy from the trash or lost+found had first. It binds nothing.
-	Original string    `json:"original,omitempty"`
-	Holding  HoldingID `json:"holding,omitzero"`
+	Original string `json:"original,omitempty"`
+	// CopyOf is the version in the trash or lost+found that this one was made as a copy of. A dump does not keep it.
+	CopyOf  signal.Ref `json:"copy_of,omitzero"`
+	Holding HoldingID  `json:"holding,omitzero"`
 	// Spare is the holding that a sealed version had before, until that is freed.
 	Spare HoldingID `json:"spare,omitzero"`
+	// Derived says how a recording's description was worked out.
+	Derived api.Derivation `json:"derived,omitzero"`
 	// Forks are where a recording's version, or those that it continues, parted from others of its signal.
 	Forks []Fork `json:"forks,omitempty"`
 	// Root is the top page. An open ingest has none: its holding has its pages.

@@ -302,6 +302,7 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     is_power = meta["kind"] in ("filterbank", "profile") or "FROM_DETECTED" in meta.get("header", {})
     if source.npol > 2 and not (source.npol == 4 and is_power):
         raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
+    request["derived"] = {"format": "array", "rate_given": "sample_rate_hz" in meta}
     meta.setdefault("sample_rate_hz", _default_rate(meta.get("bw_mhz", 0), source.nchan, meta["coding"]["complex"]))
     if "start" in meta:
         meta["start"] = units.utc_text(meta["start"])
