@@ -18,7 +18,7 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 		return JobRequest{}, errs.Invalid.Errorf("%s is a recording, which no job made: if rows are lost, %s", s.Ref(), Remedy(s.Ref(), false))
 	}
 	r, checksums := made.Request, map[signal.Ref]string{made.Input: made.InputChecksum}
-	r.Args, r.Input, r.Into, r.Key = made.Args().AsFolded(s.Meta), made.Input.String(), s.Name, ""
+	r.Input, r.Into, r.Key = made.Input.String(), s.Name, ""
 	if made.Response.Name != "" {
 		r.Response, checksums[made.Response] = made.Response.String(), made.ResponseChecksum
 	}
@@ -35,6 +35,7 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 	if err := s.CheckDescription(sources[made.Input], sources[made.Response]); err != nil {
 		return JobRequest{}, err
 	}
+	r.Args = made.Args().ToFoldAgain(sources[made.Input].Meta, s.Meta)
 	if !s.Expires.IsZero() {
 		r.Keep = s.Expires.Sub(s.Created).Seconds()
 	}

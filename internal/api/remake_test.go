@@ -2,12 +2,14 @@ package api
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 func TestAResultIsRemadeOnlyAsItWasMade(t *testing.T) {
@@ -30,5 +32,20 @@ func TestAResultIsRemadeOnlyAsItWasMade(t *testing.T) {
 		if _, err := s.RemakeRequest(describe); !errors.Is(err, errs.Conflict) {
 			t.Errorf("with the checksums %v, the error is %v", checksums, err)
 		}
+	}
+}
+
+func TestAProfileIsRemadeWithItsEphemeris(t *testing.T) {
+	input := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 1 << 16, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 1, Rate: 1e6,
+		Start: signal.FromMJD(60370, 43200), Header: map[string]string{"SOURCE": "B1919+21"}}
+	r, err := recipe.Resolve(recipe.Args{Op: recipe.Dedisperse, Par: "PSR B1919+21\nF0 44\nDM 0\nRM 33\n",
+		Polyco: "1919+21 1-Mar-24 120000.00 60370.5 0.0 0.0 -7.0\n1000.25 44.0 t 60 1 1400\n0.0\n"}, input, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Signal{Name: "x", Meta: r.Results[0].Meta, Made: &Provenance{Release: Release, Input: signal.Ref{Name: "raw", Version: 1}, Request: JobRequest{Args: r.Args}}}
+	again, err := s.RemakeRequest(func(signal.Ref) (Signal, error) { return Signal{Meta: input}, nil })
+	if err != nil || !reflect.DeepEqual(again.Args, r.Args) {
+		t.Errorf("it is remade with\n%+v (%v), and was made with\n%+v", again.Args, err, r.Args)
 	}
 }

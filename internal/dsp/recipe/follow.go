@@ -107,8 +107,9 @@ func (a Args) phaseBlocks(m signal.Meta) ([]polyco.Block, error) {
 	if blocks, err = polyco.ForPulsar(blocks, a.Pulsar, m); err != nil {
 		return nil, err
 	}
-	ephemeris, _ := polyco.ParseEphemeris(a.Par) // nil if there is none
-	if err := ephemeris.CheckPulsar(blocks[0]); err != nil {
+	ephemeris, _ := polyco.ParseEphemeris(a.Par)                   // nil if there is none
+	chosen := !a.checksEphemeris() && a.Pulsar == blocks[0].Pulsar // those definitions matched names more loosely
+	if err := ephemeris.CheckPulsar(blocks[0]); err != nil && !chosen {
 		return nil, err
 	}
 	return polyco.ForSite(blocks, a.Site, m)
@@ -122,6 +123,16 @@ func (a Args) AsFolded(profile signal.Meta) Args {
 	}
 	if blocks, err := a.allBlocks(profile); err == nil {
 		a.Pulsar, a.Site, a.Par = blocks[0].Pulsar, blocks[0].Site, ""
+	}
+	return a
+}
+
+// ToFoldAgain returns the arguments in a result's record, for a job that repeats it. They keep any ephemeris, which an archive needs.
+// They name the blocks' pulsar and site only if that is now needed to choose those, since an archive takes that name.
+func (a Args) ToFoldAgain(input, result signal.Meta) Args {
+	if _, err := a.phaseBlocks(input); err != nil {
+		folded := a.AsFolded(result)
+		a.Pulsar, a.Site = folded.Pulsar, folded.Site
 	}
 	return a
 }

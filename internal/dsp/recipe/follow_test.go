@@ -19,6 +19,10 @@ func TestAStoredProfileResolvesThoughItsPolycoIsRefusedToNewJobs(t *testing.T) {
 	if _, err := Resolve(args.AsFolded(input), input, nil); err != nil {
 		t.Error(err)
 	}
+	args.Definition, args.Par = 2, "PSR B1919+21\nF0 44\nDM 48.9\n"
+	if r, err := Resolve(args.ToFoldAgain(input, input), input, nil); err != nil || r.Args.Par != args.Par {
+		t.Errorf("it can't be folded again with its ephemeris: %v", err)
+	}
 }
 
 func TestAFoldWhosePhaseWouldJumpIsRefused(t *testing.T) {
