@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -62,6 +63,8 @@ type Job struct {
 	// PrivateTo is the project of its inputs when it was submitted. Others get it ForOutsiders, which sets Withheld.
 	PrivateTo string `json:"private_to,omitempty"`
 	Withheld  bool   `json:"withheld,omitempty"`
+	// Refs are the versions that it reads: the signal, then any stored response.
+	Refs []signal.Ref `json:"refs,omitempty"`
 
 	JobResult
 	Results         []JobResult `json:"results"`

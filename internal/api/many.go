@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,11 +25,13 @@ const (
 
 // together makes one set of some requests. Those with no label share one, which is their
 // key or else is made up. A key becomes KEY/INPUT, so that the whole set is safe to repeat.
+// The second request of one input that differs from the first gets KEY/2/INPUT, and so on.
 func together(requests []JobRequest) error {
 	if len(requests) > MaxTogether {
 		return errs.Invalid.Errorf("at most %d jobs are submitted together, and these are %d", MaxTogether, len(requests))
 	}
 	label, inputOf := strings.ToLower(rand.Text()[:8]), map[string]string{}
+	numbers := map[string]map[[sha256.Size]byte]int{} // of each distinct request, by KEY/INPUT
 	for i := range requests {
 		r := &requests[i]
 		if r.Into != "" && !strings.Contains(r.Into, InputName) {
@@ -37,12 +41,27 @@ func together(requests []JobRequest) error {
 			inputOf[r.Into] = r.Input
 		}
 		if r.Label = cmp.Or(r.Label, r.Key, label); r.Key != "" {
-			r.Key += "/" + r.Input
+			r.Key = keyAmong(numbers, *r)
 		} else {
 			r.Key = rand.Text() // a try that was given up on may yet commit, while the next waits for room
 		}
 	}
 	return nil
+}
+
+// keyAmong returns a request's key in its set, and numbers the request if it is new.
+func keyAmong(numbers map[string]map[[sha256.Size]byte]int, r JobRequest) string {
+	key := r.Key + "/" + r.Input
+	if numbers[key] == nil {
+		numbers[key] = map[[sha256.Size]byte]int{}
+	}
+	text, _ := json.Marshal(r) // one with a NaN is refused when it is submitted
+	same := sha256.Sum256(text)
+	n := cmp.Or(numbers[key][same], len(numbers[key])+1)
+	if numbers[key][same] = n; n == 1 {
+		return key
+	}
+	return fmt.Sprint(r.Key, "/", n, "/", r.Input)
 }
 
 // Queue is where jobs are submitted, by a client or on a node.

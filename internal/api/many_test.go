@@ -150,3 +150,18 @@ func TestASetThatIsCancelledAsItWaitsForRoomSubmitsNoMore(t *testing.T) {
 		t.Errorf("it tried %d submissions, and ended with %v", tries, err)
 	}
 }
+
+func TestEachDistinctRequestOfOneInputHasItsOwnKey(t *testing.T) {
+	requests := []JobRequest{{Input: "a", Into: "{}.x"}, {Input: "a", Into: "{}.y"}, {Input: "b", Into: "{}.y"}, {Input: "a", Into: "{}.x"}}
+	for i := range requests {
+		requests[i].Key = "k"
+	}
+	if err := together(requests); err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range []string{"k/a", "k/2/a", "k/b", "k/a"} {
+		if requests[i].Key != want {
+			t.Errorf("request %d has the key %s, want %s", i, requests[i].Key, want)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -14,6 +13,10 @@ import (
 // Tempo2Request says what a client must ask of tempo2, for a job that folds by an ephemeris.
 // A repeat of a job gets that job's predictor, since its input may have grown or gone.
 func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Tempo2Request, error) {
+	var err error
+	if request.Key, err = s.presentKey(ctx, caller, request); err != nil {
+		return api.Tempo2Request{}, err
+	}
 	needed, failure := s.tempo2Runs(ctx, caller, request)
 	earlier, err := s.jobOfKey(ctx, caller, request.Key)
 	if errors.Is(err, errs.NotFound) {
@@ -33,17 +36,6 @@ func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request 
 		}
 	}
 	return needed, failure
-}
-
-func (s *Service) jobOfKey(ctx context.Context, caller api.Caller, key string) (api.Job, error) {
-	if key == "" || len(key) > maxKey {
-		return api.Job{}, errs.NotFound
-	}
-	id, err := s.jobWithKey(ctx, caller.Name, key)
-	if err != nil || id == "" {
-		return api.Job{}, cmp.Or[error](err, errs.NotFound)
-	}
-	return s.Get(ctx, id)
 }
 
 func (s *Service) tempo2Runs(ctx context.Context, caller api.Caller, request api.JobRequest) (needed api.Tempo2Request, err error) {

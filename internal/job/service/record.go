@@ -51,7 +51,6 @@ func newID(at time.Time) string { return idTime(at) + strings.ToLower(rand.Text(
 type record struct {
 	api.Job
 	Caller api.Caller    `json:"caller"`
-	Refs   []signal.Ref  `json:"refs"` // the signal, then any stored response
 	Inputs []read.Handle `json:"inputs"`
 	// Definition is fixed at submission, so that an upgrade doesn't change the job.
 	Definition int `json:"definition"`

@@ -42,6 +42,9 @@ func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.Jo
 
 // Submit queues a job. If the caller has used its key before, it returns that job.
 func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.JobRequest) (job api.Job, err error) {
+	if request.Key, err = s.presentKey(ctx, caller, request); err != nil {
+		return api.Job{}, err
+	}
 	for range maxRaces {
 		var d *draft
 		if d, err = s.draft(ctx, caller, request, toQueue); err == nil {
@@ -58,36 +61,6 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 		}
 	}
 	return api.Job{}, err
-}
-
-// resubmitted returns the job that has the key of a request that met a failure.
-func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request api.JobRequest, failure error) (api.Job, error) {
-	if request.Key == "" || len(request.Key) > maxKey {
-		return api.Job{}, errs.NotFound
-	}
-	unavailable := errors.Is(failure, errs.Unavailable)
-	if unavailable { // the catalog may have been waited for once already
-		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, retryPause)
-		defer cancel()
-	}
-	id, err := s.jobWithKey(ctx, caller.Name, request.Key)
-	if err != nil && unavailable {
-		return api.Job{}, failure // so short a wait says nothing against the catalog
-	} else if err != nil {
-		return api.Job{}, err
-	}
-	if id == "" {
-		return api.Job{}, errs.NotFound
-	}
-	job, err := s.Get(ctx, id)
-	if errors.Is(err, errs.NotFound) {
-		return api.Job{}, errs.Exists.Errorf("key %q belongs to job %s, which has ended and is no longer on record: look for its result with `chirpdb list`, or use a new key", request.Key, id)
-	}
-	if err == nil && !job.Request.Same(request) {
-		return api.Job{}, errs.Exists.Errorf("key %q belongs to job %s, which asked for something else: use a new key", request.Key, job.ID)
-	}
-	return job, err
 }
 
 // draft is a job that has been checked and priced.
@@ -203,12 +176,8 @@ func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api
 	if !(request.Checkpoint >= 0) || math.IsInf(request.Checkpoint, 0) {
 		return nil, errs.Invalid.Errorf("--checkpoint must be a positive number of seconds")
 	}
-	names := []string{request.Input}
-	if request.Response != "" {
-		names = append(names, request.Response)
-	}
 	var inputs []*read.Snapshot
-	for _, name := range names {
+	for _, name := range inputNames(request) {
 		input, err := s.Store.Peek(ctx, name)
 		if err == nil {
 			err = s.Store.MayRead(ctx, caller, input.Signal)
