@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,22 +15,25 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-// exportLabel writes a file for each of the user's results that has a label. Of a name's versions it takes the
-// latest that has it. One that fails does not stop the others.
+// exportLabel writes a file for each of the user's results that has a label. One that fails does not stop the others.
 func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error {
 	if !strings.Contains(o.path, api.InputName) {
 		return errs.Invalid.Errorf("every result would be written to %s: put %s in that to stand for its name", o.path, api.InputName)
 	}
 	found, err := listAll(ctx, c, client.ListRequest{Versions: true, Where: client.Where{Label: o.label, Owner: c.User()}})
+	found = slices.DeleteFunc(found, func(s client.Signal) bool { return cmp.Or(s.Maker, c.User()) != c.User() })
 	if err != nil || len(found) == 0 {
 		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), o.label))
 	}
-	slices.Reverse(found)
-	found = slices.CompactFunc(found, func(a, b client.Signal) bool { return a.Name == b.Name })
+	found = withoutRepeats(found)
 	var failures []error
 	all := []written{}
-	for _, s := range slices.Backward(found) {
-		made, err := o.exportOne(ctx, c, s.Ref().String(), strings.ReplaceAll(o.path, api.InputName, s.Name))
+	for i, s := range found {
+		name := s.Name
+		if i+1 < len(found) && found[i+1].Name == name {
+			name = s.Ref().String() // no signal's name has an @
+		}
+		made, err := o.exportOne(ctx, c, s.Ref().String(), strings.ReplaceAll(o.path, api.InputName, name))
 		if ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		} else if err != nil {
@@ -44,4 +48,19 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 		}
 	})
 	return cmp.Or(err, errors.Join(failures...))
+}
+
+// withoutRepeats leaves out of a listing each result that a later version of its name has made again: from the same versions, with the same options.
+func withoutRepeats(results []client.Signal) (kept []client.Signal) {
+	seen := map[string]bool{}
+	for _, s := range slices.Backward(results) {
+		made := s.Made
+		making, _ := json.Marshal([]any{s.Name, made.Input, made.InputChecksum, made.Response, made.Request.Args, made.Result}) // it came as JSON
+		if !seen[string(making)] || s.Withheld {
+			kept = append(kept, s)
+		}
+		seen[string(making)] = true
+	}
+	slices.Reverse(kept)
+	return kept
 }
