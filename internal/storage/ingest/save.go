@@ -89,11 +89,11 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 	if err != nil || e.Rev == 0 {
 		return cmp.Or(err, version.ErrRaced)
 	}
-	var saved []replica.Piece
-	if err := e.Decode(&saved); err != nil {
+	saved, err := version.DecodeBatches([]catalog.Entry{e})
+	if err != nil {
 		return err
 	}
-	return b.sameAs(saved)
+	return b.sameAs(saved[0].Pieces)
 }
 
 // add writes and commits a batch, unless its key is taken. It looks before it writes, since lost+found
@@ -104,6 +104,8 @@ func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key 
 	if b.pieces == nil {
 		if hold, err := s.Catalog.Hold(ctx, isNew); !hold {
 			return cmp.Or(err, version.ErrRaced)
+		} else if err := in.checkLead(ctx, v, b); err != nil {
+			return err
 		}
 	}
 	if err := in.write(ctx, v, b); err != nil {
@@ -114,9 +116,9 @@ func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key 
 	if err != nil {
 		return err
 	}
-	err = s.Commit(ctx, isNew, append(version.ListNotes(notes), catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))...)
-	if every := max(1, s.Leaf/2/len(b.pieces)); err == nil && (b.Index+1)%int64(every) == 0 {
-		in.foldOrWarn(ctx, b.Ref)
+	err = s.Commit(ctx, isNew, append(version.ListNotes(notes), version.PutBatch(v.Ingest.Writer, b.Index, b.pieces), s.Renew(v.Ingest.Writer))...)
+	if err == nil {
+		in.foldIfDue(ctx, b)
 	}
 	return err
 }

@@ -176,7 +176,7 @@ func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map
 		}
 		for k, i := range some {
 			v := &Version{Record: *records[signals[i].Ref()]}
-			if err := v.takeOpen(found[2*k:]); err != nil {
+			if err := v.takeOpen(found[2*k:], decodeWithoutGaps); err != nil {
 				return err
 			}
 			signals[i], _ = v.Visible()

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 )
 
 // NotFound is the error for a version that does not exist.
@@ -95,7 +94,7 @@ func (s *Store) loadOpen(ctx context.Context, v *Version) error {
 	if err != nil {
 		return err
 	}
-	return v.takeOpen(found)
+	return v.takeOpen(found, DecodeBatches)
 }
 
 // openKeys returns the prefixes of an open ingest's holding and tail.
@@ -104,33 +103,15 @@ func (r *Record) openKeys() []string {
 }
 
 // takeOpen decodes what was found under openKeys.
-func (v *Version) takeOpen(found [][]catalog.Entry) (err error) {
+func (v *Version) takeOpen(found [][]catalog.Entry, decode func([]catalog.Entry) ([]Batch, error)) (err error) {
 	if len(found[0]) == 0 {
 		return ErrRaced
 	}
 	if v.Held, err = decodeHolding(found[0][0]); err != nil || !v.Held.Open {
 		return cmp.Or(err, ErrRaced)
 	}
-	v.Tail, err = DecodeBatches(found[1])
+	v.Tail, err = decode(found[1])
 	return err
-}
-
-// DecodeBatches parses the records of batches.
-func DecodeBatches(entries []catalog.Entry) ([]Batch, error) {
-	batches := make([]Batch, len(entries))
-	for i, e := range entries {
-		batches[i].Index = int64(NumberIn(e.Key))
-		if manifest.IsPage(e.Value) { // a load's
-			page, err := manifest.Decode(e.Value)
-			if err != nil {
-				return nil, err
-			}
-			batches[i].Pieces = page.Pieces
-		} else if err := e.Decode(&batches[i].Pieces); err != nil {
-			return nil, err
-		}
-	}
-	return batches, nil
 }
 
 // Resolve loads the version that a user means by NAME or NAME@VERSION.

@@ -111,10 +111,9 @@ func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts [
 		}
 		defer func() { groups = nil }() // another try must look at the copies again
 		s.Enter(groups, parts, placement.ByHand(&l.Record.Signal))
-		page := &manifest.Page{Pieces: parts} // as JSON, a result's gaps might not fit a transaction
 		//guard:load-piece-live catalog.Exists(LiveKey(l.Writer))
 		//guard:load-piece-epoch InEpoch(groups)
-		return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), InEpoch(groups)}, catalog.Put(BatchKey(l.Writer, index), page.Encode()).IfRoom(), s.renewLoad(l))
+		return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), InEpoch(groups)}, PutBatch(l.Writer, index, parts), s.renewLoad(l))
 	})
 }
 

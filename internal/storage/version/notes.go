@@ -67,7 +67,7 @@ func (s *Store) loadNoted(ctx context.Context, v *Version) error {
 		return err
 	}
 	v.Notes, err = decodeNotes(found[len(found)-1])
-	return cmp.Or(err, v.takeOpen(found))
+	return cmp.Or(err, v.takeOpen(found, DecodeBatches))
 }
 
 // RenewNote gives an ingest a full note in place of those that it has, if it is still open.

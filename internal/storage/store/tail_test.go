@@ -1,0 +1,49 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
+	t.Parallel()
+	const size, batches = 2 * api.MaxBatchGaps, 17
+	c := newCluster(t, 2)
+	c.useLeaf(1024)
+	meta := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, NChan: 1, NPol: 1, Rate: 1, Samples: 1000 * size}
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, api.IngestRequest{Name: "x", Source: "x", Meta: meta, MostBatchSamples: size})
+	c.must(err)
+	put := func(index int64, gaps int) error {
+		b := api.Batch{Ref: in.Ref, Index: index, Samples: size}
+		for from := index * size; len(b.Gaps) < gaps; from += 2 {
+			b.Gaps = append(b.Gaps, signal.Gap{Streams: 1, From: from, To: from + 1})
+		}
+		return c.stores[0].PutBatch(c.ctx, ann, b, bytes.NewReader(make([]byte, 8*size)))
+	}
+	for index := range int64(batches) {
+		c.must(put(index, api.MaxBatchGaps))
+	}
+	var kept int
+	for _, e := range c.under(c.ctx, version.TailOf(c.record("x").Ingest.Writer)) {
+		kept += len(e.Value)
+	}
+	if kept > 256<<10 {
+		t.Errorf("the catalog has %d bytes of batches", kept)
+	}
+
+	c.must(put(0, api.MaxBatchGaps))
+	c.must(put(batches-1, api.MaxBatchGaps))
+	c.refused(errs.Exists, put(batches-1, 5))
+	c.refusedFor(errs.Overloaded, "batch 17 is missing", put(900, api.MaxBatchGaps))
+	c.must(put(900, 100))
+
+	closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true, Discard: true})
+	if c.must(err); closed.GapSamples != batches*api.MaxBatchGaps {
+		t.Errorf("%d samples are in gaps, want %d", closed.GapSamples, batches*api.MaxBatchGaps)
+	}
+}

@@ -1,0 +1,80 @@
+package version
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// The tail of an open ingest or load is its batches that are in no page yet. Each has a record
+// in the catalog, and every reader takes them all. So they are folded by their gaps as well as by their number.
+
+// tailGaps is about how many gaps a tail gathers between folds.
+const tailGaps = 1 << 18
+
+// GapsIn counts the gaps of some pieces.
+func GapsIn(pieces []replica.Piece) (gaps int) {
+	for _, p := range pieces {
+		gaps += len(p.Gaps)
+	}
+	return gaps
+}
+
+// FoldEvery returns after how many batches, each of so many pieces and gaps, a tail is to be folded.
+func (s *Store) FoldEvery(pieces, gaps int) int64 {
+	return int64(max(1, min(s.Leaf/2/pieces, tailGaps/max(1, gaps))))
+}
+
+// PutBatch saves the record of a batch. It is in the form of a page, since JSON would take ten times the room for gaps.
+func PutBatch(owner uint64, index int64, pieces []replica.Piece) catalog.Op {
+	return catalog.Put(BatchKey(owner, index), (&manifest.Page{Pieces: pieces}).Encode()).IfRoom()
+}
+
+// DecodeBatches parses the records of batches.
+func DecodeBatches(entries []catalog.Entry) ([]Batch, error) {
+	batches := make([]Batch, len(entries))
+	for i, e := range entries {
+		batches[i].Index = int64(NumberIn(e.Key))
+		if manifest.IsPage(e.Value) {
+			page, err := manifest.Decode(e.Value)
+			if err != nil {
+				return nil, err
+			}
+			batches[i].Pieces = page.Pieces
+		} else if err := e.Decode(&batches[i].Pieces); err != nil { // as an earlier release's ingest saved it
+			return nil, err
+		}
+	}
+	return batches, nil
+}
+
+// decodeWithoutGaps is DecodeBatches for one who only counts rows. It holds one batch's gaps at a time.
+func decodeWithoutGaps(entries []catalog.Entry) (batches []Batch, _ error) {
+	for i := range entries {
+		one, err := DecodeBatches(entries[i:][:1])
+		if err != nil {
+			return nil, err
+		}
+		for j := range one[0].Pieces {
+			one[0].Pieces[j].Gaps = nil
+		}
+		batches = append(batches, one[0])
+	}
+	return batches, nil
+}
+
+// LoadToFold is Load with only as much of a tail as one fold should take, if each batch has so many gaps. cut says that there may be more.
+func (s *Store) LoadToFold(ctx context.Context, ref signal.Ref, gaps int) (v *Version, cut bool, err error) {
+	if v, err = s.LoadWithoutTail(ctx, ref); err != nil || !v.Open {
+		return v, false, err
+	}
+	most := min(catalog.MaxOps/2, 2*tailGaps/max(1, gaps))
+	entries, _, err := s.Catalog.List(ctx, TailOf(v.Holding.Owner), catalog.ListOptions{Limit: most})
+	if err == nil {
+		v.Tail, err = DecodeBatches(entries)
+	}
+	return v, len(entries) == most, err
+}
