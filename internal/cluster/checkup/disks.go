@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// An idle disk is given something to do every idleRounds, or in every round while it takes longer than doubtfulOp.
+	// A disk with nothing under way is given something to do every idleRounds, or in every round while it takes longer than doubtfulOp.
 	idleRounds = 3
 	doubtfulOp = 10 * time.Millisecond
 )
@@ -28,7 +28,7 @@ type Disk interface {
 type diskTimer struct {
 	busy   time.Duration // as of its last time
 	ended  int64
-	idle   int // rounds since then
+	idle   int // rounds since it was last exercised
 	rounds []time.Duration
 }
 
@@ -36,7 +36,7 @@ type diskTimer struct {
 func (c *Checkup) measure(ctx context.Context) {
 	timers := map[int]*diskTimer{}
 	for segment := range c.Disks {
-		timers[segment] = &diskTimer{}
+		timers[segment] = &diskTimer{idle: idleRounds}
 	}
 	for sleep.For(ctx, c.round()) {
 		_, share := c.Load()
@@ -58,10 +58,11 @@ func (c *Checkup) timeDisks(ctx context.Context, timers map[int]*diskTimer, shar
 		busy, ended, working := c.Disks[segment].Work()
 		t.idle++
 		if w := (work{busy - t.busy, ended - t.ended}); w.ended > 0 || w.busy > c.round()/2 {
-			done[segment], t.busy, t.ended, t.idle = w, busy, ended, 0
+			done[segment], t.busy, t.ended = w, busy, ended
 			ofDisk[c.DiskOf(segment)] += w.busy
 		}
-		if doubtful := done[segment].busy > doubtfulOp*time.Duration(done[segment].ended); !working && (doubtful || t.idle >= idleRounds-1) {
+		if doubtful := done[segment].busy > doubtfulOp*time.Duration(done[segment].ended); !working && (doubtful || t.idle >= idleRounds) {
+			t.idle = 0
 			go c.Disks[segment].Exercise(ctx) // which may hang
 		}
 	}

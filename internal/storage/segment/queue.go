@@ -32,6 +32,9 @@ var depth = [classes]int{Interactive: 32, Job: 6, Background: 2}
 // maxOvertakes is how many times the head of a class's line may be overtaken.
 const maxOvertakes = 8
 
+// wholeOp is how long an operation must take to count in full as Work. One that the page cache serves says little of the disk.
+const wholeOp = time.Millisecond
+
 // queue admits disk operations by class, and within a class by deadline and then in order.
 type queue struct {
 	mu      sync.Mutex
@@ -39,7 +42,7 @@ type queue struct {
 	// busy is how long running was above 0, until changed.
 	busy      time.Duration
 	changed   time.Time
-	ended     int64 // operations that have run
+	ended     time.Duration // of the operations that have run, up to wholeOp for each
 	waiting   [classes][]waiter
 	overtaken [classes]int
 }
@@ -66,16 +69,17 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	q.waiting[c] = slices.Insert(q.waiting[c], at, waiter{turn, due})
 	q.admit()
 	q.mu.Unlock()
-	defer q.leave(c, turn)
 	select {
 	case <-turn:
+		defer q.leave(c, turn, monotonic.Now())
 		return op()
 	case <-ctx.Done():
+		q.leave(c, turn, monotonic.Now())
 		return ctx.Err()
 	}
 }
 
-func (q *queue) leave(c Class, turn chan struct{}) {
+func (q *queue) leave(c Class, turn chan struct{}, began time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if i := slices.IndexFunc(q.waiting[c], func(w waiter) bool { return w.turn == turn }); i >= 0 {
@@ -83,7 +87,7 @@ func (q *queue) leave(c Class, turn chan struct{}) {
 		return
 	}
 	q.addRunning(-1)
-	q.ended++
+	q.ended += min(q.changed.Sub(began), wholeOp)
 	q.admit()
 }
 
@@ -116,15 +120,19 @@ func (s *Segment) Work() (busy time.Duration, ended int64, working bool) {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	s.queue.addRunning(0)
-	return s.queue.busy, s.queue.ended, s.queue.running > 0
+	return s.queue.busy, int64(s.queue.ended / wholeOp), s.queue.running > 0
 }
 
 // Exercise makes a small synced write that counts as Work, so that an idle disk can be timed.
 func (s *Segment) Exercise(ctx context.Context) {
 	if s.Status().Failure == nil {
+		began := monotonic.Now()
 		_ = s.unlessHung(func() error { // Probe finds failures
 			return s.queue.do(ctx, Interactive, func() error { return rewrite(directories(s.disk)[0], s.probeName()) })
 		})
+		s.queue.mu.Lock()
+		defer s.queue.mu.Unlock()
+		s.queue.ended += max(0, wholeOp-time.Since(began)) // however quick, it has reached the device
 	}
 }
 

@@ -47,3 +47,18 @@ func TestUrgentWorkGoesFirstAndTheRestDoesNotStarve(t *testing.T) {
 		}
 	})
 }
+
+func TestOperationsThatTakeNoTimeDoNotMakeASlowDiskLookQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Segment
+		for _, took := range append(make([]time.Duration, 50), 200*time.Millisecond) {
+			_ = s.queue.do(t.Context(), Job, func() error {
+				time.Sleep(took)
+				return nil
+			})
+		}
+		if busy, ended, _ := s.Work(); busy != 200*time.Millisecond || ended != 1 {
+			t.Errorf("%d operations took %v", ended, busy)
+		}
+	})
+}
