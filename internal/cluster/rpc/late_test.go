@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -38,9 +39,8 @@ func (l *gated) carry(from, to net.Conn) {
 	}
 }
 
-func TestAPeerThatHasBeenLateIsGivenLongerButNotForEver(t *testing.T) {
-	t.Parallel()
-	const tick = 50 * time.Millisecond
+// behindGate returns the peers of a node that reaches node 1 through a gate.
+func behindGate(t *testing.T, table func() timeouts.Table) (*rpc.Peers, *gated) {
 	nodes := rpctest.New(t, 2)
 	nodes[1].Mux.Handle("POST /node/any", rpc.JSON(func(context.Context, int) (int, error) { return 0, nil }))
 	port, err := net.Listen("tcp", "127.0.0.1:0")
@@ -48,11 +48,33 @@ func TestAPeerThatHasBeenLateIsGivenLongerButNotForEver(t *testing.T) {
 		t.Fatal(err)
 	}
 	link := &gated{Listener: port}
-	defer link.Close()
+	t.Cleanup(func() { link.Close() })
 	go link.relayTo(nodes[1].Addr)
 	peers := rpc.NewPeers(0, nodes[0].Identity, func(int) string { return port.Addr().String() })
-	defer peers.Close()
-	peers.Among(func() timeouts.Table { return timeouts.Table{Tick: tick} })
+	t.Cleanup(peers.Close)
+	peers.Among(table)
+	return peers, link
+}
+
+func TestAStarvedCallerGivesItsPeerLongerButNotForEver(t *testing.T) {
+	t.Parallel()
+	const tick = 10 * time.Millisecond
+	peers, link := behindGate(t, func() timeouts.Table {
+		time.Sleep(tick) // so that each tick is overslept
+		return timeouts.Table{Tick: tick}
+	})
+	link.gate.Lock()
+	defer link.gate.Unlock()
+	err := peers.Call(t.Context(), 1, "/node/any", 0, nil)
+	if want := 3 * timeouts.SilentTicks * tick; !errors.Is(err, rpc.ErrUnreachable) || !strings.Contains(err.Error(), want.String()) {
+		t.Errorf("got %v, want a silence of %v", err, want)
+	}
+}
+
+func TestAPeerThatHasBeenLateIsGivenLongerButNotForEver(t *testing.T) {
+	t.Parallel()
+	const tick = 50 * time.Millisecond
+	peers, link := behindGate(t, func() timeouts.Table { return timeouts.Table{Tick: tick} })
 	stalled := func(open func()) error {
 		link.gate.Lock()
 		defer open()

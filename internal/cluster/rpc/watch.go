@@ -146,7 +146,7 @@ func (to *peer) startWatching() {
 func (to *peer) watch() {
 	limit := to.late.limit()
 	for silent, ticks := 0, 1; to.from.closing.Err() == nil; ticks++ {
-		tick := to.from.timeouts().Tick
+		began, tick := monotonic.Now(), to.from.timeouts().Tick
 		time.Sleep(tick)
 		if to.heard.Swap(false) {
 			if silent >= silentTicks {
@@ -160,6 +160,10 @@ func (to *peer) watch() {
 			to.suspect.Store(false)
 		} else {
 			silent++
+			// A node that oversleeps may be as slow to send its pings and to read the answers.
+			if silent <= limit && time.Since(began) > tick+tick/4 {
+				limit = min(limit+1, lateFactor*silentTicks)
+			}
 		}
 		if !to.judge(silent, limit) {
 			return
