@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test test-go test-python test-faults sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -38,10 +38,17 @@ PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
 # The timeout is only there to end a hang. On a busy machine faults/sim, which runs one case at a time, can take ten minutes.
 TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
 test: build
+	$(MAKE) -j1 --keep-going test-go test-python test-faults
+
+test-go:
 	$(GO) test -vet=off -p $(PACKAGES) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -v /faults/nemesis)
+
+test-python:
 ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif
+
+test-faults:
 	$(GO) test -vet=off -timeout 10m ./faults/nemesis
 
 # Every fault at one step of each name in every scenario, and then drawn faults, in SHARDS processes.

@@ -113,13 +113,10 @@ func TestOneCase(t *testing.T) {
 
 // sample runs a scenario with drawn faults, and returns one case of their enumeration.
 func sample(t *testing.T, quiet Case) []Case {
-	if strings.Contains(quiet.Scenario, "-and-") && quiet.hash()>>16%2 == 0 { // these differ little, so each seed takes half
-		return nil
-	}
 	first := quiet
 	first.Drawn = 3
 	cases := Enumerate(quiet, run(t, first).Steps, 1)
-	if len(cases) == 0 || sealScenarios[quiet.Scenario] != nil { // whose clusters are larger, and so slower
+	if len(cases) == 0 {
 		return nil
 	}
 	return []Case{cases[quiet.hash()>>8%uint64(len(cases))]}
