@@ -151,6 +151,9 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 	if fromBackup {
 		succeed(t, admin.Reopen(t.Context()))
 	}
+	if m.HasStripes {
+		m.awaitProofs(admin)
+	}
 
 	got := m.survey()
 	m.expectNotices(got.Listed)
@@ -182,6 +185,20 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 	awaitThirdCopies(t, c)
 	if m.HasStripes {
 		m.expectParityToServe(c)
+	}
+}
+
+// awaitProofs waits for the janitor to check the stripes, none of which counts as proven just after an upgrade.
+func (m messyCluster) awaitProofs(c *client.Client) {
+	for _, trash := range []bool{false, true} {
+		m.await("the proofs of the stripes", func() bool {
+			for s, err := range c.List(m.t.Context(), client.ListRequest{Versions: true, Trash: trash}) {
+				if err != nil || s.Seal != nil && !s.Seal.Proven {
+					return false
+				}
+			}
+			return true
+		})
 	}
 }
 

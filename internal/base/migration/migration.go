@@ -30,6 +30,7 @@ var Known = []string{
 	"drained-disks",
 	"joins",
 	"stripes",
+	"whole-stripes",
 	"pages",
 }
 

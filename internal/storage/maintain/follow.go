@@ -14,19 +14,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // follow has the versions that were appended to some that have moved share their new files, or the old ones would be kept as well.
 // It goes by what the catalog holds, so it also finishes an earlier move that was interrupted.
-func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*version.Version, moved *atomic.Int64) error {
-	if chain[0].Ingest == nil {
-		return nil
-	}
+func (m *chainMove) follow(ctx context.Context, chain []*version.Version) error {
 	last := chain[0].Ref()
-	for r, err := range k.versions.Records(ctx, chain[0].Name) {
+	for r, err := range m.versions.Records(ctx, chain[0].Name) {
 		if err != nil {
 			return err
 		}
@@ -35,11 +31,11 @@ func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*versi
 		if done || r.Version < chain[0].Version || r.Ingest == nil || r.Ingest.Scan == 0 {
 			continue
 		}
-		if err := k.rebaseOrMark(ctx, class, r.Ref(), moved); err != nil {
+		if err := m.rebaseOrMark(ctx, r.Ref()); err != nil {
 			return fmt.Errorf("the rows have moved, but %s still keeps their old copies: %w", r.Ref(), err)
 		}
 	}
-	return k.markLate(ctx, last)
+	return m.markLate(ctx, last)
 }
 
 // markLate ends a pass that has rebased the versions up to last. An append that began after those were listed may
@@ -67,25 +63,40 @@ func (k *Keeper) markBehind(ctx context.Context, ref signal.Ref) error {
 // errOpen says that an append needs rebasing, which must wait until it has closed.
 var errOpen = errors.New("it is still being ingested")
 
-// rebaseOrMark rebases a version, or if it is open leaves that to the janitor.
-func (k *Keeper) rebaseOrMark(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
-	err := version.UntilSettled(ctx, func() error { return k.rebase(ctx, class, ref, moved) })
-	if errors.Is(err, errOpen) {
-		return k.markBehind(ctx, ref)
+// errMoving says that the janitor is to look again at its next tick.
+var errMoving = errors.New("its rows are being moved")
+
+// unlessMoving returns errMoving while some request or node moves the versions of a name.
+func (k *Keeper) unlessMoving(ctx context.Context, name string) error {
+	moving, err := k.versions.IsMoving(ctx, name)
+	if moving {
+		return errMoving
+	}
+	return err
+}
+
+// rebaseOrMark rebases a version. If it is open, or its base lacks a file, that is left to the janitor.
+func (m *chainMove) rebaseOrMark(ctx context.Context, ref signal.Ref) error {
+	err := version.UntilSettled(ctx, func() error { return m.rebase(ctx, ref) })
+	if errors.Is(err, errOpen) || errors.Is(err, errUnproven) {
+		return m.markBehind(ctx, ref)
 	}
 	return err
 }
 
 // catchUp rebases an append that was marked so, and then those that have been made since.
 func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
-	var moved atomic.Int64
-	if err := k.rebase(ctx, segment.Background, ref, &moved); err != nil {
+	if err := k.unlessMoving(ctx, ref.Name); err != nil {
+		return err
+	}
+	m := k.newMover(segment.Background, new(atomic.Int64))
+	if err := m.rebase(ctx, ref); err != nil {
 		return err
 	}
 	last := ref
 	for later, err := range k.versions.After(ctx, ref) {
 		if err == nil {
-			err = k.rebaseOrMark(ctx, segment.Background, later, &moved)
+			err = m.rebaseOrMark(ctx, later)
 		}
 		if err != nil {
 			return err
@@ -96,20 +107,18 @@ func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
 }
 
 // rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
-func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
-	old, base, err := k.movedBase(ctx, ref)
-	if base == nil {
+func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
+	old, base, err := m.movedBase(ctx, ref)
+	if base == nil || base.Code().M < old.Code().M { // it is safer in the stripes that it has. If those must go, the sealer sees to it
 		return err
 	}
-	m := rowMover{Keeper: k, class: class, place: inPlace(old.OnSegments), moved: moved, sameMirrors: true, keepsOldNames: true}
+	rows := rowMover{chainMove: m, place: inPlace(old.OnSegments), sameMirrors: true, keepsOldNames: true}
 	if old.Seal != nil {
-		if m.code = base.Code(); m.code.IsCopies() {
-			return nil // it is safer in the stripes that it has
-		}
+		rows.code = base.Code()
 	}
 	next := old.Record
 	next.OnlyRebased()
-	return m.replace(ctx, old, &next, &base.Record)
+	return rows.replace(ctx, old, &next, &base.Record)
 }
 
 // movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.
@@ -136,7 +145,7 @@ func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *vers
 }
 
 // formerBase returns the kept version that an append with files of its own continues, if the two are placed alike. No holding
-// links them, so their rows' checksums must show it. The append is to give up its own copies, so those of the base must be sound.
+// links them, so their rows' checksums must show it. Readers count on moves never merging pieces, so the base must have as many.
 func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.Version, error) {
 	for ref, err := range k.versions.Before(ctx, v.Ref()) {
 		if err != nil {
@@ -145,28 +154,19 @@ func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.V
 		base, err := k.versions.Load(ctx, ref)
 		if errors.Is(err, errs.NotFound) || err == nil && base.Dropped && !base.InTrash {
 			continue
-		} else if err != nil || base.Ingest == nil || base.Open || base.Samples > v.Ingest.Base || !reflect.DeepEqual(base.Distribution, v.Distribution) {
+		} else if err != nil || base.Ingest == nil || base.IsJoin() || base.Open || base.Samples > v.Ingest.Base || !reflect.DeepEqual(base.Distribution, v.Distribution) {
 			return nil, err
 		} else if v.Open {
 			return nil, errOpen
 		}
-		sum := base.Root.Sum
+		sum, pieces := base.Root.Sum, base.Root.Pieces
 		for p, err := range v.All().During(k.opener(ctx, segment.Background, v.Groups), base.Samples, math.MaxInt64) {
-			if sum += p.Sum; err != nil {
+			if sum, pieces = sum+p.Sum, pieces+1; err != nil {
 				return nil, err
 			}
 		}
-		if sum != v.Root.Sum {
+		if sum != v.Root.Sum || pieces < v.Root.Pieces {
 			break
-		}
-		err = k.survey(ctx, base.Groups, k.filesOf(ctx, base), replica.ByName, func(chunk surveyed) error {
-			if slices.ContainsFunc(chunk.found, func(found []replica.Condition) bool { return replica.ReadableCopies(found) < len(found) }) {
-				return errs.Unavailable.Errorf("%s lacks copies", base.Ref())
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
 		}
 		return base, nil
 	}
@@ -187,13 +187,15 @@ func (a ancestor) sharedTotals() manifest.Totals {
 // ancestors yields those of a version that are still kept, the newest first.
 func (k *Keeper) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
 	return func(yield func(ancestor, error) bool) {
-		for id := v.Holding; v.Ingest != nil && id != (version.HoldingID{}); {
-			held, err := k.versions.Holding(ctx, id)
+		if v.Ingest == nil {
+			return
+		}
+		for held, err := range k.versions.Chain(ctx, v.Holding) {
 			if err != nil {
 				yield(ancestor{}, err)
 				return
 			}
-			if id = held.Parent; held.ID == v.Holding {
+			if held.ID == v.Holding {
 				continue
 			}
 			a := ancestor{shared: held}

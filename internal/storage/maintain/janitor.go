@@ -127,7 +127,9 @@ func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, w
 		if failedBefore && last.(failedTry).holdsOff(e, j.versions.Pace) {
 			return nil
 		}
-		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); err != nil {
+		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); errors.Is(err, errMoving) {
+			return nil
+		} else if err != nil {
 			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !errors.Is(err, errOpen) && !errors.Is(err, errUnasked) {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}

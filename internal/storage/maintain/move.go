@@ -77,13 +77,7 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 			placement.Spread(k.files.Roster(), homes)
 			place = toHomes(homes, nil)
 		}
-		m := rowMover{Keeper: k, class: class, place: place, moved: &moved}
-		if has, err := k.versions.CodeOf(ctx, &old.Record); err != nil {
-			return err
-		} else if !has.IsCopies() && placement.Sealable(&next) { // never by way of two copies
-			m.code = k.versions.RoomForStripes().CodeFor(has)
-		}
-		return m.rewrite(ctx, old, next.Distribution)
+		return k.newMover(class, &moved).redistribute(ctx, old, next.Distribution, place)
 	})
 	return moved.Load(), err
 }
@@ -138,23 +132,55 @@ func (k *Keeper) chainOf(ctx context.Context, last *version.Version) ([]*version
 	return chain, nil
 }
 
-// rewrite moves a version's pieces. The versions that it was appended to would
-// keep the old files, so they move first, each by its own transaction, and each later one then shares the files of the one before.
-func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Distribution) error {
+// redistribute moves a version's pieces. The versions that it was appended to would keep the old files, so they move too.
+// If any of them has stripes, all are sealed afresh, unless they are placed by hand.
+func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to api.Distribution, place layout) error {
 	chain, err := m.chainOf(ctx, last)
 	if err != nil {
 		return err
 	}
-	var base *version.Record
-	for _, old := range chain {
-		next := old.Record
-		next.Distribution, m.sameMirrors = to, to.Mirrors == old.Mirrors
-		if err := m.replace(ctx, old, &next, base); err != nil {
+	has, err := m.versions.StripesOf(ctx, &last.Record)
+	if err != nil {
+		return err
+	}
+	for _, v := range chain {
+		if v.Code().M > has.M {
+			has.Code = v.Code()
+		}
+	}
+	placed := last.Signal
+	if placed.Distribution = to; !has.IsCopies() && placement.Sealable(&placed) { // never by way of two copies
+		m.code = m.versions.RoomForStripes().CodeFor(has.Code)
+	}
+	m.place, m.leavesSpare = place, true
+	return m.rewrite(ctx, chain, nil, func(next *version.Record) {
+		next.Distribution, m.sameMirrors = to, to.Mirrors == next.Mirrors
+	})
+}
+
+// rewrite gives new files to some versions that continue each other and any base. Each has its own transaction, and shares the files of the one before.
+// The later appends then follow. prepare is given each one's next record, and readies the mover for it.
+func (m *rowMover) rewrite(ctx context.Context, chain []*version.Version, base *version.Record, prepare func(next *version.Record)) error {
+	work := func() error {
+		for _, old := range chain {
+			next := old.Record
+			prepare(&next)
+			if err := m.replace(ctx, old, &next, base); err != nil {
+				return err
+			}
+			base = &next
+		}
+		return nil
+	}
+	if chain[0].Ingest == nil {
+		return work()
+	}
+	return m.versions.WhileMoving(ctx, chain[0].Ref(), func() error {
+		if err := work(); err != nil {
 			return err
 		}
-		base = &next
-	}
-	return m.follow(ctx, m.class, chain, m.moved)
+		return m.follow(ctx, chain)
+	})
 }
 
 // replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
@@ -164,16 +190,18 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 
 // publish is the work of replace.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
-	w.ByHand = placement.ByHand(&next.Signal)
-	w.UseCode(ctx, m.code)
-	var from int64
-	if base != nil {
-		if err := w.Extend(ctx, base.Holding); err != nil {
-			return err
-		}
-		from = base.Samples
+	w.ByHand, w.LeavesSpare = placement.ByHand(&next.Signal), m.leavesSpare
+	if m.code.M < old.Code().M && !w.ByHand && m.found == nil && !m.versions.RoomForStripes().Cramps(old.Code()) {
+		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), old.Code(), m.code)
 	}
-	if err := m.move(ctx, w, old, from); err != nil {
+	w.UseCode(ctx, m.code)
+	m.written[w.Owner] = true
+	showBase, err := m.extend(ctx, w, old, base)
+	if err != nil {
+		return err
+	}
+	w.BeforeCommit = func(*manifest.Page) error { return showBase() }
+	if err := m.move(ctx, w, old, cmp.Or(base, &version.Record{}).Samples); err != nil {
 		return err
 	}
 	held, err := m.versions.Holding(ctx, old.Holding)
@@ -186,8 +214,8 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	action, detail := "move", fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
 	if !m.code.IsCopies() {
 		action, detail = "seal", fmt.Sprintf("%s, %d bytes written", m.code, w.Copied)
-		//guard:seal-pages-first return m.spreadPages(ctx, w, all) => return nil
-		w.BeforeCommit = func(all *manifest.Page) error { return m.spreadPages(ctx, w, all) }
+		//guard:seal-pages-first m.spreadPages(ctx, w, all) => nil
+		w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.spreadPages(ctx, w, all), showBase()) }
 	}
 	return w.Replace(ctx, old, held, next, event.OfSignal(ctx, action, old.Ref(), detail))
 }
@@ -262,13 +290,26 @@ func (look surveyor) all(ctx context.Context, groups *placement.Groups, pieces i
 	return nil
 }
 
+// chainMove is one pass over the versions of a name, which gives some of them new files.
+type chainMove struct {
+	*Keeper
+	class segment.Class
+	moved *atomic.Int64 // bytes copied
+	// written is the holdings that it has made, and shown is those that it has seen to be whole since they were committed.
+	written, shown owners
+}
+
+func (k *Keeper) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
+	return &rowMover{chainMove: &chainMove{k, class, moved, owners{}, owners{}}, sameMirrors: true}
+}
+
 // rowMover moves the pieces of a version, or of several that continue each other.
 type rowMover struct {
-	*Keeper
-	class       segment.Class
+	*chainMove
 	place       layout
-	moved       *atomic.Int64 // bytes copied
 	sameMirrors bool
+	// leavesSpare is for the records' SpareIsLeft.
+	leavesSpare bool
 	// code is that of the stripes to move into, if any. Any base must have the same.
 	code placement.Code
 	// found, if it is set, is where the rows are read, in place of the version's own files.

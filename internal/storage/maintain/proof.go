@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
+	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -17,12 +21,30 @@ import (
 // A node that is wiped and has not started again begins no epoch, so a seal may commit stripes that are already short of files.
 // Only what is seen after the commit counts: from then on the audits and repairs look after them.
 
-// errUnproven is in the chain of the error for stripes that lack a file, which a repair may yet make.
+// errUnproven is in the chain of the error for files that lack a copy or a member, which a repair may yet make.
 var errUnproven = errors.New("its old copies are kept: try again when `chirpdb cluster status` shows no repair")
 
-// prove has every file of a sealed version's holding read from its device, and then records that.
+// owners is a set of those of some holdings.
+type owners map[uint64]bool
+
+// wrote reports whether a file is one of theirs.
+func (o owners) wrote(file replica.Piece) bool { return o[file.Copies[0].File.Owner] }
+
+// filesAmong yields the files of a tree that take picks, from the pages that enter picks.
+func filesAmong(tree *manifest.Page, open manifest.Opener, enter, take func(replica.Piece) bool) iter.Seq2[replica.Piece, error] {
+	return func(yield func(replica.Piece, error) bool) {
+		for p, err := range tree.Files(open, func(c *manifest.Child) bool { return enter(c.File) }) {
+			if (err != nil || take(p)) && !yield(p, err) {
+				return
+			}
+		}
+	}
+}
+
+// prove proves each holding with stripes in a version's chain, and then the version if it is sealed.
 func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
-	if v, err := k.versions.Load(ctx, ref); err != nil || !v.IsUnproven() {
+	v, has, err := k.loadStripes(ctx, ref)
+	if err != nil || has.Unproven == nil && !v.IsUnproven() {
 		return err
 	}
 	release, err := k.versions.AwaitSealing(ctx, ref.Name)
@@ -30,41 +52,99 @@ func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	defer release()
-	v, err := k.versions.Load(ctx, ref)
-	if err != nil || !v.IsUnproven() {
+	if v, has, err = k.loadStripes(ctx, ref); err != nil {
+		return err
+	}
+	proof := func() error { return k.racedOr(ctx, v, k.proveHoldings(replica.InBackground(ctx), v, has)) }
+	if v.IsUnproven() {
+		return k.versions.Prove(ctx, v, proof)
+	}
+	return proof()
+}
+
+func (k *Keeper) loadStripes(ctx context.Context, ref signal.Ref) (v *version.Version, has version.Stripes, err error) {
+	if v, err = k.versions.Load(ctx, ref); err == nil {
+		has, err = k.versions.StripesOf(ctx, &v.Record)
+	}
+	return v, has, err
+}
+
+// proveHoldings goes by the version's own manifest, since nothing mends the top page of one that has been purged.
+// If it finds a holding to be Partial, it records that and returns ErrRaced.
+func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
+	if has.Partial {
+		return errs.Unavailable.Errorf("some stripes of %s have yet to be sealed afresh, so %w", v.Ref(), errUnproven)
+	}
+	own := v.Holding.Owner
+	listers, unproven, unread := owners{own: true}, owners{own: v.IsUnproven()}, owners{own: v.IsUnproven()}
+	for _, held := range has.Unproven {
+		owner, sealed := held.ID.Owner, !held.Code.IsCopies()
+		listers[owner], unproven[owner], unread[owner] = true, sealed, sealed && held.Proof != version.ReadBack
+	}
+	filesOf := func(some owners) iter.Seq2[replica.Piece, error] {
+		return filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), listers.wrote, some.wrote)
+	}
+	partial := replica.PartialStripes{}
+	for p, err := range filesOf(unproven) {
+		if partial.Add(p); err != nil {
+			return err
+		}
+	}
+	//guard:proof-lists-whole partial => make(replica.PartialStripes)
+	for stripe := range partial {
+		slog.Warn("an earlier release left some stripes without their parity, so they will be sealed afresh", "signal", v.Ref(), "stripes", len(partial))
+		return cmp.Or(k.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, version.Partial), version.ErrRaced)
+	}
+	if err := k.showWhole(ctx, v, has.Code, filesOf(unproven), replica.ByName); err != nil { // so that no try reads everything only to fail
 		return err
 	}
 	//guard:proof-reread replica.ByReread => replica.ByName
-	for _, depth := range []replica.Depth{replica.ByName, replica.ByReread} { // so that no try reads everything only to fail
-		if err := k.showStripes(replica.InBackground(ctx), v, depth); err != nil {
-			return k.racedOr(ctx, v, err)
+	if err := k.showWhole(ctx, v, has.Code, filesOf(unread), replica.ByReread); err != nil {
+		return err
+	}
+	for _, held := range slices.Backward(has.Unproven) {
+		if !unproven[held.ID.Owner] {
+			break
+		} else if err := k.versions.SetProof(ctx, held.ID, version.Proven); err != nil {
+			return err
 		}
 	}
-	return k.versions.Prove(ctx, v)
+	return nil
 }
 
-// freeSpare gives up the old copies of a version that is proven, unless its stripes are short of a file just now.
-func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref) error {
+// freeSpare gives up the old copies of a version that is proven, unless any of its stripes is short of a file just now.
+// An append's spare may be all that keeps the copies of the earlier rows, so their stripes count too, unless they are among those just shown.
+func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) error {
 	v, err := k.versions.Load(ctx, ref)
 	if err != nil || !v.HasSpare() {
 		return err
 	}
-	//guard:spare-stripes-whole k.showStripes(ctx, v, replica.ByName) => error(nil)
-	if err := k.showStripes(ctx, v, replica.ByName); err != nil {
+	met := owners{}
+	unshown := func(p replica.Piece) bool {
+		met[p.Copies[0].File.Owner] = true
+		return !shown.wrote(p)
+	}
+	files := filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), unshown, unshown)
+	//guard:spare-stripes-whole k.showWhole(ctx, v, v.Code(), files, replica.ByName) => func(any) error { return nil }(files)
+	if err := k.showWhole(ctx, v, v.Code(), files, replica.ByName); err != nil {
 		return k.racedOr(ctx, v, err)
 	}
+	maps.Copy(shown, met)
 	return k.versions.FreeSpare(ctx, v)
 }
 
-// showStripes returns nil if each file of a sealed version's holding is on its home, and each page has copies enough to survive what the stripes do.
-// Otherwise it has what is missing made.
-func (k *Keeper) showStripes(ctx context.Context, v *version.Version, depth replica.Depth) (short error) {
-	look, racks := surveyor(k.versions.SurveyCopies), placement.RacksOf(k.files.Roster())
-	files := (&version.Owner{ID: v.Holding.Owner}).Files(k.versions.Opener(ctx, segment.Background, v.Groups), v.NewHolding())
-	err := look.all(ctx, v.Groups, files, depth, func(chunk surveyed) (err error) {
+// showWhole returns nil if each of some files of a version is as safe as it was made to be: a stripe has every member, and anything else
+// has copies enough to survive what a code does. Otherwise it has what is missing made.
+//
+// Invariant: no older copy of a row is given up for files that were committed earlier, until this has shown them.
+func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth) (short error) {
+	racks := placement.RacksOf(k.files.Roster())
+	err := surveyor(k.versions.SurveyCopies).all(ctx, v.Groups, files, depth, func(chunk surveyed) (err error) {
 		for i, p := range chunk.pieces {
-			found := chunk.found[i]
-			if p.Stripe == nil && p.Margin(found) < v.Seal.Parity {
+			found, margin := chunk.found[i], max(replica.LeastMargin, code.M)
+			if p.Stripe != nil {
+				margin = p.Stripe.Parity()
+			} else if !code.IsCopies() && p.Margin(found) < margin {
 				if p, found, err = k.withFurtherCopies(ctx, v.Groups, chunk.listed[i], depth); err != nil {
 					return err
 				}
@@ -76,9 +156,9 @@ func (k *Keeper) showStripes(ctx context.Context, v *version.Version, depth repl
 			if short == nil && p.Stripe != nil && racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) {
 				short = errs.Unavailable.Errorf("the stripes of %s have too many files in one rack, so %w", v.Ref(), errUnproven)
 			}
-			//guard:proof-margin p.Margin(found) < v.Seal.Parity
-			if short == nil && p.Margin(found) < v.Seal.Parity {
-				short = errs.Unavailable.Errorf("the stripes of %s lack a file, or a node that has one is out of reach, so %w", v.Ref(), errUnproven)
+			//guard:proof-margin p.Margin(found) < margin
+			if short == nil && p.Margin(found) < margin {
+				short = errs.Unavailable.Errorf("%s lacks a file, or a node that has one is out of reach, so %w", v.Ref(), errUnproven)
 				if slices.Contains(found, replica.Gone) {
 					err = k.versions.Commit(ctx, nil, version.MarkHurt(v.Ref()))
 				}

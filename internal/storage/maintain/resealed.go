@@ -49,7 +49,8 @@ func (k *Keeper) beginsSealed(ctx context.Context, src *source) bool {
 
 // replaceWith gives a version new files, from a source with its rows. The version that it continues goes first, so that they share files again.
 func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *source) error {
-	m := rowMover{Keeper: k, class: segment.Background, place: inPlace(v.OnSegments), moved: new(atomic.Int64), sameMirrors: true, found: src}
+	m := k.newMover(segment.Background, new(atomic.Int64))
+	m.place, m.found = inPlace(v.OnSegments), src
 	if v.Sealable() {
 		m.code = k.versions.RoomForStripes().Best()
 	}

@@ -132,8 +132,15 @@ func (k *Keeper) remainsOf(ctx context.Context, sig api.Signal, listed replica.P
 	}
 	roster := k.files.Roster()
 	p, everywhere := groups.Anywhere(listed), groups.Everywhere(roster, listed)
-	if sig.Seal != nil && !sig.Seal.SpareUntil.IsZero() {
-		everywhere.Copies = append(everywhere.Copies, listed.Spare...)
+	if len(listed.Spare) > 0 { // whichever version's spare that is
+		kept, err := k.versions.Holdings(ctx, []version.HoldingID{{Owner: listed.Spare[0].File.Owner}})
+		if err != nil {
+			return p, err
+		}
+		//guard:salvage-awaits-spare len(kept) > 0
+		if len(kept) > 0 {
+			everywhere.Copies = append(everywhere.Copies, roster.SparePlaces(listed)...)
+		}
 	}
 	found, err := k.conditionsOf(ctx, []replica.Piece{everywhere})
 	if err != nil {
@@ -148,15 +155,6 @@ func (k *Keeper) remainsOf(ctx context.Context, sig api.Signal, listed replica.P
 			p.Stripe.Elsewhere = append(p.Stripe.Elsewhere, c)
 		case condition.Readable() && !slices.Contains(p.Copies, c):
 			p.Copies = append(p.Copies, c)
-		}
-	}
-	for _, c := range listed.Spare { // which a repair may have moved
-		seen, err := k.where(ctx, []sought{{c.File, p.Size}})
-		if err != nil {
-			return p, err
-		}
-		for _, s := range seen[0] {
-			p.Copies = append(p.Copies, s.Copy)
 		}
 	}
 	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return roster.Is(c.Node, member.Removed) })

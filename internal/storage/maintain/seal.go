@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -24,6 +26,9 @@ func (k *Keeper) Seal(ctx context.Context, caller api.Caller, r api.SealRequest)
 	v, err := k.versions.Resolve(ctx, r.Signal)
 	if err != nil {
 		return api.Sealed{}, err
+	}
+	if v.UnchangedSince(catalog.Seen(ctx)) != nil { // it may be another recording of that name
+		return api.Sealed{}, catalog.ErrOvertaken
 	}
 	var written atomic.Int64
 	if err := k.sealNow(ctx, caller, v, r.FreeSpare, &written); err != nil {
@@ -45,8 +50,8 @@ func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Vers
 		}
 	}
 	for try := 1; !v.IsJoin(); try++ {
-		err := k.recode(ctx, v.Ref(), written, func(v *version.Version, has placement.Code) (placement.Code, error) {
-			code := k.versions.RoomForStripes().CodeFor(has)
+		err := k.recode(ctx, v.Ref(), written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
+			code := k.versions.RoomForStripes().CodeFor(has.Code)
 			if err := version.MustOwn(caller, v.Owner, v.Name); err != nil {
 				return code, err
 			}
@@ -74,28 +79,35 @@ func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
 		return errs.Invalid.Errorf("%s was placed by hand, and has three copies instead of stripes: to seal it, first run `chirpdb redistribute %[1]s --distributed-by block --mirrors scattered`", v.Ref())
 	case !v.Sealable():
 		return errs.Invalid.Errorf("%s has no rows of its own to seal", v.Ref())
-	case code.IsCopies() && !k.versions.RoomOnceMended().Best().IsCopies():
-		return errs.Unavailable.Errorf("%s can't be sealed just now, since some nodes are draining and others are lost or have failed disks: see `chirpdb cluster status`", v.Ref())
 	case code.IsCopies():
 		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes in use, and 2 outside the largest rack: add nodes", v.Ref(), placement.LeastNodes)
 	}
 	return nil
 }
 
-// recode moves a version's rows into the code that choose gives, unless they are all in that. It waits for any other recoding of the name.
-func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(v *version.Version, has placement.Code) (placement.Code, error)) error {
+// codeFor returns the code that a version's rows are to be moved into, given the stripes that it has.
+func (k *Keeper) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
+	if v.Sealable() {
+		code = k.versions.RoomForStripes().CodeFor(has.Code)
+	}
+	return code
+}
+
+// recode moves a version's rows into the code that choose gives, unless they are all in whole stripes of that. It waits for any other recoding of the name.
+func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
 	var release func()
-	err := version.UntilSettled(ctx, func() error {
-		v, err := k.versions.Load(ctx, ref)
-		if err != nil {
-			return err
+	defer func() {
+		if release != nil {
+			release()
 		}
-		has, err := k.versions.CodeOf(ctx, &v.Record)
+	}()
+	return version.UntilSettled(ctx, func() error {
+		v, has, err := k.loadStripes(ctx, ref)
 		if err != nil {
 			return err
 		}
 		code, err := choose(v, has)
-		if err != nil || code == has && code == v.Code() {
+		if err != nil || code == has.Code && code == v.Code() && !has.Partial {
 			return err
 		}
 		if release == nil {
@@ -107,33 +119,28 @@ func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int
 		if err := k.versions.NoteSealTried(ctx, ref); err != nil {
 			return err
 		}
-		chain, base, err := k.toRecode(ctx, v, code)
+		codes := map[int64]placement.Code{v.Version: code}
+		chain, base, err := k.toRecode(ctx, v, codes)
 		if err != nil {
 			return err
 		}
-		m := rowMover{Keeper: k, class: segment.Background, moved: written, sameMirrors: true, code: code}
-		for _, old := range chain {
-			next := old.Record
+		m := k.newMover(segment.Background, written)
+		return m.rewrite(ctx, chain, base, func(next *version.Record) {
 			next.OnlyRebased()
-			m.place = inPlace(old.OnSegments)
-			if err := m.replace(ctx, old, &next, base); err != nil {
-				return err
-			}
-			base = &next
-		}
-		return k.follow(ctx, segment.Background, chain, written)
+			m.place, m.code = inPlace(next.OnSegments), codes[next.Version]
+		})
 	})
-	if release != nil {
-		release()
-	}
-	return err
 }
 
-// toRecode returns the versions that must move for all of one's rows to be in a code, the oldest first, and any base that they continue.
+// toRecode returns the versions that must move for one to have its code, the oldest first, and any base that they continue.
+// codes has that code, by the version's number, and is given the others'. Stripes continue only stripes of their own code.
+// Copies continue anything, so there a version moves only if its own stripes must go, and then gets the best code that it can have.
+//
 // Each holding is sealed alone, so that no stripe spans two, and an append does not encode the earlier rows again.
-func (k *Keeper) toRecode(ctx context.Context, v *version.Version, code placement.Code) (chain []*version.Version, base *version.Record, _ error) {
+func (k *Keeper) toRecode(ctx context.Context, v *version.Version, codes map[int64]placement.Code) (chain []*version.Version, base *version.Record, _ error) {
 	for {
 		chain = slices.Insert(chain, 0, v)
+		code := codes[v.Version]
 		var nearest *version.Version
 		for a, err := range k.ancestors(ctx, v) {
 			if err != nil {
@@ -147,27 +154,45 @@ func (k *Keeper) toRecode(ctx context.Context, v *version.Version, code placemen
 		} else if nearest == nil || !code.IsCopies() && !nearest.Sealable() {
 			return chain, base, nil
 		}
-		if has, err := k.versions.CodeOf(ctx, &nearest.Record); err != nil || has == code && nearest.Code() == code {
-			return chain, &nearest.Record, err
+		room := k.versions.RoomForStripes()
+		if v = nearest; !code.IsCopies() && v.Code().M > code.M && !room.Cramps(v.Code()) { // the later ones take its code, which is safer
+			for number := range codes {
+				if codes[number] == code {
+					codes[number] = v.Code()
+				}
+			}
+			code = v.Code()
 		}
-		v = nearest
+		if !code.IsCopies() && v.Code() != code {
+			codes[v.Version] = code
+			continue
+		}
+		has, err := k.versions.StripesOf(ctx, &v.Record)
+		if err != nil || !has.MustGo(room) {
+			return chain, &v.Record, err
+		}
+		codes[v.Version] = cmp.Or(code, k.codeFor(v, has))
 	}
 }
 
-// sealedParent describes the holding that a version continues, if that has stripes of some code. Its own version may have gone.
+// sealedParent describes the holding that a version continues, if that has whole stripes of some code. Its own version may have gone.
 func (k *Keeper) sealedParent(ctx context.Context, v *version.Version, code placement.Code) (base *version.Record, _ error) {
 	held, err := k.versions.Holding(ctx, v.Holding)
 	if err != nil || code.IsCopies() || held.Parent == (version.HoldingID{}) {
 		return nil, err
 	}
-	if held, err = k.versions.Holding(ctx, held.Parent); err == nil && held.Code == code {
+	if held, err = k.versions.Holding(ctx, held.Parent); err != nil || held.Code != code {
+		return nil, err
+	}
+	has, err := k.versions.StripesUnder(ctx, held.ID)
+	if err == nil && !has.Partial {
 		base = &version.Record{Holding: held.ID}
 		base.Samples = (&manifest.Page{Children: held.Tree}).Totals().To
 	}
 	return base, err
 }
 
-// proveChain proves a sealed version and those that it continues, and if asked frees their spares.
+// proveChain proves a sealed version and those that it continues, and if asked then frees their spares.
 func (k *Keeper) proveChain(ctx context.Context, ref signal.Ref, free bool) error {
 	last, err := k.versions.Load(ctx, ref)
 	if err != nil {
@@ -177,14 +202,14 @@ func (k *Keeper) proveChain(ctx context.Context, ref signal.Ref, free bool) erro
 	}
 	chain, err := k.chainOf(ctx, last)
 	for _, v := range chain {
-		if !v.HasSpare() {
-			continue
-		} else if err := k.prove(ctx, v.Ref()); err != nil {
-			return err
-		} else if !free {
-			continue
-		} else if err := k.freeSpare(ctx, v.Ref()); err != nil {
-			return err
+		if err == nil && v.IsUnproven() {
+			err = k.prove(ctx, v.Ref())
+		}
+	}
+	shown := owners{}
+	for _, v := range chain {
+		if err == nil && free && v.HasSpare() {
+			err = k.freeSpare(ctx, v.Ref(), shown)
 		}
 	}
 	return err

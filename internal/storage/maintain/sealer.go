@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -68,8 +69,8 @@ func (s *sealer) markAll(ctx context.Context) error {
 		}
 		due := r.Sealable() && r.Seal == nil && !r.Dropped && !now.Best().IsCopies()
 		if !due && now.CrampsAny() {
-			has, err := s.versions.CodeOf(ctx, r)
-			if due = now.Cramps(has) || errors.Is(err, version.ErrRaced); err != nil && !due {
+			has, err := s.versions.StripesOf(ctx, r)
+			if due = has.MustGo(now.Room) || errors.Is(err, version.ErrRaced); err != nil && !due {
 				return err
 			}
 		}
@@ -95,6 +96,9 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	defer s.turns.Release(1)
+	if err := s.unlessMoving(ctx, ref.Name); err != nil {
+		return err
+	}
 	// The name's last takes the earlier ones with it. In the other order, each would have all the later ones rebased.
 	last, _, err := s.versions.Catalog.List(ctx, version.UnsealedPrefix+ref.Name+" ", catalog.ListOptions{Limit: 1, KeysOnly: true, Descending: true})
 	if err != nil {
@@ -106,8 +110,15 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 			_ = s.recode(ctx, version.RefIn(e.Key), &written, s.choose) // it has a mark of its own
 		}
 	}
-	if err = s.recode(ctx, ref, &written, s.choose); err == nil || errors.Is(err, errEnough) {
+	unproven := false // as may be the stripes that an unsealed append continues
+	err = s.recode(ctx, ref, &written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
+		unproven = has.Unproven != nil
+		return s.choose(v, has)
+	})
+	if err == nil || errors.Is(err, errEnough) {
 		err = s.prove(ctx, ref)
+	} else if errors.Is(err, errUnasked) && unproven {
+		err = cmp.Or(s.prove(ctx, ref), err)
 	}
 	return s.unlessPurged(ctx, ref, err)
 }
@@ -123,13 +134,10 @@ func (k *Keeper) unlessPurged(ctx context.Context, ref signal.Ref, err error) er
 }
 
 // choose returns the code that a marked version is to have, or errEnough if it may stay as it is.
-func (s *sealer) choose(v *version.Version, has placement.Code) (code placement.Code, _ error) {
-	room := s.versions.RoomForStripes()
-	if v.Sealable() {
-		code = room.CodeFor(has)
-	}
+func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code, error) {
+	code := s.codeFor(v, has)
 	switch {
-	case room.Cramps(has) && (!v.Dropped || v.InTrash):
+	case has.MustGo(s.versions.RoomForStripes()) && (!v.Dropped || v.InTrash):
 		if v.Open {
 			return code, errOpen
 		}
@@ -144,12 +152,28 @@ func (s *sealer) choose(v *version.Version, has placement.Code) (code placement.
 // freeSpares frees those whose time is up, or all that are proven if the disks are short of room.
 func (s *sealer) freeSpares(ctx context.Context) error {
 	end := version.SparesDueBy(s.versions.Clock.Now())
-	if roster := s.files.Roster(); len(roster.Full) > 0 || 4*len(roster.Tight) > len(roster.Sites) {
+	if isShortOfRoom(s.files.Roster()) {
 		end = ""
 	}
 	return s.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
-		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref))
+		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref, owners{}))
 	})
+}
+
+// isShortOfRoom reports whether a disk is full, or a quarter of them are tight. Only a disk's own node withdraws its notices,
+// so those of a disk that is out of use, or whose node is down, may be stale and don't count.
+func isShortOfRoom(r *replica.Roster) bool {
+	tight := 0
+	for _, site := range r.Sites {
+		switch {
+		case !r.IsLive(site.Node) || r.Failed[site.Segment]:
+		case r.Full[site.Segment]:
+			return true
+		case r.Tight[site.Segment]:
+			tight++
+		}
+	}
+	return tight > 0 && 4*tight >= len(r.Sites)
 }
 
 // unsealed counts the versions that have yet to be sealed or proven.

@@ -188,7 +188,7 @@ func (snap *Snapshot) joinedPieces(ctx context.Context, from, to int64) pieces {
 		near := snap.current.Load().groups.Locate(snap.handle.Root.File)
 		for p, err := range merged(lists) {
 			if p.Size == 0 {
-				p.Copies, p.Spare, p.Stripe, p.Role = near.Copies, near.Spare, near.Stripe, near.Role
+				p.Copies, p.Spare, p.SpareIsLeft, p.Stripe, p.Role = near.Copies, near.Spare, near.SpareIsLeft, near.Stripe, near.Role
 			}
 			if near = p; !yield(p, err) {
 				return

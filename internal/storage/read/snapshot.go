@@ -65,9 +65,17 @@ type layout struct {
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, IDs: v.IDs(), Original: v.Original, Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
-	snap.Count, snap.handle = snap.totals.Pieces, Handle{Ref: v.Ref(), Root: v.Root, Epoch: v.Groups.Epoch, IDs: snap.IDs, Embargoes: v.Embargoes, Spare: v.Spare}
-	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding, spare: v.Spare.Owner})
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{Ref: v.Ref(), Root: v.Root, Epoch: v.Groups.Epoch, IDs: snap.IDs, Embargoes: v.Embargoes, Spare: spareOf(v)}
+	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding, spare: spareOf(v).Owner})
 	return snap
+}
+
+// spareOf returns a version's spare, if reads are to go by it before any has failed.
+func spareOf(v *version.Version) version.HoldingID {
+	if v.SpareIsLeft {
+		return version.HoldingID{}
+	}
+	return v.Spare
 }
 
 // Open returns a version that stays readable until Close, even if it is dropped.
@@ -217,7 +225,7 @@ func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) err
 		return snap.advise(failure)
 	}
 	_, page := v.Visible()
-	snap.current.Store(&layout{page, v.Groups, v.Holding, v.Spare.Owner, v.Holding == at.holding})
+	snap.current.Store(&layout{page, v.Groups, v.Holding, spareOf(v).Owner, v.Holding == at.holding})
 	return nil
 }
 
@@ -246,10 +254,11 @@ func (snap *Snapshot) locate(at *layout, p replica.Piece) replica.Piece {
 	return at.withSpare(at.groups.Locate(p))
 }
 
-// withSpare lets a located piece be read from its spare copies too, or forgets them if they have been freed.
+// withSpare lets a located piece be read from its spare copies too, if they are known to be kept.
 func (at *layout) withSpare(p replica.Piece) replica.Piece {
 	if len(p.Spare) > 0 && p.Spare[0].File.Owner != at.spare {
-		p.Spare = nil
+		p.SpareIsLeft = true
+		return p
 	}
 	for _, c := range p.Spare {
 		if c.Site != p.Copies[0].Site { // or it is the same file

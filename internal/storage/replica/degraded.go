@@ -44,7 +44,7 @@ func (d *detours) take(size int64) bool {
 }
 
 // fetchSealed is fetch for a sealed piece. It asks the copies that are within reach, and decodes if they fail or are slow.
-// If that fails too, it waits for any copy as it would without a stripe.
+// If that fails too, it waits for any copy as it would without a stripe, and then searches for the spare.
 func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) error {
 	s.detours.earn(totalLen(parts))
 	near := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool { return !s.Serves(c) })
@@ -62,9 +62,12 @@ func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, 
 		return coded
 	}
 	if len(near) < len(p.Copies) || errors.Is(plain, errSlow) {
-		if _, plain = s.fetchCopies(ctx, class, p.Copies, sel, parts, detour{}); !errors.Is(plain, ErrNoCopy) {
+		if parts, plain = s.fetchCopies(ctx, class, p.Copies, sel, parts, detour{}); !errors.Is(plain, ErrNoCopy) {
 			return plain
 		}
+	}
+	if s.fetchSpare(ctx, class, p, sel, parts) {
+		return nil
 	}
 	if errors.Is(plain, ErrEveryCopyBad) && errors.Is(coded, ErrNoCopy) { // which says whether the rest are bad too
 		return errs.Unavailable.Errorf("%s, and %w", plain.Error(), coded)
@@ -122,7 +125,7 @@ func (s *Store) soundHomes(p *Piece) (homes []Member) {
 // by its decoder while no copy serves. Reading it then takes K of the other members, on the nodes that are its sources.
 func (s *Store) Holders(p *Piece) (holders, sources []int) {
 	copies := p.Copies
-	if slices.ContainsFunc(p.Spare, s.Serves) {
+	if !p.SpareIsLeft && slices.ContainsFunc(p.Spare, s.Serves) {
 		copies = p.Spare
 	} else if p.Stripe != nil && !slices.ContainsFunc(copies, s.Serves) {
 		out := 1

@@ -45,8 +45,10 @@ type Piece struct {
 	// Stripe is nil unless the piece is sealed. Its one copy is then the member of that stripe with its Role.
 	Stripe *Stripe `json:"stripe,omitempty"`
 	Role   int     `json:"role,omitempty"`
-	// Spare is the copies that it had before it was sealed, which may have been freed. They are only carried here.
+	// Spare is the copies that it had before it was sealed, which may have been moved or freed.
 	Spare []Copy `json:"spare,omitempty"`
+	// SpareIsLeft is set by a reader that is not to count on those. It is never stored.
+	SpareIsLeft bool `json:"spare_is_left,omitempty"`
 }
 
 // Blob describes plain bytes as a piece of one row.

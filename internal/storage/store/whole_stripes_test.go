@@ -1,13 +1,18 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -16,7 +21,11 @@ import (
 func TestAStripeThatIsDealtAgainKeepsNoneOfItsPieces(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8).sealsUnasked(false)
-	src := c.ingestSmall("x", 64, api.Distribution{})
+	src := newSource(1, signal.Int8, 1, 64*1024)
+	r := src.request("x", api.Distribution{})
+	r.MostBatchSamples = 1024
+	c.useLeaf(0)
+	c.send(src, r)
 	// The first try fails in one stripe. The second finds a node away, and fails in half of those that it deals again. The third finds it back.
 	var tries, orders atomic.Int64
 	restarting := c.pieces("x")[0].Copies[0].Node
@@ -29,7 +38,7 @@ func TestAStripeThatIsDealtAgainKeepsNoneOfItsPieces(t *testing.T) {
 	}
 	c.must(c.sealing("x", true)(c.ctx))
 	c.expectConsistent()
-	c.must(errors.Join(c.survives("x", 2), c.reads("x", src)))
+	c.must(errors.Join(c.survives("x", 2), c.outlives("x", 2, src)))
 }
 
 //proves:stripe-whole
@@ -48,4 +57,93 @@ func TestAMoverListsOnlyWholeStripesOnDistinctNodes(t *testing.T) {
 	sites[5].Node = sites[4].Node
 	pieces[0].Stripe = pieces[0].Stripe.At(sites)
 	c.refused(errs.Corrupt, add(pieces))
+}
+
+// sealPartly seals x as an earlier release could, and proves it as that did. The first piece of a stripe is listed in a second, so nothing lists the parity of the first.
+func (c *cluster) sealPartly(spare bool) {
+	s, old, pieces := c.stores[0], c.record("x"), c.pieces("x")
+	c.must(s.AsMover(c.ctx, func(w *version.Mover) error {
+		w.UseCode(c.ctx, narrow)
+		homes := placement.Table(s.Files.Roster(), narrow, func(replica.Site) bool { return true })
+		var orders []replica.Sealing
+		for i, rows := range [][]replica.Piece{pieces[:4], pieces[4:], {pieces[0], {}, {}, {}}} {
+			orders = append(orders, replica.Sealing{Pieces: rows, Homes: homes[i].Sites(), Owner: w.Owner})
+		}
+		made, failures := s.Files.SealAll(c.ctx, orders)
+		c.must(errors.Join(failures...))
+		held, err := s.Holding(c.ctx, old.Holding)
+		c.must(errors.Join(err, w.Builder.Add(slices.Concat(made[2].Pieces[:1], made[0].Pieces[1:], made[1].Pieces)...)))
+		return w.Replace(c.ctx, old, held, new(old.Record), catalog.Delete("nothing"))
+	}))
+	c.must(s.Prove(c.ctx, c.record("x"), func() error { return nil }))
+	if !spare {
+		c.must(s.FreeSpare(c.ctx, c.record("x")))
+	}
+	c.must(s.Tidy(c.ctx))
+	c.collect()
+	c.must(c.survives("x", 0))
+}
+
+//proves:proof-lists-whole
+func TestStripesThatAnEarlierReleaseListedInPartAreSealedAfreshUnasked(t *testing.T) {
+	for _, spare := range []bool{false, true} {
+		t.Run(fmt.Sprint("spare=", spare), func(t *testing.T) {
+			c := newChain(t, 8)
+			c.sealPartly(spare)
+			copies := c.record("x").Spare
+			if c.upgrade(); c.record("x").Seal.Proven {
+				t.Fatal("it still counts as proven")
+			}
+			c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, spare), c.settled()) })
+			c.must(errors.Join(errIf(c.record("x").Spare != copies), c.survives("x", 2), c.reads("x", c.first)))
+		})
+	}
+}
+
+func TestPartialStripesThatOnlyAnAppendHasAreSealedAfresh(t *testing.T) {
+	c := newChain(t, 8)
+	c.sealPartly(false)
+	c.append()
+	c.purge("x@1")
+	c.must(c.stores[0].Tidy(c.ctx))
+	c.upgrade()
+	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), c.settled()) })
+	c.must(errors.Join(c.survives("x", 2), c.reads("x", c.whole)))
+}
+
+func TestWholeStripesOfAnEarlierReleaseAreProvenAgainWhereTheyAre(t *testing.T) {
+	c, _ := withSealed(t, 8, 4)
+	held := c.record("x").Holding
+	c.must(c.stores[0].SetProof(c.ctx, held, version.Unproven))
+	c.upgrade()
+	c.run().soon(func() error { return c.isSealed("x", narrow, false) })
+	c.must(errIf(c.record("x").Holding != held))
+}
+
+//proves:proof-holding
+func TestTheProofOfAHoldingKeepsTheReferenceOfAnAppendThatOvertakesIt(t *testing.T) {
+	c := newChain(t, 8)
+	c.leaveUnproven()
+	held := c.record("x").Holding
+	proving := c.pause(changing("table/holding/"), func(ctx context.Context) error { return c.stores[0].SetProof(ctx, held, version.Proven) })
+	c.append()
+	c.must(proving.finish())
+	c.expectConsistent()
+}
+
+//proves:prove-mark
+//proves:prove-keeps-cramped
+func TestAProofLeavesTheRequestForNarrowerStripes(t *testing.T) {
+	for name, ask := range map[string]func(chained){
+		"marked again": func(c chained) { c.rewrite(version.UnsealedPrefix, nil) },
+		"drained":      func(c chained) { c.drain(5); c.drain(6); c.drain(7) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, 8)
+			proving := c.pause(func(ops []catalog.Op) bool { return len(ops) == 1 && changing("table/holding/")(ops) }, c.sealing("x", false))
+			ask(c)
+			c.must(errors.Join(proving.finish(), c.isSealed("x", narrow, true)))
+			c.expectSome(version.UnsealedPrefix)
+		})
+	}
 }

@@ -45,6 +45,8 @@ var table = []Migration{
 	{Name: "joins"},
 	// An earlier build could not read the pages that list stripes, and would take a stripe's files for copies of each other.
 	{Name: "stripes"},
+	// An earlier build would forget the proofs of holdings, and could again list part of a stripe.
+	{Name: "whole-stripes", Catalog: (*Upgrader).doubtStripes},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -40,6 +40,8 @@ type Holding struct {
 	OnSegments []int `json:"on_segments,omitempty"`
 	// Code is that of its stripes, if all the rows that it lists are in some.
 	Code placement.Code `json:"code,omitzero"`
+	// Proof is that of those stripes.
+	Proof Proof `json:"proof,omitempty"`
 	// Appended is set once a holding has been a parent.
 	Appended bool `json:"appended,omitempty"`
 

@@ -37,10 +37,11 @@ const (
 	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows
 	HurtPrefix     = "table/hurt/"        // REF: known to lack a copy
-	BehindPrefix   = "table/behind/"      // REF: the version that it continues has moved while it was open
+	BehindPrefix   = "table/behind/"      // REF: it or a later one may have missed a move of the version that it continues
 	UnsealedPrefix = "table/unsealed/"    // REF: an Unsealed, for a recording that is to be sealed, proven or given narrower stripes
 	SparePrefix    = "table/spare/"       // TIME/REF: a proven version, whose spare is to be freed then
 	sealingPrefix  = "table/sealing/"     // NAME RANDOM: some node is sealing versions of that name
+	movingPrefix   = "table/moving/"      // NAME RANDOM: some node is moving versions of that name
 	groupPrefix    = "table/group/"       // GROUP, with only the start of any range: a placement.Place. None is ever deleted
 	regroupPrefix  = "table/regrouped/"   // GROUP up to its first hyphen: rewritten with the place of any such group
 	quotaPrefix    = "table/quota/"       // USER: the most bytes that their results may take

@@ -33,7 +33,9 @@ type Mover struct {
 	OldNames string
 	// Code is that of the stripes that it lists, if it lists nothing else. UseCode sets it.
 	Code placement.Code
-	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
+	// LeavesSpare is for the record's SpareIsLeft.
+	LeavesSpare bool
+	// BeforeCommit, if it is set, is given the whole manifest that Publish has written, and again in any new epoch. Its error stops the commit.
 	BeforeCommit func(*manifest.Page) error
 
 	store *Store
@@ -74,6 +76,9 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	//guard:mover-base-held w.base.Refs == 0
 	if w.base.Refs == 0 {
 		return ErrRaced
+	}
+	if !w.Code.IsCopies() && w.base.Code != w.Code {
+		return errs.Corrupt.Errorf("stripes of %s can't continue %s, which has %s", w.Code, w.base.Ref, w.base.Code)
 	}
 	return w.Continue(w.base.Tree)
 }
@@ -197,7 +202,11 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			}
 		}
 	}
-	return nil
+	if w.BeforeCommit == nil {
+		return nil
+	}
+	//guard:mover-looks-again w.BeforeCommit(page) => nil
+	return w.BeforeCommit(page)
 }
 
 // fit reports whether a piece of the mover's may be committed, given the condition of its copies.
@@ -226,7 +235,7 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	if err := v.Finish(w.Builder); err != nil {
 		return nil, nil, nil, err
 	}
-	v.Seal, v.Spare = w.seal, w.spare
+	v.Seal, v.Spare, v.SpareIsLeft = w.seal, w.spare, w.seal != nil && w.LeavesSpare
 	conds, ops, err := w.store.Grow(ctx, v, v.Bytes)
 	if err != nil {
 		return nil, nil, nil, err

@@ -36,6 +36,8 @@ type Record struct {
 	Spare HoldingID `json:"spare,omitzero"`
 	// Derived says how a recording's description was worked out.
 	Derived api.Derivation `json:"derived,omitzero"`
+	// SpareIsLeft says that the rows have since been redistributed. Jobs then go by their new places, and not by the spare's.
+	SpareIsLeft bool `json:"spare_is_left,omitempty"`
 	// Forks are where a recording's version, or those that it continues, parted from others of its signal.
 	Forks []Fork `json:"forks,omitempty"`
 	// Root is the top page. An open ingest has none: its holding has its pages.
@@ -119,7 +121,7 @@ func Count(sig *api.Signal, t manifest.Totals) {
 // The page repeats the record, so that a version which the catalog has lost can be brought back.
 func (r *Record) Finish(b *manifest.Builder) error {
 	r.Format, r.Root, r.Common = Format, manifest.Child{}, nil
-	r.Seal, r.Spare = nil, HoldingID{} // those of any manifest that it had before
+	r.Seal, r.Spare, r.SpareIsLeft = nil, HoldingID{}, false // those of any manifest that it had before
 	Count(&r.Signal, b.Totals())
 	listed := r.Rows
 	if r.IsJoin() {

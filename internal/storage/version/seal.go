@@ -7,14 +7,12 @@ import (
 	"errors"
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -25,7 +23,7 @@ import (
 // That stays an ordinary holding, so it is repaired and drained as before, and a backup from before the seal finds it whole.
 //
 // Invariants:
-//  1. A spare is given up only once the stripes have been proven, or when nothing needs those any more.
+//  1. A spare is freed only once every stripe of its version is proven and whole, or when nothing needs those any more.
 //  2. No margin counts a spare.
 //  3. A recording that is to be sealed, or is sealed and not proven, has a key under UnsealedPrefix.
 
@@ -117,17 +115,8 @@ func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *
 	//guard:move-holding held.Same
 	conds, ops := []catalog.Cond{old.Same, held.Same}, []catalog.Op{with}
 	if !w.Code.IsCopies() {
-		has, err := s.CodeOf(ctx, &old.Record)
-		if err != nil {
+		if err := w.chooseSpare(ctx, &old.Record); err != nil {
 			return err
-		}
-		w.spare, w.seal = old.Holding, &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: s.Clock.Now().Add(spareTime)}
-		//guard:reseal-keeps-spare old.IsUnproven()
-		if old.IsUnproven() {
-			w.spare, w.seal.SpareUntil = old.Spare, old.Seal.SpareUntil
-		}
-		if old.Seal != nil && old.Seal.Proven || !has.IsCopies() && has != w.Code { // older stripes speed no job, and may hold up a drain
-			w.seal.SpareUntil = s.Clock.Now()
 		}
 	}
 	if w.spare == held.ID {
@@ -141,16 +130,52 @@ func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *
 			return err
 		}
 		conds, ops = append(conds, same...), append(ops, released...)
+	} else if old.HasSpare() {
+		ops = append(ops, catalog.Delete(spareKey(&old.Record))) // until the next proof
 	}
 	return w.Publish(ctx, next, conds, ops...)
 }
 
-// Prove records that every file of a sealed version has been read from its device since v was loaded.
-func (s *Store) Prove(ctx context.Context, v *Version) error {
+// chooseSpare settles the spare of the stripes that replace a version's files: the one that it has, or else those files.
+func (w *Mover) chooseSpare(ctx context.Context, old *Record) error {
+	now := w.store.Clock.Now()
+	w.spare, w.seal = old.Holding, &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: now.Add(spareTime)}
+	//guard:reseal-keeps-spare old.IsUnproven()
+	//guard:reseal-keeps-promise old.Seal.SpareUntil.After(now)
+	if old.HasSpare() && (old.IsUnproven() || old.Seal.SpareUntil.After(now)) {
+		w.spare, w.seal.SpareUntil, w.LeavesSpare = old.Spare, old.Seal.SpareUntil, w.LeavesSpare || old.SpareIsLeft
+	} else if old.Seal != nil { // older stripes speed no job
+		w.seal.SpareUntil = now
+	}
+	kept, err := w.store.StripesUnder(ctx, w.spare)
+	if kept.Partial || !kept.IsCopies() && kept.Code != w.Code { // they may hold up a drain
+		w.seal.SpareUntil = now
+	}
+	return err
+}
+
+// Prove runs a proof of all the stripes of a sealed version, and records its success.
+func (s *Store) Prove(ctx context.Context, v *Version, proof func() error) error {
+	mark, err := s.Catalog.Get(ctx, RefKey(UnsealedPrefix, v.Ref()))
+	if err != nil {
+		return err
+	}
+	if err := proof(); err != nil {
+		return err
+	}
 	next := v.resealed()
 	next.Seal.Proven = true
 	//guard:prove-record v.Same
-	return s.Commit(ctx, []catalog.Cond{v.Same}, next.Put(), catalog.Delete(RefKey(UnsealedPrefix, v.Ref())), catalog.Put(spareKey(next), nil))
+	conds, ops := []catalog.Cond{v.Same}, []catalog.Op{next.Put(), catalog.Put(spareKey(next), nil)}
+	// The mark also asks for narrower stripes. If it may mean that, it is left for the janitor.
+	//guard:prove-keeps-cramped !s.RoomForStripes().Cramps(v.Code()) => true
+	if !s.RoomForStripes().Cramps(v.Code()) {
+		//guard:prove-mark mark.Same()
+		if err := s.Commit(ctx, append(conds, mark.Same()), append(ops, catalog.Delete(mark.Key))...); !errors.Is(err, ErrRaced) {
+			return err
+		}
+	}
+	return s.Commit(ctx, conds, ops...)
 }
 
 // FreeSpare gives up the spare of a version, if it has one and is proven.
@@ -169,6 +194,24 @@ func (s *Store) FreeSpare(ctx context.Context, v *Version) error {
 	return s.Commit(ctx, append(conds, v.Same), append(ops, next.Put())...)
 }
 
+// keepsForAppends reports whether a version that is to be purged must stay, since appends have its stripes and may yet need its spare.
+// If so it makes the spare due, so that the janitor frees it once those stripes are proven and whole.
+func (s *Store) keepsForAppends(ctx context.Context, v *Version, held *Holding) (bool, error) {
+	if held.Refs == 1 || !v.HasSpare() {
+		return false, nil
+	} else if v.IsUnproven() {
+		return true, nil
+	}
+	if spare, err := s.Holding(ctx, v.Spare); err != nil || spare.Refs > 1 { // then its release frees nothing
+		return false, err
+	}
+	due, err := s.Catalog.Get(ctx, RefKey(timeKey(SparePrefix, time.UnixMilli(0)), v.Ref()))
+	if err != nil || due.Rev != 0 {
+		return true, err
+	}
+	return true, s.Commit(ctx, nil, catalog.Put(due.Key, nil))
+}
+
 // resealed returns a copy of the record, in which only the Seal is to change.
 func (r *Record) resealed() *Record {
 	next := *r
@@ -178,54 +221,16 @@ func (r *Record) resealed() *Record {
 	return &next
 }
 
-// CodeOf returns that of a version's stripes, or of those that it shares with the versions that it continues.
-func (s *Store) CodeOf(ctx context.Context, r *Record) (placement.Code, error) {
-	if r.Seal != nil || r.Ingest == nil || r.Ingest.Scan == 0 {
-		return r.Code(), nil
-	}
-	for id := r.Holding; ; {
-		held, err := s.Holding(ctx, id)
-		if err != nil {
-			return placement.Code{}, err
-		}
-		if id = held.Parent; !held.Code.IsCopies() || id == (HoldingID{}) {
-			return held.Code, nil
-		}
-	}
-}
-
-// RoomForStripes returns that of the nodes in use. One that is merely away is among them, unless it is lost and a drain needs its place.
-func (s *Store) RoomForStripes() placement.Room {
-	r := s.Files.Roster()
-	view, draining := s.View(r), slices.ContainsFunc(r.Nodes, func(n member.Node) bool { return n.State == member.Draining })
-	return roomWithout(r, func(site replica.Site) bool { return draining && view.GivenUp(site) })
-}
-
-// RoomOnceMended is what RoomForStripes would be if every node in use were up, and its disks worked.
-func (s *Store) RoomOnceMended() placement.Room {
-	return roomWithout(s.Files.Roster(), func(replica.Site) bool { return false })
-}
-
-func roomWithout(r *replica.Roster, leftOut func(replica.Site) bool) placement.Room {
-	var nodes []int
-	for _, site := range r.Sites {
-		if !leftOut(site) {
-			nodes = append(nodes, site.Node)
-		}
-	}
-	slices.Sort(nodes)
-	return placement.RoomOn(r, slices.Compact(nodes))
-}
+// RoomForStripes returns that of the nodes in use.
+//
+// Invariant: only an administrator changes it. A narrower code is for good, so a node counts however long it has been away.
+func (s *Store) RoomForStripes() placement.Room { return placement.RoomInUse(s.Files.Roster()) }
 
 // AwaitSealing returns once no other node or request is sealing a name, and keeps them off until release. That only saves work.
 func (s *Store) AwaitSealing(ctx context.Context, name string) (release func(), _ error) {
 	prefix := sealingPrefix + name + " "
 	key := prefix + rand.Text()
-	release = func() {
-		if s.Commit(ctx, nil, catalog.Delete(key)) != nil {
-			s.deleteSoon(catalog.Delete(key))
-		}
-	}
+	release = func() { s.giveUp(ctx, key) }
 	for {
 		//guard:sealing-alone catalog.Empty(prefix)
 		err := s.Commit(ctx, []catalog.Cond{catalog.Empty(prefix)}, catalog.Put(key, nil).InSession())

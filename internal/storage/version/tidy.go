@@ -72,9 +72,9 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	if err != nil {
 		return err
 	}
-	//guard:purge-awaits-proof held.Refs > 1
-	if v.IsUnproven() && held.Refs > 1 {
-		return nil // an append has these stripes, and may yet need the spare
+	//guard:purge-awaits-proof err != nil || keeps
+	if keeps, err := s.keepsForAppends(ctx, v, held); err != nil || keeps {
+		return err
 	}
 	same, released, err := s.releaseSpare(ctx, &v.Record)
 	if err != nil {

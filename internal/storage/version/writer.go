@@ -57,6 +57,9 @@ func (s *Store) Revive(ctx context.Context, v *Version) error {
 	if err != nil || live.Rev != 0 {
 		return err
 	}
+	if v.Dropped && !v.InTrash { // nothing would end the writer, and collectors pass over its files
+		return NotFound(v.Ref())
+	}
 	v.Held.Term++ // files from before the release may have been collected, and can't be committed now
 	//guard:resume-record v.Same
 	//guard:resume-holding v.Held.Same

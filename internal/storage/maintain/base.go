@@ -1,0 +1,69 @@
+package maintain
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A version that takes up the files of a base gives up its own for those rows. They may be the last good ones,
+// so the base's are surveyed first, and again just before the commit.
+
+// unshownIn returns the owners of the holdings in a base's chain that a version does not have already, and that this mover has yet to show.
+func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *version.Version) (owners, error) {
+	unshown := owners{}
+	own := &version.Holding{Ref: v.Ref(), Parent: v.Holding}
+	for held, err := range m.versions.Chain(ctx, base) {
+		// Both chains go back through the versions of one name.
+		for err == nil && own.Ref.Version > held.Ref.Version && own.Parent != (version.HoldingID{}) {
+			own, err = m.versions.Holding(ctx, own.Parent)
+		}
+		if err != nil || own.ID == held.ID || m.shown[held.ID.Owner] {
+			return unshown, err
+		}
+		unshown[held.ID.Owner] = true
+	}
+	return unshown, nil
+}
+
+// showBase returns nil if the files of some owners in a base are whole. It reads none that this mover has written.
+func (m *rowMover) showBase(ctx context.Context, base *version.Record, some owners, depth replica.Depth) error {
+	if len(some) == 0 {
+		return nil
+	}
+	groups, err := m.versions.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	v := &version.Version{Record: *base, Groups: groups}
+	files := filesAmong(v.All(), m.versions.Opener(ctx, m.class, groups), some.wrote, func(p replica.Piece) bool {
+		return some.wrote(p) && (depth == replica.ByName || !m.written.wrote(p))
+	})
+	return m.racedOr(ctx, v, m.showWhole(replica.InBackground(ctx), v, v.Code(), files, depth))
+}
+
+// extend has w begin with the files of a base, in place of those that old has for its rows.
+// It returns the look at them that is to come just before the commit.
+func (m *rowMover) extend(ctx context.Context, w *version.Mover, old *version.Version, base *version.Record) (lastLook func() error, _ error) {
+	lastLook = func() error { return nil }
+	if base == nil {
+		return lastLook, nil
+	}
+	if err := w.Extend(ctx, base.Holding); err != nil || m.found != nil { // then old has lost its files
+		return lastLook, err
+	}
+	unshown, err := m.unshownIn(ctx, base.Holding, old)
+	//guard:base-reread replica.ByReread => replica.ByName
+	for depth := replica.ByName; depth <= replica.ByReread && err == nil; depth++ {
+		err = m.showBase(ctx, base, unshown, depth)
+	}
+	return func() error {
+		//guard:base-whole m.showBase(ctx, base, unshown, replica.ByName) => error(nil)
+		err := m.showBase(ctx, base, unshown, replica.ByName)
+		for owner := range unshown {
+			m.shown[owner] = err == nil
+		}
+		return err
+	}, err
+}

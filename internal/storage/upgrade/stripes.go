@@ -1,0 +1,34 @@
+package upgrade
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// doubtStripes has the janitor check the lists of all stripes, and none counts as proven until it has. A seal that met a restart
+// could list a stripe without some of its pieces, whose parity was then deleted. The files that were proven need not be read again.
+func (u *Upgrader) doubtStripes(ctx context.Context) error {
+	s := u.versions
+	names, err := s.NamesWithUnprovenStripes(ctx)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return u.rewrite(ctx, version.RecordPrefix, func(e catalog.Entry) ([]catalog.Op, error) {
+		var r version.Record
+		if !names[version.RefIn(e.Key).Name] {
+			return nil, nil
+		} else if err := e.Decode(&r); err != nil || r.Ingest == nil || r.IsJoin() {
+			return nil, err
+		} else if r.Seal == nil || !r.Seal.Proven { // an append may be all that is left of a sealed version
+			return []catalog.Op{s.MarkUnsealed(&r)}, nil
+		}
+		held, err := s.Holding(ctx, r.Holding)
+		if err != nil || held.Proof == version.Proven {
+			return nil, err
+		}
+		r.Seal.Proven, held.Proof = false, version.ReadBack
+		return []catalog.Op{r.Put(), held.Put(), s.MarkUnsealed(&r)}, nil
+	})
+}

@@ -1,0 +1,141 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"iter"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+)
+
+// A version's rows lie in a chain of holdings: its own, and the parents that it continues. Each has its own code and proof,
+// and may outlive its version. So whatever asks how safe a version's rows are asks the chain, and not the record.
+//
+// Invariants:
+//  1. The parent of a holding with stripes has stripes of the same code.
+//  2. The parent of a Proven holding is Proven, and so is the holding of a proven version.
+
+// Proof is what is known of a holding's stripes.
+type Proof string
+
+const (
+	// Unproven stripes have only been written.
+	Unproven Proof = ""
+	// ReadBack ones were proven by a release that did not check their list.
+	ReadBack Proof = "read-back"
+	// Proven ones are listed whole, and each file has been read from its device.
+	Proven Proof = "proven"
+	// Partial ones are listed without some of their pieces. No repair can make them whole, so they must be sealed afresh.
+	Partial Proof = "partial"
+)
+
+// Chain yields a holding and then its parents. It ends at the first error.
+func (s *Store) Chain(ctx context.Context, newest HoldingID) iter.Seq2[*Holding, error] {
+	return func(yield func(*Holding, error) bool) {
+		for id := newest; id != (HoldingID{}); {
+			held, err := s.Holding(ctx, id)
+			if !yield(held, err) || err != nil {
+				return
+			}
+			id = held.Parent
+		}
+	}
+}
+
+// Stripes describes those of a chain. It is zero if there are none.
+type Stripes struct {
+	placement.Code
+	// Partial says that some holding is.
+	Partial bool
+	// Unproven is the holdings above the newest that is Proven, the newest first, unless none of them has stripes.
+	Unproven []*Holding
+}
+
+// StripesOf returns those of a version, or those that it shares with the versions that it continues.
+func (s *Store) StripesOf(ctx context.Context, r *Record) (Stripes, error) {
+	if !r.IsUnproven() && (r.Seal != nil || r.Ingest == nil || r.Ingest.Scan == 0) {
+		return Stripes{Code: r.Code()}, nil
+	}
+	return s.StripesUnder(ctx, r.Holding)
+}
+
+// StripesUnder returns those of a holding's chain.
+func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (all Stripes, _ error) {
+	var passed []*Holding
+	for held, err := range s.Chain(ctx, id) {
+		if err != nil {
+			return all, err
+		}
+		if all.Code = held.Code; held.Proof == Proven {
+			break
+		}
+		if passed = append(passed, held); !held.Code.IsCopies() {
+			all.Unproven, all.Partial = passed, all.Partial || held.Proof == Partial
+		}
+	}
+	return all, nil
+}
+
+// MustGo reports whether the stripes have to be replaced, whether or not anybody has asked.
+func (st Stripes) MustGo(room placement.Room) bool { return st.Partial || room.Cramps(st.Code) }
+
+// NamesWithUnprovenStripes walks all the holdings, and returns the names of those whose stripes are not Proven.
+func (s *Store) NamesWithUnprovenStripes(ctx context.Context) (map[string]bool, error) {
+	names := map[string]bool{}
+	for e, err := range s.Walk(ctx, holdingPrefix, maxPage, maxPage) {
+		var held Holding
+		if err := cmp.Or(err, e.Decode(&held)); err != nil {
+			return nil, err
+		}
+		if !held.Code.IsCopies() && held.Proof != Proven {
+			names[held.Ref.Name] = true
+		}
+	}
+	return names, nil
+}
+
+// SetProof records what has been found of a holding's stripes.
+func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
+	return UntilSettled(ctx, func() error { // an append that begins must not waste the reading
+		found, err := s.Holdings(ctx, []HoldingID{id})
+		held := found[id]
+		if err != nil || held == nil {
+			return err
+		}
+		held.Proof = proof
+		//guard:proof-holding held.Same
+		return s.Commit(ctx, []catalog.Cond{held.Same}, held.Put())
+	})
+}
+
+// WhileMoving runs work that moves some versions of a name, from a first one on, and has the later ones follow.
+// Each has a transaction of its own, so if the work is cut short the janitor has the rest follow. Until then it keeps off: see IsMoving.
+func (s *Store) WhileMoving(ctx context.Context, first signal.Ref, work func() error) error {
+	moving, behind := movingPrefix+first.Name+" "+rand.Text(), RefKey(BehindPrefix, first)
+	defer s.giveUp(ctx, moving)
+	//guard:move-marks-behind catalog.Put(behind, nil)
+	marked, err := s.commitRev(ctx, nil, catalog.Put(moving, nil).InSession(), catalog.Put(behind, nil))
+	if err != nil {
+		return err
+	}
+	if err = work(); err == nil {
+		_ = s.Commit(ctx, []catalog.Cond{{Key: behind, Rev: marked}}, catalog.Delete(behind)) // or else the janitor looks
+	}
+	return err
+}
+
+// IsMoving reports whether WhileMoving is under way for a name. Other work on its versions would have that start again.
+func (s *Store) IsMoving(ctx context.Context, name string) (bool, error) {
+	keys, _, err := s.Catalog.List(ctx, movingPrefix+name+" ", catalog.ListOptions{Limit: 1, KeysOnly: true})
+	return len(keys) > 0, err
+}
+
+// giveUp deletes a key of this node's session: now, or else at a later tick.
+func (s *Store) giveUp(ctx context.Context, key string) {
+	if s.Commit(ctx, nil, catalog.Delete(key)) != nil {
+		s.deleteSoon(catalog.Delete(key))
+	}
+}
