@@ -31,6 +31,11 @@ func (c *Client) AddProject(ctx context.Context, name string, members ...string)
 	return setting[Project](ctx, c, post("/v1/projects", Project{Name: name, Members: members}))
 }
 
+// AddSameProject is AddProject for the project to which signals are private already under that name. Its members can then read them.
+func (c *Client) AddSameProject(ctx context.Context, name string, members ...string) (Project, error) {
+	return setting[Project](ctx, c, post("/v1/projects", Project{Name: name, Members: members, Same: true}))
+}
+
 // ChangeProject changes a project's members.
 func (c *Client) ChangeProject(ctx context.Context, change ProjectChange) (Project, error) {
 	return setting[Project](ctx, c, request{http.MethodPut, "/v1/projects", change})

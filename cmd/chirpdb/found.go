@@ -50,7 +50,9 @@ func foundCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return report(made, func(w io.Writer) { fmt.Fprintf(w, "brought back %s as %s\n", args[0], made.Ref()) })
+		return report(made, func(w io.Writer) {
+			fmt.Fprintf(w, "brought back %s as %s\nIt belongs to %s, and is %s.\n", args[0], made.Ref(), made.Owner, made.Access)
+		})
 	})
 	return cmd
 }

@@ -45,15 +45,20 @@ func init() {
 
 func addProjectCommand() *cobra.Command {
 	var members []string
+	var same bool
 	cmd := &cobra.Command{
 		Use:   "add NAME",
 		Short: "Add a project",
 		Args:  cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			if same {
+				return reportProject(c.AddSameProject(ctx, args[0], members...))
+			}
 			return reportProject(c.AddProject(ctx, args[0], members...))
 		}),
 	}
 	cmd.Flags().StringSliceVar(&members, "members", nil, "the `users` who may read its private signals")
+	cmd.Flags().BoolVar(&same, "same", false, "this is the project that had the name before, so its members may read those signals")
 	return cmd
 }
 

@@ -22,10 +22,15 @@ func init() {
 	}
 	admin := add.Flags().Bool("admin", false, "let the user manage users and nodes, and drop or cancel anything")
 	monitor := add.Flags().Bool("monitor", false, "make a credential that can read only metrics, health and the cluster's status")
+	same := add.Flags().Bool("same", false, "this is the person who had the name before, and gets their signals back")
 	add.MarkFlagsMutuallyExclusive("admin", "monitor")
 	add.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 		who := api.Caller{Name: args[0], Admin: *admin, Monitor: *monitor}
-		if err := dir.AddUser(who, func(a api.Account) error { return c.AddUser(ctx, a) }); err != nil {
+		register := func(a api.Account) error {
+			a.Same = *same
+			return c.AddUser(ctx, a)
+		}
+		if err := dir.AddUser(who, register); err != nil {
 			return err
 		}
 		return reportUser("Added", dir, who)

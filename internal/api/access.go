@@ -24,6 +24,11 @@ func (a Access) Check() error {
 	return nil
 }
 
+// PublicAt reports whether everyone may read the samples at a time.
+func (a Access) PublicAt(t time.Time) bool {
+	return a.Project == "" || !a.PublicFrom.IsZero() && !a.PublicFrom.After(t)
+}
+
 // Outlasts reports whether a keeps samples private for longer than b.
 func (a Access) Outlasts(b Access) bool {
 	if a.Project == "" || b.Project == "" {
@@ -124,6 +129,8 @@ func (d *Date) UnmarshalJSON(data []byte) error {
 type Project struct {
 	Name    string   `json:"name"`
 	Members []string `json:"members"`
+	// Same, in a request to add one, says that it is the project to which signals are private already under that name.
+	Same bool `json:"same,omitempty"`
 }
 
 // ProjectChange changes a project's members: first to Members, unless that is nil, then by Add, and then by Remove.

@@ -27,6 +27,8 @@ type Account struct {
 	// Serial is that of the user's one valid certificate.
 	Serial   string   `json:"serial"`
 	Verifier Verifier `json:"verifier"`
+	// Same, in a request to add one, says that this is the person to whom signals belong already under that name.
+	Same bool `json:"same,omitempty"`
 }
 
 // Verifier checks a SQL password by SCRAM-SHA-256.

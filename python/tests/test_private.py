@@ -150,6 +150,29 @@ def test_a_member_of_one_project_appends_to_what_stays_in_it(db, user, name, noi
         loyal.ingest(name, noise(9), append=True)
 
 
+def test_samples_that_are_private_to_their_owner_do_not_reach_a_project_unasked(db, user, name, noise, project):
+    keeper = user("keeper")
+    db.set_project(project, add=["keeper"])
+    keeper.ingest(name, noise(64), project=project)
+    secret = keeper.ingest(f"{name}.secret", noise(8), project=OWNER_ONLY)
+    with pytest.raises(chirpdb.Exists, match="private to its owner"):
+        keeper.ingest(name, 2 * secret[...], append=True)
+
+
+@pytest.fixture(scope="module")
+def other_cluster(new_cluster):
+    yield from new_cluster()
+
+
+def test_a_copy_in_another_cluster_is_private_if_its_original_is(db, other_cluster, name, noise, project):
+    with chirpdb.connect(other_cluster.directory) as away:
+        assert away.ingest(name, noise(8)).project is None  # which has the original's name and number
+        original = db.ingest(name, noise(64), project="none")
+        assert away.ingest(f"{name}.shown", original).project is None
+        db.set(name, project=project)
+        assert away.ingest(f"{name}.copy", original).project == OWNER_ONLY
+
+
 def test_an_append_needs_no_project_unless_its_user_could_read_more_private_samples(db, user, name, noise):
     observer = user("observer")
     for each in "present", "unused", "past":

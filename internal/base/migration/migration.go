@@ -31,6 +31,7 @@ var Known = []string{
 	"joins",
 	"stripes",
 	"whole-stripes",
+	"archived-terms",
 	"pages",
 }
 

@@ -19,17 +19,19 @@ func Entrust(name, project string) catalog.Op {
 }
 
 // EntrustedWith returns the projects whose private samples a caller has ever been able to read. An administrator has everyone's.
-func EntrustedWith(ctx context.Context, c *catalog.Catalog, caller api.Caller) (projects []string, _ error) {
+// forgotten says that there may be more, since the catalog has been restored with loss.
+func EntrustedWith(ctx context.Context, c *catalog.Catalog, caller api.Caller) (projects []string, forgotten bool, _ error) {
 	prefix := entrustedPrefix
 	if !caller.Admin {
 		prefix += caller.Name + "/"
 	}
-	for e, err := range c.All(ctx, prefix, catalog.ListOptions{KeysOnly: true}) {
-		if err != nil {
-			return nil, err
-		}
+	lists, err := c.ListMany(ctx, prefix, catalog.RestoredKey)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, e := range lists[0] {
 		projects = append(projects, e.Key[strings.LastIndexByte(e.Key, '/')+1:])
 	}
 	slices.Sort(projects)
-	return slices.Compact(projects), nil
+	return slices.Compact(projects), len(lists[1]) > 0, nil
 }

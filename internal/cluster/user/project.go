@@ -53,7 +53,15 @@ func (r *Registry) AddProject(ctx context.Context, by api.Caller, p api.Project)
 		if absent == nil && !slices.Equal(was.Members, sortedSet(p.Members)) {
 			return nil, errs.Exists.Errorf("there is already a project %s: change its members with `chirpdb project set`", p.Name)
 		}
-		return p.Members, nil
+		if absent == nil || p.Same || r.Signals == nil {
+			return p.Members, nil
+		}
+		used, err := r.Signals.EverPrivateTo(ctx, p.Name)
+		if used {
+			err = errs.Exists.Errorf("signals have been private to an earlier project named %s, here or in the cluster that they came from, and this one's members could read them: "+
+				"choose another name, or give --same if it is the same project", p.Name)
+		}
+		return p.Members, err
 	})
 }
 

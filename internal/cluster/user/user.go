@@ -31,8 +31,19 @@ const (
 	decoyKey = "user-decoy"
 )
 
+// Signals knows users and projects only by name, and outlasts them. A name is therefore added again only if it is said to mean the same one.
+type Signals interface {
+	// OneOwnedBy returns the ID of one of a user's signals, or "" if there is none.
+	OneOwnedBy(ctx context.Context, user string) (string, error)
+	// EverPrivateTo reports whether any signal has had a project.
+	EverPrivateTo(ctx context.Context, project string) (bool, error)
+}
+
 // Registry is one node's way to the accounts.
 type Registry struct {
+	// Signals says what a name would give a new user or project. If it is nil, none is refused for that. Set it before the first use.
+	Signals Signals
+
 	catalog *catalog.Catalog
 	decoy   string
 	lookups singleflight.Group
@@ -115,6 +126,10 @@ func (r *Registry) Add(ctx context.Context, a api.Account) error {
 	case a.Monitor:
 		role = "monitor"
 	}
+	if err := r.checkNewcomer(ctx, a); err != nil {
+		return err
+	}
+	a.Same = false
 	absent := []catalog.Cond{{Key: prefix + a.Name}, {Key: withdrawnKey(a.Serial)}}
 	for {
 		if _, err := r.catalog.Commit(ctx, absent, catalog.PutJSON(prefix+a.Name, a), event.Of(ctx, "add", event.User, a.Name, role)); !errors.Is(err, errs.Conflict) {
@@ -122,7 +137,7 @@ func (r *Registry) Add(ctx context.Context, a api.Account) error {
 		}
 		switch stored, err := r.Account(ctx, a.Name); {
 		case err == nil && stored.Serial != a.Serial:
-			return errs.Exists.Errorf("there is already a user %s: to give them a new credential, remove the user and add them again", a.Name)
+			return errs.Exists.Errorf("there is already a user %s: to give them a new credential, use `chirpdb user renew`", a.Name)
 		case !errors.Is(err, errs.NotFound):
 			return err
 		}
@@ -132,6 +147,21 @@ func (r *Registry) Add(ctx context.Context, a api.Account) error {
 			return errs.Conflict.Errorf("user %s has been removed since this credential was made: add them again for a new one", a.Name)
 		}
 	}
+}
+
+// checkNewcomer refuses a new account that would take over somebody else's signals.
+func (r *Registry) checkNewcomer(ctx context.Context, a api.Account) error {
+	if a.Same || r.Signals == nil {
+		return nil
+	}
+	if _, err := r.Account(ctx, a.Name); !errors.Is(err, errs.NotFound) {
+		return err
+	}
+	id, err := r.Signals.OneOwnedBy(ctx, a.Name)
+	if err != nil || id == "" {
+		return err
+	}
+	return errs.Exists.Errorf("an earlier user named %s has left signals, such as %s, which this one could read, publish and drop: choose another name, or give --same if it is the same person", a.Name, id)
 }
 
 // Remove deletes an account, and returns once no node accepts new requests

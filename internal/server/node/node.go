@@ -205,6 +205,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		Catalog: cat, Members: s.members, Peers: s.peers, Buffers: n.buffers(), Pace: n.Tick, RepairAfter: n.RepairAfter,
 		Spared: func() []int { return s.jobs.Spared() },
 	}})
+	s.users.Signals = s.store
 	disks := n.disks.Paths()
 	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Spill)
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})

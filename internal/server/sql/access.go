@@ -32,13 +32,13 @@ func (p *parser) changeProject(tag string, parse func() func(context.Context, st
 	return p.administer(tag, "projects", func(ctx context.Context, params []any) error { return do(ctx, name(params), params) })
 }
 
-// createProject takes NAME [WITH (members = (USER, ...))].
+// createProject takes NAME [WITH (members = (USER, ...), same = true)].
 func (p *parser) createProject() *Statement {
 	return p.changeProject("CREATE PROJECT", func() func(context.Context, string, []any) error {
-		set := p.with(options{"members": new([]string)})
+		set := p.with(options{"members": new([]string), "same": new(bool)})
 		return func(ctx context.Context, name string, params []any) error {
 			project := api.Project{Name: name}
-			set(params, options{"members": &project.Members})
+			set(params, options{"members": &project.Members, "same": &project.Same})
 			_, err := p.Accounts.AddProject(ctx, p.caller, project)
 			return err
 		}

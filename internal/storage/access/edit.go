@@ -31,7 +31,7 @@ func (e *Edit) fetch(ctx context.Context, ids []string) error {
 	for some := range slices.Chunk(ids, catalog.MaxOps) {
 		keys, families := make([]string, len(some)), make([]string, len(some))
 		for i, id := range some {
-			keys[i] = recordPrefix + id
+			keys[i] = RecordPrefix + id
 		}
 		entries, err := e.catalog.GetMany(ctx, keys...)
 		if err != nil {
@@ -100,8 +100,8 @@ func (e *Edit) Put(r Record) {
 func (e *Edit) Transaction(ctx context.Context) (conds []catalog.Cond, ops []catalog.Op, _ error) {
 	for _, id := range slices.Sorted(maps.Keys(e.depended)) {
 		if rev, fetched := e.revs[id]; fetched {
-			//guard:access-record catalog.Cond{Key: recordPrefix + id, Rev: rev}
-			conds = append(conds, catalog.Cond{Key: recordPrefix + id, Rev: rev})
+			//guard:access-record catalog.Cond{Key: RecordPrefix + id, Rev: rev}
+			conds = append(conds, catalog.Cond{Key: RecordPrefix + id, Rev: rev})
 		}
 	}
 	var saved []Record

@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -14,8 +15,14 @@ import (
 // FamilyOf returns the ID of such a record, which is like no signal's.
 func FamilyOf(founder, owner string) string { return "~" + founder + " of " + owner }
 
-// foundProject keeps private what is found after a restore, if it was written public. It need not exist.
+// IsFamily reports whether an ID is one of those.
+func IsFamily(id string) bool { return strings.HasPrefix(id, "~") }
+
+// foundProject keeps what is found after a restore to its owner, unless its project is sure. It need not exist.
 const foundProject = "lost+found"
+
+// Forgotten returns the access for samples whose record a restore has lost, given any project that they came with.
+func Forgotten(project string) api.Access { return api.Access{Project: cmp.Or(project, foundProject)} }
 
 // Set gives a signal new terms. If share is set, its family gets them too, unless they give it away.
 func (e *Edit) Set(ctx context.Context, was Record, terms api.Embargo, share bool) error {
@@ -26,14 +33,17 @@ func (e *Edit) Set(ctx context.Context, was Record, terms api.Embargo, share boo
 		terms.Signal = was.Family
 		e.Put(Record{Embargo: terms})
 	case terms.Access != was.Access:
-		e.Put(Record{Embargo: terms})
+		e.Put(Record{Embargo: terms, Gift: was.Gift})
 	}
 	return nil
 }
 
 // give takes a signal out of its family. If it is withheld, it founds a new one with the record that withholds it.
 func (e *Edit) give(ctx context.Context, was Record, terms api.Embargo, share bool) error {
-	given := Record{Embargo: terms}
+	given := Record{Embargo: terms, Gift: Gift{Time: terms.Changed, From: was.Owner, Chosen: was.chosen()}}
+	if share {
+		given.Gift.Chosen = terms.Changed
+	}
 	held, err := e.Get(ctx, was.Withheld)
 	if held.Known() && held.Family == was.Family {
 		given.Family, given.Withheld = FamilyOf(NewID(signal.Ref{Name: NameOf(was.Signal)}), terms.Owner), held.Signal
@@ -83,6 +93,7 @@ func (e *Edit) Copy(ctx context.Context, id string, of Claim) error {
 func (e *Edit) CopyFound(ctx context.Context, id string, of Claim) error {
 	source, err := e.Get(ctx, of.ID)
 	if err == nil && !source.Known() { // its results still list it, and only this cluster's nodes write pages
+		of.Project = "" // no set rewrites a page, so it may name a project that the signal has left
 		source, err = e.Adopt(ctx, of.ID, of)
 	}
 	if err != nil {
@@ -103,5 +114,5 @@ func (e *Edit) Adopt(ctx context.Context, id string, of Claim) (Record, error) {
 	if !original.Known() { // so that one owner's copies meet, in whatever order they come back
 		original.Owner, original.Family = of.Owner, FamilyOf(first, of.Owner)
 	}
-	return e.join(api.Embargo{Signal: id, Owner: of.Owner, Access: api.Access{Project: cmp.Or(of.Project, foundProject)}}, original), err
+	return e.join(api.Embargo{Signal: id, Owner: of.Owner, Access: Forgotten(of.Project)}, original), err
 }

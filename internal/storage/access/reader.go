@@ -19,8 +19,7 @@ type Reader struct {
 // MayRead reports whether every one of some embargoes lets the reader in.
 func (r Reader) MayRead(embargoes ...api.Embargo) bool {
 	for _, e := range embargoes {
-		public := e.Project == "" || !e.PublicFrom.IsZero() && !e.PublicFrom.After(r.Reached)
-		if !public && !r.Owns(e.Owner) && !slices.Contains(r.Projects, e.Project) {
+		if !e.PublicAt(r.Reached) && !r.Owns(e.Owner) && !slices.Contains(r.Projects, e.Project) {
 			return false
 		}
 	}

@@ -1,9 +1,12 @@
 package access
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -11,7 +14,7 @@ import (
 
 // The catalog's keys.
 const (
-	recordPrefix  = "table/access/"        // ID: a Record, kept for ever
+	RecordPrefix  = "table/access/"        // ID: a Record, kept for ever
 	changePrefix  = "table/access-change/" // NUMBER: a copy of the Record whose last change had that number
 	LastChangeKey = "table/access-last"    // the highest such number
 	endPrefix     = "table/access-end/"    // PROJECT/DATE: an api.Access that some signal has had, kept for ever
@@ -24,8 +27,26 @@ type Record struct {
 	Family string `json:"family,omitempty"`
 	// Withheld is the ID of a record by which an upgrade keeps the signal private. It is in the signal's family, and goes with it in a gift.
 	Withheld string `json:"withheld,omitempty"`
+	// Gift is the last change of owner, if there has been one.
+	Gift Gift `json:"gift,omitzero"`
 	// Change is the number of its entry in the log, or 0 if it has none.
 	Change int64 `json:"change,omitempty"`
+}
+
+// Gift says when a signal changed hands, and whose it was until then.
+type Gift struct {
+	Time time.Time `json:"time"`
+	From string    `json:"from,omitempty"`
+	// Chosen is when its project or date had last been set by then.
+	Chosen time.Time `json:"chosen,omitzero"`
+}
+
+// chosen returns when the project or date was last set. Changed also counts a gift, which says nothing of those.
+func (r Record) chosen() time.Time {
+	if r.Changed.Equal(r.Gift.Time) {
+		return r.Gift.Chosen
+	}
+	return r.Changed
 }
 
 // Known reports whether the record exists. A restore with loss forgets some.
@@ -35,7 +56,7 @@ func changeKey(number int64) string { return fmt.Sprintf("%s%012d", changePrefix
 
 // Put saves the record, and its entry in the log if it has a number there.
 func (r Record) Put() []catalog.Op {
-	ops := []catalog.Op{catalog.PutJSON(recordPrefix+r.Signal, r)}
+	ops := []catalog.Op{catalog.PutJSON(RecordPrefix+r.Signal, r)}
 	if r.Change != 0 {
 		ops = append(ops, catalog.PutJSON(changeKey(r.Change), r))
 	}
@@ -51,11 +72,25 @@ func Create(terms api.Embargo) []catalog.Op {
 
 // IDsWith returns the first few IDs that have a prefix.
 func IDsWith(ctx context.Context, c *catalog.Catalog, prefix string) (ids []string, _ error) {
-	entries, _, err := c.List(ctx, recordPrefix+prefix, catalog.ListOptions{Limit: 5, KeysOnly: true})
+	entries, _, err := c.List(ctx, RecordPrefix+prefix, catalog.ListOptions{Limit: 5, KeysOnly: true})
 	for _, e := range entries {
-		ids = append(ids, strings.TrimPrefix(e.Key, recordPrefix))
+		ids = append(ids, strings.TrimPrefix(e.Key, RecordPrefix))
 	}
 	return ids, err
+}
+
+// OneOwnedBy returns the ID of one of a user's signals, which may have been deleted, or "" if they have never kept one.
+func OneOwnedBy(ctx context.Context, c *catalog.Catalog, name string) (string, error) {
+	for e, err := range c.All(ctx, RecordPrefix, catalog.ListOptions{}) {
+		var r Record
+		if err == nil && bytes.Contains(e.Value, []byte(strconv.Quote(name))) { // which saves decoding the rest
+			err = e.Decode(&r)
+		}
+		if err != nil || r.Owner == name && !IsFamily(r.Signal) {
+			return r.Signal, err
+		}
+	}
+	return "", nil
 }
 
 // records maps an ID to its record.

@@ -154,19 +154,19 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if err := in.versions.CheckTerms(ctx, r.Owner, ""); err != nil {
 		return api.Ingest{}, err
 	}
-	if err := in.versions.CheckTerms(ctx, "", r.Access().Project); err != nil && (!r.Inherited || !errors.Is(err, errs.NotFound)) {
+	if err := in.checkProject(ctx, r); err != nil {
 		return api.Ingest{}, err
 	}
 	if r.RestoreFrom > 0 {
 		return in.offerHealing(ctx, caller, r, errs.Exists.Errorf("no later scan of %s is like this source and has lost rows", r.Name))
 	}
-	projects, err := in.mayComeFrom(ctx, caller, r)
+	from, err := in.originsOf(ctx, caller, r)
 	if err != nil {
 		return api.Ingest{}, err
 	}
 	var v *version.Version
 	err = version.UntilSettled(ctx, func() (err error) {
-		v, err = in.begin(ctx, caller, r, projects)
+		v, err = in.begin(ctx, caller, r, from)
 		return err
 	})
 	if last, ok := errors.AsType[otherLast](err); ok {
@@ -209,8 +209,8 @@ type otherLast int64
 
 func (otherLast) Error() string { return "the name has had other versions" }
 
-// begin is one try of BeginIngest. The samples may have been made from private ones of some projects.
-func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest, projects []string) (*version.Version, error) {
+// begin is one try of BeginIngest.
+func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest, from origins) (*version.Version, error) {
 	s := in.versions
 	together := catalog.Expecting(ctx, version.EpochKey)
 	h, err := s.Head(together, r.Name)
@@ -260,7 +260,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(in.checkAppend(ctx, base.Signal, projects), follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
+		if err := cmp.Or(in.checkAppend(ctx, caller, base.Signal, from), follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
 			return nil, err
 		}
 	}
@@ -286,7 +286,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	var terms []catalog.Op
 	if first {
 		h.Owner = cmp.Or(r.Owner, h.Owner)
-		if len(projects) > 0 {
+		if from.mayBePrivate() {
 			r.Project = api.OwnerOnly
 		}
 		terms = v.Begin(h, r.Access())

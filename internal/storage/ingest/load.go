@@ -92,8 +92,15 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 		}
 		v.ID, v.Sources, v.Original, v.Embargoes = h.IDs[0], h.IDs[1:], h.Original, h.Signal.Embargoes
 	}
-	for i, e := range v.Embargoes { // whoever holds a dump can read it, so it makes no embargo that keeps them out
-		v.Embargoes[i].Owner = cmp.Or(holder, e.Owner)
+	for i := range v.Embargoes {
+		e := &v.Embargoes[i]
+		// Whoever holds a dump can read it, so it makes no embargo that keeps them out. Another cluster's users are not this one's.
+		if holder != "" || v.ID == "" {
+			e.Owner = v.Owner
+		}
+		if v.ID == "" && len(h.IDs) > 0 && e.Signal == h.IDs[0] {
+			e.Signal = v.ID
+		}
 	}
 	l := &version.Loading{User: caller.Name, Record: v, Pieces: h.Pieces, Origin: fmt.Sprintf("from a dump of %.220s, checksum %.16s", h.Signal.Ref(), v.Checksum)}
 	if err := s.RegisterLoad(ctx, l); err != nil {

@@ -4,48 +4,64 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
-// mayComeFrom returns the projects from whose private samples a request's may have been made. It returns none if the request names a project.
-func (in *Ingester) mayComeFrom(ctx context.Context, caller api.Caller, r api.IngestRequest) ([]string, error) {
-	if !r.UnknownOrigin || r.Project != "" {
-		return nil, nil
+// origins is the private samples from which those of a request may have been made.
+type origins struct {
+	// projects are those that had them. OwnerOnly also stands for a signal that the caller can't read, or that isn't here.
+	projects []string
+	// forgotten is set after a restore with loss, which may have lost the note of some others.
+	forgotten bool
+}
+
+func (o origins) mayBePrivate() bool { return len(o.projects) > 0 || o.forgotten }
+
+// originsOf returns none if the request names a project.
+func (in *Ingester) originsOf(ctx context.Context, caller api.Caller, r api.IngestRequest) (o origins, err error) {
+	if !r.UnknownOrigin && !r.PrivateOrigin || r.Project != "" {
+		return o, nil
 	}
-	projects, err := user.EntrustedWith(ctx, in.versions.Catalog, caller)
-	if err != nil {
-		return nil, err
+	if o.projects, o.forgotten, err = user.EntrustedWith(ctx, in.versions.Catalog, caller); err != nil {
+		return o, err
 	}
 	for _, ref := range r.Like {
 		like, err := in.reader.Peek(ctx, ref)
 		if err == nil {
 			err = in.versions.MayRead(ctx, caller, like.Signal)
 		}
-		if errors.Is(err, errs.Denied) {
-			return append(projects, api.OwnerOnly), nil
-		} else if err != nil && !errors.Is(err, errs.NotFound) {
-			return nil, err
+		if errors.Is(err, errs.Denied) || errors.Is(err, errs.NotFound) {
+			r.PrivateOrigin = true
+		} else if err != nil {
+			return o, err
 		}
 	}
-	return projects, nil
+	if r.PrivateOrigin {
+		o.projects = append(o.projects, api.OwnerOnly)
+	}
+	return o, nil
 }
 
-// checkAppend refuses to add samples that may come from some projects to a signal, if anyone could then read them before their own embargo ends.
-func (in *Ingester) checkAppend(ctx context.Context, to api.Signal, projects []string) error {
-	for _, project := range projects {
+// checkAppend refuses to add samples of some origins to a signal, if anyone could then read them before their own embargo ends.
+func (in *Ingester) checkAppend(ctx context.Context, caller api.Caller, to api.Signal, from origins) error {
+	refusal := func(source any) error {
+		return errs.Exists.Errorf("%s is %s, and these samples may have been made from a signal that is %s: give the project %q to append them all the same",
+			to.Name, to.Access, source, cmp.Or(to.Project, api.NoProject))
+	}
+	for _, project := range from.projects {
 		source, err := access.LongestEver(ctx, in.versions.Catalog, project)
 		if err != nil {
 			return err
 		}
-		if project == api.OwnerOnly { // which also stands for a signal that the caller can't read
+		if project == api.OwnerOnly {
 			source = api.Access{Project: project}
 		}
-		if keepsPrivate(to.Access, source, projects) {
+		if keepsPrivate(to.Access, source) {
 			continue
 		}
 		ended := false
@@ -53,22 +69,19 @@ func (in *Ingester) checkAppend(ctx context.Context, to api.Signal, projects []s
 			ended, err = in.versions.Clock.Reached(ctx, source.PublicFrom.Time)
 		}
 		if !ended {
-			return cmp.Or(err, errs.Exists.Errorf("%s is %s, and these samples may have been made from a signal that is %s: give the project %q to append them all the same",
-				to.Name, to.Access, source, cmp.Or(to.Project, api.NoProject)))
+			return cmp.Or(err, refusal(source))
 		}
+	}
+	// An administrator is entrusted again with the first project or private signal to come back.
+	if from.forgotten && !caller.Admin && to.PublicAt(in.versions.Clock.Now()) {
+		return refusal("private, and that a restore has forgotten")
 	}
 	return nil
 }
 
-// keepsPrivate reports whether a signal's access suits samples that had another. A user's own may go to any of their projects, if they stay there.
-func keepsPrivate(to, source api.Access, projects []string) bool {
-	switch {
-	case source.Project == "" || to == api.Access{Project: api.OwnerOnly}:
-		return true
-	case source.Outlasts(to):
-		return false
-	}
-	return source.Project == to.Project || source.Project == api.OwnerOnly && slices.Contains(projects, to.Project)
+// keepsPrivate reports whether a signal's access suits samples that had another.
+func keepsPrivate(to, source api.Access) bool {
+	return source.Project == "" || to == api.Access{Project: api.OwnerOnly} || source.Project == to.Project && !source.Outlasts(to)
 }
 
 // takeAccess keeps the embargo that an exported file's header names, unless two nodes' clocks have passed its date.
@@ -81,6 +94,21 @@ func (in *Ingester) takeAccess(ctx context.Context, r *api.IngestRequest) error 
 		return err
 	}
 	return r.TakeAccess(reached)
+}
+
+// checkProject refuses a project that does not exist, unless the samples or the signal have it already.
+func (in *Ingester) checkProject(ctx context.Context, r api.IngestRequest) error {
+	absent := in.versions.CheckTerms(ctx, "", r.Access().Project)
+	if !errors.Is(absent, errs.NotFound) {
+		return absent
+	} else if r.Inherited {
+		return nil
+	}
+	sig, err := in.versions.Describe(ctx, signal.Ref{Name: r.Name})
+	if errors.Is(err, errs.NotFound) || err == nil && sig.Project != r.Project {
+		return absent
+	}
+	return err
 }
 
 // sameTerms refuses to go on with a signal under another owner or access than it has, which its caller would take to have been set.

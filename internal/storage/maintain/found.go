@@ -308,6 +308,9 @@ func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBa
 	if missing := k.missingRows(ctx, m); missing > 0 {
 		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, missing, m.Rows)
 	}
+	if m.Owner, err = k.versions.FoundOwner(ctx, &m.Record); err != nil {
+		return api.Signal{}, err
+	}
 	m.Withhold()
 	return k.copyAs(ctx, caller, m, r.Into, "lost+found")
 }

@@ -264,7 +264,7 @@ func TestAnUpgradeRemembersWhoCouldOnceReadPrivateSamples(t *testing.T) {
 	c.commit(event.Of(c.ctx, "set", event.Signal, "x", fmt.Sprintf("owner stranger, public; was owner giver, %s", private)))
 	c.upgrade()
 	for name, want := range map[string][]string{"leaver": {"p"}, "giver": {"p"}, "stranger": nil, "none": nil} {
-		got, err := user.EntrustedWith(c.ctx, c.stores[0].Catalog, api.Caller{Name: name})
+		got, _, err := user.EntrustedWith(c.ctx, c.stores[0].Catalog, api.Caller{Name: name})
 		if c.must(err); !slices.Equal(got, want) {
 			t.Errorf("%s could read %v, want %v", name, got, want)
 		}

@@ -181,12 +181,14 @@ func giveLoadIDs(e catalog.Entry) ([]catalog.Op, error) {
 }
 
 // Restricted returns how many versions got a notice, until that is a month old.
-func (u *Upgrader) Restricted(ctx context.Context) (int, error) {
+func (u *Upgrader) Restricted(ctx context.Context) (versions int, _ error) {
 	const shownFor = 30 * 24 * time.Hour
-	var plan accessPlan
-	e, err := u.versions.Catalog.Get(ctx, accessPlannedKey)
-	if err := cmp.Or(err, e.Decode(&plan)); err != nil || u.versions.Clock.Since(plan.Time) > shownFor {
-		return 0, err
+	plans, err := u.versions.Catalog.GetMany(ctx, accessPlannedKey, archivedPlannedKey)
+	for _, e := range plans {
+		var plan accessPlan
+		if err = cmp.Or(err, e.Decode(&plan)); u.versions.Clock.Since(plan.Time) <= shownFor {
+			versions += plan.Restricted
+		}
 	}
-	return plan.Restricted, nil
+	return versions, err
 }

@@ -1,8 +1,10 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -16,56 +18,81 @@ import (
 //
 // Anyone can write a dump. So its IDs can only bind the version: they give its owner no hold on any signal.
 func (s *Store) bindDumped(ctx context.Context, v *Record, fresh string) ([]catalog.Cond, []catalog.Op, error) {
-	edit, listed := access.NewEdit(s.Catalog), v.IDs()
-	if err := v.identify(ctx, edit, fresh); err != nil {
+	edit, now := access.NewEdit(s.Catalog), s.Clock.Now()
+	own, inherited := v.splitEmbargoes()
+	if err := v.identify(ctx, edit, own, fresh, now); err != nil {
 		return nil, nil, err
 	}
 	if v.Made == nil {
 		v.Sources = nil
 		return v.bindBy(ctx, edit)
 	}
-	if len(v.Embargoes) > len(listed)+maxSources {
+	if len(inherited) > len(v.Sources)+maxSources {
 		return nil, nil, errs.Invalid.Errorf("the dump has %d embargoes, and a result can be made from at most %d signals", len(v.Embargoes), maxSources)
 	}
-	for _, e := range v.Embargoes {
-		if e.Signal == "" || !slices.Contains(listed, e.Signal) { // it has no record here, and so gets one
-			e.Signal = access.NewID(signal.Ref{Name: v.Name})
-			edit.Create(e)
-			v.Sources = append(slices.Clip(v.Sources), e.Signal)
+	var listed []api.Embargo
+	var created []string
+	for _, e := range inherited {
+		if e.Signal != "" && slices.Contains(v.Sources, e.Signal) {
+			listed = append(listed, e)
+			continue
 		}
+		e.Signal, e.Changed = access.NewID(signal.Ref{Name: v.Name}), time.Time{} // it has no record here, and so gets one
+		edit.Create(e)
+		created = append(created, e.Signal)
 	}
-	if err := (&Result{Sources: v.Sources}).CheckSources(); err != nil {
+	supplements, err := edit.Supplement(ctx, listed, now)
+	v.Sources = slices.Concat(v.Sources, created, supplements)
+	if err := cmp.Or(err, (&Result{Sources: v.Sources}).CheckSources()); err != nil {
 		return nil, nil, err
 	}
 	return v.bindBy(ctx, edit)
 }
 
-// identify decides whether a loaded version is the signal that was dumped, or one of its own with a fresh ID.
-func (v *Record) identify(ctx context.Context, edit *access.Edit, fresh string) error {
+// splitEmbargoes returns the embargo that a dump gives its own signal, which may be public, and the rest. A recording's own is its longest.
+func (v *Record) splitEmbargoes() (own api.Embargo, inherited []api.Embargo) {
+	if v.Made == nil {
+		own.Access = v.Access
+	}
+	i := slices.IndexFunc(v.Embargoes, func(e api.Embargo) bool {
+		return v.Made == nil && e.Access == v.Access || v.Made != nil && e.Signal == v.ID
+	})
+	if i < 0 {
+		return own, v.Embargoes
+	}
+	return v.Embargoes[i], slices.Concat(v.Embargoes[:i], v.Embargoes[i+1:])
+}
+
+// identify decides whether a loaded version is the signal that was dumped, or one of its own with a fresh ID. own is its embargo in the dump.
+func (v *Record) identify(ctx context.Context, edit *access.Edit, own api.Embargo, fresh string, now time.Time) error {
 	dumped, err := edit.Get(ctx, v.ID)
 	if err != nil {
 		return err
 	}
-	terms, sameName := api.Embargo{Signal: fresh, Owner: v.Owner}, access.NameOf(v.ID) == v.Name
-	switch {
-	case v.ID != "" && !dumped.Known(): // a restore has lost its record, and any change that made it private
+	switch sameName := access.NameOf(v.ID) == v.Name; {
+	case sameName && !dumped.Known() && v.Original != "": // a forgotten copy, which shared its original's terms
 		claim := v.claim()
 		v.ID = fresh
 		_, err := edit.Adopt(ctx, fresh, claim)
 		return err
+	case v.ID != "" && !dumped.Known(): // a restore has lost its record, and any change that made it private
+		own.Access = access.Forgotten(own.Project)
 	case sameName && dumped.Owner == v.Owner:
 		v.StandApart()
+		edit.Tighten(dumped, own, now)
 		return nil
 	case sameName && dumped.Owner == "": // its owner would expect a Set on it to cover its results
 		return errs.Conflict.Errorf("nothing shows whose the dumped signal was: load it under another name, as a signal of its own, or first %s", sayWhose(v.ID))
-	case v.Made == nil && v.Outlasts(dumped.Access):
-		terms.Access = v.Access
-	case v.Made == nil:
-		terms.Access = dumped.Access
-	case dumped.Known():
-		v.Sources = v.IDs()
+	case v.Made != nil && dumped.Owner == v.Owner: // one user's two copies of a result stay as private as the first
+		edit.Tighten(dumped, own, now)
+		v.Sources, dumped, own = v.IDs(), access.Record{}, api.Embargo{}
 	}
 	v.ID, v.Original = fresh, ""
-	edit.Create(terms)
+	terms := api.Embargo{Signal: fresh, Owner: v.Owner, Access: dumped.Duplicated(own, now)}
+	if v.Made != nil && terms.Project != "" { // a job that adds a version looks for the name's terms only in the log
+		edit.Put(access.Record{Embargo: terms})
+	} else {
+		edit.Create(terms)
+	}
 	return nil
 }

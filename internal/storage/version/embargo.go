@@ -74,12 +74,23 @@ func (r *Record) claim() access.Claim {
 // Withhold marks a record as one from lost+found, whose copy must be private.
 func (r *Record) Withhold() { r.withheld = true }
 
+// FoundOwner returns whose a version in lost+found is. No gift rewrites its page, so one that the catalog has, and that came after the version, outranks that.
+func (s *Store) FoundOwner(ctx context.Context, found *Record) (string, error) {
+	r, err := access.NewEdit(s.Catalog).Get(ctx, found.ID)
+	if r.Gift.Time.After(found.Created) {
+		return r.Owner, err
+	}
+	return found.Owner, err
+}
+
 // PublishCopy is Publish for a record that was another version's, and is to be the first of a copy under a name that h has just taken.
 // ops is called once the record is finished.
 func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []catalog.Cond, ops func() []catalog.Op) error {
-	s, source, enter := w.store, v.claim(), (*access.Edit).Copy
+	s, source, sources, enter := w.store, v.claim(), v.Sources, (*access.Edit).Copy
+	var paged []api.Embargo // those of its sources, which the catalog may have forgotten
 	if v.withheld {
 		enter = (*access.Edit).CopyFound
+		paged = slices.DeleteFunc(slices.Clone(v.Embargoes), func(e api.Embargo) bool { return e.Signal == v.ID })
 	}
 	v.Name, v.Version, v.Maker, v.ID, v.Original = h.name, h.Latest, "", h.ID, cmp.Or(v.Original, v.ID)
 	v.StandApart()
@@ -89,6 +100,11 @@ func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []cata
 		if err := enter(edit, ctx, v.ID, source); err != nil {
 			return err
 		}
+		supplements, err := edit.Supplement(ctx, paged, s.Clock.Now())
+		if err != nil {
+			return err
+		}
+		v.Sources = slices.Concat(sources, supplements)
 		same, changes, err := v.bindBy(ctx, edit)
 		if err != nil {
 			return err
@@ -187,4 +203,15 @@ func (s *Store) CheckTerms(ctx context.Context, owner, project string) (err erro
 		_, err = user.FindProject(ctx, s.Catalog, project)
 	}
 	return err
+}
+
+// OneOwnedBy is that of user.Signals.
+func (s *Store) OneOwnedBy(ctx context.Context, name string) (string, error) {
+	return access.OneOwnedBy(ctx, s.Catalog, name)
+}
+
+// EverPrivateTo is that of user.Signals.
+func (s *Store) EverPrivateTo(ctx context.Context, project string) (bool, error) {
+	longest, err := access.LongestEver(ctx, s.Catalog, project)
+	return longest.Project != "", err
 }

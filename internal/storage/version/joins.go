@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -64,8 +65,9 @@ func (s *Store) PinAsAmended(ctx context.Context, amendment *Version) (_ *Versio
 }
 
 // checkParting refuses to give away some versions of a name, if a join would then have another owner than a member that it keeps.
-// Only a member outside the trash may go first.
-func (s *Store) checkParting(ctx context.Context, h Head, moving []*Version, owner string) error {
+// Only a member outside the trash may go first. A join keeps its owner's members readable in the trash, so only an administrator
+// may give one to a member's owner, unless it follows a member that it kept for the giver.
+func (s *Store) checkParting(ctx context.Context, caller api.Caller, h Head, moving []*Version, owner string) error {
 	joins, err := s.joinsReading(ctx, h, []Doomed{{Ref: signal.Ref{Name: h.name}, Purge: true}}) // its amendments go with it
 	if err != nil {
 		return err
@@ -76,14 +78,31 @@ func (s *Store) checkParting(ctx context.Context, h Head, moving []*Version, own
 		}
 		for _, m := range v.Members {
 			member, err := s.record(ctx, m.Ref)
-			if err != nil && !errors.Is(err, errs.NotFound) {
+			switch {
+			case errors.Is(err, errs.NotFound) || v.IsAmendment():
+				continue
+			case err != nil:
+			case member.Owner == v.Owner:
+				err = errs.Conflict.Errorf("%s is a join, and its samples are its members', such as %s: give those to %s first", v.Ref(), m.Ref, owner)
+			case member.Owner == owner && !caller.Admin:
+				err = s.checkFollows(ctx, &v.Record, &member.Record)
+			}
+			if err != nil {
 				return err
-			} else if err == nil && !v.IsAmendment() && member.Owner == v.Owner {
-				return errs.Conflict.Errorf("%s is a join, and its samples are its members', such as %s: give those to %s first", v.Ref(), m.Ref, owner)
 			}
 		}
 	}
 	return nil
+}
+
+// checkFollows refuses a join unless its owner has given a member away since it was made, and that is not in the trash.
+func (s *Store) checkFollows(ctx context.Context, join, member *Record) error {
+	r, err := access.NewEdit(s.Catalog).Get(ctx, member.ID)
+	if err != nil || r.Gift.From == join.Owner && r.Gift.Time.After(join.Created) && !member.Dropped {
+		return err
+	}
+	return errs.Denied.Errorf("%s would keep %s's %s readable after a drop, if it were theirs: they can make such a join themselves, or an administrator can give them this one",
+		join.Ref(), member.Owner, member.Ref())
 }
 
 // PublishJoin commits v, which has its description, members and inherited terms, as the next version of a name.

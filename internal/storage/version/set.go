@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -227,6 +228,9 @@ func (t *setting) changeTerms(ctx context.Context, owner string) (after api.Acce
 	asked := t.request
 	for id, was := range t.signals {
 		terms := api.Embargo{Signal: id, Owner: owner, Access: was.Access, Changed: t.Clock.Now().Round(0)}
+		if !terms.Changed.After(was.Changed) { // the times put dumps and records in order, whatever the clocks say
+			terms.Changed = was.Changed.Add(time.Microsecond)
+		}
 		if asked.Project != nil && *asked.Project == "" {
 			terms.Access = api.Access{}
 		} else if asked.Project != nil {
@@ -264,7 +268,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 			}
 		}
 	}
-	if err := t.checkParting(ctx, t.head, moving, owner); err != nil {
+	if err := t.checkParting(ctx, t.caller, t.head, moving, owner); err != nil {
 		return err
 	}
 	if charged > 0 && !t.caller.Admin {

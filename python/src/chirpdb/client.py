@@ -32,7 +32,7 @@ from .ingest import (
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
-from .origin import origin_of
+from .origin import origin_of, privacy_of
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor, with_predictors
@@ -288,9 +288,13 @@ class Client:
             project["name"]: project["members"] for project in self._cluster.call("GET", "/v1/projects")["projects"]
         }
 
-    def add_project(self, name: str, members: Sequence[str] = ()) -> None:
-        """Add a project, whose members may read its private signals. It needs an admin."""
-        self._setting("POST", "/v1/projects", {"name": name, "members": _names(members)})
+    def add_project(self, name: str, members: Sequence[str] = (), *, same: bool = False) -> None:
+        """Add a project, whose members may read its private signals. It needs an admin.
+
+        A name that signals have had already is refused, unless `same` says that this is their project.
+        """
+        project = {"name": name, "members": _names(members)}
+        self._setting("POST", "/v1/projects", {**project, "same": True} if same else project)
 
     def set_project(
         self, name: str, *, members: Sequence[str] | None = None, add: Sequence[str] = (), remove: Sequence[str] = ()
@@ -361,8 +365,7 @@ class Client:
         if append and options.get("header") is not None and "OS_FACTOR" in described.get("header", ()):
             options["header"] = {"OS_FACTOR": described["header"]["OS_FACTOR"], **options["header"]}
         source = Source(data)
-        made_from = [signal.ref for signal in (given_like, fetched_from) if signal is not None]
-        privacy = {"unknown_origin": True, "like": made_from}
+        privacy = privacy_of([signal for signal in (given_like, fetched_from) if signal is not None], self._cluster)
         if model is None and whole:
             model = fetched_from
         if (

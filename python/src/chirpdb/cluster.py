@@ -54,6 +54,7 @@ class Cluster:
             directory = directory / "users" / "admin"
         try:
             settings = json.loads((directory / "client.json").read_bytes())
+            self.id: str = settings["cluster"]
             self.user: str = settings["user"]
             listed: list[str] = settings["nodes"]
             self._withdrawals = Withdrawals(directory, settings)

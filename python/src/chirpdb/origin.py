@@ -5,7 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from . import lazy
+from . import errors, lazy
+from .cluster import Cluster
 from .signal import Fetch, Signal, fetch_behind
 
 
@@ -31,6 +32,21 @@ def origin_of(data: object) -> Origin:
         case [Signal(_path="/v1/samples") as signal], whole:
             return Origin(signal, whole, stretch=whole or _is_lazy_stretch(data, signal))
     return Origin()
+
+
+def privacy_of(signals: list[Signal], cluster: Cluster) -> dict[str, Any]:
+    """Return what an ingest tells a cluster of the signals that its samples came from. It can judge only its own."""
+    request = {"unknown_origin": True, "like": [signal.ref for signal in signals if signal._cluster.id == cluster.id]}
+    if any(_may_be_private(signal) for signal in signals if signal._cluster.id != cluster.id):
+        request["private_origin"] = True
+    return request
+
+
+def _may_be_private(signal: Signal) -> bool:
+    try:
+        return "project" in signal._cluster.call("GET", "/v1/signal", name=signal.ref)
+    except errors.Error:
+        return True
 
 
 class _Places(Signal):

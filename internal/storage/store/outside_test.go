@@ -1,0 +1,266 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// These are of terms that only a dump, a page or an event still has.
+
+// ingestTo stores a recording of ann's in a project.
+func (c *cluster) ingestTo(name, project string) {
+	r := tiny(1).request(name, api.Distribution{})
+	r.Project = project
+	c.send(tiny(1), r)
+}
+
+func (c *cluster) loadWith(who api.Caller, o api.LoadOptions, head dump.Head, pieces [][]byte) {
+	c.t.Helper()
+	text, err := head.Encode()
+	c.must(err)
+	l, err := c.stores[0].BeginLoad(c.ctx, who, o, "here", bytes.NewReader(text))
+	c.must(err)
+	for i, piece := range pieces {
+		c.must(second(c.stores[0].LoadPiece(c.ctx, who, l.ID, int64(i), bytes.NewReader(piece))))
+	}
+	c.must(second(c.stores[0].FinishLoad(c.ctx, who, l.ID)))
+}
+
+// awaitPurges returns once no dropped version has a record.
+func (c *cluster) awaitPurges() {
+	c.eventually(func() error {
+		c.chores()
+		return errIf(len(c.under(c.ctx, "table/drop/")) > 0)
+	})
+}
+
+// withArchives has only the dumps of raw, which is private to project ann, of its result, and of shown, which is public.
+// It has been upgraded as by the release that did not look for their terms in the events. mend finishes the upgrade.
+func withArchives(t *testing.T) (c *cluster, loads map[string]func(api.Caller) error, mend func()) {
+	c, loads = newCluster(t, 2).withProjects(), map[string]func(api.Caller) error{}
+	c.ingestTo("raw", "ann")
+	c.ingestTo("shown", "")
+	c.derive("result", "raw")
+	for _, name := range []string{"result", "raw", "shown"} {
+		head, pieces := c.dumpHere(name)
+		for i, id := range head.IDs {
+			head.IDs[i] = idDigits.ReplaceAllString(id, "")
+		}
+		for i, e := range head.Signal.Embargoes {
+			head.Signal.Embargoes[i].Signal = idDigits.ReplaceAllString(e.Signal, "")
+		}
+		loads[name] = func(who api.Caller) error { return c.loadAs(who, head, pieces) }
+		loads[name+", unheeded"] = func(who api.Caller) error { // as that release loaded it
+			head.Signal.Access, head.Signal.Embargoes = api.Access{}, nil
+			return c.loadAs(who, head, pieces)
+		}
+		c.erase(name)
+	}
+	c.awaitPurges()
+	c.forgetIDs()
+	c.commit(unmigrated)
+	c.commit(catalog.PutMigration("archived-terms", catalog.MigrationDone))
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.commit(catalog.Delete(catalog.MigrationPrefix + "archived-terms"))
+	return c, loads, func() { c.must(c.stores[1].upgrader.Step(c.ctx)) }
+}
+
+func TestASignalThatWasArchivedBeforeTheUpgradeLoadsAsPrivateAsItWas(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"by its event", "by its dump alone", "after a gift"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c, load, mend := withArchives(t)
+			if how != "by its event" {
+				c.commit(catalog.DeletePrefix("event/"))
+			}
+			owner := ann
+			if mend(); how == "after a gift" {
+				owner = bob
+				c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+			}
+			c.must(load["result"](owner))
+			c.expectReaders(eve, map[string]bool{"result": false})
+			c.must(errors.Join(load["raw"](owner), load["shown"](ann)))
+			c.expectReaders(eve, map[string]bool{"raw": false, "result": false, "shown": true})
+			c.expectListed()
+			c.must(c.setProject(owner, "raw", api.NoProject))
+			c.expectReaders(eve, map[string]bool{"raw": true, "result": true})
+		})
+	}
+}
+
+func TestTheUpgradeRestrictsAndListsWhatAnEarlierOneExposed(t *testing.T) {
+	t.Parallel()
+	for _, cutAt := range []string{"table/amendment/", "table/access/", "table/access-archived", "table/version/"} {
+		t.Run(cutAt, func(t *testing.T) {
+			t.Parallel()
+			c, load, mend := withArchives(t)
+			s := c.stores[0]
+			c.must(errors.Join(load["result, unheeded"](ann), load["raw, unheeded"](ann), load["shown"](ann)))
+			c.derive("later", "raw")
+			c.must(errors.Join(second(s.Drop(c.ctx, ann, "raw", 0)), second(s.Undrop(c.ctx, ann, "raw", "copy")), second(s.Undrop(c.ctx, ann, "raw", ""))))
+			c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+			c.expectReaders(eve, map[string]bool{"raw": true, "result": true, "later": true, "copy": true})
+
+			first := c.pause(changing(cutAt), s.upgrader.Step)
+			mend()
+			c.refused(errs.Conflict, first.finish())
+			c.expectListed("copy", "later", "raw", "result")
+			c.expectReaders(eve, map[string]bool{"raw": false, "result": false, "later": false, "copy": false, "shown": true})
+			if got := c.peek("raw").Access; got != (api.Access{Project: "ann"}) {
+				t.Errorf("raw is %s", got)
+			}
+		})
+	}
+}
+
+func TestAnExposedSignalWithNoEventIsKeptToItsOwnerUnlessShePublishedIt(t *testing.T) {
+	t.Parallel()
+	for _, published := range []bool{false, true} {
+		c, load, mend := withArchives(t)
+		c.commit(catalog.DeletePrefix("event/"))
+		if c.must(load["raw, unheeded"](ann)); published {
+			c.must(errors.Join(c.setProject(ann, "raw", "ann"), c.setProject(ann, "raw", api.NoProject)))
+		}
+		mend()
+		c.expectReaders(eve, map[string]bool{"raw": published})
+	}
+}
+
+func TestADumpBindsItsSignalUnlessASetCameLater(t *testing.T) {
+	t.Parallel()
+	for _, atBackup := range []string{"", "eve"} {
+		c := newCluster(t, 2).withProjects()
+		c.ingestTo("raw", atBackup)
+		first := c.archive("raw")
+		c.awaitPurges()
+		backup := c.backup()
+		c.must(errors.Join(first(ann), c.setProject(ann, "raw", "bob")))
+		load := c.archive("raw")
+		c.acceptLoss(backup)
+		c.must(load(ann))
+		c.expectReaders(eve, map[string]bool{"raw": false})
+		c.must(c.setProject(ann, "raw", api.NoProject))
+		c.erase("raw")
+		c.must(load(ann))
+		c.expectReaders(eve, map[string]bool{"raw": true})
+	}
+}
+
+func TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	backup := c.backup()
+	c.ingestTo("raw", "bob")
+	head, pieces := c.dumpHere("raw")
+	c.acceptLoss(backup)
+	for _, name := range []string{"raw", "demo"} {
+		c.loadWith(ann, api.LoadOptions{Name: name}, head, pieces)
+	}
+	c.bringBack("raw", "found")
+	c.must(c.setProject(ann, "demo", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"demo": true, "raw": false, "found": false})
+	c.expectReaders(bob, map[string]bool{"raw": true})
+}
+
+func TestAResultFromAnotherClusterIsItsOwnersInEveryVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingestTo("raw", api.OwnerOnly)
+	c.ingestTo("shown", "")
+	c.derive("result", "raw")
+	c.must(c.setProject(ann, "result", api.OwnerOnly))
+	head, pieces := c.dumpHere("result")
+	head.Cluster = "elsewhere"
+	c.loadWith(root, api.LoadOptions{Name: "loaded", Owner: "bob"}, head, pieces)
+	c.expectReaders(ann, map[string]bool{"loaded": false})
+	c.expectReaders(bob, map[string]bool{"loaded": true})
+
+	c.loadWith(ann, api.LoadOptions{Name: "hers"}, head, pieces)
+	c.derive("hers", "shown")
+	c.expectReaders(eve, map[string]bool{"hers": false})
+}
+
+func TestWhoeverMadeAResultHasNoHoldOnAnothersLoadOfIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingestTo("raw", "")
+	c.derive("result", "raw")
+	head, pieces := c.dumpHere("result")
+	c.loadWith(bob, api.LoadOptions{Name: "early"}, head, pieces)
+	c.must(c.setProject(ann, "result", api.OwnerOnly))
+	c.loadWith(bob, api.LoadOptions{Name: "late"}, head, pieces)
+	c.expectReaders(bob, map[string]bool{"early": true, "late": true})
+	c.expectReaders(eve, map[string]bool{"early": true, "late": false})
+}
+
+func TestAPageInLostAndFoundUndoesNoSet(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingestTo("old", "")
+	backup := c.backup()
+	c.must(c.setProject(ann, "old", "bob"))
+	c.derive("result", "old")
+	c.ingestTo("moved", "eve")
+	c.must(c.setProject(ann, "moved", "bob"))
+	c.ingestTo("given", api.OwnerOnly)
+	gift := api.SetRequest{Signal: c.peek("given").IDs[0], Owner: "bob", Project: new(api.OwnerOnly)}
+	c.must(c.set(ann, gift))
+	c.acceptLoss(backup)
+	c.must(c.set(root, gift))
+	for _, name := range []string{"moved", "given", "result"} {
+		c.bringBack(name, name)
+	}
+	c.must(c.setProject(ann, "result", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"moved": false, "given": false, "result": false})
+	c.expectReaders(ann, map[string]bool{"moved": true, "given": false})
+	c.expectReaders(bob, map[string]bool{"given": true, "result": true})
+}
+
+func TestAnArrayOfUnknownOriginIsNeverTakenForPublic(t *testing.T) {
+	t.Parallel()
+	for _, doubt := range []string{"none", "its like is not here", "its like is private elsewhere", "a restore"} {
+		t.Run(doubt, func(t *testing.T) {
+			t.Parallel()
+			c, whole := newCluster(t, 2), newSource(1, signal.Int8, 1, 20)
+			c.ingest("shown", whole.part(0, 10), api.Distribution{})
+			part := whole.part(10, 20)
+			r := part.request("array", api.Distribution{})
+			r.UnknownOrigin, r.Like, r.PrivateOrigin = true, []string{"shown@1"}, doubt == "its like is private elsewhere"
+			switch doubt {
+			case "its like is not here":
+				r.Like = []string{"raw@1"}
+			case "a restore":
+				c.acceptLoss(c.backup())
+			}
+			c.send(part, r)
+			c.expectReaders(eve, map[string]bool{"array": doubt == "none"})
+			r.Name, r.Append = "shown", true
+			if _, err := c.stores[0].BeginIngest(c.ctx, ann, r); errors.Is(err, errs.Exists) == (doubt == "none") {
+				t.Errorf("an append to a public signal gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAnAppendMayNameItsSignalsProjectOnceThatIsRemoved(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 2).withProjects(), newSource(1, signal.Int8, 1, 20)
+	for i := range int64(2) {
+		part := whole.part(10*i, 10*i+10)
+		r := part.request("raw", api.Distribution{})
+		r.Project, r.Append = "bob", i > 0
+		c.send(part, r)
+		c.commit(catalog.Delete("project/bob"))
+		r.Name, r.Append = "other", false
+		c.refused(errs.NotFound, second(c.stores[0].BeginIngest(c.ctx, ann, r)))
+	}
+}
