@@ -63,7 +63,7 @@ def test_a_late_request_does_not_undo_a_later_one(cluster, db, name, noise, monk
         (lambda: db.set(name, project="none"), lambda: db.set(name, project=name)),
         (lambda: db.set(name, project="none"), lambda: db.drop(name) or db.ingest(name, noise(8), project=name)),
         (lambda: db.set_project(name, add=db.user), lambda: db.set_project(name, remove=db.user)),
-        (lambda: db.remove_project(name), lambda: db.add_project(name)),
+        (lambda: db.remove_project(name), lambda: db.add_project(name, same=True)),
         (lambda: db.add_project(name + "2", db.user), lambda: db.remove_project(name + "2")),
         (lambda: db.set_quota(db.user, 10), lambda: db.set_quota(db.user, None)),
         (lambda: db.maintain(1), lambda: db.maintain(1, cancel=True)),

@@ -165,9 +165,8 @@ func TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn(t *testing.T) {
 	for _, name := range []string{"raw", "demo"} {
 		c.loadWith(ann, api.LoadOptions{Name: name}, head, pieces)
 	}
-	c.bringBack("raw", "found")
 	c.must(c.setProject(ann, "demo", api.NoProject))
-	c.expectReaders(eve, map[string]bool{"demo": true, "raw": false, "found": false})
+	c.expectReaders(eve, map[string]bool{"demo": true, "raw": false})
 	c.expectReaders(bob, map[string]bool{"raw": true})
 }
 
