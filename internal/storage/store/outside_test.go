@@ -145,7 +145,7 @@ func TestADumpBindsItsSignalUnlessASetCameLater(t *testing.T) {
 		backup := c.backup()
 		c.must(errors.Join(first(ann), c.setProject(ann, "raw", "bob")))
 		load := c.archive("raw")
-		c.acceptLoss(backup)
+		c.restoreWithLoss(backup)
 		c.must(load(ann))
 		c.expectReaders(eve, map[string]bool{"raw": false})
 		c.must(c.setProject(ann, "raw", api.NoProject))
@@ -161,7 +161,7 @@ func TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn(t *testing.T) {
 	backup := c.backup()
 	c.ingestTo("raw", "bob")
 	head, pieces := c.dumpHere("raw")
-	c.acceptLoss(backup)
+	c.restoreWithLoss(backup)
 	for _, name := range []string{"raw", "demo"} {
 		c.loadWith(ann, api.LoadOptions{Name: name}, head, pieces)
 	}
@@ -238,7 +238,7 @@ func TestAnArrayOfUnknownOriginIsNeverTakenForPublic(t *testing.T) {
 			case "its like is not here":
 				r.Like = []string{"raw@1"}
 			case "a restore":
-				c.acceptLoss(c.backup())
+				c.restoreWithLoss(c.backup())
 			}
 			c.send(part, r)
 			c.expectReaders(eve, map[string]bool{"array": doubt == "none"})
