@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 )
 
 // sizeFlag is a number of bytes, such as 512MiB.
@@ -32,18 +32,7 @@ func (s *sizeFlag) Set(text string) error {
 func headerFlag(header *map[string]string) listValue {
 	return listFunc{settingsType, func(items []string) error {
 		*header = map[string]string{}
-		for _, item := range items {
-			key, value, ok := strings.Cut(item, "=")
-			key, value = strings.ToUpper(strings.TrimSpace(key)), strings.TrimSpace(value)
-			if !ok || len(strings.Fields(key)) != 1 {
-				return fmt.Errorf("write %q as KEY=VALUE", item)
-			}
-			if earlier, ok := (*header)[key]; ok && earlier != value {
-				return fmt.Errorf("%s can't be both %q and %q", key, earlier, value)
-			}
-			(*header)[key] = value
-		}
-		return nil
+		return list.AddSettings(*header, items)
 	}}
 }
 

@@ -90,6 +90,24 @@ func (r *JobRequest) Fields(o Option) []any {
 	return fields
 }
 
+// ForgetOthers leaves an option no value but the first pulsar's. It does not change a copy of the request.
+func (r *JobRequest) ForgetOthers(name string) {
+	if len(r.OtherPulsars) == 0 {
+		return
+	}
+	r.OtherPulsars = slices.Clone(r.OtherPulsars)
+	for _, o := range r.Options() {
+		if o.Name == name {
+			for _, field := range r.Fields(o)[1:] {
+				reflect.ValueOf(field).Elem().SetZero()
+			}
+		}
+	}
+	if r.OtherPulsars = slices.DeleteFunc(r.OtherPulsars, func(f recipe.Folding) bool { return f == recipe.Folding{} }); len(r.OtherPulsars) == 0 {
+		r.OtherPulsars = nil
+	}
+}
+
 // Same reports whether two requests ask for the same job, however each spells
 // its defaults.
 func (r JobRequest) Same(other JobRequest) bool {

@@ -58,3 +58,14 @@ func TestSameJobInOtherWords(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOptionForgetsItsOtherPulsarsValues(t *testing.T) {
+	common := JobRequest{Args: recipe.Args{}.WithFoldings(recipe.Folding{Period: 1}, recipe.Folding{Period: 2})}
+	r := common
+	if r.ForgetOthers("dm"); len(r.OtherPulsars) != 1 {
+		t.Errorf("another option left %v", r.OtherPulsars)
+	}
+	if r.ForgetOthers("period"); r.Period != 1 || r.OtherPulsars != nil || common.OtherPulsars[0].Period != 2 {
+		t.Errorf("it left %v, and in a copy %v", r.OtherPulsars, common.OtherPulsars)
+	}
+}

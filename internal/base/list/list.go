@@ -53,6 +53,29 @@ func SplitSettings(text string) ([]string, error) {
 	return Split(text)
 }
 
+// AddSettings puts items of the form KEY=VALUE in a header.
+func AddSettings(header map[string]string, items []string) error {
+	for _, item := range items {
+		key, value, ok := strings.Cut(item, "=")
+		if !ok || len(strings.Fields(key)) != 1 {
+			return errs.Invalid.Errorf("write %.60q as KEY=VALUE", item)
+		} else if err := Set(header, strings.TrimSpace(key), strings.TrimSpace(value)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Set gives a header a key, in upper case. It refuses a second value for one.
+func Set(header map[string]string, key, value string) error {
+	key = strings.ToUpper(key)
+	if earlier, ok := header[key]; ok && earlier != value {
+		return errs.Invalid.Errorf("%.40s can't be both %.60q and %.60q", key, earlier, value)
+	}
+	header[key] = value
+	return nil
+}
+
 // trim also removes the byte-order mark with which some editors begin a file.
 func trim(text string) string {
 	return strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' })

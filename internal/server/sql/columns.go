@@ -44,7 +44,7 @@ func boolean[T any](name string, get func(T) bool) column[T] {
 // timestamp is NULL for the zero time.
 func timestamp[T any](name string, get func(T) time.Time) column[T] {
 	return newColumn(name, pg.Timestamp, func(item T) any { return get(item).UnixMicro() }).
-		unless(func(item T) bool { return get(item).IsZero() })
+		unless(func(item T) bool { return !get(item).After(time.Time{}) }) // drivers can't read the year 0
 }
 
 // unless makes a column NULL for some items.

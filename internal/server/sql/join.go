@@ -2,10 +2,8 @@ package sql
 
 import (
 	"context"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // join takes MEMBER, ... INTO NAME. A query in parentheses stands for any number of members.
@@ -32,21 +30,13 @@ func (p *parser) join() *Statement {
 
 // amend takes the options of ALTER SIGNAL NAME AMEND (...).
 func (p *parser) amend(name term) *Statement {
-	fields := func(r *api.AmendRequest, header *[]string) options {
-		return options{"freq": &r.FreqMHz, "bw": &r.BWMHz, "sample_rate": &r.Rate, "start": (*instant)(&r.Start), "header": header}
+	fields := func(r *api.AmendRequest) options {
+		return options{"freq": (*nonZero)(&r.FreqMHz), "bw": (*nonZero)(&r.BWMHz), "sample_rate": (*nonZero)(&r.Rate), "start": (*instant)(&r.Start), "header": headerKeys(r.Header)}
 	}
-	set := p.optionList(fields(new(api.AmendRequest), new([]string)))
+	set := p.optionList(fields(new(api.AmendRequest)))
 	return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
 		request := api.AmendRequest{Signal: name(params), Header: map[string]string{}}
-		var header []string
-		set(params, fields(&request, &header))
-		for _, item := range header {
-			key, value, ok := strings.Cut(item, "=")
-			if !ok {
-				return "", errs.Invalid.Errorf("write the header's %.40q as KEY=VALUE", item)
-			}
-			request.Header[strings.TrimSpace(key)] = strings.TrimSpace(value)
-		}
+		set(params, fields(&request))
 		made, err := p.Store.Amend(ctx, p.caller, request)
 		return "the amended version is " + made.String(), err
 	})

@@ -126,6 +126,7 @@ func (p *parser) jobs(op string, inputs subject) *Statement {
 			s := common
 			s.Input = row.name
 			for name, text := range row.others {
+				s.ForgetOthers(name)
 				replace(s.rowOptions()[name], text)
 			}
 			if err := inputs.checkCutOut(s.Selection); err != nil {

@@ -3,9 +3,13 @@ package sql
 import (
 	"errors"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/list"
@@ -64,9 +68,9 @@ func (p *parser) optionValues(field any) (terms []term) {
 		}
 	case *int, *int64:
 		natural = pg.Int8
-	case *float64, *seconds, *positive, *period:
+	case *float64, *nonZero, *seconds, *positive, *period:
 		natural = pg.Float8
-	case *[]string:
+	case *[]string, headerKeys:
 		many = true
 	case *[]int:
 		natural, many = pg.Int8, true
@@ -99,18 +103,37 @@ type (
 	eachPulsar func(n int) any
 	// textList has commas between its items.
 	textList string
+	// nonZero is a number, of which 0 would be taken for none.
+	nonZero float64
+	// headerKeys is written as a list of KEY=VALUE.
+	headerKeys map[string]string
 )
 
 // itemsOf takes apart a list, or the text of an array, as which drivers send one.
-func itemsOf(text string) []string {
+func itemsOf(text string) []string { return splitBy(list.Split, text) }
+
+func splitBy(split func(string) ([]string, error), text string) []string {
 	if strings.HasPrefix(text, "{") {
-		text = strings.NewReplacer("{", "", "}", "").Replace(text)
+		text = listOf(pg.Text, pg.NewCodec().Decode(pgtype.TextArrayOID, []byte(text), pgtype.TextFormatCode).([]any))
 	}
-	items, err := list.Split(text)
+	items, err := split(text)
 	if err != nil {
 		pg.BadParameter.Raise("%s", err)
 	}
 	return items
+}
+
+// zonedTime matches a time with a zone, as SQL and its drivers write one. The groups are its minute, its seconds and its zone.
+var zonedTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d[ T]\d\d:\d\d)(:[\d.]+)( UTC|[+-][\d:]+)$`)
+
+// inUTC rewrites a time as nodes take it. Unlike SQL's own type, it keeps every digit, and a leap second.
+func inUTC(text string) string {
+	parts := zonedTime.FindStringSubmatch(text)
+	if parts == nil {
+		return strings.Replace(text, " ", "T", 1)
+	}
+	minute := pg.Timestamp.Parse(parts[1] + parts[3]).(int64)
+	return time.UnixMicro(minute).UTC().Format("2006-01-02T15:04") + parts[2] + "Z"
 }
 
 // listOrRange is a list of numbers that may be written as LO:HI:STEP.
@@ -137,8 +160,16 @@ func assign(field any, text string) {
 		*field = numberOrWord(text)
 	case *textList:
 		*field = textList(strings.Join(itemsOf(text), ","))
-	case *instant: // SQL writes a space before the time of day
-		*field = instant(strings.Replace(strings.TrimSuffix(text, secondsUnit), " ", "T", 1))
+	case *instant:
+		*field = instant(inUTC(strings.TrimSuffix(text, secondsUnit)))
+	case headerKeys:
+		if err := list.AddSettings(field, splitBy(list.SplitSettings, text)); err != nil {
+			pg.BadParameter.Raise("%s", err)
+		}
+	case *nonZero:
+		if assign((*float64)(field), text); *field == 0 {
+			pg.BadParameter.Raise("a frequency, bandwidth or sample rate can't be 0: give its value, or leave the option out")
+		}
 	case *[]string: // of users' names
 		*field = slices.Insert(itemsOf(text), 0, *field...) // never nil, which would mean no change
 	case *bool:

@@ -52,19 +52,27 @@ func (p *parser) parameter(natural pg.Type) term {
 		p.params[i] = natural
 	}
 	return func(params []any) string {
-		typ, values := p.params[i], params[i:i+1]
-		if list, ok := params[i].([]any); ok {
-			typ, values = typ.Element(), list
+		if params[i] == nil {
+			pg.NullNotAllowed.Raise("parameter $%d cannot be NULL", i+1)
+		} else if list, ok := params[i].([]any); ok {
+			return listOf(p.params[i].Element(), list)
 		}
-		texts := make([]string, len(values))
-		for j, value := range values {
-			if value == nil {
-				pg.NullNotAllowed.Raise("parameter $%d cannot be NULL", i+1)
-			}
-			texts[j] = textOf(typ, value)
-		}
-		return strings.Join(texts, ",")
+		return textOf(p.params[i], params[i])
 	}
+}
+
+// listOf writes an array's elements as a list, with quotes round any that would be read as something else.
+func listOf(typ pg.Type, elements []any) string {
+	texts := make([]string, len(elements))
+	for i, value := range elements {
+		if value == nil {
+			pg.NullNotAllowed.Raise("an item of a list cannot be NULL")
+		}
+		if texts[i] = textOf(typ, value); strings.ContainsAny(texts[i], "\",={\r\n") {
+			texts[i] = `"` + strings.ReplaceAll(texts[i], `"`, `""`) + `"`
+		}
+	}
+	return strings.Join(texts, ",")
 }
 
 // secondsUnit ends the text of an interval.

@@ -2,6 +2,7 @@ package pg
 
 import (
 	"encoding/binary"
+	"regexp"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -58,6 +59,8 @@ func (c Codec) Decode(oid uint32, src []byte, format int16) any {
 		CheckText(string(src))
 		if oid == pgtype.Float4OID {
 			return float64(float32(t.Parse(string(src)).(float64)))
+		} else if oid == pgtype.TimestampOID || oid == pgtype.DateOID {
+			src = endingZone.ReplaceAll(src, []byte("$1"))
 		}
 		return t.Parse(string(src))
 	}
@@ -86,6 +89,9 @@ func (c Codec) Decode(oid uint32, src []byte, format int16) any {
 	}
 	return scan[int64](c, oid, src, format)
 }
+
+// endingZone matches the offset that JDBC adds to a date or time with no zone. PostgreSQL ignores it.
+var endingZone = regexp.MustCompile(`^(\s*\d+-\d\d-\d\d(?:[ T][\d:.]+)?) ?[+-][\d:]+\s*$`)
 
 func scan[T any](c Codec, oid uint32, src []byte, format int16) (value T) {
 	if err := c.types.Scan(oid, format, src, &value); err != nil {

@@ -6,6 +6,7 @@
 package pg
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -73,6 +74,19 @@ var codeOfKind = map[errs.Kind]Code{
 	errs.Invalid: BadParameter, errs.NotFound: NoObject, errs.Exists: "42710", errs.Denied: "42501",
 	errs.Conflict: "55000", errs.Unavailable: "58000", errs.Overloaded: "53000", errs.Corrupt: "XX001",
 	errs.Cancelled: Cancelled, errs.Internal: Internal,
+}
+
+// kindOfClass has the classes of code whose errors are not a user's mistakes.
+var kindOfClass = map[Code]errs.Kind{"08": errs.Unavailable, "28": errs.Denied, "40": errs.Unavailable, "53": errs.Overloaded, "57": errs.Unavailable}
+
+// Kind returns the kind of error that a code stands for.
+func (c Code) Kind() errs.Kind {
+	for kind, code := range codeOfKind {
+		if code == c {
+			return kind
+		}
+	}
+	return cmp.Or(kindOfClass[c[:min(2, len(c))]], errs.Invalid)
 }
 
 // Error is an error as a client is told it.
