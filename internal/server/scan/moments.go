@@ -40,7 +40,7 @@ func (s *Scanner) Stats(ctx context.Context, snap *read.Snapshot, from, to int64
 	for i, m := range totals {
 		n := m[count]
 		stats[i] = Stats{
-			int64(m[valid]), n, m[sumRe] / n, m[sumIm] / n, math.Sqrt(m[scatter] / n), m[least], m[most], m[sumPower] / n, m[peak], int64(m[peakAt]),
+			int64(m[valid]), n, m[sumRe] / n, m[sumIm] / n, math.Sqrt(max(0, m[scatter]) / n), m[least], m[most], m[sumPower] / n, m[peak], int64(m[peakAt]),
 		}
 	}
 	return stats, err

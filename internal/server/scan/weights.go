@@ -51,7 +51,9 @@ func measureValid[T plain](row []T, weights []float32, box signal.Box, meta sign
 	for i, w := range weights {
 		if Valid(w) {
 			re, im := sampleAt(row, i, meta)
-			m[scatter] += factor(meta, w) * ((re-meanRe)*(re-meanRe) + (im-meanIm)*(im-meanIm))
+			// The sum is that of k|x|^2, less count times |mean|^2. So it is the same however the samples are parted.
+			k := factor(meta, w)
+			m[scatter] += k*((re-meanRe)*(re-meanRe)+(im-meanIm)*(im-meanIm)) - (k-float64(w))*(meanRe*meanRe+meanIm*meanIm)
 		}
 	}
 	m[peakAt] = float64(box.Sample(int64(peakIndex)))
