@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -17,22 +19,47 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use:   `sql "STATEMENT"`,
-		Short: "Run SQL; with --json, print each result as an array of objects",
+		Short: "Run SQL, or with - standard input's; with --json, print each result as an array of objects",
 		Args:  cobra.ExactArgs(1),
 		RunE:  connected(runSQL),
 	})
 }
 
-// cancelLimit is how long a node has to act on an interrupt.
-const cancelLimit = 10 * time.Second
+const (
+	// cancelLimit is how long a node has to act on an interrupt.
+	cancelLimit = 10 * time.Second
+	// mostStatement is the most bytes that a node takes.
+	mostStatement = 1 << 20
+)
 
 func runSQL(ctx context.Context, c *client.Client, args []string) error {
+	statement := args[0]
+	if statement == "-" {
+		text, err := io.ReadAll(io.LimitReader(os.Stdin, mostStatement+1))
+		if err != nil {
+			return err
+		} else if len(text) > mostStatement {
+			return errs.Invalid.Errorf("a statement may have at most 1 MiB")
+		}
+		statement = strings.TrimPrefix(string(text), "\ufeff")
+	}
+	err := runStatement(ctx, c, statement)
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return pg.Code(refusal.Code).Kind().Errorf("%w", err)
+	} else if _, broken := errors.AsType[*net.OpError](err); broken || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errs.Unavailable.Errorf("the node stopped answering, so a change may or may not have been made: look, and try again: %w", err)
+	}
+	return err
+}
+
+func runStatement(ctx context.Context, c *client.Client, statement string) error {
 	url, err := c.SQLURL(ctx)
 	if err != nil {
 		return err
@@ -51,7 +78,14 @@ func runSQL(ctx context.Context, c *client.Client, args []string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	results := conn.Exec(ctx, args[0])
+	running, ended := context.WithCancel(ctx)
+	defer ended()
+	go func(socket net.Conn) {
+		if awaitSilence(running, socket.RemoteAddr().String(), sqlSilence) {
+			_ = socket.SetDeadline(time.Now()) // or it has been closed
+		}
+	}(conn.Conn())
+	results := conn.Exec(ctx, statement)
 	for results.NextResult() {
 		if err := printResult(results.ResultReader()); err != nil {
 			return err
@@ -97,15 +131,24 @@ func printResult(reader *pgconn.ResultReader) error {
 
 // jsonRows makes an object of each row. A repeated name gains its column's number.
 func jsonRows(columns []pgconn.FieldDescription, rows [][][]byte) []map[string]any {
+	names, taken := make([]string, len(columns)), map[string]bool{}
+	for i, column := range columns {
+		if !taken[column.Name] {
+			names[i], taken[column.Name] = column.Name, true
+		}
+	}
+	for i, column := range columns {
+		for name := column.Name; names[i] == ""; {
+			if name += "_" + strconv.Itoa(i+1); !taken[name] {
+				names[i], taken[name] = name, true
+			}
+		}
+	}
 	objects := []map[string]any{}
 	for _, row := range rows {
 		object := map[string]any{}
 		for i, text := range row {
-			name := columns[i].Name
-			if _, taken := object[name]; taken {
-				name += "_" + strconv.Itoa(i+1)
-			}
-			object[name] = jsonValue(pg.Type(columns[i].DataTypeOID), text)
+			object[names[i]] = jsonValue(pg.Type(columns[i].DataTypeOID), text)
 		}
 		objects = append(objects, object)
 	}
