@@ -29,7 +29,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 	}
 	input, err := source(s.Made.Input, s.Made.InputChecksum)
 	gaps := c.GapReader(input.Signal)
-	if soFar, all := s.Made.Request.InputSamples, gaps; soFar > 0 && soFar < input.Samples {
+	if soFar, all := s.Made.Request.InputSamples, gaps; soFar > 0 && s.Made.HasInputsRows(&input.Signal) {
 		input.Samples, err = soFar, nil // the checksum was that of the beginning
 		gaps = func(ctx context.Context, box Box) ([]Gap, error) { return all(ctx, box.Clip(0, soFar)) }
 	}

@@ -207,7 +207,7 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 			return nil, errs.Invalid.Errorf("%s was not made by dedispersion, so it has no before and after; give --kind waterfall", s.Name)
 		}
 		input, err := c.Info(ctx, info.Made.Input.String())
-		if err == nil && input.Checksum != info.Made.InputChecksum {
+		if err == nil && !info.Made.HasInputsRows(&input.Signal) {
 			err = errs.NotFound.Errorf("%s is not the signal that %s was made from; give --kind waterfall", input.Ref(), info.Ref())
 		} else if err == nil && info.CheckDescription(&input.Signal, nil) != nil {
 			err = errs.NotFound.Errorf("%s was made from %s with another description; give --kind waterfall", info.Ref(), input.Ref())

@@ -36,7 +36,7 @@ func (o *plotOptions) drawTable(ctx context.Context, c *client.Client, s client.
 // drawCandidate has the cluster dedisperse the pulse's surroundings, since its sweep may be gigabytes of the recording.
 func drawCandidate(ctx context.Context, c *client.Client, s client.Signal, table format.PulseTable, row int) (*plot.Figure, error) {
 	input, err := c.Info(ctx, s.Made.Input.String())
-	if err == nil && input.Checksum != s.Made.InputChecksum {
+	if err == nil && !s.Made.HasInputsRows(&input.Signal) {
 		err = errs.NotFound.Errorf("it is now another signal")
 	} else if err == nil {
 		err = s.CheckDescription(&input.Signal, nil)
@@ -71,7 +71,7 @@ func surroundings(s client.Signal, table format.PulseTable, p client.Pulse) clie
 	together := max(1, int(p.Width*m.Rate+0.5)/stepsInPulse)
 	seconds := steps * float64(together) / m.Rate
 	return client.JobRequest{
-		Input: s.Made.Input.String(), Into: "plot." + strings.ToLower(rand.Text()), Keep: keepSeconds,
+		Input: s.Made.Input.String(), InputSamples: s.Made.Request.InputSamples, Into: "plot." + strings.ToLower(rand.Text()), Keep: keepSeconds,
 		Args: client.Args{
 			Op: client.Dedisperse, DMs: []float64{p.DM}, Edges: recipe.Pad, Reference: searched.Reference,
 			Selection: recipe.Selection{From: m.Start.AddSeconds(p.Time - seconds/2).String(), Duration: seconds, Band: searched.Band},

@@ -24,8 +24,8 @@ type Provenance struct {
 	InputChecksum string     `json:"input_checksum,omitempty"`
 	// InputStart is the time of phase 0, in a profile folded at a constant period. A table of pulses has it too.
 	InputStart *signal.Time `json:"input_start,omitempty"`
-	// InputFreqMHz is the centre of the input's band, if the request selects from that. Releases before 0.4.0 kept none.
-	InputFreqMHz float64 `json:"input_freq_mhz,omitempty"`
+	// InputDigest is the HiddenDigest of the inputs.
+	InputDigest string `json:"input_digest,omitempty"`
 	// RecordingStart is the start of the ingested signal from which the input came, by any
 	// number of jobs. It is nil if one of those jobs was release 0.2.0's, and its input had gone by the upgrade.
 	RecordingStart   *signal.Time `json:"recording_start,omitempty"`

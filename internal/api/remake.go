@@ -1,9 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -41,6 +45,13 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 	}
 	if made.Release == "" { // 0.2.0 kept the whole request, as it was sent
 		if r.Width, r.Placement, r.SecondCopy = 0, "", ""; 0 <= made.Result && made.Result < len(r.DMs) {
+			if r.Edges == recipe.Pad { // the padding was that of the job's largest DM
+				whole, err := recipe.Resolve(r.Args, sources[made.Input].Meta, metaOf(sources[made.Response]))
+				if err != nil {
+					return JobRequest{}, err
+				}
+				r.Length = whole.Length
+			}
 			r.DMs = r.DMs[made.Result:][:1]
 		}
 	}
@@ -50,26 +61,59 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 // CheckDescription refuses an input that is not described as it was when it gave the result s. response is nil if there was none.
 // A checksum covers only samples, so it can't tell a recording from the loaded dump of its amendment.
 //
-// The request must give the result's own description again. That shows all of the input's
-// but for its start and centre, which a selection can hide, and which the record therefore keeps.
+// The request must give the result's own description again. The record keeps the input's start, and a digest of whatever else that would not show.
 func (s *Signal) CheckDescription(input, response *Signal) error {
 	made := s.Made
-	same := made.InputFreqMHz == 0 || made.InputFreqMHz == input.FreqMHz
+	same := slices.Contains(releasesWithoutDigest, made.Release) || made.InputDigest == HiddenDigest(made.Request.Args, input, response)
 	if start := input.RecordingStart(); start != nil && made.RecordingStart != nil {
 		same = same && sameTime(*start, *made.RecordingStart)
 	}
-	var filter *signal.Meta
-	if response != nil {
-		filter = &response.Meta
-	}
+	read := input.Meta
+	read.Samples = cmp.Or(made.Request.InputSamples, read.Samples)
 	// A request that does not resolve is refused, with the cause, by whatever runs it.
-	if r, err := recipe.Resolve(made.Args().AsFolded(s.Meta), input.Meta, filter); err == nil {
+	if r, err := recipe.Resolve(made.Args().AsFolded(s.Meta), read, metaOf(response)); err == nil {
 		same = same && 0 <= made.Result && made.Result < len(r.Results) && sameDescription(r.Results[made.Result].Meta, s.Meta)
 	}
 	if !same {
 		return errs.Conflict.Errorf("%s was made from %s with another description (frequency, bandwidth, sample rate, start or header): run a new job on the signal as it is now", s.Ref(), made.Input)
 	}
 	return nil
+}
+
+func metaOf(s *Signal) *signal.Meta {
+	if s == nil {
+		return nil
+	}
+	return &s.Meta
+}
+
+var releasesWithoutDigest = []string{"", "0.3.0.dev0", "0.3.0", "0.4.0.dev0"}
+
+// HiddenDigest identifies the descriptions of a job's inputs. It is empty if the result's own shows them, so that earlier commands can load most dumps.
+func HiddenDigest(args recipe.Args, input, response *Signal) string {
+	joined := input.IsJoin() && !input.IsAmendment()
+	if args.Band == "" && args.Turns == 0 && input.Dedispersed == nil && !joined && response == nil {
+		return ""
+	}
+	digest := xxh3.New()
+	for _, s := range []*Signal{input, cmp.Or(response, input)} {
+		fmt.Fprintln(digest, s.FreqMHz, s.BWMHz, s.Rate)
+		if d := s.Dedispersed; d != nil {
+			fmt.Fprintln(digest, d.DM, d.ReferenceMHz, d.Constant)
+		}
+	}
+	if joined {
+		for _, m := range input.Members {
+			fmt.Fprintln(digest, m.Checksum, m.Channel, m.First, m.Flipped)
+		}
+	}
+	return fmt.Sprintf("%016x", digest.Sum64())
+}
+
+// HasInputsRows reports whether a version has the rows that the job read, as far as its checksum can tell. A recording may have grown since.
+func (p *Provenance) HasInputsRows(input *Signal) bool {
+	soFar := p.Request.InputSamples
+	return p.InputChecksum == "" || input.Checksum == p.InputChecksum || 0 < soFar && soFar < input.Samples
 }
 
 // sameDescription compares all that can be amended, allowing for rounding.

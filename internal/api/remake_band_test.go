@@ -33,3 +33,35 @@ func TestAnOldResultOfABandIsNotRemadeFromOtherChannels(t *testing.T) {
 	}
 	knownbug.Expect(t, "An old result of --band can be remade from other channels", broken)
 }
+
+func TestAResultKnowsWhatItsOwnDescriptionHidesOfItsInputs(t *testing.T) {
+	raw := Signal{Name: "raw", Version: 1}
+	raw.Meta = signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: 100000, NChan: 4, NPol: 2, FreqMHz: 1400, BWMHz: 16, Rate: 4e6}
+	join := raw
+	join.Members = []Member{{Checksum: "a", NChan: 2}, {Checksum: "b", Channel: 2, NChan: 2}}
+	for name, c := range map[string]struct {
+		input Signal
+		band  string
+		amend func(*Signal)
+	}{
+		"a centre": {raw, "1400:1404", func(s *Signal) { s.FreqMHz += s.ChannelBW() }},
+		"a DM":     {raw, "", func(s *Signal) { s.Dedispersed = &signal.Dedispersion{DM: 0.5, ReferenceMHz: 1400, Constant: recipe.DispersionConstant} }},
+		"bands":    {join, "", func(s *Signal) { s.Members[0].Checksum, s.Members[1].Checksum = "b", "a" }},
+	} {
+		made := &Provenance{Release: Release}
+		made.Request.Args = recipe.Args{Op: recipe.Dedisperse, DMs: []float64{3}, Edges: recipe.Pad, Definition: recipe.Definition}
+		made.Request.Band = c.band
+		made.InputDigest = HiddenDigest(made.Request.Args, &c.input, nil)
+		r, err := recipe.Resolve(made.Args(), c.input.Meta, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		result := Signal{Meta: r.Results[0].Meta, Made: made}
+		if err := result.CheckDescription(&c.input, nil); err != nil {
+			t.Fatal(err)
+		}
+		if c.amend(&c.input); !errors.Is(result.CheckDescription(&c.input, nil), errs.Conflict) {
+			t.Errorf("a change of %s is not noticed", name)
+		}
+	}
+}

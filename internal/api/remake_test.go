@@ -15,6 +15,7 @@ import (
 func TestAResultIsRemadeOnlyAsItWasMade(t *testing.T) {
 	made := &Provenance{Release: Release, Input: signal.Ref{Name: "raw", Version: 3}, InputChecksum: "a", Response: signal.Ref{Name: "h", Version: 1}, ResponseChecksum: "b"}
 	made.Request.DMs, made.Request.Key = []float64{5, 20, 30}, "once"
+	made.InputDigest = HiddenDigest(made.Request.Args, &Signal{}, &Signal{})
 	s := Signal{Name: "x", Version: 1, Made: made, Created: time.Unix(100, 0), Expires: time.Unix(160, 0)}
 	checksums := map[string]string{"raw": "a", "h": "b"}
 	describe := func(ref signal.Ref) (Signal, error) { return Signal{Checksum: checksums[ref.Name]}, nil }
@@ -47,5 +48,19 @@ func TestAProfileIsRemadeWithItsEphemeris(t *testing.T) {
 	again, err := s.RemakeRequest(func(signal.Ref) (Signal, error) { return Signal{Meta: input}, nil })
 	if err != nil || !reflect.DeepEqual(again.Args, r.Args) {
 		t.Errorf("it is remade with\n%+v (%v), and was made with\n%+v", again.Args, err, r.Args)
+	}
+}
+
+func TestAPaddedResultOfRelease020IsRemadeWithItsJobsPadding(t *testing.T) {
+	input := Signal{Meta: signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 1 << 16, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 16, Rate: 16e6}}
+	made := &Provenance{Input: signal.Ref{Name: "raw", Version: 1}}
+	made.Request.Args = recipe.Args{Op: recipe.Dedisperse, DMs: []float64{2, 300}, Edges: recipe.Pad}
+	whole, err := recipe.Resolve(made.Args(), input.Meta, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Signal{Meta: whole.Results[0].Meta, Made: made}
+	if r, err := s.RemakeRequest(func(signal.Ref) (Signal, error) { return input, nil }); err != nil || r.Length != whole.Length || len(r.DMs) != 1 {
+		t.Errorf("the request is %+v, %v; want one DM and the length %d", r, err, whole.Length)
 	}
 }

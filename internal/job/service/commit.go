@@ -33,7 +33,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	job.LeftOut, job.Unlisted = results[0].Made.LeftOut, results[0].Made.Unlisted
-	order := d.problem.Recipe.OrderGiven()
+	order := d.record.listing(d.problem.Recipe)
 	for listed := 0; listed < len(results) && job.LeftOut != nil; listed++ {
 		job.Results[listed].LeftOutShare = results[order[listed]].Made.LeftOut.Share
 	}

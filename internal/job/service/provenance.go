@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -37,11 +38,20 @@ func (r *record) results(problem *worker.Problem) []version.Result {
 		all.Inherit(input.Signal, input.IDs)
 	}
 	results := slices.Repeat([]version.Result{all}, len(r.Results))
-	for listed, i := range problem.Recipe.OrderGiven() {
+	for listed, i := range r.listing(problem.Recipe) {
 		name := r.Results[listed].Signal
 		results[i].Name, results[i].Meta, results[i].Made = name, problem.Recipe.Results[i].Meta, r.provenance(problem, i, name)
 	}
 	return results
+}
+
+// listing returns the place in the recipe of each of the job's Results.
+func (r *record) listing(rec *recipe.Recipe) []int {
+	order := rec.OrderGiven()
+	if !r.InOrderGiven {
+		return slices.Sorted(slices.Values(order))
+	}
+	return order
 }
 
 // provenance returns the record that result i keeps. Options that only say
@@ -62,12 +72,12 @@ func (r *record) provenance(problem *worker.Problem, i int, name string) api.Pro
 		start := problem.Inputs[0].Start
 		made.InputStart = &start
 	}
-	if made.Request.Band != "" {
-		made.InputFreqMHz = problem.Inputs[0].FreqMHz
-	}
+	var response *api.Signal
 	if len(r.Refs) > 1 {
-		made.Response, made.ResponseChecksum = r.Refs[1], problem.Inputs[1].Checksum
+		response = &problem.Inputs[1].Signal
+		made.Response, made.ResponseChecksum = r.Refs[1], response.Checksum
 		made.Request.Response = made.Response.String()
 	}
+	made.InputDigest = api.HiddenDigest(made.Request.Args, &problem.Inputs[0].Signal, response)
 	return made
 }

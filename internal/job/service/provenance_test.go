@@ -136,4 +136,16 @@ func TestSeveralPulsarsResultsAreInTheOrderGiven(t *testing.T) {
 		}
 		c.remake(stored.Name)
 	}
+
+	// A job that release 0.4.0.dev0 submitted lists them as the recipe does, by DM.
+	d, err := c.nodes[0].draft(t.Context(), alice, api.JobRequest{Args: fold, Input: "raw", Into: "old." + recipe.PulsarName}, toQueue)
+	c.must(err)
+	d.InOrderGiven, d.Results[1], d.Results[2] = false, d.Results[2], d.Results[1]
+	c.must(c.nodes[0].enqueue(t.Context(), d))
+	c.must(c.wait(0, d.ID).Err())
+	for _, pulsar := range pulsars {
+		if made := c.describe("old." + pulsar.Pulsar).Made; made.Request.Pulsar != pulsar.Pulsar {
+			t.Errorf("the old job stored %s as %s", made.Request.Pulsar, pulsar.Pulsar)
+		}
+	}
 }

@@ -54,6 +54,8 @@ type record struct {
 	Inputs []read.Handle `json:"inputs"`
 	// Definition is fixed at submission, so that an upgrade doesn't change the job.
 	Definition int `json:"definition"`
+	// InOrderGiven says that Results follow the request. Those of a job from before 0.4.0.dev1 follow the recipe.
+	InOrderGiven bool `json:"in_order_given,omitempty"`
 
 	// Length is its seconds on an idle cluster, and Due its deadline.
 	Length  float64   `json:"length"`

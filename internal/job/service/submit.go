@@ -215,6 +215,7 @@ func (r *record) nameResults(rec *recipe.Recipe) error {
 		}
 		r.Results = append(r.Results, api.JobResult{Signal: name, Samples: result.Meta.Samples, FirstSample: result.First})
 	}
+	r.InOrderGiven = true
 	r.JobResult, r.TransformLength, r.Definition = r.Results[0], rec.Length, rec.Args.Definition
 	return nil
 }
