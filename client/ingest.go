@@ -135,6 +135,8 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
 	r.MostBatchSamples, r.LeadingGap, r.Weights = source.mostBatchSamples, source.leadingGap, source.weights != nil
 	r.Derived = cmp.Or(source.derived, api.Derivation{Format: api.Array, RateGiven: true})
+	r.FirstBin = new(0) // a file of a profile that begins in mid-turn is not opened
+	r.FromFile = source.derived.Known() && source.Meta.Samples > 0
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
 		r.PublicFrom = &o.PublicFrom
 	}

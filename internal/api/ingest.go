@@ -17,7 +17,9 @@ type IngestRequest struct {
 	// Source is a fingerprint of the input, of at most 128 bytes. It makes the
 	// request safe to repeat. For a pipe, draw one at random.
 	Source string `json:"source"`
-	Append bool   `json:"append,omitempty"`
+	// FromFile says that Source identifies a file, which other samples don't share though they are equal. So it is never appended twice.
+	FromFile bool `json:"from_file,omitempty"`
+	Append   bool `json:"append,omitempty"`
 	// Last, if given, lets a version be opened only while this is the highest number that the
 	// name has ever had. So a request that is acted on late opens nothing. Start with 0.
 	Last *int64 `json:"last,omitempty"`
@@ -29,8 +31,8 @@ type IngestRequest struct {
 	RestoreFrom int64 `json:"restore_from,omitempty"`
 	// LeadingGap says that so many of the source's first samples are a gap in every stream. It may then restore a scan that was stored without them.
 	LeadingGap int64 `json:"leading_gap,omitempty"`
-	// FirstBin is the phase bin of a profile's first sample. It must be 0, unless they follow a profile that ends in mid-turn.
-	FirstBin int `json:"first_bin,omitempty"`
+	// FirstBin is the phase bin of a profile's first sample. It must be 0, unless they follow a profile that ends in mid-turn, and then it must be given.
+	FirstBin *int `json:"first_bin,omitempty"`
 	// Weights says that the batches will have weights.
 	Weights bool `json:"weights,omitempty"`
 	// Owner, if it is not the caller, needs an administrator. An append or a resumed

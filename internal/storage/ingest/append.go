@@ -6,12 +6,10 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -30,7 +28,7 @@ func resumableAs(v *version.Record, r api.IngestRequest) error {
 	if differs == "" && (in.Total != r.Meta.Samples || moved) {
 		differs = "length or start time"
 	}
-	if !r.Append && !maps.Equal(v.Header, r.Meta.Header) {
+	if stored, _ := upperKeys(v.Header); !r.Append && !maps.Equal(stored, r.Meta.Header) { // an earlier release kept their case
 		differs = "header"
 	}
 	if was := in.Asked; cmp.Or(r.Key, was.Key) != was.Key || cmp.Or(r.Mirrors, was.Mirrors) != was.Mirrors ||
@@ -77,35 +75,6 @@ func dedispersionOf(m signal.Meta) signal.Dedispersion {
 	return d
 }
 
-// otherOrigin names a header key by which new samples are not from a signal's source or receiver.
-// They take the signal's header, so they may lack a key, but may not add or change one. OS_FACTOR
-// is the exception: at twice a channel's rate, its absence too says where frequency 0 lies.
-func otherOrigin(stored, added signal.Meta) (key string) {
-	for _, rule := range []struct {
-		key  string
-		same func(a, b string) bool
-	}{
-		{"SOURCE", polyco.SameSource}, {"TELESCOPE", polyco.SameSite},
-		{"STATE", strings.EqualFold}, {"FD_POLN", strings.EqualFold}, {"BASIS", strings.EqualFold}, {"FD_HAND", strings.EqualFold},
-	} {
-		if value := added.Stated(rule.key); value != "" && !rule.same(stored.Stated(rule.key), value) {
-			return rule.key
-		}
-	}
-	if stored.Mirrored() != added.Mirrored() {
-		return "OS_FACTOR"
-	}
-	const wander = 1.0 / 60 // degrees, of a telescope that is tracking
-	was, _ := stored.Pointing()
-	if is, known := added.Pointing(); known && is.Separation(was) > wander {
-		if is.Separation(signal.Position{RA: is.RA, Dec: was.Dec}) > wander {
-			return "DEC"
-		}
-		return "RA"
-	}
-	return ""
-}
-
 // followsOn reports whether samples start within half a sample of end, or don't say when.
 func followsOn(m signal.Meta, end signal.Time) bool {
 	return m.Start == (signal.Time{}) || math.Abs(m.Start.Sub(end)) <= max(0.5/m.Rate, 1e-12)
@@ -144,7 +113,7 @@ func checkProfileFollows(base *version.Record, r api.IngestRequest, first int64)
 	if base.Kind != signal.Profile || base.Bins <= 0 {
 		return nil
 	}
-	if bin := int(first % int64(base.Bins)); bin != r.FirstBin {
+	if bin := int(first % int64(base.Bins)); bin != firstBin(r) {
 		return wrongPhase(r, bin)
 	}
 	switch counted := base.Root.Streams > base.Streams(); {
@@ -156,9 +125,14 @@ func checkProfileFollows(base *version.Record, r api.IngestRequest, first int64)
 	return nil
 }
 
+func firstBin(r api.IngestRequest) int { return *cmp.Or(r.FirstBin, new(0)) }
+
 // wrongPhase is the refusal of a profile whose first sample would be stored as another bin than its own.
 func wrongPhase(r api.IngestRequest, bin int) error {
-	return errs.Invalid.Errorf("this profile begins at bin %d of %d, and would be stored from bin %d on, so its bins would get the wrong phases: take whole sub-integrations, and start them where one does", r.FirstBin, r.Meta.Bins, bin)
+	if r.FirstBin == nil {
+		return errs.Invalid.Errorf("this profile would be stored from bin %d of %d on, and the request does not say at which it begins: upgrade the client, or give first_bin", bin, r.Meta.Bins)
+	}
+	return errs.Invalid.Errorf("this profile begins at bin %d of %d, and would be stored from bin %d on, so its bins would get the wrong phases: take whole sub-integrations, and start them where one does", *r.FirstBin, r.Meta.Bins, bin)
 }
 
 // follow makes v the continuation of base. The two share base's files.
@@ -175,7 +149,7 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	if differs := difference(base.Meta, r.Meta); differs != "" {
 		return errs.Invalid.Errorf("the new samples have another %s than %s: ingest them under another name", differs, base.Ref())
 	}
-	if key := otherOrigin(base.Meta, r.Meta); key != "" {
+	if key := cmp.Or(otherOrigin(base.Meta, r.Meta), unremoved(base.Meta, r)); key != "" {
 		return errs.Invalid.Errorf("the new samples have %s %.60q, but %s has %.60q: ingest them under another name, or if theirs is wrong, give --header %[1]s=%.60[4]q", key, r.Meta.Header[key], base.Ref(), base.Header[key])
 	}
 	missing, err := missingBefore(base, r.Meta)

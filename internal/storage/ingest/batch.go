@@ -41,6 +41,9 @@ func describe(v *version.Record, b api.Batch) (replica.Piece, error) {
 		}
 		return pieceOf(v, b, b.Again.Base, b.Again.From)
 	}
+	if v.IsJoin() {
+		return replica.Piece{}, errs.Invalid.Errorf("%s is a join or an amendment, which takes no batches: send them to the recording that it reads", v.Ref())
+	}
 	if b.Index < 0 || b.Index > maxSamples/in.BatchSamples || b.Samples < 1 || b.Samples > in.BatchSamples {
 		return replica.Piece{}, errs.Invalid.Errorf("batch %d of %d samples doesn't suit %s, whose batches count from 0 and have %d", b.Index, b.Samples, v.Ref(), in.BatchSamples)
 	}

@@ -166,16 +166,28 @@ func mayRestore(stored, source signal.Meta) bool {
 	return difference(stored, source) == ""
 }
 
-// canReplace reports whether a source may be the original of a recording whose manifest is lost. Nothing
-// else says which files are its pieces, so the source makes a new version, which must have the same checksum.
-func (in *Ingester) canReplace(ctx context.Context, caller api.Caller, v *version.Version, r api.IngestRequest) (bool, error) {
-	oneSource := v.Ingest != nil && v.Ingest.Scan == 0 && v.Ingest.Source != ""
-	alike := difference(v.Meta, r.Meta) == "" && v.Start == r.Meta.Start && (r.Meta.Samples == 0 || r.Meta.Samples == v.Samples)
-	if v.Open || r.Append || !caller.Owns(v.Owner) || !oneSource || !alike {
-		return false, nil
+// replaceable returns the recording under a name's latest version, if its manifest is lost and a source may be its original.
+// Nothing else says which files are its pieces, so the source makes a new version, which must have the same checksum.
+func (in *Ingester) replaceable(ctx context.Context, caller api.Caller, latest *version.Version, r api.IngestRequest) (*version.Version, error) {
+	if latest.Open || r.Append || !caller.Owns(latest.Owner) {
+		return nil, nil
 	}
-	copies, err := in.versions.LostPage(ctx, v.All(), v.Groups)
-	return copies != nil, err
+	v, err := in.versions.Underlying(ctx, latest)
+	if err != nil {
+		return nil, err
+	}
+	like := func(v *version.Version) bool {
+		return difference(v.Meta, r.Meta) == "" && v.Start == r.Meta.Start && (r.Meta.Samples == 0 || r.Meta.Samples == v.Samples)
+	}
+	if oneSource := v.Ingest != nil && v.Ingest.Scan == 0 && v.Ingest.Source != ""; !oneSource || !like(latest) && !like(v) {
+		return nil, nil
+	}
+	if copies, err := in.versions.LostPage(ctx, v.All(), v.Groups); copies == nil || err != nil {
+		return nil, err
+	} else if !like(latest) {
+		return nil, errs.Conflict.Errorf("%s has been amended, and its lost rows come back as a new version: give the amendment's options too", latest.Ref())
+	}
+	return v, nil
 }
 
 // scanned is the samples [base, end) that one ingest stored, after it had skipped some of its source's.

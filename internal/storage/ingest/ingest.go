@@ -13,6 +13,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -95,7 +97,7 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 		return errs.Invalid.Errorf("the frequency (%g MHz) and bandwidth (%g MHz) must be finite, and the sample rate (%g Hz) positive", m.FreqMHz, m.BWMHz, m.Rate)
 	case m.Folded < 0:
 		return errs.Invalid.Errorf("a profile can't have %g s folded into it", m.Folded)
-	case r.FirstBin != 0 && !r.Append:
+	case firstBin(r) != 0 && !r.Append:
 		return wrongPhase(r, 0)
 	case r.Weights && !takesWeights(m):
 		return errNoWeights
@@ -103,6 +105,17 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, headerRoom)
 	}
 	return cmp.Or(signal.CheckName(r.Name), r.Access().Check())
+}
+
+// upperKeys returns a header with its keys in upper case, as every reader of them expects.
+func upperKeys(header map[string]string) (map[string]string, error) {
+	upper := make(map[string]string, len(header))
+	for key, value := range header {
+		if err := list.Set(upper, key, value); err != nil {
+			return nil, err
+		}
+	}
+	return upper, nil
 }
 
 // checkShortBatches refuses batches that would not start on a byte, or would be too many.
@@ -120,13 +133,15 @@ func checkShortBatches(r api.IngestRequest) error {
 	return nil
 }
 
-// checkProcessing refuses a fold or a dedispersion that no job could have made.
+// checkProcessing refuses a start, a fold or a dedispersion that no recorder or job could have made.
 // Voltages may have the constant 0, which means that it is not known, and no job will then dedisperse them.
 // Dumps are not held to it, since earlier releases stored such signals.
 func checkProcessing(m signal.Meta) error {
 	switch d := m.Dedispersed; {
 	case m.Kind.FromSearch():
 		return errs.Invalid.Errorf("only a search makes a signal of the kind %s: copy one with `chirpdb dump` and `load`", m.Kind)
+	case time.Unix(m.Start.Unix, 0).UTC().Year() < 1:
+		return errs.Invalid.Errorf("the start %s is before the year 1: give the true one, or none", m.Start)
 	case m.Bins < 0 || m.Bins > recipe.MaxBins || m.Kind == signal.Profile && m.Bins == 0:
 		return errs.Invalid.Errorf("a %s can't have %d phase bins: give 1 to %d for a profile, and otherwise none", m.Kind, m.Bins, recipe.MaxBins)
 	case d != nil && (d.Constant < 0 || d.Constant == 0 && m.Kind.Detected() || d.ReferenceMHz < 0):
@@ -138,7 +153,10 @@ func checkProcessing(m signal.Meta) error {
 
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
-func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
+func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (_ api.Ingest, err error) {
+	if r.Meta.Header, err = upperKeys(r.Meta.Header); err != nil {
+		return api.Ingest{}, err
+	}
 	if err := in.takeAccess(ctx, &r); err != nil {
 		return api.Ingest{}, err
 	}
@@ -240,13 +258,13 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 			return nil, err
 		}
 		v.Continue(&base.Record)
-		if lost, err := in.canReplace(ctx, caller, base, r); err != nil {
+		if lost, err := in.replaceable(ctx, caller, base, r); err != nil {
 			return nil, err
-		} else if lost {
+		} else if lost != nil {
 			if err := in.sameTerms(base.Signal, r); err != nil {
 				return nil, err
 			}
-			v.Ingest.BatchSamples, v.Ingest.Checksum, base = base.Ingest.BatchSamples, base.Checksum, nil
+			v.Ingest.BatchSamples, v.Ingest.Checksum, base = lost.Ingest.BatchSamples, lost.Checksum, nil
 			v.StandApart()
 		}
 	}
@@ -259,6 +277,13 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		}
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
+		}
+		if isUndatedFile(r) {
+			if earlier, err := s.WithSource(ctx, r.Name, r.Source); err != nil {
+				return nil, err
+			} else if earlier != nil {
+				return earlier, cmp.Or(resumableAs(&earlier.Record, r), in.sameTerms(earlier.Signal, r))
+			}
 		}
 		if err := cmp.Or(in.checkAppend(ctx, caller, base.Signal, from), follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
 			return nil, err
@@ -293,8 +318,13 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	}
 	h.Open, v.Ingest.Asked = true, v.Distribution
 	v.Name, v.Version, v.Owner, v.Open, v.Created = r.Name, h.Latest, h.Owner, true, s.Clock.Now()
+	if isUndatedFile(r) {
+		terms = append(terms, v.IndexSource())
+	}
 	return v, in.open(ctx, v, base, h, terms)
 }
+
+func isUndatedFile(r api.IngestRequest) bool { return r.FromFile && r.Meta.Start == signal.Time{} }
 
 // open commits a new ingest, which continues base if that is not nil, and some other changes.
 func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head, with []catalog.Op) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestBatchesGrowWithTheSource(t *testing.T) {
@@ -29,5 +30,15 @@ func TestShortBatchesWithNoLengthAreRefusedForThat(t *testing.T) {
 		if err := checkShortBatches(advised); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAnAppendInMidTurnMustSayWhereItBegins(t *testing.T) {
+	base := &version.Record{Signal: api.Signal{Meta: signal.Meta{Kind: signal.Profile, Bins: 8, Samples: 11, Rate: 1}}}
+	if err := checkProfileFollows(base, api.IngestRequest{}, 11); err == nil || !strings.Contains(err.Error(), "upgrade the client") {
+		t.Errorf("with no first bin, got %v", err)
+	}
+	if err := checkProfileFollows(base, api.IngestRequest{FirstBin: new(3)}, 11); err != nil {
+		t.Error(err)
 	}
 }

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -112,29 +111,4 @@ func checkAlike(a, b api.Signal) error {
 		return differ("the levels of their sample coding, which begin", a.Coding.Levels[:min(4, len(a.Coding.Levels))], b.Coding.Levels[:min(4, len(b.Coding.Levels))])
 	}
 	return nil
-}
-
-// originKeys are those that otherOrigin compares. Members may spell their values differently.
-var originKeys = []string{"SOURCE", "TELESCOPE", "STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", "RA", "DEC"}
-
-// sharedHeader returns the keys on which no two members differ. It refuses members of different sources or receivers.
-func sharedHeader(members []api.Signal) (map[string]string, error) {
-	shared, from := members[0].Meta, map[string]signal.Ref{}
-	shared.Header = map[string]string{}
-	for _, m := range members {
-		for key, value := range m.Header {
-			if shared.Stated(key) == "" {
-				shared.Header[key], from[key] = value, m.Ref()
-			}
-		}
-	}
-	for _, m := range members {
-		if key := otherOrigin(shared, m.Meta); key != "" {
-			return nil, errs.Invalid.Errorf("%s has %s %.60q, but %s has %.60q: if one is wrong, amend it with --header %[2]s=VALUE", from[key], key, shared.Header[key], m.Ref(), m.Header[key])
-		}
-		maps.DeleteFunc(shared.Header, func(key, value string) bool {
-			return m.Stated(key) != "" && m.Header[key] != value && !slices.Contains(originKeys, key)
-		})
-	}
-	return shared.Header, nil
 }

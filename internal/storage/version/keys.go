@@ -24,6 +24,7 @@ const (
 	namelessPrefix = "table/nameless/"    // REF: the HoldingID of a nameless holding
 	pinPrefix      = "table/pin/"         // REF/WHO: a reader or a job needs this version
 	joinedPrefix   = "table/joined/"      // REF/REF: the second is a join that reads the first, whose number it holds
+	sourcePrefix   = "table/source/"      // NAME SOURCE/VERSION: that version added a file with no start time
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
 	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
 	freedPrefix    = "table/freed/"       // BUCKET: the last owners, of those that end so, to have had a holding deleted

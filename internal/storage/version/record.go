@@ -97,6 +97,8 @@ type Ingest struct {
 	Checksum string `json:"checksum,omitempty"`
 	// Writer owns the files of the batches.
 	Writer uint64 `json:"writer,omitempty"`
+	// Indexed says that Source is in the index of sources (sources.go).
+	Indexed bool `json:"indexed,omitempty"`
 	// Noted says that those files describe the ingest while it is open (notes.go). An earlier release's don't.
 	Noted bool `json:"noted,omitempty"`
 }

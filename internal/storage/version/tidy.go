@@ -53,6 +53,9 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	if s.AskSeal(&v.Record) != nil {
 		ops = append(ops, catalog.Delete(RefKey(UnsealedPrefix, ref)))
 	}
+	if v.Ingest != nil && v.Ingest.Indexed {
+		ops = append(ops, catalog.Delete(v.sourceKey()))
+	}
 	if v.IsJoin() {
 		ops = append(ops, v.delist()...)
 	} else if v.Ingest != nil {
