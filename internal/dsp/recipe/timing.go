@@ -25,6 +25,8 @@ func NewTiming(args Args, profile signal.Meta, inputStart signal.Time) (*Timing,
 	t := &Timing{Args: args, profile: profile, phaseZero: inputStart}
 	if profile.Kind != signal.Profile || args.Output != signal.Profile {
 		return nil, errs.Invalid.Errorf("only a profile that a job folded has phases with known times")
+	} else if _, err := args.settleDefinition(); err != nil {
+		return nil, err
 	}
 	if !args.predicted() {
 		return t, nil

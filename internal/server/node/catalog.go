@@ -62,6 +62,9 @@ func (s *services) catalogSeats(c *call) (any, error) {
 
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
 func (s *services) backUpCatalog(c *call) (any, error) {
+	if err := c.checkCanBackUp(); err != nil {
+		return nil, err
+	}
 	c.w.Header().Set("Content-Type", "application/gzip")
 	return nil, s.host.Catalog().Backup(c.ctx, s.Cluster, c.reply())
 }

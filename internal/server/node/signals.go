@@ -219,7 +219,7 @@ func (s *services) sendBox(c *call, weights bool) (any, error) {
 	if weights {
 		sent = sent.AsWeights()
 	}
-	if err := cmp.Or(c.bad, sent.CheckBox(box)); err != nil {
+	if err := cmp.Or(c.bad, sent.CheckBox(box), c.checkCanTime(snapshot.Signal)); err != nil {
 		return nil, err
 	}
 	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.
