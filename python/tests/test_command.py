@@ -34,6 +34,32 @@ def test_files_figures_and_sql(db, cluster, name, tmp_path, monkeypatch):
         db.sql("SELECT 1")
 
 
+def test_sql_has_the_errors_and_limits_of_other_calls(db):
+    with pytest.raises(chirpdb.NotFound):
+        db.sql("SELECT * FROM stats('absent')")
+    with pytest.raises(chirpdb.Invalid):
+        db.sql("SELEKT 1")
+    assert db.sql(f"SELECT length('{'x' * 200_000}') AS n") == [{"n": 200_000}]
+    with pytest.raises(chirpdb.Invalid):
+        db.sql(f"SELECT length('{'x' * 3_000_000}')")
+
+
+def test_none_removes_a_files_key(db, cluster, name, tmp_path):
+    cluster.run("generate", "-o", tmp_path / "a.dada", "--samples", 1000, "--dm", 0)
+    assert "SOURCE" not in db.ingest_files(name, tmp_path / "a.dada", header={"SOURCE": None}).header
+
+
+def test_a_pulse_that_was_found_so_far_is_drawn_though_the_recording_is_longer(db, cluster, name, tmp_path):
+    options = "--samples", 65536, "--bw", 1, "--dm", 100, "--period", 0.012, "--width", 0.000015
+    cluster.run("generate", "-o", tmp_path / "a.dada", *options)
+    db.ingest_files(name, tmp_path / "a.dada")
+    db.search(name, "50:150:50", so_far=True, max_width=0.001, into=f"{name}.whole")
+    request = db.info(f"{name}.whole")["made_by"]["request"]
+    db._submit(request | {"input_samples": 40_000, "into": f"{name}.found", "key": None}).wait()
+    db.plot(f"{name}.found", tmp_path / "pulse.png", pulse=0)
+    assert (tmp_path / "pulse.png").read_bytes()[1:4] == b"PNG"
+
+
 @pytest.mark.parametrize("by_ephemeris", [False, True])
 def test_a_label_is_folded_and_exported(db, name, noise, tmp_path, by_ephemeris):
     if by_ephemeris and not shutil.which("tempo2"):

@@ -49,6 +49,17 @@ def test_a_withdrawn_certificate_is_refused(cluster, tmp_path):
             nodes.send(nodes._addresses[1], "GET", "/v1/signals")
 
 
+def test_a_directory_works_while_any_node_in_it_does(cluster, tmp_path):
+    copy = shutil.copytree(cluster.directory / "users" / "admin", tmp_path / "admin")
+    settings = json.loads((copy / "client.json").read_text())
+    with socket.socket() as retired:
+        retired.bind(("127.0.0.1", 0))
+        nodes = settings["nodes"][:1] + 2000 * [f"127.0.0.1:{retired.getsockname()[1]}"]
+        (copy / "client.json").write_text(json.dumps(settings | {"nodes": nodes}))
+        with chirpdb.connect(copy) as db:
+            assert db.status()["nodes"]
+
+
 def test_a_user_is_answered_only_by_the_catalog_that_it_first_knew(cluster, tmp_path):
     copy = shutil.copytree(cluster.directory / "users/admin", tmp_path / "a", ignore=shutil.ignore_patterns("origin-*"))
     with chirpdb.connect(copy) as db:

@@ -24,5 +24,5 @@ def amend_request(signal: str, changes: Amendment) -> dict[str, Any]:
     if "start" in given:
         given["start"] = units.utc_text(given["start"])
     if "header" in given:
-        given["header"] = {key: "" if value is None else str(value) for key, value in given["header"].items()}
+        given["header"] = units.header_texts(given["header"])
     return given | {"signal": signal}

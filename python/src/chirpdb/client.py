@@ -215,12 +215,13 @@ class Client:
         """Make one observation of several recorders' bands, given in any order. It copies no samples."""
         if isinstance(members, str | Signal):
             raise TypeError("give a list of members")
-        made = self._as_of_now("POST", "/v1/join", {"name": name, "members": [reference_to(m) for m in members]})
+        request = {"name": name, "members": [reference_to(m) for m in members]}
+        made = self._setting("POST", "/v1/join", request, request=_request_id())
         return self[f"{made['name']}@{made['version']}"]
 
     def amend(self, signal: str | Signal, **changes: Unpack[Amendment]) -> Signal:
         """Make a new version of a recording's rows, with its band, rate, start or header put right."""
-        made = self._as_of_now("POST", "/v1/amend", amend_request(reference_to(signal), changes))
+        made = self._setting("POST", "/v1/amend", amend_request(reference_to(signal), changes), request=_request_id())
         return self[f"{made['name']}@{made['version']}"]
 
     def status(self) -> dict[str, Any]:
@@ -362,8 +363,6 @@ class Client:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
-        if append and options.get("header") is not None and "OS_FACTOR" in described.get("header", ()):
-            options["header"] = {"OS_FACTOR": described["header"]["OS_FACTOR"], **options["header"]}
         source = Source(data)
         privacy = privacy_of([signal for signal in (given_like, fetched_from) if signal is not None], self._cluster)
         if model is None and whole:
@@ -398,7 +397,7 @@ class Client:
 
     def sql(self, statement: str) -> builtins.list[dict[str, Any]]:
         """Run `chirpdb sql`, and return the rows of its last statement. For parameters, use a PostgreSQL driver."""
-        return list(run_command(self._cluster, "sql", [statement], {}) or ())
+        return list(run_command(self._cluster, "sql", ["-"], {}, statement) or ())
 
     def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:
         """Write a version bit for bit, to a path or a binary file. A new path appears whole or not at all."""

@@ -14,9 +14,9 @@ from urllib.parse import urlencode
 import numpy as np
 
 from . import errors
-from .connection import Body, Check, Connections, Unreachable
+from .connection import WITHDRAWN_PATH, Body, Check, Connections, Unreachable
 from .pace import Lagging, Pace
-from .parallel import abandonment
+from .parallel import abandonment, in_parallel
 from .withdrawals import Withdrawals
 
 T = TypeVar("T")
@@ -38,8 +38,8 @@ LASTING = RetryLimits(
 
 # A node that gave no answer is tried last for this many seconds.
 SUSPICION = 10.0
-# No call gives up before it has tried this many nodes, or all there are.
-LEAST_NODES = 6
+# No call gives up before it has tried this many nodes, and asked whether any other answers.
+LEAST_NODES, ASKED_AT_ONCE = 6, 256
 # A client goes by its list of nodes for this many seconds for each node in it. No cluster replaces its nodes faster,
 # so a client in use never outlives all that it knows.
 REFRESH_PER_NODE = 2.0
@@ -131,6 +131,7 @@ class Cluster:
         tried: set[int] = set()
         answer: errors.Error | None = None  # the last failure that a node reported itself
         since = busy_since = 0.0
+        searched = False
         for attempts in itertools.count(1):
             node, address = self._choose(self._home if preferred is None else preferred, tried, shunned)
             try:
@@ -158,12 +159,28 @@ class Cluster:
             waited = time.monotonic() - since
             if attempts > 2 and len(tried) >= min(len(self._addresses), LEAST_NODES):
                 if waited > (limits.answering if answer else limits.silent):
-                    break
+                    if answer or searched or (found := self._any_answering(self._addresses.keys() - tried)) is None:
+                        break
+                    self._home, preferred, searched = found, None, True
+                    self._suspect_until.pop(found, None)
             if abandoned.wait(min(0.025 * (attempts - 1), 0.5)):
                 break
         raise answer or errors.Unavailable(
             f"no node answers ({silence}): check the cluster with `chirpdb cluster status`"
         )
+
+    def _any_answering(self, nodes: Set[int]) -> int | None:
+        """Ask many nodes at once, since most of those in an old user's directory may have been retired."""
+        addresses = self._addresses
+        found: list[int] = []
+
+        def ask(node: int) -> None:
+            with suppress(errors.Error):
+                self.connections.call(addresses[node], "GET", WITHDRAWN_PATH, ())
+                found.append(node)
+
+        in_parallel(ask, (node for node in nodes & addresses.keys() if not found), ASKED_AT_ONCE)
+        return next(iter(found), None)
 
     def _refresh_if_old(self, address: str) -> None:
         """Ask a node that has just answered which nodes there are now."""

@@ -16,17 +16,17 @@ from .cluster import Cluster
 FLAGS = {"freq_mhz": "freq", "bw_mhz": "bw", "sample_rate_hz": "sample-rate", "from_": "from"}
 
 
-def run_command(cluster: Cluster, verb: str, arguments: Sequence[Any], options: Mapping[str, Any]) -> Any:
-    """Return the last thing that a command prints with --json. Its notes become warnings."""
+def run_command(
+    cluster: Cluster, verb: str, arguments: Sequence[Any], options: Mapping[str, Any], text: str = ""
+) -> Any:
+    """Return the last thing that a command prints with --json, given `text` as its input. Its notes become warnings."""
     directory, via = cluster.arguments
     flags = [
         flag for item in units.given({**options, "cluster": directory, "via": via}).items() for flag in _flags(*item)
     ]
     command = [os.environ.get("CHIRPDB_COMMAND", "chirpdb"), verb, "--json", *flags, "--", *arguments]
     try:
-        ran = subprocess.run(
-            command, stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace", check=False
-        )
+        ran = subprocess.run(command, input=text, capture_output=True, encoding="utf-8", errors="replace", check=False)
     except FileNotFoundError:
         raise errors.NotFound(
             f"{verb} needs the command {command[0]}: put it on the PATH, or set CHIRPDB_COMMAND to its path"
@@ -48,7 +48,7 @@ def run_command(cluster: Cluster, verb: str, arguments: Sequence[Any], options: 
 
 def _flags(option: str, value: Any) -> list[str]:
     if isinstance(value, Mapping):
-        texts = ['"' + f"{key}={item}".replace('"', '""') + '"' for key, item in value.items()]
+        texts = ['"' + f"{key}={item}".replace('"', '""') + '"' for key, item in units.header_texts(value).items()]
     elif np.iterable(value) and not isinstance(value, str):
         texts = [(":" if option == "band" else ",").join(map(str, value))]
     else:

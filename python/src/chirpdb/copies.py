@@ -1,6 +1,5 @@
 """What an array keeps of a signal besides its description: gaps, weights and phases."""
 
-import warnings
 from datetime import datetime
 from typing import Any
 
@@ -25,8 +24,11 @@ def inherit(source: Source, data: Any, origin: Origin, model: Signal | None, kin
             if model.kind == kind == "profile" and source.samples != len(model) and not origin.whole:
                 _check_start_of_part(model, start)
             _inherit_all(source, model, kind)
-    except errors.NotFound:
-        warnings.warn("the samples' signal has been dropped, so they cannot keep its gaps or weights", stacklevel=3)
+    except errors.NotFound as cause:
+        raise errors.NotFound(
+            "the samples' signal has been dropped, so they can't keep its gaps or weights: undrop it, "
+            "or to store them all as valid, give np.array(samples) with no like"
+        ) from cause
 
 
 def _inherit_all(source: Source, model: Signal, kind: str) -> None:

@@ -38,7 +38,7 @@ class IngestOptions(TypedDict, total=False):
     start: units.Instant
     """The UTC time of sample 0. A datetime without a time zone is taken as UTC."""
     kind: Literal["voltage", "spectrum", "filterbank"]
-    header: Mapping[str, str]
+    header: Mapping[str, str | None]
     """Descriptive keys under their DADA names: SOURCE, TELESCOPE, RA, DEC."""
     distributed_by: Literal["block", "stream", "scan"]
     on_segments: Sequence[int]
@@ -167,6 +167,9 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
         if _is_dated(signal) and _is_dated(origin):
             described["start"] = origin["start"]
     header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
+    for key in keys | {*origin.get("header", ())} if whole else keys:
+        if key.endswith("_REMOVED"):  # whose absence says that nothing was
+            header[key] = origin.get("header", {}).get(key, "0")
     if "bw_mhz" not in theirs:
         header = described.get("header", {}) | header
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}
@@ -298,6 +301,11 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     if "on_segments" in request:
         request["on_segments"] = list(request["on_segments"])
     meta: dict[str, Any] = {"kind": "voltage"} | described
+    if "header" in given:
+        changes = units.header_texts(given["header"])
+        changed = {key.upper() for key in changes}
+        kept = {key: value for key, value in meta.get("header", {}).items() if key.upper() not in changed}
+        given["header"] = kept | {key: value for key, value in changes.items() if value}
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
     is_power = meta["kind"] in ("filterbank", "profile") or "FROM_DETECTED" in meta.get("header", {})
     if source.npol > 2 and not (source.npol == 4 and is_power):
@@ -306,8 +314,6 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     meta.setdefault("sample_rate_hz", _default_rate(meta.get("bw_mhz", 0), source.nchan, meta["coding"]["complex"]))
     if "start" in meta:
         meta["start"] = units.utc_text(meta["start"])
-    if "header" in meta:
-        meta["header"] = {key: str(value) for key, value in meta["header"].items()}
     return request | {"name": name, "meta": meta}
 
 

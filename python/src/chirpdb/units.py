@@ -100,3 +100,8 @@ def position_text(position: Any) -> str:
     if _is(position, "astropy.coordinates", "SkyCoord"):
         position = position.icrs.ra, position.icrs.dec
     return position if isinstance(position, str) else ",".join(map(str, plain("radius", position)))
+
+
+def header_texts(changes: Mapping[str, Any]) -> dict[str, str]:
+    """Return some changes to a header as nodes take them. None, like empty text, removes its key."""
+    return {key: "" if value is None else str(value) for key, value in changes.items()}
