@@ -32,13 +32,13 @@ demo: build
 	sh scripts/demo.sh
 
 # The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
-# The fault harness runs alone, because it holds the cluster to time limits.
+# The fault harness runs alone, because it holds the cluster to time limits. Each part runs though another has failed.
 # One package's clusters can fill eight cores, so a package for each core would starve them all.
 PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
 # The timeout is only there to end a hang. On a busy machine faults/sim, which runs one case at a time, can take ten minutes.
 TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
 test: build
-	$(MAKE) -j1 --keep-going test-go test-python test-faults
+	$(MAKE) -j$$(($(PACKAGES) > 2 ? 2 : 1)) --keep-going test-go test-python; status=$$?; $(MAKE) test-faults && exit $$status
 
 test-go:
 	$(GO) test -vet=off -p $(PACKAGES) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -v /faults/nemesis)

@@ -16,7 +16,10 @@ func TestSeveralAntennasAreRefusedUnderAnyKey(t *testing.T) {
 		}
 		readAll(t, dada(keys{key: 16, "BYTES_PER_SECOND": 8000000}), Overrides{}, 64) // they were added into one beam
 	}
-	readAll(t, dada(keys{"NINPUTS": 2}), Overrides{}, 64) // the two polarisations
+	for key := range strings.FieldsSeq("NANTS_DATA NSTREAMS NSIGNALS") {
+		wantRefusal(t, dada(keys{key: 16}), Overrides{}, key+"=1")
+	}
+	readAll(t, dada(keys{"NINPUTS": 2, "NSTREAMS": 4}), Overrides{}, 64) // the two polarisations
 }
 
 func TestAByteRateThatContradictsItsHeaderIsRefused(t *testing.T) {

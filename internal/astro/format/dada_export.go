@@ -60,6 +60,9 @@ func dadaKeys(m signal.Meta) map[string]string {
 			keys[key] = oneLine(value)
 		}
 	}
+	if m.Stated("MODE") == "" && observingMode(m, 0) == "CAL" {
+		keys["MODE"] = "CAL"
+	}
 	keys["TELESCOPE"] = polyco.Tempo2Site(keys["TELESCOPE"]) // which DSPSR passes to tempo2
 	// A part of an oversampled channel is critically sampled, but earlier releases stored it with the channel's factor.
 	if signal.Oversampling(m.Header) != 1 && math.Abs(m.Rate/criticalRate(m)-1) <= floatNoise {

@@ -151,7 +151,7 @@ func dadaMeta(f *fields, o Overrides) signal.Meta {
 	}
 	// A beam's header may count the antennas that were added, or the beams in other files. Its byte rate then shows that it holds one.
 	if rate := cmp.Or(o.Rate, m.Rate); !byteRateFits(f, m, rate) {
-		f.requireOneAntenna(m.NPol)
+		f.requireOneAntenna(m)
 		if stated := byteRate(f, m); stated > 0 && rate > 0 {
 			f.failf("BYTES_PER_SECOND %s is %.7g times what the sample rate, NBIT, NDIM, NPOL and NCHAN imply, so the file may hold other streams than those; correct the wrong key with --header KEY=VALUE, or if it is this one, give --header BYTES_PER_SECOND=",
 				f.values["BYTES_PER_SECOND"], stated/rate)
@@ -163,6 +163,11 @@ func dadaMeta(f *fields, o Overrides) signal.Meta {
 	return m
 }
 
+// isExported reports whether a header names one of the instruments that an export does.
+func isExported(header map[string]string) bool {
+	return header["INSTRUMENT"] == "chirpdb" || header["INSTRUMENT"] == "dspsr"
+}
+
 // dadaRate sets m's rate.
 func dadaRate(f *fields, m *signal.Meta, o Overrides) {
 	interval := f.interval("TSAMP", 1e6)
@@ -171,8 +176,7 @@ func dadaRate(f *fields, m *signal.Meta, o Overrides) {
 		interval = &r
 	}
 	// An export gives every digit of its signal's rate, whatever the bandwidth.
-	instrument := f.values["INSTRUMENT"]
-	if exported := instrument == "chirpdb" || instrument == "dspsr"; exported && f.has("TSAMP") && interval != nil && interval.digits == dadaExportDigits {
+	if isExported(f.values) && f.has("TSAMP") && interval != nil && interval.digits == dadaExportDigits {
 		m.Rate = 1e6 / f.number("TSAMP")
 		for _, usual := range []float64{criticalRate(*m) * signal.Oversampling(f.values), criticalRate(*m)} {
 			if math.Abs(usual/interval.hz-1) <= 1e-15 {

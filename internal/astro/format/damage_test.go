@@ -360,3 +360,15 @@ func TestStartsAroundALeapSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestLostPacketsOfNarrowGUPPISamplesAreGaps(t *testing.T) {
+	for _, bits := range []int{2, 4} {
+		block := randomCodes(1, 1024, 2, 2, 2, bits).guppiBlock(0, 1024, 0, true, keys{"NDROP": 1})
+		clear(block[len(block)-256:])
+		block[len(block)-257] = 1
+		got := readAll(t, save(t, block), Overrides{Layout: "breakthrough", Header: map[string]string{"ENCODING": "TWOSCOMPLEMENT"}}, 64)
+		if want := 256 * 8 / (2 * bits); gapSamples(got) != want {
+			t.Errorf("at %d bits the gaps are %v, want %d samples", bits, got.gaps, want)
+		}
+	}
+}

@@ -61,3 +61,14 @@ func TestWritingThroughASymbolicLinkKeepsIt(t *testing.T) {
 		wantInFile(t, filepath.Join(dir, "file"), text)
 	}
 }
+
+func TestANoiseDiodesScanIsStillOneOnceExported(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 8)
+	for _, header := range []map[string]string{{"OBS_MODE": "CAL"}, {"OBS_MODE": "RAW", "CAL_FREQ": "1000"}} {
+		m := c.meta(signal.Voltage, 16)
+		m.Header = header
+		if m.Header = dadaKeys(m); observingMode(m, 0.001) != "CAL" {
+			t.Errorf("%v is exported as %v", header, m.Header)
+		}
+	}
+}

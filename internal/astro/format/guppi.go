@@ -210,7 +210,7 @@ func (g *guppiReader) place(b guppiBlock) error {
 	if dropped {
 		g.notef("the recorder lost packets within some blocks (NDROP); only those that left %d zero bytes in a row are among the gaps", minZeroRun)
 	}
-	holed := dropped && g.bits >= 8 || g.header.values["PKTFMT"] == "VDIF" && g.bits != 4
+	holed := dropped || g.header.values["PKTFMT"] == "VDIF" && g.bits != 4
 	g.blocks = append(g.blocks, placedBlock{b.input, b.offset, index * g.advance, holed})
 	if g.placed++; g.survey == nil {
 		return nil

@@ -114,7 +114,7 @@ func guppiMeta(f *fields, o Overrides) signal.Meta {
 		BWMHz:   f.numberUnless(o.BWMHz, "OBSBW"),
 		Header:  f.descriptive(guppiStructure),
 	}
-	f.requireOneAntenna(m.NPol)
+	f.requireOneAntenna(m)
 	for card, name := range guppiNames {
 		if value, ok := m.Header[card]; ok {
 			m.Header[name] = value

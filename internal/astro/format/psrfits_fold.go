@@ -127,7 +127,7 @@ var observingModes = map[string]string{
 // either, so there a scan is the diode's if it was folded at the diode's period.
 func observingMode(m signal.Meta, period float64) string {
 	for _, key := range []string{"MODE", "OBS_MODE"} {
-		if mode := observingModes[strings.ToUpper(m.Stated(key))]; mode != "" {
+		if mode := observingModes[strings.ToUpper(m.Stated(key))]; mode != "" && (mode != "PSR" || key != "MODE" || !isExported(m.Header)) { // an export must give some MODE
 			return mode
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/font"
@@ -76,6 +77,18 @@ func CheckName(path string) error {
 	return nil
 }
 
+// printable is a page of SVG, in which a header's control characters would not be valid XML.
+type printable struct{ *vgsvg.Canvas }
+
+func (p printable) FillString(face font.Face, at vg.Point, text string) {
+	p.Canvas.FillString(face, at, strings.Map(func(r rune) rune {
+		if unicode.IsGraphic(r) {
+			return r
+		}
+		return '?'
+	}, text))
+}
+
 // Save writes the figure, whole or not at all, as PNG or SVG.
 func (f *Figure) Save(path string) error {
 	if err := CheckName(path); err != nil {
@@ -85,7 +98,7 @@ func (f *Figure) Save(path string) error {
 	for _, p := range f.panels {
 		height = max(height, p.area.Max.Y+headroom)
 	}
-	var page vg.CanvasWriterTo = vgsvg.New(figureWidth, height)
+	var page vg.CanvasWriterTo = printable{vgsvg.New(figureWidth, height)}
 	if strings.EqualFold(filepath.Ext(path), ".png") {
 		page = vgimg.PngCanvas{Canvas: vgimg.NewWith(vgimg.UseWH(figureWidth, height), vgimg.UseDPI(dotsPerInch))}
 	}
