@@ -19,8 +19,11 @@ const sqlSilence = 4 * time.Second
 // hours, and the kernel of a paused node answers TCP's own probes. So this asks the node itself, on other connections.
 func awaitSilence(ctx context.Context, address string, limit time.Duration) bool {
 	for sleep.For(ctx, limit) {
-		// The first may time out because this process was suspended.
-		if os.IsTimeout(probeSQL(address, limit)) && os.IsTimeout(probeSQL(address, limit)) {
+		err := probeSQL(address, limit)
+		if os.IsTimeout(err) { // perhaps because this process was suspended
+			err = probeSQL(address, limit)
+		}
+		if os.IsTimeout(err) {
 			return true
 		}
 	}

@@ -45,8 +45,10 @@ func TestAResultKnowsWhatItsOwnDescriptionHidesOfItsInputs(t *testing.T) {
 		amend func(*Signal)
 	}{
 		"a centre": {raw, "1400:1404", func(s *Signal) { s.FreqMHz += s.ChannelBW() }},
-		"a DM":     {raw, "", func(s *Signal) { s.Dedispersed = &signal.Dedispersion{DM: 0.5, ReferenceMHz: 1400, Constant: recipe.DispersionConstant} }},
-		"bands":    {join, "", func(s *Signal) { s.Members[0].Checksum, s.Members[1].Checksum = "b", "a" }},
+		"a DM": {raw, "", func(s *Signal) {
+			s.Dedispersed = &signal.Dedispersion{DM: 0.5, ReferenceMHz: 1400, Constant: recipe.DispersionConstant}
+		}},
+		"bands": {join, "", func(s *Signal) { s.Members[0].Checksum, s.Members[1].Checksum = "b", "a" }},
 	} {
 		made := &Provenance{Release: Release}
 		made.Request.Args = recipe.Args{Op: recipe.Dedisperse, DMs: []float64{3}, Edges: recipe.Pad, Definition: recipe.Definition}

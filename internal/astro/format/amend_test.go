@@ -21,7 +21,7 @@ type amendable struct {
 }
 
 func amendables(t *testing.T) map[string]amendable {
-	c, real := randomCodes(1, 256, 1, 2, 2, 8), randomCodes(2, 256, 1, 2, 1, 8)
+	c, nyquist := randomCodes(1, 256, 1, 2, 2, 8), randomCodes(2, 256, 1, 2, 1, 8)
 	dada := func(c codes, more keys) []string {
 		return save(t, dadaBytes(c.dadaKeys().with(keys{"ENCODING": "TWOSCOMPLEMENT"}).with(more), pack(c.values, 8, false)))
 	}
@@ -38,7 +38,7 @@ func amendables(t *testing.T) map[string]amendable {
 		"DADA":                    {paths: dada(c, nil)},
 		"DADA, a later file":      {paths: dada(c, keys{"OBS_OFFSET": 28_000_004, "PICOSECONDS": 500})},
 		"DADA with no TSAMP":      {paths: dada(c, keys{"OBS_OFFSET": 4000, "TSAMP": nil})},
-		"DADA, real":              {paths: dada(real, keys{"INSTRUMENT": "CASPSR"})},
+		"DADA, real":              {paths: dada(nyquist, keys{"INSTRUMENT": "CASPSR"})},
 		"DADA, dedispersed":       {paths: dada(c, keys{keyDM: 30})},
 		"DADA, referred":          {paths: dada(c, keys{keyDM: 30, keyReference: 1500, keyConstant: 4000})},
 		"DADA with options":       {dada(c, keys{"OBS_OFFSET": 4000}), Overrides{Rate: 3e6, Start: "2021-01-01T00:00:00Z"}},

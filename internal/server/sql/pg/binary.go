@@ -57,9 +57,10 @@ func (c Codec) Decode(oid uint32, src []byte, format int16) any {
 	}
 	if format == pgtype.TextFormatCode || t == Text {
 		CheckText(string(src))
-		if oid == pgtype.Float4OID {
+		switch oid {
+		case pgtype.Float4OID:
 			return float64(float32(t.Parse(string(src)).(float64)))
-		} else if oid == pgtype.TimestampOID || oid == pgtype.DateOID {
+		case pgtype.TimestampOID, pgtype.DateOID:
 			src = endingZone.ReplaceAll(src, []byte("$1"))
 		}
 		return t.Parse(string(src))
