@@ -1,7 +1,9 @@
 package detect
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -67,6 +69,14 @@ func (c *Collector) addUp(sums []float64, p place, output int64, sources []sourc
 	return nil
 }
 
+// usedUp fails if addUp has left values in any of a region's tiles.
+func usedUp(sources []source) error {
+	if slices.ContainsFunc(sources, func(s source) bool { return len(s.values) > 0 }) {
+		return proof.Failed("a tile of power sums is too long")
+	}
+	return nil
+}
+
 // Run does one task of a stage after the first.
 func (c *Collector) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
 	sums := zeros(env, c.regionSamples*int64(c.width))
@@ -86,13 +96,17 @@ func (c *Collector) merge(ctx context.Context, task flow.Task, env flow.Env, sum
 	frames := func(result int, output int64) span { return c.timeline(result, output).frames(share.Stretches) }
 	var summed place
 	summedOutput := int64(-1)
-	return c.keep(task, env, frames, func(p place, output int64, samples span, dst []float32) (err error) {
+	err = c.keep(task, env, frames, func(p place, output int64, samples span, dst []float32) (err error) {
 		if p != summed || output != summedOutput {
 			summed, summedOutput, err = p, output, c.addUp(sums, p, output, sources[p])
 		}
 		narrow(dst, sums[(samples.from-p.timeCut*c.regionSamples)*int64(c.width):])
 		return err
 	})
+	for _, tiles := range sources {
+		err = cmp.Or(err, usedUp(tiles))
+	}
+	return err
 }
 
 // reduce stores the means of one region.
@@ -118,6 +132,9 @@ func (c *Collector) reduce(ctx context.Context, task flow.Task, env flow.Env, su
 		}
 		weigh(&t, c.form(), mark(c.seed, p.result, int(outputs.from)+i, -1), samples.from, sums)
 		means(c.recipe.Results[p.result].Detection, values[i*c.Products*n:], weights[min(i*n, len(weights)):], sums, c.width, 1)
+	}
+	if err := usedUp(sources[p]); err != nil {
+		return nil, err
 	}
 	return t.encode(), store(ctx, env, c.recipe, p.result, box, out)
 }

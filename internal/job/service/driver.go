@@ -312,6 +312,9 @@ func (d *driver) try(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if flow.CutOf(program) != d.record.Cut {
+		return errs.Corrupt.Errorf("node %d cuts the job into other tasks than the node that planned it", d.Peers.Self())
+	}
 	run := d.runWhole
 	if d.record.Plan.Shape.Passes != nil {
 		run = d.runSections

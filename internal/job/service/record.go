@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -56,6 +57,8 @@ type record struct {
 	Definition int `json:"definition"`
 	// InOrderGiven says that Results follow the request. Those of a job from before 0.4.0.dev1 follow the recipe.
 	InOrderGiven bool `json:"in_order_given,omitempty"`
+	// Cut is flow.CutOf the program that was planned. Only nodes that build the same one drive it or work on it.
+	Cut uint64 `json:"cut,omitempty"`
 
 	// Length is its seconds on an idle cluster, and Due its deadline.
 	Length  float64   `json:"length"`
@@ -158,6 +161,9 @@ func (s *Service) saveWith(ctx context.Context, r *record, conds []catalog.Cond,
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem, reports func() []load.Report) {
 	c.Shape.Layout, c.Shape.Widths, r.Definition = problem.Layout, problem.Widths(), r.args().Definition
 	c.Homes = homes(problem, c.Homes)
+	if program, err := problem.Program(c.Method, c.Shape); err == nil { // or the driver will meet the same error
+		r.Cut = flow.CutOf(program)
+	}
 	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint, reports)
 	r.GaveUpCheckpoint = r.GaveUpCheckpoint || r.Checkpoint != nil
 	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0

@@ -88,11 +88,7 @@ func cutSections(c plan.Choice, problem *worker.Problem, every float64, reports 
 
 // fingerprint returns a checkpoint's Program.
 func fingerprint(program flow.Program) uint64 {
-	text := fmt.Sprintln(api.Release, checkpointFormat)
-	for _, s := range program.Stages() {
-		text += fmt.Sprintln(s.Name, s.Tasks, s.KeepBytes, s.StoreBytes, s.Memory)
-	}
-	return xxh3.HashString(text)
+	return xxh3.HashString(fmt.Sprintln(api.Release, checkpointFormat, flow.CutOf(program)))
 }
 
 // runSections runs the sections that have no checkpoint, and returns what all have made.

@@ -67,6 +67,7 @@ type run struct {
 	Run
 	writer       string       // see Join
 	whole        flow.Program // of all the job's sections
+	cut          uint64       // of that
 	problem      *Problem
 	program      flow.Program
 	stages       []flow.Stage
@@ -163,7 +164,7 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	if err != nil {
 		return Joined{}, err
 	}
-	joined := Joined{Slots: w.gate.slots, Memory: int64(float64(w.Memory) * aheadShare), Load: w.Monitor.Report(), New: isNew}
+	joined := Joined{Slots: w.gate.slots, Memory: int64(float64(w.Memory) * aheadShare), Load: w.Monitor.Report(), New: isNew, Cut: r.cut}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if j.Epoch >= r.epoch {
@@ -191,6 +192,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		work.Section.Read = saved.reader()
 	}
 	r := &run{Run: j.Run, writer: j.Writer, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: monotonic.Now(), done: map[flow.Task]Report{}}
+	r.cut = flow.CutOf(whole)
 	r.cores.units, r.disks.units = w.cores.slots, 1
 	r.timesheet.cores, r.timesheet.at = w.cores.slots, r.heard
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)

@@ -72,7 +72,7 @@ func (t *tables) newForwardCheck(random *rand.Rand) transformCheck {
 	c := newTransformCheck(random, period, 2*l.length)
 	c.output = fft.Aligned[float32](lineBytes(l.length) / 4)
 	l.begin(address(c.output), signal.As[byte](c.input(2*l.length, l.length)), signal.Complex64)
-	l.finish(l.squaresAt(address(c.output), make([]byte, squaresBytes(l.length))))
+	l.finish(l.squaresAt(address(c.output), make([]byte, squaresBytes(l.length, lanes))))
 	return c
 }
 
@@ -80,7 +80,7 @@ func (t *tables) newForwardCheck(random *rand.Rand) transformCheck {
 func (t *tables) newInverseCheck(random *rand.Rand) transformCheck {
 	l, values := t.inverse, 2*t.frames*5/4
 	c, work := newTransformCheck(random, proof.Weights(random, checkPeriod), values), fft.Aligned[byte](lineBytes(l.length))
-	t.invert(l.squaresAt(address(work), make([]byte, squaresBytes(l.length))), address(c.input(values, l.length)))
+	t.invert(l.squaresAt(address(work), make([]byte, squaresBytes(l.length, lanes))), address(c.input(values, l.length)))
 	c.output = fft.Aligned[float32](2 * l.length)
 	for i, place := range l.places {
 		copy(signal.As[byte](c.output)[i*rowBytes:], work[-place:][:rowBytes])

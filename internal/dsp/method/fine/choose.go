@@ -178,10 +178,14 @@ func (g *grid) poolTiles() int {
 	return g.bands/g.shares*(g.length()/bank.Batch+g.meanSpread) + g.bands
 }
 
-// workBytes bounds the memory of a task, apart from its sums.
-func (g *grid) workBytes() int64 {
+// workBytes bounds the memory of a task on any processor, apart from its sums. Every node
+// chooses the cut for itself, so neither this nor a price may depend on its own vectors.
+func (g *grid) workBytes() int64 { return g.workBytesAt(1) }
+
+// workBytesAt is that for vectors of some width.
+func (g *grid) workBytesAt(width int) int64 {
 	pols := g.recipe.Input.NPol
-	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)+squaresBytes(g.length()+2*g.frames)) + planesBytes)
+	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)+squaresBytes(g.length()+2*g.frames, width)) + planesBytes)
 	if g.bands > 1 {
 		bytes += int64(g.poolTiles()*pols*tileBytes + g.ringBytes() + g.bands*5/2*tileBytes + 32<<10) // the last two bound the splitter's
 	}
@@ -251,7 +255,7 @@ func (c *cut) seconds() float64 {
 	}
 	inverse := bins*nsPerBin + transformNs(2*c.frames, ((16+10)*pols+30)*c.frames) + 2*nsPerDetected*float64(c.frames) + nsPerCall
 	ns += detections * float64(c.channels) * used * inverse
-	setUp := nsPerTask + nsPerByte*float64(c.workBytes()) + nsPerChannel*float64(c.results*c.inputs*c.channels)
+	setUp := nsPerTask + nsPerByte*float64(c.workBytesAt(fft.Lanes)) + nsPerChannel*float64(c.results*c.inputs*c.channels)
 	return 1e-9 * (ns*float64(r.Input.Streams()) + used*float64(r.Input.NChan*c.channels)*c.profilesNs() + float64(c.tasks())*setUp)
 }
 

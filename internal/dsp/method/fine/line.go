@@ -163,8 +163,8 @@ func (l *line) begin(dst unsafe.Pointer, src []byte, c signal.Coding) {
 	kernel(dst, l.first, -l.pitch, address(src[:c.Bytes(int64(l.length))]), -int(c.Bytes(int64(l.length/firstRadix))), l.length/lanes/firstRadix)
 }
 
-// squaresBytes returns the room that squaresAt needs.
-func squaresBytes(length int) int { return 8 * length / lanes }
+// squaresBytes returns the room that squaresAt needs, with vectors of some width.
+func squaresBytes(length, width int) int { return 8 * length / width }
 
 // squaresAt lists the addresses of the squares' rows in a buffer, which the caller must keep alive. Adding
 // their places to its start as it goes would take a sixth of the kernel's instructions.

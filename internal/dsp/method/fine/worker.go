@@ -66,8 +66,8 @@ func newWorker(p *program, task flow.Task, sums *detect.Sums, env flow.Env) *wor
 	}
 	w.firstFine, w.endFine = p.Fines(p.Share(task))
 	for pol := range pols {
-		w.spectrumRows[pol] = t.forward.squaresAt(address(w.spectrumOf(pol)), env.Scratch(squaresBytes(t.forward.length)))
-		w.voltageRows[pol] = t.inverse.squaresAt(address(w.voltages[pol*lineBytes(t.inverse.length):]), env.Scratch(squaresBytes(t.inverse.length)))
+		w.spectrumRows[pol] = t.forward.squaresAt(address(w.spectrumOf(pol)), env.Scratch(squaresBytes(t.forward.length, lanes)))
+		w.voltageRows[pol] = t.inverse.squaresAt(address(w.voltages[pol*lineBytes(t.inverse.length):]), env.Scratch(squaresBytes(t.inverse.length, lanes)))
 	}
 	// The spectrum's padding counts in its energy.
 	for pitch, end := t.forward.pitch, t.forward.pitch; end <= len(w.spectrum); end += pitch {
