@@ -44,7 +44,10 @@ type description struct {
 }
 
 // meaningKeys are the keys of a header that say what the numbers are.
-var meaningKeys = []string{"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey, signal.RemovedRMKey}
+var meaningKeys = []string{
+	"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey,
+	signal.RemovedRMKey, signal.RemovedGainKey, signal.RemovedPhaseKey, signal.RemovedDelayKey,
+}
 
 const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
 

@@ -36,9 +36,19 @@ func (m Meta) PowerPols() int {
 }
 
 // CircularFeeds reports whether the header says that the two polarisations are circular ones.
-func (m Meta) CircularFeeds() bool {
-	return strings.HasPrefix(strings.ToUpper(cmp.Or(m.Header["FD_POLN"], m.Header["BASIS"])), "CIRC")
-}
+func (m Meta) CircularFeeds() bool { return strings.HasPrefix(m.feeds(), "CIRC") }
+
+// LinearFeeds reports whether it says that they are linear ones. It may say neither.
+func (m Meta) LinearFeeds() bool { return strings.HasPrefix(m.feeds(), "LIN") }
+
+func (m Meta) feeds() string { return strings.ToUpper(cmp.Or(m.Header["FD_POLN"], m.Header["BASIS"])) }
+
+// These keys of a header record the differences between the feeds that jobs have undone.
+const (
+	RemovedGainKey  = "FEED_GAIN_REMOVED"
+	RemovedPhaseKey = "FEED_PHASE_REMOVED"
+	RemovedDelayKey = "FEED_DELAY_REMOVED"
+)
 
 // RemovedRMKey has, in a header, the rotation measure that jobs have undone, in rad/m^2.
 const RemovedRMKey = "RM_REMOVED"

@@ -55,7 +55,7 @@ func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, erro
 		if err != nil {
 			return nil, err
 		}
-		return proof.WithAmplitudes(program, r), nil
+		return proof.WithAmplitudes(view.Silenced(program, r), r), nil
 	})
 }
 

@@ -106,3 +106,19 @@ func BenchmarkPulsars(b *testing.B) {
 		}
 	}
 }
+
+// Only the higher of these DMs sweeps too far for frames to be dropped.
+func TestAPulsarAmongOthersHasItsOwnJobsDefaults(t *testing.T) {
+	in := signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: 1 << 21, NChan: 1, NPol: 2, FreqMHz: 400, BWMHz: 4, Rate: 4e6, Start: signal.FromMJD(58244, 0)}
+	pulsar := func(name string, dm int) recipe.Folding {
+		return recipe.Folding{Par: fmt.Sprintf("F0 50\nDM %d\n", dm), Polyco: name + " b c 58244.0 0 0 -6\n0 50 7 60 2 400\n0 0\n", Pulsar: name}
+	}
+	args := recipe.Args{Op: recipe.Dedisperse, Channels: 64, Interference: recipe.Interference{ZapTime: "0.2:0.21"}}
+	pulsars := []recipe.Folding{pulsar("a", 10), pulsar("b", 40)}
+	both := resolved(t, args.WithFoldings(pulsars...), in)
+	for i, one := range pulsars {
+		if got, want := both.ArgsOf(i), resolved(t, args.WithFoldings(one), in).ArgsOf(0); !reflect.DeepEqual(got, want) || got.ZapBy != both.Args.ZapBy {
+			t.Errorf("a pass with --zap-by %s records\n%+v\nand the pulsar's own job\n%+v", both.Args.ZapBy, got, want)
+		}
+	}
+}

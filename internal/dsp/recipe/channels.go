@@ -67,21 +67,21 @@ func (r *Result) reachOf(channel, fine int) (head, tail int64) {
 // they are those whose whole sweep in that channel lies within the input.
 func (r *Result) Frames(channel, fine int) (from, to int64) {
 	frame := int64(r.frame())
-	if r.ragged == 0 {
+	if r.ragged.To == 0 {
 		return 0, r.Samples / frame
 	}
 	if r.kept != nil {
 		return r.kept[channel].From, r.kept[channel].To
 	}
 	head, tail := r.reachOf(channel, fine)
-	from = (max(0, min(head-r.First, r.Samples)) + frame - 1) / frame
-	return from, max(from, min(r.ragged-tail-r.First, r.Samples)/frame)
+	from = (max(0, min(r.ragged.From+head-r.First, r.Samples)) + frame - 1) / frame
+	return from, max(from, min(r.ragged.To-tail-r.First, r.Samples)/frame)
 }
 
 // tabulateFrames lists Frames for a trimmed profile with no finer channels. Planning asks for each many times.
 func (r *Recipe) tabulateFrames() error {
 	for i := range r.Results {
-		if result := &r.Results[i]; result.ragged != 0 && result.frame() == 1 {
+		if result := &r.Results[i]; result.ragged.To != 0 && result.frame() == 1 {
 			kept := make([]Range[int64], r.Input.NChan)
 			for channel := range kept {
 				kept[channel].From, kept[channel].To = result.Frames(channel, 0)

@@ -19,16 +19,9 @@ const (
 	// maxDerotationLag bounds the samples by which a Derotation moves any part of a signal.
 	maxDerotationLag = 1 << 15
 	mostFeedGain     = 1000
+	// A delay of harmlessLag samples takes under 1% of the power of the one beside a gap.
+	harmlessLag = 0.05
 )
-
-// Polarimetry asks to undo Faraday rotation, and before that the differences between the two feeds.
-// Each list has one value for all the stored signal's channels, or one for each.
-type Polarimetry struct {
-	RM        float64   `json:"rm,omitempty" for:"dedisperse filter" help:"undo Faraday rotation by this rotation [measure], in rad/m^2"`
-	FeedGain  []float64 `json:"feed_gain,omitempty" for:"dedisperse filter" help:"first divide the second polarisation's voltages by these [gains]: one, or one for each recorded channel"`
-	FeedPhase []float64 `json:"feed_phase,omitempty" for:"dedisperse filter" help:"first take these [degrees] from the second polarisation's phase on the sky"`
-	FeedDelay []float64 `json:"feed_delay,omitempty" for:"dedisperse filter" help:"first undo a delay of the second polarisation by these [nanoseconds]"`
-}
 
 // Derotation is a filter that mixes each channel's two polarisations before a job does anything else.
 //
@@ -39,11 +32,16 @@ type Derotation struct {
 	Stored, Meta signal.Meta // the second is the first in floats
 	// Lag bounds the filter's delays, in samples. Block is a power of two.
 	Lag, Block int64
+	// Spoilt is how many samples beside a gap or an end take one polarisation from it, and so are lost too.
+	Spoilt int64
+	// Lost finds the gaps of the filtered signal, which is zero in those that are not swept. It is nil if the filter widens none.
+	Lost signal.GapReader
 	// FollowsPower says that the stored samples first take levels that follow their power.
 	FollowsPower bool
 
-	circular bool    // the feeds are
-	hand     float64 // -1 if they are swapped
+	circular  bool    // the feeds are
+	hand      float64 // -1 if they are swapped
+	losesEnds bool    // the spoilt samples at the ends are gaps
 }
 
 // Halo returns how many taps lie on each side of the middle one.
@@ -94,7 +92,7 @@ func (d *Derotation) Response(channel int, u float64) [2][2]complex128 {
 // derotate makes the job's input that of its Derotation, if it asks for one.
 func (r *Recipe) derotate() error {
 	p, in := r.Args.Polarimetry, r.Input
-	if p.RM == 0 && len(p.FeedGain)+len(p.FeedPhase)+len(p.FeedDelay) == 0 {
+	if p.isEmpty() {
 		return nil
 	}
 	span := in.Rate / 1e6 / float64(3-in.Coding.Values())
@@ -115,6 +113,15 @@ func (r *Recipe) derotate() error {
 	case outside(p.FeedGain, 1.0/mostFeedGain, mostFeedGain) || outside(p.FeedPhase, -1e6, 1e6):
 		return errs.Invalid.Errorf("a feed's gain must be from %g to %d, and its phase within a million degrees", 1.0/mostFeedGain, mostFeedGain)
 	}
+	header := in.Header
+	if r.Args.Definition >= strictDefinition {
+		var err error
+		if p, header, err = p.remaining(in); err != nil || p.isEmpty() {
+			return err
+		}
+	} else if p.RM != 0 {
+		header = withKey(header, signal.RemovedRMKey, strconv.FormatFloat(in.RemovedRM()+p.RM, 'g', -1, 64))
+	}
 	lag := 0.0
 	for _, delay := range p.FeedDelay {
 		lag = max(lag, math.Abs(delay)*1e-9*in.Rate)
@@ -128,23 +135,69 @@ func (r *Recipe) derotate() error {
 	}
 	d.Lag = (int64(lag)/64 + 1) * 64
 	d.Block = int64(powerOfTwoWithin(float64(12 * d.Halo())))
-	if d.Meta.Coding = (signal.Coding{Bits: 32, Complex: in.Coding.Complex}); p.RM != 0 {
-		d.Meta.Header = withKey(in.Header, signal.RemovedRMKey, strconv.FormatFloat(in.RemovedRM()+p.RM, 'g', -1, 64))
+	d.Meta.Coding, d.Meta.Header = signal.Coding{Bits: 32, Complex: in.Coding.Complex}, header
+	if r.Args.Definition >= strictDefinition {
+		d.Spoilt = int64(math.Ceil(lag - harmlessLag))
 	}
 	r.Derotation, r.Input = d, d.Meta
 	return nil
 }
 
-// Gaps returns a reader of the filtered signal's gaps, given one of the stored signal's. A gap in one polarisation spoils both.
-func (d *Derotation) Gaps(stored signal.GapReader) signal.GapReader {
-	return func(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
-		gaps, err := stored(ctx, bothPols(box))
-		for i, g := range gaps {
-			both := bothPols(g.Box())
-			gaps[i].Stream, gaps[i].Streams = both.Stream, both.Streams
-		}
-		return signal.MergeGaps(signal.ClipGaps(nil, gaps, box)), err
+// spoilt returns the Derotation's Spoilt in the Input's samples, or 0.
+func (r *Recipe) spoilt() int64 {
+	if r.Derotation == nil {
+		return 0
 	}
+	return int64(math.Ceil(float64(r.Derotation.Spoilt) * (r.Input.Rate / r.Derotation.Stored.Rate)))
+}
+
+// unspoilt returns the transform's samples that take nothing from beyond the stored signal's ends.
+func (r *Recipe) unspoilt() Range[int64] {
+	spoilt := (r.spoilt() + r.Step() - 1) / r.Step()
+	if spoilt == 0 {
+		return Range[int64]{0, r.samples()}
+	}
+	end := int64(math.Round(r.Derotation.Stored.Seconds() * r.rate()))
+	return Range[int64]{max(0, spoilt-r.cutOff()), min(end-spoilt-r.cutOff(), r.samples())}
+}
+
+// loseSpoiltEnds gives no weight to the spoilt samples at the ends, if a job that detects keeps them.
+func (r *Recipe) loseSpoiltEnds() error {
+	if r.spoilt() == 0 || r.Args.Edges == Trim || !r.StoresWeights() || r.mayMoveGaps() {
+		return nil
+	}
+	r.Derotation.losesEnds = true
+	return r.SetGaps(noGaps)
+}
+
+// withGaps returns the filter for a stored signal that has gaps, and a reader of the filtered signal's.
+// A gap in one polarisation spoils both.
+func (d Derotation) withGaps(stored signal.GapReader) (*Derotation, signal.GapReader) {
+	whole := d.Meta.Range(0, d.Meta.Samples)
+	filtered := func(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
+		near := bothPols(box)
+		if d.Spoilt > 0 {
+			near = signal.Box{Stream: near.Stream, Streams: near.Streams, From: box.From - d.Spoilt, To: box.To + d.Spoilt}
+		}
+		found, err := stored(ctx, near)
+		if d.losesEnds {
+			found = append(found, signal.Gap{Streams: whole.Streams}, signal.Gap{Streams: whole.Streams, From: whole.To, To: whole.To})
+		}
+		for _, g := range found {
+			both := bothPols(g.Box())
+			g.Stream, g.Streams = both.Stream, both.Streams
+			// A swept gap fades over its sweep, beside which the filter's delay is slight.
+			if d.Spoilt > 0 && (!g.Swept || d.Meta.Dedispersed.DM == 0) {
+				g.Swept, g.From, g.To = false, max(0, g.From-d.Spoilt), min(g.To+d.Spoilt, whole.To)
+			}
+			gaps = signal.ClipGaps(gaps, []signal.Gap{g}, box)
+		}
+		return signal.MergeGaps(gaps), err
+	}
+	if d.Spoilt > 0 {
+		d.Lost = filtered
+	}
+	return &d, filtered
 }
 
 func bothPols(box signal.Box) signal.Box {

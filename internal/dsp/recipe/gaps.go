@@ -1,6 +1,8 @@
 package recipe
 
 import (
+	"context"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -14,6 +16,8 @@ const MinWeight = 0.05
 // every lap meets them all again.
 const maxLaps = 64
 
+func noGaps(context.Context, signal.Box) ([]signal.Gap, error) { return nil, nil }
+
 // SetGaps tells the recipe that the stored signal has gaps, and how to find them.
 func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 	if r.Search != nil { // its result keeps no gaps
@@ -24,7 +28,7 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 	}
 	r.remembering() // afresh
 	if r.Derotation != nil {
-		gaps = r.Derotation.Gaps(gaps)
+		r.Derotation, gaps = r.Derotation.withGaps(gaps)
 	}
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)
@@ -61,9 +65,14 @@ func (r *Recipe) SetWeights() error {
 // CarriesWeights reports whether the result is to store the input's weights, unchanged.
 func (r *Recipe) CarriesWeights() bool { return r.InputWeights && r.Results[0].Meta.HoldsWeights() }
 
-// checkUnmoved refuses to weigh power through a response that may have delays of its own.
+// mayMoveGaps reports whether the job weighs power through a response that may have delays of its own.
+func (r *Recipe) mayMoveGaps() bool {
+	return r.Response != nil && r.Response.Coding.Complex && r.Results[0].Meta.Kind.Detected() && r.Args.Definition > FirstDefinition
+}
+
+// checkUnmoved refuses that.
 func (r *Recipe) checkUnmoved() error {
-	if kind := r.Results[0].Meta.Kind; r.Response != nil && r.Response.Coding.Complex && kind.Detected() && r.Args.Definition > FirstDefinition {
+	if kind := r.Results[0].Meta.Kind; r.mayMoveGaps() {
 		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", kind)
 	}
 	return nil

@@ -142,7 +142,10 @@ func (r *Recipe) foldOne(a *Args) (_ []Result, places []int, _ error) {
 // asked returns the arguments of the job that would fold only the pulsar of result i, and the result's number in that.
 func (r *Recipe) asked(i int) (Args, int) {
 	if result := &r.Results[i]; r.pulsars != nil {
-		return r.pulsars[result.Pulsar], result.trial
+		own := &r.pulsars[result.Pulsar]
+		a := r.Args.WithFoldings(own.Folding()) // the job's have every default that the pulsars share
+		a.DMs, a.Bins = own.DMs, own.Bins
+		return a, result.trial
 	}
 	return r.Args, i
 }

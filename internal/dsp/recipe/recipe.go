@@ -134,8 +134,8 @@ type Result struct {
 	Pulsar  int
 	Repeats bool
 
-	// ragged is the input's length if each channel keeps its own frames, and otherwise 0.
-	ragged int64
+	// ragged is the input's clean samples if each channel keeps its own frames, and is otherwise empty.
+	ragged Range[int64]
 	kept   []Range[int64] // see tabulateFrames
 	// trial is the number of its DM among its pulsar's, if there are several pulsars.
 	trial int

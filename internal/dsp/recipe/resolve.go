@@ -26,7 +26,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 	if err != nil {
 		return nil, err
 	}
-	return r.remembering().complete(r.checkResponse, r.detect, r.checkBits, r.tabulateFrames, r.zap)
+	return r.remembering().complete(r.checkResponse, r.detect, r.checkBits, r.tabulateFrames, r.loseSpoiltEnds, r.zap)
 }
 
 // resolveEdges goes as far as to say which times each result covers.
@@ -177,14 +177,21 @@ func (r *Recipe) fitEdges() error {
 	}
 	// Padding is work that the input's size doesn't show, so it is bounded.
 	mostPadding := min(max(16*n, 1<<24), MaxLength-n)
-	need := n
+	need, clean := n, Range[int64]{0, n}
+	if r.Args.Edges == Trim {
+		clean = r.unspoilt()
+	}
+	if clean.From >= clean.To {
+		return errs.Invalid.Errorf("this --rm and --feed-delay spoil %d samples at each end of the signal, so none would be clean: use a longer recording or stretch, or --edges pad", r.spoilt())
+	}
+	usable := clean.To - clean.From
 	for i := range r.Results {
 		result := &r.Results[i]
 		ends := result.ends().with(shared)
 		head, tail := max(ends.mostHead, 0), max(ends.mostTail, 0)
 		sweep := head + tail
 		if r.Args.Edges == Trim && r.Args.Output == signal.Profile && r.Args.Definition > FirstDefinition && result.Chirps != nil {
-			head, tail, sweep, result.ragged = ends.leastHead, ends.leastTail, ends.sweep, n
+			head, tail, sweep, result.ragged = ends.leastHead, ends.leastTail, ends.sweep, clean
 		}
 		switch {
 		case r.Args.Edges == Wrap:
@@ -193,12 +200,12 @@ func (r *Recipe) fitEdges() error {
 			need, head, tail = max(need, n+sweep), 0, 0
 		case r.Args.Edges == Pad:
 			return r.sweepError(i, sweep, "use a longer recording or a smaller DM; padding is limited to 16 times the signal")
-		case sweep >= n && r.Args.Op == Filter:
+		case sweep >= usable && r.Args.Op == Filter:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or take the signal as periodic with --edges wrap")
-		case sweep >= n:
+		case sweep >= usable:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or keep polluted samples with --edges pad")
 		}
-		if err := r.keep(result, head, n-tail); err != nil {
+		if err := r.keep(result, clean.From+head, clean.To-tail); err != nil {
 			return err
 		}
 	}

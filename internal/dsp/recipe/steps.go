@@ -13,7 +13,7 @@ import (
 // and Channelling does the rest. Otherwise voltage 0 of each channel is the first of
 // its Frames, and those after its last are to be ignored.
 func (r *Recipe) Voltages() *Recipe {
-	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged == 0 && r.pulsars == nil {
+	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged.To == 0 && r.pulsars == nil {
 		return r
 	}
 	type key struct{}
@@ -42,7 +42,7 @@ func (r *Recipe) voltages() *Recipe {
 
 // staggered returns the result with each channel moved to begin at its own first frame.
 func (r *Result) staggered() Result {
-	if r.ragged == 0 {
+	if r.ragged.To == 0 {
 		return *r
 	}
 	chirps := *r.Chirps

@@ -2,10 +2,10 @@ package recipe
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -30,8 +30,8 @@ const (
 	cellBlocks, leastCell = 1024, 2.5e-3
 	// An impulse takes up to mostMargin blocks on each side, as far as they last no more than longestMargin seconds.
 	mostMargin, longestMargin = 2, 260e-6
-	// In a narrowed band, what a listed time holds has rung before it is left out. All but 5e-9
-	// of an impulse's energy is within listedRinging samples, so those on each side go too.
+	// In a narrowed band, the hole that a listed time leaves rings. All but 5e-9
+	// of its energy is within listedRinging samples, so those on each side go too.
 	listedRinging = 512
 	// LeastBlocks is the fewest blocks from which a cell's statistics are taken.
 	LeastBlocks = 32
@@ -52,6 +52,8 @@ type Zap struct {
 	// Times and Bands are those that were listed, in order and apart. They are in the Input's samples, and in MHz.
 	Times []Range[int64]
 	Bands []Range[float64]
+	// Silenced has the listed times in stored samples. They are read as zeros, so no filter can spread what they hold.
+	Silenced []Range[int64]
 }
 
 // Range is the numbers [From, To).
@@ -69,6 +71,12 @@ func Joined[T int64 | float64](all []Range[T], apart T) []Range[T] {
 		}
 	}
 	return kept
+}
+
+// Meeting returns those of some ranges, in order and apart, that have any of [from, to).
+func Meeting(all []Range[int64], from, to int64) []Range[int64] {
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].To > from }):]
+	return all[:sort.Search(len(all), func(i int) bool { return all[i].From >= to })]
 }
 
 // Notch is a stop band of one channel, in cycles a recorded sample, for the Input's samples [From, To).
@@ -189,15 +197,15 @@ func (r *Recipe) zap() (err error) {
 			d.Fold.LeastWeight = leastFolded * float64(frames) / float64(d.Fold.Bins)
 		}
 	}
-	return r.SetGaps(func(context.Context, signal.Box) ([]signal.Gap, error) { return nil, nil })
+	return r.SetGaps(noGaps)
 }
 
 func (r *Recipe) listTimes() error {
-	stored, first, ringing := r.Input, 0.0, 0.0
+	stored, first, ringing := r.Input, 0.0, float64(r.spoilt())
 	if v := r.View; v != nil {
 		stored, first = v.Stored, float64(v.First)
 		if v.Narrowing != nil {
-			ringing = listedRinging
+			ringing += listedRinging
 		}
 	}
 	seconds, err := parseRanges("--zap-time", r.Args.ZapTime, "an earlier and a later time, as in 1.5:1.6,20:21. Each is seconds from the first sample, a UTC time, or mjd:NUMBER",
@@ -205,12 +213,18 @@ func (r *Recipe) listTimes() error {
 	sample := func(seconds, more float64) int64 {
 		return int64(max(0, min(math.Round(seconds*r.Input.Rate)+more-first, float64(r.Input.Samples))))
 	}
+	storedSample := func(seconds float64) int64 {
+		return int64(max(0, min(math.Round(seconds*stored.Rate), float64(stored.Samples))))
+	}
 	for _, s := range seconds {
 		if from, to := sample(s.From, -ringing), sample(s.To, ringing); from < to && s.To > 0 && s.From < stored.Seconds() {
 			r.Zap.Times = append(r.Zap.Times, Range[int64]{from, to})
 		}
+		if from, to := storedSample(s.From), storedSample(s.To); from < to && r.Args.Definition >= strictDefinition {
+			r.Zap.Silenced = append(r.Zap.Silenced, Range[int64]{from, to})
+		}
 	}
-	r.Zap.Times = Joined(r.Zap.Times, 0)
+	r.Zap.Times, r.Zap.Silenced = Joined(r.Zap.Times, 0), Joined(r.Zap.Silenced, 0)
 	return err
 }
 

@@ -6,8 +6,8 @@ import "github.com/kestrel-ridge/chirpdb/internal/base/errs"
 const (
 	// ByFilter filters and blanks the input. It serves every job, and loses the least.
 	ByFilter = "filter"
-	// ByFrames drops the frames of fine channels that would hold interference. It leaves the
-	// input as it is, which takes about half the time: see journal/interference.md.
+	// ByFrames drops the frames of fine channels that would hold interference. It does not
+	// filter the input, which takes about half the time: see journal/interference.md.
 	ByFrames = "frames"
 )
 
@@ -23,13 +23,20 @@ const (
 // DropsFrames reports whether interference is left out ByFrames.
 func (r *Recipe) DropsFrames() bool { return r.Args.ZapBy == ByFrames }
 
+// ZeroesBlanks reports whether blanks are set to zero. If frames are dropped too, a bright impulse then can't ring beyond those.
+func (r *Recipe) ZeroesBlanks() bool {
+	return !r.DropsFrames() || r.Args.Definition >= strictDefinition
+}
+
 // chooseZapBy checks Args.ZapBy, or fills it in.
 func (r *Recipe) chooseZapBy() error {
 	switch by, frame := &r.Args.ZapBy, r.Results[0].frame(); *by {
 	case "":
 		*by = ByFrames
+		// Each ephemeris has its own DM, and one pass can't filter for some pulsars only.
+		ownDM := r.Args.Par != "" && r.Args.Definition >= strictDefinition
 		for i := range r.Results {
-			if frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
+			if ownDM || frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
 				*by = ByFilter
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -16,7 +17,13 @@ func (j *job) storedSource(stream int) source {
 	stored, _ := j.recipe.Stored(j.recipe.Input.Range(0, 1))
 	raw := func(stream int) source {
 		return func(ctx context.Context, from int64, dst []complex128) error {
-			return decode(ctx, j.input, stored.Coding, streamBox(stream, from, dst), dst)
+			err := decode(ctx, j.input, stored.Coding, streamBox(stream, from, dst), dst)
+			if zap := j.recipe.Zap; zap != nil {
+				for _, t := range zap.Silenced {
+					stretch{t.From, t.To}.clear(dst, from)
+				}
+			}
+			return err
 		}
 	}
 	d := j.recipe.Derotation
@@ -43,10 +50,28 @@ func (j *job) storedSource(stream int) source {
 				}
 			}
 			j.short(sums, n, inverse)
-			from += int64(copy(part, sums[halo:]))
+			copy(part, sums[halo:])
+			if err := clearLost(ctx, d.Lost, streamBox(stream, from, part), part); err != nil {
+				return err
+			}
+			from += int64(len(part))
 		}
 		return nil
 	}
+}
+
+// clearLost sets a stream's values to zero in the gaps that are not swept, unless their reader is nil.
+func clearLost(ctx context.Context, lost signal.GapReader, box signal.Box, values []complex128) error {
+	if lost == nil {
+		return nil
+	}
+	gaps, err := lost(ctx, box)
+	for _, g := range gaps {
+		if !g.Swept {
+			stretch{g.From, g.To}.clear(values, box.From)
+		}
+	}
+	return err
 }
 
 // derotation returns the n bins, with the scale of their inverse, of the filter from one polarisation to a stream of its channel.

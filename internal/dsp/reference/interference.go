@@ -193,9 +193,6 @@ func (j *job) turned(b stopBand) stopBand {
 // cleaned returns a stream with its interference left out. Its transforms have more to spare at each end than the methods'.
 func (j *job) cleaned(x source, stream int) source {
 	r := j.recipe
-	if !j.filters() {
-		return x
-	}
 	l, block := &j.leftOut[stream/r.Input.NPol], r.Zap.Block
 	n, spare := 256*block, 16*block
 	filter := func(ctx context.Context, from int64, dst []complex128, stops []stopBand) error {
@@ -227,7 +224,7 @@ func (j *job) cleaned(x source, stream int) source {
 				return err
 			}
 			j.addEnergy(&j.inputEnergy, part) // rounding is in proportion to what is left out too
-			if stops := l.cells[cell]; len(stops) > 0 {
+			if stops := l.cells[cell]; len(stops) > 0 && j.filters() {
 				if err := filter(ctx, at, part, stops); err != nil {
 					return err
 				}
@@ -235,7 +232,7 @@ func (j *job) cleaned(x source, stream int) source {
 			at, rest = at+int64(len(part)), rest[len(part):]
 		}
 		for _, b := range touching(l.blanks, from, from+int64(len(dst))) {
-			clear(dst[max(b.from-from, 0):min(b.to-from, int64(len(dst)))])
+			b.clear(dst, from)
 		}
 		return nil
 	}

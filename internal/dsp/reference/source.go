@@ -12,16 +12,22 @@ import (
 type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
 
 func (j *job) inputSource(stream int) source {
-	samples := j.viewSource(stream)
+	samples, onlyBlanks := j.viewSource(stream), j.recipe.DropsFrames() && j.recipe.ZeroesBlanks()
+	if onlyBlanks {
+		samples = j.cleaned(samples, stream)
+	}
 	if j.recipe.FollowsPower() {
 		samples = followingPower(samples, j.recipe.Input)
 	}
-	samples = j.blanked(j.cleaned(samples, stream), stream)
+	if j.filters() {
+		samples = j.cleaned(samples, stream)
+	}
+	samples = j.blanked(samples, stream)
 	return func(ctx context.Context, from int64, dst []complex128) error {
 		if err := samples(ctx, from, dst); err != nil {
 			return fmt.Errorf("reading the input: %w", err)
 		}
-		if !j.filters() {
+		if !j.filters() && !onlyBlanks {
 			j.addEnergy(&j.inputEnergy, dst)
 		}
 		return nil

@@ -30,9 +30,7 @@ func (j *job) blanked(src source, stream int) source {
 	return func(ctx context.Context, from int64, dst []complex128) error {
 		err := src(ctx, from, dst)
 		for _, g := range gaps {
-			if a, b := max(g.from-from, 0), min(g.to-from, int64(len(dst))); a < b {
-				clear(dst[a:b])
-			}
+			g.clear(dst, from)
 		}
 		return err
 	}
@@ -40,6 +38,13 @@ func (j *job) blanked(src source, stream int) source {
 
 // stretch is the samples [from, to).
 type stretch struct{ from, to int64 }
+
+// clear sets the stretch to zero in some values, given the sample of the first.
+func (s stretch) clear(values []complex128, first int64) {
+	if a, b := max(s.from-first, 0), min(s.to-first, int64(len(values))); a < b {
+		clear(values[a:b])
+	}
+}
 
 // gapsOf returns the gaps of one kind in any of some streams, as recorded.
 func (j *job) gapsOf(stream, streams int, swept bool) (out []stretch) {

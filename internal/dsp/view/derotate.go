@@ -143,7 +143,16 @@ func (e *derotator) Read(ctx context.Context, read flow.Read, dst []byte) error 
 			}
 		}
 	}
-	return nil
+	if e.p.Lost == nil {
+		return nil
+	}
+	gaps, err := e.p.Lost(ctx, box)
+	for _, g := range gaps {
+		if !g.Swept {
+			g.Clear(dst, box, size)
+		}
+	}
+	return err
 }
 
 // filter makes a block of a channel, unless it is at hand. It may read ahead as far as a stored sample.

@@ -135,7 +135,7 @@ func (w *surveyor) judge(c *cell) (err error) {
 		w.blank(c, listed, []span{c.span})
 		return nil
 	}
-	times := listedTimes(r, c.From-block, c.To+2*block)
+	times := recipe.Meeting(r.Zap.Times, c.From-block, c.To+2*block)
 	w.count(c, listed, times)
 	var found verdict
 	if w.tester != nil {
@@ -201,12 +201,6 @@ func (w *surveyor) guard(c *cell, why cause, times []span) {
 	guards = c.within(guards)
 	c.blanks = append(c.blanks, guards...)
 	w.count(c, why, without(guards, gaps))
-}
-
-// listedTimes returns those that have any of the samples [from, to). The caller must not change them.
-func listedTimes(r *recipe.Recipe, from, to int64) []span {
-	times := r.Zap.Times[sort.Search(len(r.Zap.Times), func(i int) bool { return r.Zap.Times[i].To > from }):]
-	return times[:sort.Search(len(times), func(i int) bool { return times[i].From >= to })]
 }
 
 // stopBands returns some bands with their aliases and, for real samples, their mirror images.

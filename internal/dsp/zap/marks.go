@@ -88,7 +88,7 @@ func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, er
 	found, err := m.within(ctx, box, func(one mark) bool { return m.recipe.DropsFrames() || !one.IsBlank() })
 	npol := m.recipe.Input.NPol
 	for channel := box.Stream / npol; channel*npol < box.Stream+box.Streams && m.recipe.DropsFrames(); channel++ {
-		for _, t := range listedTimes(m.recipe, box.From, box.To) {
+		for _, t := range recipe.Meeting(m.recipe.Zap.Times, box.From, box.To) {
 			found = append(found, mark{Channel: channel, From: max(t.From, box.From), To: min(t.To, box.To)})
 		}
 	}
@@ -102,7 +102,7 @@ func (m *marks) blanks(ctx context.Context, box signal.Box) (gaps []signal.Gap, 
 	for _, b := range found {
 		gaps = append(gaps, signal.Gap{Stream: b.Channel * npol, Streams: npol, From: b.From, To: b.To})
 	}
-	for _, t := range listedTimes(m.recipe, box.From, box.To) {
+	for _, t := range recipe.Meeting(m.recipe.Zap.Times, box.From, box.To) {
 		gaps = append(gaps, signal.Gap{Streams: m.recipe.Input.Streams(), From: t.From, To: t.To})
 	}
 	return signal.ClipGaps(gaps[:0], gaps, box), err

@@ -4,7 +4,7 @@
 // It puts a stage before a method's own. Its tasks survey the input (survey.go, cell.go), and keep
 // as tiles what is to be left out: blanks in time, and notches in frequency (marks.go). The method's
 // tasks then read the input filtered and blanked (read.go), and find blanks among its gaps. Or, if the
-// recipe drops frames, they read it as it is, and package detect drops those near the marks.
+// recipe drops frames, they read it only blanked, and package detect drops those near the marks.
 //
 // # The definition in full
 //
@@ -35,8 +35,8 @@
 // What is left out:
 //   - Listed bands are stop bands of every cell. A channel that one covers is blanked, and oversampled channels each
 //     lose what they hold of it. Stop bands repeat each cycle a sample, and are joined if no more than 2.001/B apart.
-//   - Listed times are rounded to samples. With a band within a channel, each grows by 512 of the band's samples on
-//     both sides, which hold all but 5e-9 of what rings out of it.
+//   - Listed times are rounded to samples, and are zero before any filter. Each then grows by the delay of --rm and --feed-delay, and
+//     with a band within a channel by 512 of the band's samples on both sides.
 //   - A carrier spreads where it starts or stops, and an impulse rings through a stop band. So a cell with a stop band
 //     also blanks each block within B samples of a gap, a listed time or an end. Of a gap that spares a polarisation,
 //     only the ends count.

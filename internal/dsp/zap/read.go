@@ -26,7 +26,7 @@ const (
 // Read gives the cleaned input.
 func (e env) Read(ctx context.Context, read flow.Read, dst []byte) error {
 	m := e.marks
-	if read.Input != 0 || m.recipe.DropsFrames() {
+	if read.Input != 0 || !m.recipe.ZeroesBlanks() {
 		return e.Env.Read(ctx, read, dst)
 	}
 	if err := e.readFiltered(ctx, read.Box, dst); err != nil {
