@@ -79,3 +79,22 @@ func TestTheBoundOnTheDriftBetweenTimeScalesIsTempo2s(t *testing.T) {
 		}
 	}
 }
+
+func TestATermThatItsModelLacksGivesThePhasesOfOneThatHasIt(t *testing.T) {
+	const common = "F0 250\nPEPOCH 55000\nDM 3\nTZRMJD 55000.1\nTZRSITE @\nTZRFRQ 0\nUNITS TDB\n"
+	const binary = "PSRJ J1800-2400\nRAJ 18:00:02.2\nDECJ -24:00:37.7\nA1 0.1\nT0 55000.1\nECC 0.08\nOM 30\n"
+	for name, pars := range map[string][2]string{
+		"XPBDOT": {binary + "BINARY BT\nPB 0.1\nXPBDOT -1.2e-11\n", binary + "BINARY DD\nPB 0.1\nXPBDOT -1.2e-11\n"},
+		"PBDOT":  {binary + "BINARY BT\nFB0 0.000115740740740740740741\nPBDOT -12\n", binary + "BINARY BT\nPB 0.1\nPBDOT -12\n"},
+		// A longitude of 90 degrees is at 6 hours, where the declination is the latitude plus the obliquity.
+		"ECL": {"PSRJ J0600+6326\nELONG 90\nELAT 40\nECL IAU1976\n", "PSRJ J0600+6326\nRAJ 06:00:00\nDECJ 63:26:21.448\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got, _ := phases(t, pars[0]+common)
+			if want, _ := phases(t, pars[1]+common); !(math.Abs(math.Remainder(got-want, 1)) < 1e-4) {
+				t.Errorf("the phase is %.6f, want %.6f", got, want)
+			}
+		})
+	}
+}

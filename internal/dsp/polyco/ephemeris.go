@@ -104,15 +104,11 @@ func (e Ephemeris) Position() (signal.Position, bool) {
 	if p, ok := signal.ParsePosition(cmp.Or(e["RAJ"], e["RA"]) + "," + cmp.Or(e["DECJ"], e["DEC"])); ok {
 		return p, true
 	}
-	const radians, obliquity = math.Pi / 180, 84381.406 / 3600 // of J2000
 	longitude, errLong := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["ELONG"], e["LAMBDA"])), 64)
 	latitude, errLat := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["ELAT"], e["BETA"])), 64)
 	if errLong != nil || errLat != nil || !(math.Abs(longitude) <= 360 && math.Abs(latitude) <= 90) {
 		return signal.Position{}, false
 	}
-	sinLong, cosLong := math.Sincos(longitude * radians)
-	sinLat, cosLat := math.Sincos(latitude * radians)
-	sinTilt, cosTilt := math.Sincos(obliquity * radians)
-	x, y, z := cosLat*cosLong, cosLat*sinLong*cosTilt-sinLat*sinTilt, cosLat*sinLong*sinTilt+sinLat*cosTilt
-	return signal.Position{RA: math.Mod(math.Atan2(y, x)/radians+360, 360), Dec: math.Atan2(z, math.Hypot(x, y)) / radians}, true
+	ra, dec := turned(longitude, latitude, obliquities["IERS2010"]/3600)
+	return signal.Position{RA: ra, Dec: dec}, true
 }

@@ -32,6 +32,9 @@ var settings = anyOf(`
 	START FINISH NTOA TRES NITS MODE WEIGHT ROBUST (NO)?TRACK IBOOT [NT]SPAN AVERAGERES
 	WHITE_NOISE_MODEL T2E(FAC|QUAD) ES?CORR DMEQUAD RN(AMP|IDX) TN\w+`)
 
+// switches matches the settings that may stand without a value.
+var switches = anyOf(`TEMPO1 NO_SS_SHAPIRO NOTRACK`)
+
 // inert matches what tempo2 does not read, and gives no phase: the records of a fit, the epochs and ranges
 // of terms that are judged by their amplitudes, and what psrcat knows of a pulsar besides its timing.
 var inert = anyOf(`
@@ -40,8 +43,8 @@ var inert = anyOf(`
 	RM [BJ]?NAME RAJD DECJD G[LB] PM[LB] PMTOT VTRANS XX YY ZZ DIST\w* DMSINB S#G? SPINDX W# TAU_SC R_LUM\d* TYPE ASSOC SURVEY OSURVEY
 	DATE NGLT BINCOMP (MIN|MED|UPR)MASS MASSFN MASS_Q MINOMDOT AGE(_I)? BSURF(_I)? B_LC EDOTD2 EDOT_I P1_I`)
 
-// orbital has the parameters of an orbit, and the models in which tempo2 takes each. The terms of the
-// first row that a model lacks come to microseconds, and catalogues list them beside any model.
+// orbital has the parameters of an orbit, and the models in which tempo2 takes each. Which of the
+// first row count depends on the others: see orbit.go.
 var orbital = []struct {
 	names  *regexp.Regexp
 	models string

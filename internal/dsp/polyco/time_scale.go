@@ -28,10 +28,12 @@ func (e Ephemeris) byEphemerisVersion() string {
 }
 
 // impliesTDB reports whether a file that states no time scale was fitted by TEMPO or PINT.
-// tempo2 writes NITS too, but with EPHVER, and with settings that the others lack.
+// tempo2 writes the records of a fit too, but with EPHVER, and with settings that the others lack.
 func (e Ephemeris) impliesTDB() bool {
 	ofTempo2 := e["TIMEEPH"] == "IF99" || e["DILATEFREQ"] == "Y" || e["BINARY"] == "T2" || e["CHI2R"] != "" && e["DMDATA"] == ""
-	return e["UNITS"]+e.byEphemerisVersion() == "" && e["NITS"]+e["NPRNT"]+e["DMDATA"] != "" && !ofTempo2
+	fitted := e["NITS"]+e["NPRNT"]+e["DMDATA"]+e["NTOA"]+e["TRES"]+e["NDDM"] != ""
+	ofTempo := e["SOLARN0"] != "" || strings.ContainsAny(e["F1"], "Dd")
+	return e["UNITS"]+e.byEphemerisVersion() == "" && (fitted || ofTempo) && !ofTempo2
 }
 
 // checkTimeScale refuses an ephemeris whose time scale is in doubt, if that matters to a scan.

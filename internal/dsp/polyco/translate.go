@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -25,13 +27,69 @@ func ForTempo2(par string) (string, error) {
 	body := strings.TrimPrefix(par, "\ufeff")
 	lines, values := []string{strings.TrimSuffix(par, body)}, e.tempo2Values()
 	for line := range strings.Lines(body) {
+		line = plainSpaces(line)
+		if err := checkLine(line); err != nil { // before it can become a comment
+			return "", err
+		}
 		lines = append(lines, translateLine(line, values))
 	}
 	text := strings.Join(lines, "")
 	if e.impliesTDB() {
 		text = strings.TrimSuffix(text, "\n") + "\nUNITS TDB\n"
 	}
-	return text, nil
+	return text, CheckReading(text)
+}
+
+// CheckReading refuses a par file of which tempo2, given it as it stands, would misread a line or drop a term of the orbit.
+func CheckReading(par string) error {
+	e, err := ParseEphemeris(par)
+	if err != nil {
+		return err
+	}
+	for line := range strings.Lines(strings.TrimPrefix(par, "\ufeff")) {
+		if err := checkLine(line); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(e.checkPosition(), e.checkOrbit())
+}
+
+// splitExponent matches the second word of a number such as 1.5 e-15, or 1.5 x 10-15.
+var splitExponent = regexp.MustCompile(`^([DdEe][+-]?\d+|[x*](10.*)?)$`)
+
+func checkLine(line string) error {
+	line, _, _ = strings.Cut(line, "#")
+	fields := strings.Fields(line)
+	if len(fields) == 0 || isComment(fields[0]) {
+		return nil
+	}
+	name, remedy := parameterName(fields[0]), ""
+	switch {
+	case inert.MatchString(name) && name != "RM", strings.HasPrefix(name, "PSR"):
+		return nil
+	case strings.ContainsFunc(uncertainty.ReplaceAllString(line, ""), func(r rune) bool { return r > unicode.MaxASCII }):
+		remedy = "type it again in plain ASCII"
+	case len(fields) == 1 && !switches.MatchString(name):
+		remedy = "write a name, a space and a value"
+	case len(fields) > 2 && isNumber(fields[1]) && splitExponent.MatchString(fields[2]):
+		remedy = "write a plain number, such as -1.5e-15"
+	default:
+		return nil
+	}
+	return errs.Invalid.Errorf("the ephemeris has the line %+.80q, which would be misread: %s", strings.TrimSpace(line), remedy)
+}
+
+// uncertainty matches one that follows a value as papers print it.
+var uncertainty = regexp.MustCompile(` ±[\d. ]*\s*$`)
+
+// plainSpaces replaces the spaces that tempo2 would take for part of a word.
+func plainSpaces(line string) string {
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII && unicode.IsSpace(r) {
+			return ' '
+		}
+		return r
+	}, line)
 }
 
 // NewLines returns the parameters' lines that ForTempo2 wrote anew.
@@ -55,10 +113,10 @@ func translateLine(line string, values map[string]string) string {
 	}
 	name, rest := parameterName(fields[0]), fields[1:]
 	switch {
-	case !tempo2Reads(name) && slices.ContainsFunc(rest, func(word string) bool { return !isNumber(word) }):
-		return "# " + line // tempo2 would try each word as a parameter's name
 	case values[name] != "":
 		return values[name] + "\n"
+	case !tempo2Reads(name) && slices.ContainsFunc(rest, func(word string) bool { return !isNumber(word) }):
+		return "# " + line // tempo2 would try each word as a parameter's name
 	case name != fields[0] && (!settings.MatchString(name) || !strings.EqualFold(name, fields[0])):
 		return strings.Replace(line, fields[0], name, 1)
 	}
@@ -67,7 +125,8 @@ func translateLine(line string, values map[string]string) string {
 
 // tempo2Values returns the lines to write in place of those whose values tempo2 would misread, by parameter.
 func (e Ephemeris) tempo2Values() map[string]string {
-	lines := map[string]string{}
+	lines := e.orbitValues()
+	maps.Copy(lines, e.positionValues())
 	set := func(name, value string) {
 		if value != e[name] {
 			lines[name] = name + " " + value
@@ -106,19 +165,6 @@ func (e Ephemeris) plainPeriodDerivative() (name, line string) {
 // isLuminosity tells psrcat's EDOT, the spin-down power in erg/s, from tempo2's, the eccentricity's derivative.
 func (e Ephemeris) isLuminosity(name string) bool {
 	return name == "EDOT" && math.Abs(e.number(name)) > 1e20
-}
-
-// binaryModel returns tempo2's name for the orbit's model, or "" if it has none.
-func (e Ephemeris) binaryModel() string {
-	if strings.EqualFold(e["BINARY"], "BT") && e.number("FB0", "FB") != 0 { // as PINT writes it
-		return "BTX"
-	}
-	for model := range strings.FieldsSeq(binaryModels) {
-		if strings.EqualFold(model, e["BINARY"]) {
-			return model
-		}
-	}
-	return ""
 }
 
 // modelsWith returns the models in which tempo2 takes a parameter of an orbit, or none if it is not one.
@@ -167,30 +213,6 @@ func (e Ephemeris) checkTerms() error {
 		return errs.Invalid.Errorf("the ephemeris's BINARY %s needs %s: add that, or name the model that its parameters are for", model, lacking)
 	}
 	return nil
-}
-
-// lackingElement names an element of the orbit that tempo2 would take for 0, if there is one.
-func (e Ephemeris) lackingElement(model string) string {
-	laplace := strings.HasPrefix(model, "ELL1") // its elements are TASC, EPS1 and EPS2
-	kepler := !laplace && !strings.HasPrefix(model, "T2")
-	switch {
-	case model == "":
-	case e["A1"]+e["A1_1"] == "":
-		return "A1"
-	case e["PB"]+e["PB_1"]+e["FB0"]+e["FB"] == "":
-		return "PB"
-	case model == "BTX" && e["FB0"]+e["FB"] == "":
-		return "FB0"
-	case laplace && e["TASC"] == "":
-		return "TASC"
-	case laplace && e["EPS1"]+e["EPS2"] == "" && e.number("ECC", "E") != 0:
-		return "EPS1 and EPS2"
-	case e["T0"]+e["T0_1"] == "" && (kepler || e["TASC"] == ""):
-		return "T0"
-	case kepler && e["ECC"]+e["E"] == "" && e.number("EPS1", "EPS2") != 0:
-		return "ECC and OM"
-	}
-	return ""
 }
 
 // CheckAsWritten refuses an ephemeris from which tempo2, given the file as it stands, may make a

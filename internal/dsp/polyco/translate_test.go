@@ -19,7 +19,7 @@ func TestOrdinaryEphemeridesReachTempo2Unchanged(t *testing.T) {
 		"UNITS TDB\nDMDATA 1\nECL 0\nRM -12.5\nCHI2 10.5\nK96 1\nSWM 0.0\nSWP 2.0\nPHOFF 0\nTZRFRQ inf\nPWEP_1 55000\nPWF0_1 0.0\nA0 0.0\n",
 		"EPHVER 5\r\nNITS 1\r\nTZRSITE 6\r\nTNRedAmp -13\r\nJUMP -fe L-wide 1e-6 1\r\nECORR -f ASP 0.1\r\nGLEP_1 56000\r\nGLF0_1 1e-6",
 		"BINARY T2\nA1 3\nPB 5\nTASC 55000\nEPS1 1e-6\nSINI KIN\nKIN 40\nA1_2 100\nPB_2 300\nT0_2 55000\n",
-		tightOrbit + "M2 0.2\nSINI 0.9\nS1400 3.2\nW50 0.1\nDIST_DM 1.2\n", "P1 0.00002\n",
+		tightOrbit + "M2 0.2\nMTOT 1.6\nS1400 3.2\nW50 0.1\nDIST_DM 1.2\n", "P1 0.00002\n",
 	} {
 		par := "\ufeff" + lonePulsar + more
 		if got, err := ForTempo2(par); got != par || err != nil {
@@ -31,18 +31,23 @@ func TestOrdinaryEphemeridesReachTempo2Unchanged(t *testing.T) {
 func TestOtherProgramsEphemeridesAreRewrittenForTempo2(t *testing.T) {
 	const orbit = "A1 1\nFB0 1e-4\nT0 55000\n"
 	for more, want := range map[string]string{
-		"TZRSITE ssb\n":                       "TZRSITE @\n",
-		"TZRSITE JVLA\n":                      "TZRSITE vla\n",
-		"TZRSITE 6\n":                         "TZRSITE vla\n",
-		"CLOCK TT(TAI)\n":                     "CLK TT(TAI)\n",
-		"NITS 1":                              "NITS 1\nUNITS TDB\n",
-		"DMDATA N\n":                          "# DMDATA N\nUNITS TDB\n",
-		"EFAC -fe P 1.1\n":                    "# EFAC -fe P 1.1\n", // from which tempo2 would take a period
-		"P1 1.6E-9 3E-15\n":                   "F1 -0.0001\n",
-		"EDOT 4.5e+34\n":                      "# EDOT 4.5e+34\n",
-		"BINARY bt\n" + orbit:                 "BINARY BTX\n" + orbit,
-		tightOrbit + "ecc 0\nVARSIGMA 0.5\n":  tightOrbit + "ECC 0\nSTIG 0.5\n",
-		"TZRMJD 55000.1\nPHOFF 0.216 1 0.1\n": "TZRMJD 55000.1000000100000000\nPHOFF 0\n",
+		"TZRSITE ssb\n":                        "TZRSITE @\n",
+		"TZRSITE JVLA\n":                       "TZRSITE vla\n",
+		"TZRSITE 6\n":                          "TZRSITE vla\n",
+		"CLOCK TT(TAI)\n":                      "CLK TT(TAI)\n",
+		"NITS 1":                               "NITS 1\nUNITS TDB\n",
+		"NTOA 90\n":                            "NTOA 90\nUNITS TDB\n",
+		"F1 -1D-15\n":                          "F1 -1D-15\nUNITS TDB\n",
+		"DMDATA N\n":                           "# DMDATA N\nUNITS TDB\n",
+		"EFAC -fe P 1.1\n":                     "# EFAC -fe P 1.1\n", // from which tempo2 would take a period
+		"P1 1.6E-9 3E-15\n":                    "F1 -0.0001\n",
+		"F1\u00a0 -1e-15\n":                    "F1  -1e-15\n",
+		tightOrbit + "PBDOT 1e-12\nXPBDOT 1\n": tightOrbit + "PBDOT 2e-12\n# XPBDOT 1\n",
+		"BINARY BT\nPBDOT 1\n" + orbit:         "BINARY BTX\nFB1 -1e-20\n" + orbit,
+		"EDOT 4.5e+34\n":                       "# EDOT 4.5e+34\n",
+		"BINARY bt\n" + orbit:                  "BINARY BTX\n" + orbit,
+		tightOrbit + "ecc 0\nVARSIGMA 0.5\n":   tightOrbit + "ECC 0\nSTIG 0.5\n",
+		"TZRMJD 55000.1\nPHOFF 0.216 1 0.1\n":  "TZRMJD 55000.1000000100000000\nPHOFF 0\n",
 	} {
 		got, err := ForTempo2(lonePulsar + more)
 		if again, _ := ForTempo2(got); got != lonePulsar+want || again != got {
@@ -59,7 +64,10 @@ func TestATermThatTempo2WouldLeaveOutIsRefused(t *testing.T) {
 		"RM 3\nPWEP_1 55000\nPWF0_1 0.002\nWXSIN_0001 1e-3\n": "PWF0_1, WXSIN_0001",
 		"F13 1e-90\n": "F13", "FI -1e-15\n": "FI", "CMX_0001 1\n": "CMX_0001", "SWM 1\nSWP 1.5\n": "SWP",
 		tightOrbit + "OMDT 4.2\n": "OMDT", tightOrbit + "A1X_0001 0.13\n": "A1X_0001", tightOrbit + "PB_2 300\n": "PB_2",
-		"A1 1\nPB 1\nT0 55000\n":                      "BINARY",
+		"A1 1\nPB 1\nT0 55000\n":    "BINARY",
+		tightOrbit + "EDOT 1e-14\n": "EDOT", tightOrbit + "M2 0.2\nSINI 0.9\n": "M2 and SINI", "BINARY ELL1\nA1 1\nPB 1\nTASC 1\nOMDOT 13\n": "ELL1k",
+		"DECJ \u221272:04:31.5\n": "ASCII", "RAJ 00 23 50.35\n": "colons", "RAJ 00h23m50.35s\n": "colons", "DECJ -72.075\n": "colons", "RAJ 25:00:00\n": "colons",
+		"RM \u221212\n": "ASCII", "F1=-1e-15\n": "a space", "F1 -1.5 x 10-15\n": "plain number", "ELONG 3\nELAT 4\nECL MINE\n": "ECL MINE",
 		"BINARY BT_piecewise\n":                       "BT_piecewise",
 		"BINARY DD\nA1 1\nFB0 1e-4\nT0 55000\n":       "FB0",
 		"BINARY DD\nA1 1\nPB 1\nTASC 55000\n":         "needs T0",

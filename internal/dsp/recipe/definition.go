@@ -21,7 +21,7 @@ const (
 	// overrunDefinition is the first whose last sub-integration takes in a short remainder.
 	overrunDefinition = 3
 	// strictDefinition is the first in which no filter carries anything out of a blank, a gap or an end, no
-	// polarimetry is undone twice or by a guess, and no default depends on the other pulsars of a job.
+	// polarimetry is undone twice or by a guess, no term of an ephemeris is dropped, and no default depends on the other pulsars of a job.
 	strictDefinition = 4
 	// Definition is the one that a request gets unless it names another.
 	Definition = 4

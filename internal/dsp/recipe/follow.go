@@ -67,7 +67,10 @@ func (r *Recipe) checkEphemeris(par string) error {
 	if err != nil || !r.Args.checksEphemeris() {
 		return err
 	}
-	return ephemeris.CheckAsWritten(r.scan())
+	if err := ephemeris.CheckAsWritten(r.scan()); err != nil || r.Args.Definition < strictDefinition {
+		return err
+	}
+	return polyco.CheckReading(par)
 }
 
 // scan returns the times that the job folds, at the band's centre. The phase may drift by a bin, or by less if they are few.
