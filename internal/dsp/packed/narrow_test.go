@@ -93,6 +93,26 @@ func TestBrightThingsNeitherClipNorDrownTheNoise(t *testing.T) {
 	}
 }
 
+func TestCarriersThatFollowNoiseAsLoudDoNotDrownTheirOwn(t *testing.T) {
+	for _, thing := range brightThings[:3] {
+		for seed := range uint64(40) {
+			random := rand.New(rand.NewPCG(seed, 3))
+			samples := noise(random, 200*Block)
+			for i := range samples[:10*Block] {
+				samples[i] *= 500
+			}
+			thing.add(random, samples[10*Block:], 1000)
+			var added float64
+			for i, z := range readBack(t, 8, samples)[10*Block:] {
+				added += math.Pow(cmplx.Abs(complex128(z-samples[10*Block+i])), 2) / (2 * 190 * Block)
+			}
+			if added > thing.most {
+				t.Errorf("%s, seed %d: rounding adds %.2g of the noise's power", thing.name, seed, added)
+			}
+		}
+	}
+}
+
 // oddBlock draws a block whose numbers have up to three sizes, which may be far apart, with or without a carrier.
 func oddBlock(random *rand.Rand) []complex64 {
 	block := make([]complex64, Block)

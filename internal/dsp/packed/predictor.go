@@ -117,3 +117,44 @@ func covariances(x []float32) (c [mostOrder + 1][mostOrder + 1]complex128) {
 	}
 	return c
 }
+
+// mayBeCarriers is a cheap test of whether a block's noise could be too faint for plain steps. It is seldom true of noise.
+func (f Form) mayBeCarriers(block []complex64, peak float32) bool {
+	const margin = 4 // so few samples tell the noise only roughly
+	faint := margin * leastSteps * float64(peak) / f.fullScale()
+	return predictable(block, faint) && predictable(block[Block/2:], faint)
+}
+
+// predictable reports whether the first samples are those of mostOrder carriers or fewer, to within some amplitude.
+// Their Hankel matrix is then singular, so Gaussian elimination comes to a column that has nothing larger.
+func predictable(z []complex64, within float64) bool {
+	const n = mostOrder + 1
+	var h [n][n]complex128
+	var rows [n]*[n]complex128
+	for i := range h {
+		rows[i] = &h[i]
+		for j, v := range z[i:][:n] {
+			h[i][j] = complex128(v)
+		}
+	}
+	for k := range n {
+		var most float64
+		for i := k; i < n; i++ {
+			if v := rows[i][k]; real(v)*real(v)+imag(v)*imag(v) > most {
+				most, rows[k], rows[i] = real(v)*real(v)+imag(v)*imag(v), rows[i], rows[k]
+			}
+		}
+		if most <= within*within {
+			return true
+		}
+		pivot := rows[k]
+		inverse := cmplx.Conj(pivot[k]) * complex(1/most, 0)
+		for _, row := range rows[k+1:] {
+			factor := row[k] * inverse
+			for j := k + 1; j < n; j++ {
+				row[j] -= factor * pivot[j]
+			}
+		}
+	}
+	return false
+}

@@ -87,7 +87,7 @@ func (w *Writer) pack(samples []complex64) error {
 		return nil
 	}
 	for i := range len(samples) / Block {
-		if w.trusts(peaks[i], energies[i]) {
+		if w.trusts(peaks[i], energies[i]) && !w.form.mayBeCarriers(samples[i*Block:][:Block], peaks[i]) {
 			w.trusted--
 		} else if err := w.tryCoding(w.form.block(room, i), numbersOf(samples, i), peaks[i]); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (w *Writer) pack(samples []complex64) error {
 const trustedBlocks = 255
 
 // trusts reports whether a plain block can be kept without a search. It must meet the bound, and be like the
-// last that was searched: a pulse or a carrier that is bright enough to matter changes the peak.
+// last that was searched: a pulse that is bright enough to matter changes the peak.
 func (w *Writer) trusts(peak, energy float32) bool {
 	least := float32(w.form.fullScale()) / mostCrest
 	return w.trusted > 0 && energy >= numbers*least*least && peak <= 2*w.quietPeak && 2*peak >= w.quietPeak
