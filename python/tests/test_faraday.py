@@ -48,7 +48,7 @@ def test_a_burst_keeps_its_linear_fraction_at_a_quarter_microsecond(db, cluster,
     assert linear_fraction() < 0.25
     assert linear_fraction(rm=20_000) == pytest.approx((xx - yy) / (xx + yy), rel=0.002)
     feeds = ", ".join(f"{key} = {value}" for key, value in FEEDS.items())
-    cluster.run("sql", f'DEDISPERSE "{name}" WITH (dm = 0, rm = 20000, {feeds}) INTO "{name}.back"')
+    cluster.run("sql", f'DEDISPERSE "{name}" WITH (dm = 0, rm = 20000, edges = pad, {feeds}) INTO "{name}.back"')
     back = db[f"{name}.back"][:, 0]
     assert np.linalg.norm((back if sideband > 0 else back.conj()) - sky) ** 2 < 0.003 * (xx + yy)
     with pytest.raises(chirpdb.Invalid, match="one for each"):

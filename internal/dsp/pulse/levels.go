@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A cell is dead if its mean weight is under leastCellWeight, or its deviation under leastDeviation of its mean.
-	leastCellWeight, leastDeviation = 0.25, 1e-5
+	// A cell is thin if its mean weight is under leastCellWeight. It is dead if that of the samples which have any is
+	// under that too, if their sum is under leastThinWeight, or if its deviation is under leastDeviation of its mean.
+	leastCellWeight, leastThinWeight, leastDeviation = 0.25, 32, 1e-5
 	// The mean over the channels is subtracted in meanSteps to a level. Each channel rounds it at a different
 	// step, ditherStride after the one before, so that together they subtract its fraction too.
 	meanSteps, ditherStride = 64, 39
@@ -30,8 +31,25 @@ func (c *Channel) live(s *recipe.PulseSearch, cell int64) (Moments, bool) {
 		return Moments{}, false
 	}
 	m := c.Cells[cell-c.FirstCell]
+	enough := !thin(s, cell, m) || s.Strict && m.Weight >= max(leastThinWeight, leastCellWeight*m.Count)
+	return m, enough && m.Mean > s.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
+}
+
+// thin reports whether a cell with some moments has lost so much that its mean is too rough to give a baseline its slope.
+func thin(s *recipe.PulseSearch, cell int64, m Moments) bool {
 	from, to := s.CellSamples(cell)
-	return m, m.Weight >= leastCellWeight*float64(to-from) && m.Mean > s.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
+	return m.Weight < leastCellWeight*float64(to-from)
+}
+
+// slope returns that of the baseline in one half of a live cell, given the nearer of its neighbours.
+func (c *Channel) slope(s *recipe.PulseSearch, cell, nearer int64) float64 {
+	own := c.Cells[cell-c.FirstCell]
+	for _, other := range []int64{nearer, 2*cell - nearer} {
+		if m, ok := c.live(s, other); ok && !thin(s, other, m) && !thin(s, cell, own) {
+			return (m.Mean - own.Mean) / (m.Time - own.Time)
+		}
+	}
+	return 0
 }
 
 // MakeLevels fills the Levels of every channel, given the number of their first sample, and their marks. It sets
@@ -55,14 +73,7 @@ func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, marks []
 				clear(c.Levels)
 				continue
 			}
-			neighbour, ok := c.live(s, nearer)
-			if !ok {
-				neighbour, ok = c.live(s, 2*cell-nearer)
-			}
-			var slope float64
-			if ok {
-				slope = (neighbour.Mean - own.Mean) / (neighbour.Time - own.Time)
-			}
+			slope := c.slope(s, cell, nearer)
 			if err := c.quantise(own.Mean+slope*(float64(first+from)-own.Time), slope, recipe.LevelsPerDeviation/own.deviation()); err != nil {
 				return err
 			}

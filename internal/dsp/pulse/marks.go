@@ -55,7 +55,13 @@ func Disturbed(s *recipe.PulseSearch, channels []Channel, cell int64) (disturbed
 func (c *Channel) Silent(s *recipe.PulseSearch, cell int64) bool {
 	own := c.Cells[cell-c.FirstCell].Mean
 	near := c.Cells[max(0, cell-s.Echo)-c.FirstCell : min(cell+s.Echo+1, s.Cells())-c.FirstCell]
-	return slices.ContainsFunc(near, func(m Moments) bool { return own < silentShare*m.Mean })
+	return slices.ContainsFunc(near, func(m Moments) bool { return own < silentShare*m.Mean && !flooded(s, m) })
+}
+
+// flooded reports whether a cell varies more than noise would in a quarter of it. Its mean is then that of a burst or a spike, and not of its noise.
+func flooded(s *recipe.PulseSearch, m Moments) bool {
+	spread := m.deviation() / m.Mean
+	return s.Strict && leastCellWeight*(1+spread*spread) > 1+1/s.Shape
 }
 
 // Mark marks the dropouts and sparks among some samples. They are in one cell, and begin so far into the channels' Power.
@@ -73,8 +79,12 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell, from
 					power.Weights = ones
 				}
 				perMean, perDeviation := 1/(m.Mean*float64(len(disturbed))), 1/(m.deviation()*float64(len(some)))
+				var least float64
+				if flooded(s, m) { // its noise is no dropout
+					least = m.Mean
+				}
 				for t, value := range power.Values {
-					shares[t] += float64(value) * perMean
+					shares[t] += max(float64(value), least) * perMean
 					heights[part][t] += float64(power.Weights[t]) * (float64(value) - m.Mean) * perDeviation
 				}
 			}

@@ -90,7 +90,7 @@ type Recipe struct {
 	Gaps signal.GapReader
 	// InputWeights says that the input may store weights: see SetWeights.
 	InputWeights bool
-	// Zap is nil unless interference is to be left out. What that turns out to be is known only
+	// Zap is nil unless interference or dropouts are to be left out. What those turn out to be is known only
 	// while a job runs, when package zap sets Notches to find those within a box. Blanks are among
 	// them if frames are dropped, and otherwise among the Gaps.
 	Zap     *Zap

@@ -83,6 +83,8 @@ type PulseSearch struct {
 	LeastMean float64
 	// Echo is how many cells away a transform may carry the rounding of real samples. It is 0 if LeastMean tells that from noise.
 	Echo int64
+	// Strict is false for the first definition of a search, in which a thin cell was dead and a flooded one's mean stood for its noise.
+	Strict bool
 	// MarksSparks says that bright, undispersed samples are left out.
 	MarksSparks bool
 	// Lead is how long before the first sample boxcars start, so that a pulse whose sweep began earlier is found. It is whole blocks.
@@ -213,7 +215,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 		}
 	}
 	s.Searching, s.Noise, s.Interval = args.Searching, grid.noise(), 1/whole.Rate
-	s.LeastMean = leastMeanPower(input.Coding)
+	s.LeastMean, s.Strict = leastMeanPower(input.Coding), args.Definition >= strictDefinition
 	if err := cmp.Or(s.setDelays(whole, referenceMHz), s.setWidths(whole)); err != nil {
 		return nil, err
 	}
@@ -231,7 +233,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 		s.MarksSparks = !s.KeepInterference && sweep >= int64(s.Widest)
 		s.Lead = (sweep + SearchBlock - 1) / SearchBlock * SearchBlock
 	}
-	from, to, err := args.Samples(whole)
+	asked, from, to, err := s.selected(args, whole)
 	if err != nil {
 		return nil, err
 	}
@@ -240,6 +242,9 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 		first, end := s.around(from, to)
 		power.From, power.Duration = strconv.FormatFloat(float64(first)*s.Interval, 'g', -1, 64), float64(end-first)*s.Interval
 		s.Listed, s.Stored = Range[float64]{0, float64(to-from) * s.Interval}, Range[int64]{from - first, to - first}
+		if s.Strict { // a pulse's time may lie beyond the signal's ends
+			s.Listed = Range[float64]{(asked.From - float64(from)) * s.Interval, (asked.To - float64(from)) * s.Interval}
+		}
 	}
 	if s.Filterbank, err = Resolve(power, input, nil); err != nil {
 		return nil, err
@@ -249,6 +254,23 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 	s.Samples, s.Origin = f.Results[0].Meta.Samples, f.Results[0].Meta.Start.Sub(result.Meta.Start)-0.5/f.rate()
 	args.Searching, args.Interference, args.Channels, args.Average = s.Searching, f.Args.Interference, f.Args.Channels, f.Args.Average
 	return &Recipe{Args: args, Input: f.Input, View: f.View, Length: f.Length, Results: []Result{result}, Search: s}, nil
+}
+
+// selected returns the samples of a filterbank that were asked for, and those of them [from, to) that it has.
+// If pulses can have the times asked for although it has none of them, the nearest stands for those.
+func (s *PulseSearch) selected(args Args, m signal.Meta) (asked Range[float64], from, to int64, err error) {
+	if asked, err = args.Selection.asked(m); err != nil {
+		return asked, 0, 0, err
+	}
+	end, beyond := float64(m.Samples), s.Strict && args.Output == signal.Pulses
+	switch {
+	case beyond && asked.To <= 0 && asked.To > s.highestDM()*(s.ReferenceDelay-s.BottomDelay):
+		return asked, 0, 1, nil
+	case beyond && asked.From >= end && asked.From < end+s.highestDM()*s.ReferenceDelay:
+		return asked, m.Samples - 1, m.Samples, nil
+	}
+	from, to, err = args.Samples(m)
+	return asked, from, to, err
 }
 
 // leastMeanPower returns a power far under the noise that rounding to a coding adds. Floats have no such scale.

@@ -21,27 +21,41 @@ type Selection struct {
 // Timed reports whether a stretch of time is selected.
 func (s Selection) Timed() bool { return s.From != "" || s.Duration != 0 }
 
+// asked returns the selected samples of a signal, which may lie beyond its ends. An end that was not given is infinite.
+func (s Selection) asked(m signal.Meta) (Range[float64], error) {
+	all := Range[float64]{math.Inf(-1), math.Inf(1)}
+	switch {
+	case !s.Timed():
+		return all, nil
+	case m.Kind == signal.Spectrum || !positive(m.Rate):
+		return all, errs.Invalid.Errorf("--from and --duration need samples against time, with a sample rate, and this %s has none", m.Kind)
+	case s.Duration != 0 && !positive(s.Duration):
+		return all, errs.Invalid.Errorf("--duration is %g: give a positive number of seconds", s.Duration)
+	}
+	seconds, err := secondsAfter(m.Start, s.From)
+	first := math.Round(seconds * m.Rate)
+	if s.From != "" {
+		all.From = first
+	}
+	if s.Duration != 0 {
+		all.To = first + max(1, math.Round(s.Duration*m.Rate))
+	}
+	return all, err
+}
+
 // Samples returns the samples [from, to) of a signal that lie in the selected
 // stretch. Of a profile, they are the sub-integrations that it touches.
 func (s Selection) Samples(m signal.Meta) (from, to int64, err error) {
-	switch {
-	case !s.Timed():
+	if !s.Timed() {
 		return 0, m.Samples, nil
-	case m.Kind == signal.Spectrum || !positive(m.Rate):
-		return 0, 0, errs.Invalid.Errorf("--from and --duration need samples against time, with a sample rate, and this %s has none", m.Kind)
-	case s.Duration != 0 && !positive(s.Duration):
-		return 0, 0, errs.Invalid.Errorf("--duration is %g: give a positive number of seconds", s.Duration)
 	}
-	seconds, err := secondsAfter(m.Start, s.From)
+	asked, err := s.asked(m)
 	if err != nil {
 		return 0, 0, err
 	}
-	first, end := math.Round(seconds*m.Rate), float64(m.Samples)
-	if s.Duration != 0 {
-		end = min(end, first+max(1, math.Round(s.Duration*m.Rate)))
-	}
-	if first = max(first, 0); !(first < end) {
-		return 0, 0, errs.Invalid.Errorf("the signal lasts %.9g s from %s, and the stretch that begins %.9g s after that is outside it: change --from", float64(m.Samples)/m.Rate, m.Start, seconds)
+	first, end := max(asked.From, 0), min(asked.To, float64(m.Samples))
+	if !(first < end) {
+		return 0, 0, errs.Invalid.Errorf("the signal lasts %.9g s from %s, and the stretch that begins %.9g s after that is outside it: change --from", float64(m.Samples)/m.Rate, m.Start, asked.From/m.Rate)
 	}
 	bins := int64(1)
 	if m.Kind == signal.Profile {

@@ -156,7 +156,7 @@ func (r *Recipe) ListedBands(channel int) (bands []Range[float64], whole bool) {
 // zap reads the lists, and lets the result have weights.
 func (r *Recipe) zap() (err error) {
 	a, in := r.Args, r.Input
-	if a.Interference == (Interference{}) {
+	if a.Interference == (Interference{}) && !r.FindsDropouts() {
 		return nil
 	}
 	r.Zap = &Zap{Block: 256}
@@ -164,7 +164,7 @@ func (r *Recipe) zap() (err error) {
 		r.Zap.Block = LevelBlock
 	}
 	switch {
-	case a.Interference == Interference{ZapBy: a.ZapBy}:
+	case a.ZapBy != "" && a.Interference == Interference{ZapBy: a.ZapBy}:
 		return errs.Invalid.Errorf("--zap-by means nothing without --zap-band, --zap-time or --sk: give one, or leave it out")
 	case a.Op == FFT || a.Op == IFFT:
 		return errs.Invalid.Errorf("%s transforms the whole signal as it is: leave out --zap-band, --zap-time and --sk", a.Op)

@@ -30,6 +30,9 @@ func (r *Recipe) ZeroesBlanks() bool {
 
 // chooseZapBy checks Args.ZapBy, or fills it in.
 func (r *Recipe) chooseZapBy() error {
+	if r.Args.Interference == (Interference{}) { // the job leaves out only dropouts
+		return nil
+	}
 	switch by, frame := &r.Args.ZapBy, r.Results[0].frame(); *by {
 	case "":
 		*by = ByFrames

@@ -111,6 +111,9 @@ func (j *job) run(ctx context.Context, out sink) error {
 	// A long stream fills the cores by itself. Short ones run side by side.
 	const samplesInFlight = 1 << 24
 	together := int(max(1, min(samplesInFlight/j.recipe.Length, int64(runtime.GOMAXPROCS(0)))))
+	if err := j.findDropouts(ctx); err != nil {
+		return err
+	}
 	if err := j.findInterference(ctx); err != nil {
 		return err
 	}

@@ -20,11 +20,11 @@ type Levels struct {
 
 // cellNoise describes one cell of one channel.
 type cellNoise struct {
-	live                  bool
+	live, thin, flooded   bool
 	time, mean, deviation float64
 }
 
-func measureCell(power, weights []float64, from, to int64) (c cellNoise) {
+func measureCell(s *recipe.PulseSearch, power, weights []float64, from, to int64) (c cellNoise) {
 	var count, weight, squares float64
 	for t := from; t < to; t++ {
 		if w := weights[t]; w > 0 {
@@ -36,14 +36,16 @@ func measureCell(power, weights []float64, from, to int64) (c cellNoise) {
 		squares += weights[t] * (power[t] - c.mean) * (power[t] - c.mean)
 	}
 	c.deviation = math.Sqrt(squares / count)
-	c.live = weight >= float64(to-from)/4 && c.deviation > max(1e-5*c.mean, 1e-37)
+	c.thin = weight < float64(to-from)/4
+	c.flooded = s.Strict && c.mean*c.mean+c.deviation*c.deviation > 4*c.mean*c.mean*(1+1/s.Shape)
+	c.live = (!c.thin || s.Strict && weight >= max(32, count/4)) && c.deviation > max(1e-5*c.mean, 1e-37)
 	return c
 }
 
 func measureCells(s *recipe.PulseSearch, power, weights []float64) (cells []cellNoise) {
 	for i := range s.Cells() {
 		from, to := s.CellSamples(i)
-		c := measureCell(power, weights, from, to)
+		c := measureCell(s, power, weights, from, to)
 		c.live = c.live && c.mean > s.LeastMean
 		cells = append(cells, c)
 	}
@@ -57,8 +59,11 @@ func (m *Marker) UnroundedLevels(channel int, power, weights []float64) (levels 
 	cells := slices.Concat([]cellNoise{{}}, measureCells(s, power, m.withoutPeaks(channel, power, weights)), []cellNoise{{}}) // with a dead one at each end
 	// The reference's one transform spreads its own rounding over the whole signal, where a job has zeros.
 	rounding := 1e-9 * slices.MaxFunc(first, func(a, b cellNoise) int { return cmp.Compare(a.mean, b.mean) }).mean
+	if s.Strict { // zeros have no weight
+		rounding = 0
+	}
 	for i, own := range first {
-		if own.mean < rounding || slices.ContainsFunc(within(first, i-int(s.Echo), i+int(s.Echo)+1), func(c cellNoise) bool { return own.mean < 1e-6*c.mean }) {
+		if own.mean < rounding || slices.ContainsFunc(within(first, i-int(s.Echo), i+int(s.Echo)+1), func(c cellNoise) bool { return own.mean < 1e-6*c.mean && !c.flooded }) {
 			cells[i+1].live = false
 		}
 	}
@@ -67,6 +72,7 @@ func (m *Marker) UnroundedLevels(channel int, power, weights []float64) (levels 
 		from, to := s.CellSamples(i)
 		before, own, after := cells[i], cells[i+1], cells[i+2]
 		live = append(live, own.live)
+		before.live, after.live = before.live && !before.thin && !own.thin, after.live && !after.thin && !own.thin
 		for t := from; t < to && own.live; t++ {
 			other, baseline := after, own.mean
 			if before.live && (t < (from+to)/2 || !after.live) {

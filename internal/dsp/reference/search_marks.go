@@ -71,7 +71,11 @@ func (m *Marker) Add(channel int, power, weights []float64) {
 		c := m.cells[channel][cell]
 		part, disturbed := d.part[channel]
 		for t := from; t < to && disturbed; t++ {
-			d.shares[t-from] += power[t] / c.mean
+			if c.flooded {
+				d.shares[t-from] += max(1, power[t]/c.mean)
+			} else {
+				d.shares[t-from] += power[t] / c.mean
+			}
 			d.heights[t-from][part] += weights[t] * (power[t] - c.mean) / c.deviation
 		}
 	}

@@ -212,10 +212,10 @@ func TestALongerSearchTakesMoreSectionsAndNoMoreMemory(t *testing.T) {
 			memory, work = max(memory, s.Memory), work+s.Seconds
 		}
 		passes = flow.Passes(p, int(2*seconds), 0) // as on a few cores
-		if len(passes) != 2 || p.Stages()[passes[0].Stage].Name != "search" {
-			t.Fatalf("%d s are cut as %+v, which saves more than pulses", seconds, passes)
+		if len(passes) != 3 || p.Stages()[passes[0].Stage].Name != "survey" || p.Stages()[passes[1].Stage].Name != "search" {
+			t.Fatalf("%d s are cut as %+v, which saves more than dropouts and pulses", seconds, passes)
 		}
-		return memory, work, passes
+		return memory, work, passes[1:]
 	}
 	plan(30)
 	_, work, passes := plan(360)
@@ -267,4 +267,15 @@ func TestGiantPulsesGiveTheSameTableHoweverTheJobIsCut(t *testing.T) {
 		t.Errorf("small tasks give\n%+v, and large ones\n%+v", got, want)
 	}
 	check(t, r.verify(t, job, cut))
+}
+
+func TestAStretchListsThePulsesThatLieBeyondTheEnds(t *testing.T) {
+	early, late := burst{-0.002, 70, 256e-6, 6}, burst{seconds + 0.002, 70, 256e-6, 6}
+	r := record(1, 2, early, late)
+	for stretch, want := range map[recipe.Selection]burst{
+		{Duration: 0.1}: early, {From: "-0.1", Duration: 0.2}: early, {From: "-0.1", Duration: 0.099}: early, {From: "0.4"}: late, {From: "0.525", Duration: 1}: late,
+	} {
+		job := r.resolve(t, usual(func(a *recipe.Args) { a.Selection, a.DMRange = stretch, "60:80:0.25" }))
+		r.expect(t, r.run(t, job, usualShape).Results[0], want)
+	}
 }

@@ -120,6 +120,11 @@ func (e env) Read(ctx context.Context, read flow.Read, dst []byte) error {
 	return e.reader.read(ctx, read.Box, dst)
 }
 
+// ReadChannel implements zap.Narrowed.
+func (e env) ReadChannel(ctx context.Context, box signal.Box, dst []byte) error {
+	return e.Env.Read(ctx, flow.Read{Box: box.Moved(e.reader.view.Stream, 0)}, dst)
+}
+
 // ChannelLevel implements zap.Narrowed.
 func (e env) ChannelLevel(ctx context.Context, box signal.Box) (float64, error) {
 	return e.reader.level(ctx, box)

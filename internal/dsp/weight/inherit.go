@@ -14,6 +14,9 @@ import (
 func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) ([]signal.Gap, error) {
 	res := &r.Results[result]
 	m := res.Meta
+	if m.Kind == signal.Series {
+		return seriesGaps(ctx, r.Search, box)
+	}
 	if box = m.SamplesIn(box); r.Gaps == nil || box.Streams == 0 {
 		return nil, nil
 	}

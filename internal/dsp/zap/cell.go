@@ -36,8 +36,8 @@ type polarisation struct {
 	absent []span    // the gaps, and the blocks that hold nothing
 }
 
-// takeGaps sorts out the cell's own among some gaps. Those that are not swept matter only if they are near.
-func (c *cell) takeGaps(gaps []signal.Gap, near signal.Box) {
+// takeGaps sorts out the cell's own among some gaps, and adds its dropouts. Those that are not swept matter only if they are near.
+func (c *cell) takeGaps(gaps []signal.Gap, dropouts []span, near signal.Box) {
 	for pol := range c.pols {
 		p := &c.pols[pol]
 		for _, g := range signal.ClipGaps(nil, gaps, signal.Box{Stream: c.channel*len(c.pols) + pol, Streams: 1, From: -signal.Far, To: signal.Far}) {
@@ -47,7 +47,7 @@ func (c *cell) takeGaps(gaps []signal.Gap, near signal.Box) {
 				p.gaps = append(p.gaps, span{From: g.From, To: g.To})
 			}
 		}
-		p.gaps, p.swept = recipe.Joined(p.gaps, 0), recipe.Joined(p.swept, 0)
+		p.gaps, p.swept = recipe.Joined(append(p.gaps, dropouts...), 0), recipe.Joined(p.swept, 0)
 	}
 }
 

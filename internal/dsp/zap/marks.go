@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// A mark is a notch or, if it has no stop band, a blank. A survey's tile is its marks, by channel.
+// A mark is a notch, a dropout or, if it has no stop band, a blank. A survey's tile is its marks, by channel.
 // Those of a channel that have the same times are together, and its notches are in order of time.
 type mark = recipe.Notch
 
@@ -85,7 +85,7 @@ func (m *marks) fetch(ctx context.Context, tasks []int) error {
 
 // notches is the cleaned recipe's Notches.
 func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
-	found, err := m.within(ctx, box, func(one mark) bool { return m.recipe.DropsFrames() || !one.IsBlank() })
+	found, err := m.within(ctx, box, func(one mark) bool { return !isDropout(one) && (m.recipe.DropsFrames() || !one.IsBlank()) })
 	npol := m.recipe.Input.NPol
 	for channel := box.Stream / npol; channel*npol < box.Stream+box.Streams && m.recipe.DropsFrames(); channel++ {
 		for _, t := range recipe.Meeting(m.recipe.Zap.Times, box.From, box.To) {
@@ -95,13 +95,19 @@ func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, er
 	return found, err
 }
 
-// blanks returns those of a box, as gaps. A listed time is one gap for all its streams.
-func (m *marks) blanks(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
-	found, err := m.within(ctx, box, mark.IsBlank)
+// asGaps is within for marks that take a whole channel.
+func (m *marks) asGaps(ctx context.Context, box signal.Box, wanted func(mark) bool) (gaps []signal.Gap, _ error) {
+	found, err := m.within(ctx, box, wanted)
 	npol := m.recipe.Input.NPol
 	for _, b := range found {
 		gaps = append(gaps, signal.Gap{Stream: b.Channel * npol, Streams: npol, From: b.From, To: b.To})
 	}
+	return signal.ClipGaps(gaps[:0], gaps, box), err
+}
+
+// blanks returns those of a box, as gaps. A listed time is one gap for all its streams.
+func (m *marks) blanks(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
+	gaps, err := m.asGaps(ctx, box, mark.IsBlank)
 	for _, t := range recipe.Meeting(m.recipe.Zap.Times, box.From, box.To) {
 		gaps = append(gaps, signal.Gap{Streams: m.recipe.Input.Streams(), From: t.From, To: t.To})
 	}
@@ -114,6 +120,10 @@ func (m *marks) gaps(ctx context.Context, box signal.Box) ([]signal.Gap, error) 
 	if err != nil {
 		return nil, err
 	}
-	blanks, err := m.blanks(ctx, box)
-	return signal.MergeGaps(slices.Concat(stored, blanks)), err
+	dropouts, err := m.asGaps(ctx, box, isDropout)
+	var blanks []signal.Gap
+	if err == nil && !m.recipe.DropsFrames() {
+		blanks, err = m.blanks(ctx, box)
+	}
+	return signal.MergeGaps(slices.Concat(stored, dropouts, blanks)), err
 }

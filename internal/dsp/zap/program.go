@@ -5,6 +5,7 @@
 // as tiles what is to be left out: blanks in time, and notches in frequency (marks.go). The method's
 // tasks then read the input filtered and blanked (read.go), and find blanks among its gaps. Or, if the
 // recipe drops frames, they read it only blanked, and package detect drops those near the marks.
+// For a search the survey also finds dropouts (dropouts.go), which the method takes for gaps.
 //
 // # The definition in full
 //
@@ -84,7 +85,7 @@ func Program(r *recipe.Recipe, shape flow.Shape, build func(*recipe.Recipe, flow
 	cleaned.Notches = func(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
 		return marksOf(ctx).notches(ctx, box)
 	}
-	if !r.DropsFrames() {
+	if !r.DropsFrames() || r.FindsDropouts() {
 		cleaned.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) { return marksOf(ctx).gaps(ctx, box) }
 	}
 	// The filter also sets 2-bit levels, which must not depend on the blanks.
@@ -96,20 +97,25 @@ func Program(r *recipe.Recipe, shape flow.Shape, build func(*recipe.Recipe, flow
 			shape.Stored[0] = p.filter.boxes(shape.Stored[0])
 		}
 	}
-	first := p.survey.stage()
-	if least := max(first.Memory, 2*p.filter.memory()); shape.TaskMemory > 0 {
+	first, marksBytes := p.survey.stage(), int64(0)
+	if r.FindsDropouts() {
+		marksBytes = usualDropoutBytes
+	}
+	if least := max(first.Memory, 2*(p.filter.memory()+marksBytes)); shape.TaskMemory > 0 {
 		if least > shape.TaskMemory {
 			return nil, errs.Invalid.Errorf("leaving out interference takes %d MiB, and a task may have %d MiB: give the nodes more memory", least>>20+1, shape.TaskMemory>>20)
 		}
-		shape.TaskMemory -= p.filter.memory()
+		shape.TaskMemory -= p.filter.memory() + marksBytes
 	}
 	var err error
 	if p.inner, err = build(p.cleaned, shape); err != nil {
 		return nil, err
 	}
 	p.stages = append([]flow.Stage{first}, p.inner.Stages()...)
-	for i := 1; i < len(p.stages) && p.filter != nil; i++ {
-		p.filter.charge(&p.stages[i])
+	for i := 1; i < len(p.stages); i++ {
+		if p.stages[i].Memory += marksBytes; p.filter != nil {
+			p.filter.charge(&p.stages[i])
+		}
 	}
 	return p, nil
 }

@@ -186,7 +186,7 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
 		all := Report(r.Search.Filterbank, proofs)
 		return all[:min(1, len(all))]
 	}
-	if r.Zap == nil {
+	if r.Args.Interference == (recipe.Interference{}) {
 		return nil
 	}
 	t, all := newTally(r), make([]recipe.LeftOut, len(r.Results))

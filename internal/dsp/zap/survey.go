@@ -27,23 +27,29 @@ type span = recipe.Range[int64]
 
 // survey is the first stage. Each task takes some cells of some channels, and those of one time are neighbours.
 type survey struct {
-	recipe          *recipe.Recipe
-	seed            uint64
-	cells           int64 // in a task
-	channels        int   // in a task
-	groups          int   // tasks for each time
-	longestCellSize int64 // in bytes, for one channel
-	tables          func() *spectra
+	recipe   *recipe.Recipe
+	seed     uint64
+	cells    int64 // in a task
+	channels int   // in a task
+	groups   int   // tasks for each time
+	room     int64 // the bytes of each channel that a task reads at a time; 0 if it reads none
+	tables   func() *spectra
 }
 
 func newSurvey(r *recipe.Recipe, shape flow.Shape) *survey {
 	in := r.Input
 	from, to := r.Cell(r.Cells() - 1)
-	s := &survey{recipe: r, seed: shape.Seed, channels: min(in.NChan, mostCells), longestCellSize: in.Coding.Plain().Bytes(to-from) * int64(in.NPol)}
+	s := &survey{recipe: r, seed: shape.Seed, channels: min(in.NChan, mostCells)}
+	if r.Args.SK {
+		s.room = in.Coding.Plain().Bytes(to-from) * int64(in.NPol)
+	}
+	if r.FindsDropouts() {
+		s.room = max(s.room, dropoutBytes(r))
+	}
 	s.tables = sync.OnceValue(func() *spectra { return newSpectra(int(r.Zap.Block)) })
 	s.cells = int64(mostCells / s.channels)
-	if r.Args.SK {
-		s.channels = int(max(1, min(min(surveyBytes, cmp.Or(shape.TaskMemory/2, surveyBytes))/s.longestCellSize, int64(in.NChan))))
+	if s.room > 0 {
+		s.channels = int(max(1, min(min(surveyBytes, cmp.Or(shape.TaskMemory/2, surveyBytes))/s.room, int64(in.NChan))))
 		// A task has little to do for each byte, so it takes several pieces, if those are on one node.
 		var piece int64
 		if len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 {
@@ -65,11 +71,11 @@ func (s *survey) stage() flow.Stage {
 		Name: "survey", Tasks: int(fft.CeilDiv(r.Cells(), s.cells)) * s.groups, Memory: 1 << 20,
 		KeepBytes: r.Cells() * int64(in.NChan*usualMarks*markBytes), Seconds: 1e-6 * float64(r.Cells()) * float64(in.NChan),
 	}
-	if r.Args.SK {
+	if s.room > 0 {
 		all := in.Range(0, in.Samples)
 		stage.AtData, stage.ReadBytes = true, in.Coding.BoxBytes(all)
 		stage.Seconds += secondsPerSurveyed * float64(in.Samples*in.Coding.Values()) * float64(in.Streams())
-		stage.Memory += int64(s.channels) * s.longestCellSize
+		stage.Memory += int64(s.channels) * s.room
 	}
 	return stage
 }
@@ -103,7 +109,7 @@ func (s *survey) share(task int) (box signal.Box, first, end int64) {
 }
 
 func (s *survey) reads(task int) []flow.Read {
-	if !s.recipe.Args.SK {
+	if s.room == 0 {
 		return nil
 	}
 	box, _, _ := s.share(task)
@@ -126,6 +132,8 @@ type Narrowed interface {
 	// ChannelLevel returns the mean power of the whole channel behind a box of one stream.
 	// The samples' rounding is in proportion to that.
 	ChannelLevel(context.Context, signal.Box) (float64, error)
+	// ReadChannel reads the whole channel. The box has the input's streams, and the stored signal's samples.
+	ReadChannel(ctx context.Context, box signal.Box, dst []byte) error
 }
 
 func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, error) {
@@ -133,13 +141,24 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 	w.tally = newTally(w.recipe)
 	all, first, end := s.share(task)
 	var room []byte
-	if r.Args.SK {
-		w.tester, room = newTester(s.tables(), in), env.Scratch(s.channels*int(s.longestCellSize))
+	if s.room > 0 {
+		room = env.Scratch(s.channels * int(s.room))
 	}
+	if r.Args.SK {
+		w.tester = newTester(s.tables(), in)
+	}
+	dropouts := make([][]span, all.Streams/in.NPol)
 	blanks, notches := make([][]span, all.Streams/in.NPol), make([][]mark, all.Streams/in.NPol)
 	for i := first; i < end; i++ {
 		box := all.Clip(r.Cell(i))
 		size := in.Coding.Plain().Bytes(box.Len()) * int64(in.NPol)
+		lost := make([][]span, len(blanks))
+		if r.FindsDropouts() {
+			var err error
+			if lost, err = findDropouts(ctx, r, env, box, room); err != nil {
+				return nil, err
+			}
+		}
 		if r.Args.SK {
 			if err := env.Read(ctx, flow.Read{Box: box}, room[:size*int64(len(blanks))]); err != nil {
 				return nil, err
@@ -159,7 +178,8 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 		}
 		for k := range blanks {
 			c := cell{span: span{From: box.From, To: box.To}, channel: all.Stream/in.NPol + k, pols: make([]polarisation, in.NPol)}
-			if c.takeGaps(gaps, near); sweeps != nil {
+			dropouts[k] = append(dropouts[k], lost[k]...)
+			if c.takeGaps(gaps, lost[k], near); sweeps != nil {
 				c.sweep = sweeps.At(c.channel)
 			}
 			if r.Args.SK {
@@ -180,6 +200,9 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 	for k := range blanks {
 		for _, b := range recipe.Joined(blanks[k], 0) {
 			found = append(found, mark{Channel: all.Stream/in.NPol + k, From: b.From, To: b.To})
+		}
+		for _, d := range recipe.Joined(dropouts[k], 0) {
+			found = append(found, mark{Channel: all.Stream/in.NPol + k, From: d.From, To: d.To, Stop: dropoutStop})
 		}
 		found = append(found, notches[k]...)
 	}

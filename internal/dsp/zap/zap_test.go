@@ -91,7 +91,7 @@ func (s sky) record() flowtest.Signal {
 
 func program(m method.Method, r *recipe.Recipe, in flowtest.Signal, tasks int) flow.Program {
 	shape := flow.Shape{Tasks: tasks, TaskMemory: 1 << 28, Seed: 1, Stored: [][]signal.Box{in.Boxes(in.Meta.Samples/int64(tasks) + 1)}}
-	return must(view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) }))
+	return view.Silenced(must(view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })), r)
 }
 
 func run(p flow.Program, r *recipe.Recipe, in flowtest.Signal) (flowtest.Signal, *recipe.LeftOut) {
@@ -127,7 +127,7 @@ func TestDedispersedInputWithGapsMatchesTheReference(t *testing.T) {
 	}
 }
 
-func TestTwoBitLevelsAreSetBeforeListedTimesAreBlanked(t *testing.T) {
+func TestTwoBitLevelsBesideListedTimesMatchTheReference(t *testing.T) {
 	in := sky{coding: twoBit, bw: 16, nchan: 1, npol: 1, samples: 1 << 14}.record()
 	r := must(recipe.Resolve(recipe.Args{
 		Op: recipe.Dedisperse, DMs: []float64{1}, Output: signal.Filterbank, Average: 16, Interference: recipe.Interference{ZapTime: "0.0003:0.0004"},

@@ -71,7 +71,7 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 	r, err := s.active(ctx, job.ID)
 	c.must(err)
 	r.Run++
-	r.setPlan(next.Plan, &worker.Problem{Layout: next.Plan.Shape.Layout}, nil)
+	r.setPlan(next.Plan, next.problem, nil)
 	c.must(s.save(ctx, r))
 	close(saved)
 

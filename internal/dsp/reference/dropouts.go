@@ -1,0 +1,95 @@
+package reference
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// findDropouts adds the input's dropouts to its gaps, if the job takes them for those.
+func (j *job) findDropouts(ctx context.Context) error {
+	r := *j.recipe
+	if !r.FindsDropouts() {
+		return nil
+	}
+	found := make([][]signal.Gap, r.Input.NChan*int(r.Cells()))
+	err := parallel(ctx, len(found), runtime.GOMAXPROCS(0), func(ctx context.Context, i int) (err error) {
+		found[i], err = j.dropouts(ctx, i/int(r.Cells()), int64(i)%r.Cells())
+		return err
+	})
+	stored, dropouts := r.Gaps, slices.Concat(found...)
+	r.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
+		gaps, err := stored(ctx, box)
+		return signal.ClipGaps(gaps, dropouts, box), err
+	}
+	j.recipe = &r
+	return err
+}
+
+// dropouts returns those of one cell.
+func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []signal.Gap, _ error) {
+	r, npol, skipped := j.recipe, j.recipe.Input.NPol, 0
+	box := signal.Box{Stream: channel * npol, Streams: npol}
+	box.From, box.To = r.Cell(cell)
+	whole := recipe.Range[int64]{From: box.From, To: box.To}
+	if r.View != nil {
+		skipped = r.View.Stream
+	}
+	if r.Narrows() {
+		whole = r.View.Widened(whole)
+	}
+	var lost, dead []stretch
+	for pol := range npol {
+		var zeros []stretch
+		for from := whole.From; from < whole.To; from += recipe.DropoutPart {
+			samples := make([]complex128, min(recipe.DropoutPart, whole.To-from))
+			if err := j.storedSource(skipped+box.Stream+pol)(ctx, from, samples); err != nil {
+				return nil, err
+			}
+			stored, _ := r.Stored(box)
+			zeros = union(append(zeros, zeroRuns(samples, stored.Coding, from)...))
+		}
+		if slices.Contains(zeros, stretch{whole.From, whole.To}) {
+			dead = append(dead, zeros...)
+		} else {
+			lost = append(lost, zeros...)
+		}
+	}
+	if len(dead) == npol {
+		lost = dead
+	}
+	for _, s := range union(lost) {
+		samples := recipe.Range[int64]{From: s.from, To: s.to}
+		if r.Narrows() {
+			samples = r.View.Narrowed(samples)
+		}
+		gaps = signal.ClipGaps(gaps, []signal.Gap{{Stream: box.Stream, Streams: npol, From: samples.From, To: samples.To}}, box)
+	}
+	return gaps, nil
+}
+
+// zeroRuns returns the runs of zeros among some samples that are too long for chance, given the number of the first.
+func zeroRuns(samples []complex128, coding signal.Coding, first int64) (runs []stretch) {
+	var values []float64
+	for i, v := range samples {
+		if values = append(values, []float64{real(v), imag(v)}[:coding.Values()]...); v == 0 {
+			runs = append(runs, stretch{first + int64(i), first + int64(i) + 1})
+		}
+	}
+	var seen, followed float64
+	for i, next := range values[1:] {
+		if values[i] != 0 && seen < recipe.DropoutSample {
+			if seen++; next == 0 {
+				followed++
+			}
+		}
+	}
+	return slices.DeleteFunc(union(runs), func(s stretch) bool {
+		n := float64((s.to - s.from) * coding.Values())
+		return n < float64(min(recipe.SureDropout, len(values))) && math.Pow(followed/max(seen, 1), n) > recipe.DropoutChance
+	})
+}

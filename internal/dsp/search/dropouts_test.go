@@ -1,0 +1,107 @@
+package search_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+)
+
+// drop writes zeros over some seconds of the streams [first, end), and declares no gap.
+func (r *recording) drop(from, to float64, first, end int) *recording {
+	whole := r.Meta.Range(0, r.Meta.Samples)
+	if g, ok := (signal.Gap{Stream: first, Streams: end - first, From: int64(from * r.Meta.Rate), To: int64(to * r.Meta.Rate)}).Clip(whole); ok {
+		g.Clear(r.Data, whole, r.Meta.Coding.Bytes(1))
+	}
+	return r
+}
+
+// withSecondPol adds one that has noise of some amplitude.
+func (r *recording) withSecondPol(amplitude float64) *recording {
+	random, first := rand.New(rand.NewPCG(3, 4)), r.Data
+	r.Meta.NPol, r.Data = 2, nil
+	for row := range slices.Chunk(first, int(2*r.Meta.Samples)) {
+		r.Data = append(r.Data, row...)
+		for range row {
+			r.Data = append(r.Data, byte(int8(math.Round(amplitude*random.NormFloat64()))))
+		}
+	}
+	return r
+}
+
+func TestDropoutsNeitherAddAPulseNorHideOne(t *testing.T) {
+	bright := burst{0.2621, 71, 1e-3, 1}
+	for name, spoil := range map[string]func(*recipe.Args) *recording{
+		"packets of a part of the band": func(*recipe.Args) *recording {
+			r, random := record(64, 2, bright), rand.New(rand.NewPCG(2, 22))
+			for range 400 {
+				at, first := seconds*random.Float64(), 16*random.IntN(4)
+				r.drop(at, at+1e-3, first, first+16)
+			}
+			return r
+		},
+		"a triggered dump": func(*recipe.Args) *recording {
+			r := record(64, 2, bright)
+			for c := range 64 {
+				at := bright.time + bright.dm/2.41e-4*(math.Pow(r.Meta.ChannelFreq(c), -2)-1.0/(400*400))
+				r.drop(0, at-0.012, c, c+1).drop(at+0.012, 1, c, c+1)
+			}
+			return r
+		},
+		"one polarisation": func(*recipe.Args) *recording {
+			return record(4, 2, bright).withSecondPol(10).drop(0.05, 0.09, 1, 2).drop(0.1, 0.13, 5, 6).drop(0.2, 0.25, 3, 4)
+		},
+		"a dead polarisation": func(*recipe.Args) *recording { return record(4, 2, bright).withSecondPol(0) },
+		"dropped frames": func(a *recipe.Args) *recording {
+			a.SK, a.ZapBy = true, recipe.ByFrames
+			return record(4, 2, bright).drop(0.05, 0.1, 0, 1).drop(0.15, 0.25, 2, 4)
+		},
+		"one narrowed channel": func(a *recipe.Args) *recording {
+			*a = recipe.Args{DMRange: "70:72:1", Channels: 1, Average: 64, Selection: recipe.Selection{Band: "399.5:400.5"}}
+			return record(1, 2, bright).drop(0.02, 0.15, 0, 1).drop(0.3, 0.45, 0, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			args := usual(func(a *recipe.Args) { a.DMRange = "40:80:1" })
+			r := spoil(&args)
+			job := r.resolve(t, args)
+			table := r.run(t, job, usualShape).Results[0]
+			r.expect(t, table, bright)
+			check(t, r.verify(t, job, table))
+		})
+	}
+}
+
+func TestAWildSampleHidesNoBurstInAnotherCell(t *testing.T) {
+	r := record(1, 2, bursts[2]).floats()
+	signal.As[float32](r.Data)[2000] = 3e4
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange = "40:60:0.25" }))
+	table := r.run(t, job, usualShape).Results[0]
+	r.expect(t, table, bursts[2])
+	check(t, r.verify(t, job, table))
+}
+
+func TestASeriesHasAGapWhereNoChannelHasData(t *testing.T) {
+	r := record(4, 2)
+	r.lose(0.2, 0.3)
+	r.lose(0.4, 0.401)
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.Output, a.DMRange = signal.Series, "0:100:100" }))
+	m := job.Results[0].Meta
+	gaps, err := weight.Inherited(t.Context(), job, 0, m.Range(0, m.Samples))
+	check(t, err)
+	var lost [2]float64
+	for _, g := range gaps {
+		for trial := range g.Streams {
+			lost[g.Stream+trial] += float64(g.To-g.From) / m.Rate
+		}
+	}
+	const sweep = 0.0255
+	if math.Abs(lost[0]-0.101) > 2e-4 || math.Abs(lost[1]-(0.1-sweep)) > 2e-4 {
+		t.Errorf("the series lack %v s, in %+v", lost, gaps)
+	}
+}

@@ -1,0 +1,103 @@
+package zap
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// usualDropoutBytes is the room that a task has for the marks that it fetches.
+const usualDropoutBytes = 256 << 10
+
+// dropoutStop is the stop band of a mark that stands for a dropout. No notch has it.
+var dropoutStop = recipe.Passband{Low: 1, High: -1}
+
+func isDropout(m mark) bool { return m.Stop == dropoutStop }
+
+// dropoutBytes returns the room that findDropouts needs for each channel.
+func dropoutBytes(r *recipe.Recipe) int64 {
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	return stored.Coding.Plain().Bytes(min(recipe.DropoutPart, stored.Samples)) * int64(stored.NPol)
+}
+
+// findDropouts returns those of each channel of a cell, as recipe/dropouts.go defines them.
+func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell signal.Box, room []byte) ([][]span, error) {
+	stored, _ := r.Stored(cell)
+	coding, whole := stored.Coding.Plain(), span{From: cell.From, To: cell.To}
+	read := func(ctx context.Context, box signal.Box, dst []byte) error {
+		return env.Read(ctx, flow.Read{Box: box}, dst)
+	}
+	if r.Narrows() { // its own samples are never quite zero
+		read, whole = env.(Narrowed).ReadChannel, r.View.Widened(whole)
+	}
+	runs := make([][]span, cell.Streams)
+	for from := whole.From; from < whole.To; from += recipe.DropoutPart {
+		part := signal.Box{Stream: cell.Stream, Streams: cell.Streams, From: from, To: min(from+recipe.DropoutPart, whole.To)}
+		size := int(coding.Bytes(part.Len()))
+		if err := read(ctx, part, room[:size*part.Streams]); err != nil {
+			return nil, err
+		}
+		for i := range runs {
+			if row := room[i*size:][:size]; coding.Bits == 8 {
+				runs[i] = appendZeroRuns(runs[i], signal.As[int8](row), coding.Values(), from)
+			} else {
+				runs[i] = appendZeroRuns(runs[i], signal.As[float32](row), coding.Values(), from)
+			}
+		}
+	}
+	var channels [][]span
+	for pols := range slices.Chunk(runs, stored.NPol) {
+		lost := []span{whole}
+		if live := slices.DeleteFunc(pols, func(zeros []span) bool { return without(lost, zeros) == nil }); len(live) > 0 {
+			lost = slices.Concat(live...)
+		}
+		for i := 0; i < len(lost) && r.Narrows(); i++ {
+			s := r.View.Narrowed(lost[i])
+			lost[i] = span{From: max(s.From, cell.From), To: min(s.To, cell.To)}
+		}
+		channels = append(channels, recipe.Joined(lost, 0))
+	}
+	return channels, nil
+}
+
+// appendZeroRuns adds the dropouts among one stream's values, of which a sample has so many, given the number of the first sample.
+func appendZeroRuns[T int8 | float32](runs []span, values []T, each, first int64) []span {
+	n := int64(len(values))
+	least := min(leastRun(values), n)
+	for at := least - 1; at < n; at += least { // no run that is long enough lies between two of these
+		if values[at] != 0 {
+			continue
+		}
+		from := at
+		for from > 0 && values[from-1] == 0 {
+			from--
+		}
+		for at < n && values[at] == 0 {
+			at++
+		}
+		if run := (span{From: first + (from+each-1)/each, To: first + at/each}); (run.To-run.From)*each >= least {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// leastRun returns the fewest zeros in a row that noise like some values does not give.
+func leastRun[T int8 | float32](values []T) int64 {
+	var seen, followed float64
+	for i := 1; i < len(values) && seen < recipe.DropoutSample; i++ {
+		if values[i-1] != 0 {
+			if seen++; values[i] == 0 {
+				followed++
+			}
+		}
+	}
+	least, share := int64(1), followed/max(seen, 1)
+	for chance := share; chance > recipe.DropoutChance && least < recipe.SureDropout; chance *= share {
+		least++
+	}
+	return least
+}
