@@ -31,6 +31,9 @@ func exportTable(ctx context.Context, c *client.Client, s client.Signal, part *p
 
 // exportSeries writes a .dat for some of a search's DMs, or else for all. Several are named after their DMs.
 func exportSeries(ctx context.Context, s client.Signal, export format.Export, dms []float64, path string) (written, error) {
+	if s.Made == nil {
+		return written{}, errs.Invalid.Errorf("%s was ingested, so its DMs are not known: export it as .npy", s.Ref())
+	}
 	searched, err := s.Made.Args().Searched(s.Meta)
 	if err != nil {
 		return written{}, err

@@ -55,7 +55,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 	if s.Kind != client.Pulses && !s.Withheld {
 		fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, s.Seconds())
 	}
-	if s.Kind.FromSearch() && !s.Withheld {
+	if s.Kind.FromSearch() && s.Made != nil && !s.Withheld {
 		fmt.Fprintf(w, "searched\t%.9g s, in %d channels, at DM %.100s\n", s.Seconds(), s.Made.Request.Channels, s.Made.Request.DMText())
 	}
 	if bins := int64(s.Bins); s.Kind == client.Profile && bins > 0 && s.Samples > bins && !s.Withheld {

@@ -12,6 +12,8 @@ const PulsesInPage = 1 << 13
 // PulseList is a page of a search's table.
 type PulseList struct {
 	Pulses []PulseRow `json:"pulses"`
+	// ReferenceMHz is the frequency at which they are timed.
+	ReferenceMHz float64 `json:"reference"`
 	// Next is what to skip for the next page, and is 0 on the last.
 	Next int64 `json:"next,omitempty"`
 }

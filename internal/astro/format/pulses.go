@@ -3,6 +3,7 @@ package format
 import (
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -27,22 +28,42 @@ func (t PulseTable) Write(path string) error {
 	case ".csv":
 		return WriteFile(path, t.csv())
 	case ".singlepulse":
-		return WriteFile(path, t.singlePulse())
+		return t.writeSinglePulse(path)
 	}
 	return errs.Invalid.Errorf("a table of pulses cannot be written to %q; end the name in .csv or .singlepulse", path)
 }
 
 // csv has the columns of SQL's pulses(). None needs quotes.
 func (t PulseTable) csv() []byte {
-	text, start := []byte("pulse,time,utc,recording_time,dm,snr,width,crowded\n"), t.Filterbank.Start
+	text, start := []byte("pulse,time,utc,recording_time,dm,snr,width,crowded,reference\n"), t.Filterbank.Start
 	for i, p := range t.Rows {
 		var recorded string
 		if t.RecordingStart != nil {
 			recorded = fmt.Sprint(start.Sub(*t.RecordingStart) + p.Time)
 		}
-		text = fmt.Appendf(text, "%d,%v,%v,%s,%v,%v,%v,%t\n", t.First+i, p.Time, start.AddSeconds(p.Time), recorded, p.DM, p.SNR, p.Width, p.Crowded)
+		text = fmt.Appendf(text, "%d,%v,%v,%s,%v,%v,%v,%t,%v\n", t.First+i, p.Time, start.AddSeconds(p.Time), recorded, p.DM, p.SNR, p.Width, p.Crowded, t.ReferenceMHz)
 	}
 	return text
+}
+
+// writeSinglePulse also writes the .inf from which PRESTO takes the epoch, unless that belongs to a .dat.
+func (t PulseTable) writeSinglePulse(path string) error {
+	e, base := &exporting{Export: Export{Meta: t.Filterbank}}, strings.TrimSuffix(path, filepath.Ext(path))
+	defer e.files.discard()
+	paths, texts := []string{path}, [][]byte{t.singlePulse(), prestoInfo(t.Filterbank, e.telescope(false), filepath.Base(base), &e.filled)}
+	if _, err := os.Stat(base + ".dat"); err != nil {
+		paths = append(paths, base+".inf")
+	}
+	for i, path := range paths {
+		file, err := e.files.add(path)
+		if err == nil {
+			err = file.writeAt(texts[i], 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.files.publish()
 }
 
 // singlePulse is PRESTO's list, which times a pulse's middle in the highest channel, as a .dat does.

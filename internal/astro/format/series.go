@@ -16,6 +16,20 @@ func (x Export) Trial(s recipe.Searched, trial int) Export {
 	x.Read = func(ctx context.Context, box signal.Box, dst []byte) error {
 		return read(ctx, box.Moved(trial, 0), dst)
 	}
+	if weights := x.Weights; weights != nil {
+		x.Weights = func(ctx context.Context, box signal.Box, dst []float32) error {
+			return weights(ctx, box.Moved(trial, 0), dst)
+		}
+	}
+	if gaps := x.Gaps; gaps != nil {
+		x.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
+			found, err := gaps(ctx, box.Moved(trial, 0))
+			for i := range found {
+				found[i].Stream -= trial
+			}
+			return found, err
+		}
+	}
 	x.Meta.Kind, x.Meta.NChan, x.summedChannels = signal.Filterbank, 1, s.Filterbank.NChan
 	x.Meta.Dedispersed = &signal.Dedispersion{DM: s.DMs[trial], Constant: recipe.DispersionConstant}
 	return x

@@ -75,6 +75,12 @@ func predicts(model, wanted string) bool {
 	return w.letters == "" || w.letters == m.letters || w.letters == "A" && m.letters == ""
 }
 
+// IsAnother reports whether a recording's source is a pulsar, and not the one that was folded.
+func IsAnother(folded, source string) bool {
+	_, placed := parseName(source)
+	return placed && folded != "" && !predicts(folded, source) && !predicts(source, folded)
+}
+
 // SameSource reports whether two recordings' names for their source mean the same.
 func SameSource(a, b string) bool {
 	m, placedA := parseName(a)

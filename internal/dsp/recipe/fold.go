@@ -148,6 +148,9 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block, period float6
 			return err
 		}
 	}
+	if r.Args.Definition >= strictDefinition {
+		m.Header = HeaderFor(r.Args.Pulsar, *m)
+	}
 	result.Detection.Fold, m.Bins = f, f.Bins
 	if r.Args.Turns == 0 {
 		f.subints, f.Longest, f.Mean = (f.frames+f.Subint-1)/f.Subint, f.Subint, float64(f.Subint)

@@ -139,6 +139,16 @@ func (r *Recipe) foldOne(a *Args) (_ []Result, places []int, _ error) {
 	return own.Results, places, err
 }
 
+// HeaderFor returns a signal's header as it describes a pulsar that is folded in it. The SOURCE and RM of another are not that one's.
+func HeaderFor(pulsar string, m signal.Meta) map[string]string {
+	if !polyco.IsAnother(pulsar, m.Stated("SOURCE")) {
+		return m.Header
+	}
+	header := withKey(m.Header, "SOURCE", pulsar)
+	delete(header, "RM")
+	return header
+}
+
 // asked returns the arguments of the job that would fold only the pulsar of result i, and the result's number in that.
 func (r *Recipe) asked(i int) (Args, int) {
 	if result := &r.Results[i]; r.pulsars != nil {

@@ -27,5 +27,7 @@ func (s *services) listPulses(c *call) (any, error) {
 		page.Pulses = append(page.Pulses, table.PulseRow(number, p))
 		number++
 	}
-	return page, nil
+	searched, err := table.Made.Args().Searched(table.Meta)
+	page.ReferenceMHz = searched.ReferenceMHz
+	return page, err
 }

@@ -138,7 +138,7 @@ func checkShortBatches(r api.IngestRequest) error {
 // Dumps are not held to it, since earlier releases stored such signals.
 func checkProcessing(m signal.Meta) error {
 	switch d := m.Dedispersed; {
-	case m.Kind.FromSearch():
+	case m.Kind == signal.Pulses:
 		return errs.Invalid.Errorf("only a search makes a signal of the kind %s: copy one with `chirpdb dump` and `load`", m.Kind)
 	case time.Unix(m.Start.Unix, 0).UTC().Year() < 1:
 		return errs.Invalid.Errorf("the start %s is before the year 1: give the true one, or none", m.Start)

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -44,7 +45,7 @@ func CheckHead(h dump.Head, name string) error {
 		!within(int64(in.Scan)) || !within(in.Base) || in.Blocks < 0 || in.Total < 0 || in.BatchSamples < 1 || in.BatchSamples > maxSamples {
 		return dump.Damaged("its description contradicts itself")
 	}
-	if !sig.Kind.FromSearch() {
+	if !sig.Kind.FromSearch() || sig.Kind == signal.Series && sig.Made == nil { // series can be ingested too
 		return nil
 	}
 	if sig.Made != nil && sig.Coding.Bits == 32 && !sig.Coding.Complex {

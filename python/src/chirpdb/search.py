@@ -25,6 +25,7 @@ def pulses_of(table: "Signal") -> Any:
     types = COLUMNS | {"crowded": bool}
     frame = pandas.DataFrame(rows, columns=list(types)).astype(types)
     frame["utc"] = pandas.to_datetime(frame["utc"], utc=True, format="ISO8601")
+    frame["reference"] = float(page["reference"])
     return frame
 
 
@@ -34,6 +35,8 @@ def dms_of(result: "Signal") -> NDArray[np.float64]:
     info = result._whole_info()
     if info.get("withheld"):
         raise errors.Denied(f"{result.ref} is private, and so are its DMs")
+    if "made_by" not in info:
+        raise errors.Invalid(f"{result.ref} was ingested, so its DMs are not known")
     request = info["made_by"]["request"]
     if "dm_range" not in request:
         return np.sort(np.array(request["dm"], np.float64))
