@@ -71,7 +71,9 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 	r, err := s.active(ctx, job.ID)
 	c.must(err)
 	r.Run++
-	r.setPlan(next.Plan, next.problem, nil)
+	problem, err := worker.Attach(ctx, s.Store, r.args(), r.Inputs)
+	c.must(err)
+	r.setPlan(next.Plan, problem, nil)
 	c.must(s.save(ctx, r))
 	close(saved)
 
