@@ -45,7 +45,7 @@ def test_a_search_that_meets_its_limit_warns(db, table, name):
 def test_exports_and_dumps_hold_the_same_rows(cluster, db, table, name, tmp_path):
     pulses = table.pulses()
     cluster.run("export", table.ref, "-o", tmp_path / "late.csv", "--from", 2 * PERIOD)
-    late = pandas.read_csv(tmp_path / "late.csv", dtype={"dm": float})
+    late = pandas.read_csv(tmp_path / "late.csv", dtype={"dm": float, "reference": float})
     assert list(late) == list(pulses)
     pandas.testing.assert_frame_equal(late.drop(columns="utc"), pulses[2:].drop(columns="utc").reset_index(drop=True))
     cluster.run("dump", table.ref, "-o", tmp_path / "table.dump")
