@@ -259,7 +259,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 // selected returns the samples of a filterbank that were asked for, and those of them [from, to) that it has.
 // If pulses can have the times asked for although it has none of them, the nearest stands for those.
 func (s *PulseSearch) selected(args Args, m signal.Meta) (asked Range[float64], from, to int64, err error) {
-	if asked, err = args.Selection.asked(m); err != nil {
+	if asked, err = args.asked(m); err != nil {
 		return asked, 0, 0, err
 	}
 	end, beyond := float64(m.Samples), s.Strict && args.Output == signal.Pulses
