@@ -62,7 +62,7 @@ func (j *job) price() (err error) {
 			if err != nil {
 				return nil, err
 			}
-			return p.Stages(), nil
+			return flow.MeasuredStages(p), nil
 		},
 		Graph: func(name string, shape flow.Shape) (schedule.Graph, error) {
 			trial := &job{world: j.world, Case: j.Case, input: in, recipe: j.recipe, choice: plan.Choice{Method: name, Shape: shape}}

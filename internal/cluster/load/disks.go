@@ -90,10 +90,9 @@ func (d *disks) overdue(dir string, limit time.Duration) bool {
 	return busy && time.Since(asked) > limit
 }
 
-// total returns the devices that answer, and their free bytes, with each pool counted once.
-func (d *disks) total() (devices map[uint64]bool, free int64) {
-	devices = map[uint64]bool{}
-	counted := map[string]bool{}
+// total returns the devices that answer, and the free bytes of each pool.
+func (d *disks) total() (devices map[uint64]bool, free map[string]int64) {
+	devices, free = map[uint64]bool{}, map[string]int64{}
 	for _, dir := range d.dirs {
 		d.mu.Lock()
 		s := d.last[dir]
@@ -101,9 +100,7 @@ func (d *disks) total() (devices map[uint64]bool, free int64) {
 		if s == (space{}) || d.overdue(dir, disk.HangLimit) {
 			continue
 		}
-		if devices[s.device] = true; !counted[s.pool] {
-			counted[s.pool], free = true, free+s.free
-		}
+		devices[s.device], free[s.pool] = true, s.free
 	}
 	return devices, free
 }

@@ -208,8 +208,11 @@ func (m *Monitor) refresh() {
 		return
 	}
 	m.disks.refresh(diskTimeout)
-	devices, free := m.disks.total()
-	var kept, reclaimable int64
+	devices, pools := m.disks.total()
+	var free, kept, reclaimable int64
+	for _, bytes := range pools {
+		free += bytes
+	}
 	if m.config.DisksKept != nil {
 		kept, reclaimable = m.config.DisksKept()
 	}
@@ -227,7 +230,7 @@ func (m *Monitor) refresh() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.report
-	m.made, r.DiskFree, r.DiskReclaimable = now.at, max(0, free-kept)+reclaimable, reclaimable
+	m.made, r.DiskFree, r.DiskReclaimable, r.Disks = now.at, max(0, free-kept)+reclaimable, reclaimable, pools
 	r.PoolCores = cmp.Or(len(now.allowed), runtime.NumCPU())
 	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))

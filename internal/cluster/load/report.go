@@ -40,6 +40,8 @@ type Report struct {
 	DiskFree int64 `json:"disk_free"`
 	// DiskReclaimable is the part of it that the node's own third copies would give back.
 	DiskReclaimable int64 `json:"disk_reclaimable,omitempty"`
+	// Disks has the free bytes of each disk, by a name that the nodes of one Machine have in common.
+	Disks map[string]int64 `json:"disks,omitempty"`
 	// Rates has 0 for each that the node has yet to learn.
 	Rates Rates `json:"rates"`
 	// Reached is the most that the link has lately carried in a second, by the kernel's count. Rates.Wire
@@ -61,6 +63,8 @@ type Report struct {
 type Usage struct {
 	MemoryBudget int64 `json:"memory_budget"`
 	MemoryUsed   int64 `json:"memory_used"`
+	// Spilled is the room on the disks that jobs' tiles have taken, and will give back.
+	Spilled int64 `json:"spilled,omitempty"`
 	// Tasks counts the tasks that are running or waiting to.
 	Tasks int `json:"tasks"`
 	// Enlisted is the seconds since the node joined the oldest job that it is in.

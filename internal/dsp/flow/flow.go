@@ -61,6 +61,9 @@ type Stage struct {
 	// Reach is the length of the axis, centred on a task, over which the bytes that
 	// it fetches from Along stages are spread: the sweep, over the signal's length.
 	Reach float64 `json:"reach,omitempty"`
+	// Window is the length of the axis over which a node holds the stage's tiles, if they are freed as
+	// the job goes on. It is 0 if they last until the end. Only MeasuredStages sets it.
+	Window float64 `json:"-"`
 	// Transient says that the stage's tiles grow with the signal, and that fewer sections are better than saving them.
 	Transient bool `json:"transient,omitempty"`
 

@@ -38,6 +38,8 @@ type Job struct {
 	Grant *Grant
 	// Work has the seconds that it still needs of each node.
 	Work map[int]float64
+	// Written is the bytes of its grant's Disk that it has taken for good, and that are therefore no longer free.
+	Written int64
 }
 
 // Grant is what a job is given.
@@ -53,30 +55,31 @@ type Grant struct {
 	// Memory is reserved on each of the nodes, and Disk on all of them together.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`
+	// Spill is the part of Disk that is for tiles.
+	Spill int64 `json:"spill,omitempty"`
 }
 
 // Cluster is the nodes that are up.
 type Cluster struct {
 	Memory map[int]int64 // each one's budget, whether used or not
 	Disk   int64         // free on all
+	// Spilled is the room that running jobs' tiles have taken, which will be free again.
+	Spilled int64
+	// rooms has each node's part of those two, the largest first.
+	rooms  []int64
 	Caches *Caches
 	Surge  float64 // see Lag
 }
 
-// ClusterOf reads the nodes' reports. Nodes on one machine may share a disk, so only the roomiest of them counts.
-// What each would give back is its own.
+// ClusterOf reads the nodes' reports.
 func ClusterOf(reports []load.Report) Cluster {
-	c := Cluster{Memory: make(map[int]int64, len(reports))}
-	counted := map[uint64]int64{} // by machine
+	c := Cluster{Memory: make(map[int]int64, len(reports)), Disk: load.FreeRoom(reports)}
 	for i := range reports {
 		r := &reports[i]
-		c.Memory[r.Node] = r.MemoryBudget
-		empty := r.DiskFree - r.DiskReclaimable
-		c.Disk += max(0, empty-counted[r.Machine]) + r.DiskReclaimable
-		if r.Machine != 0 {
-			counted[r.Machine] = max(counted[r.Machine], empty)
-		}
+		c.Memory[r.Node], c.Spilled, c.rooms = r.MemoryBudget, c.Spilled+r.Spilled, append(c.rooms, r.DiskFree+r.Spilled)
 	}
+	slices.Sort(c.rooms)
+	slices.Reverse(c.rooms)
 	return c
 }
 
@@ -145,7 +148,7 @@ func Place(job *Job, jobs []*Job, c Cluster) (*Grant, []plan.Price) {
 
 // Take starts a job. Until its driver reports, its work is taken to be as it was priced.
 func (j *Job) Take(g *Grant) {
-	if j.Grant, j.Work = g, make(map[int]float64, len(g.Nodes)); len(g.Nodes) == 0 {
+	if j.Grant, j.Work, j.Written = g, make(map[int]float64, len(g.Nodes)), 0; len(g.Nodes) == 0 {
 		return
 	}
 	alt := j.Alternatives.Plans[g.Plan]

@@ -1,9 +1,12 @@
 package admit
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 func TestAFullNodeDoesNotHideTheRoomOfAnotherOnItsMachine(t *testing.T) {
@@ -18,14 +21,65 @@ func TestAFullNodeDoesNotHideTheRoomOfAnotherOnItsMachine(t *testing.T) {
 
 func TestNodesThatShareADiskEachAddTheRoomThatTheyWouldGiveBack(t *testing.T) {
 	var reports []load.Report
+	shared := t.TempDir()
 	for node := range 3 {
 		monitor := load.NewMonitor(load.Config{
-			Node: node, Dirs: []string{t.TempDir()}, Machine: load.Idle{ID: 1, Cores: 1, Free: 1000},
+			Node: node, Dirs: []string{shared}, Machine: load.Idle{ID: 1, Cores: 1, Free: 1000},
 			DisksKept: func() (kept, reclaimable int64) { return 100, 50 },
 		})
 		reports = append(reports, monitor.Report())
 	}
 	if got, want := ClusterOf(reports).Disk, int64(1000-100+3*50); got != want {
 		t.Errorf("jobs may take %d bytes, want %d", got, want)
+	}
+}
+
+func TestNodesOfOneMachineEachAddTheirOwnDisks(t *testing.T) {
+	var reports []load.Report
+	shared := t.TempDir()
+	for node := range 3 {
+		reports = append(reports, load.NewMonitor(load.Config{Node: node, Dirs: []string{t.TempDir(), shared}, Machine: load.Idle{ID: 1, Cores: 1, Free: 1000}}).Report())
+	}
+	if got := ClusterOf(reports).Disk; got != 4000 {
+		t.Errorf("jobs may take %d bytes of four disks of 1000", got)
+	}
+}
+
+// withDisks returns two nodes that each have so many bytes free, and so many of tiles.
+func withDisks(free, spilled int64) Cluster {
+	usage := load.Usage{MemoryBudget: 1, Spilled: spilled}
+	return ClusterOf([]load.Report{{Node: 0, DiskFree: free, Usage: usage}, {Node: 1, DiskFree: free, Usage: usage}})
+}
+
+func needing(user string, nodes int, disk, spill int64) *Job {
+	only := plan.Alternative{Others: nodes, Speed: 1, Seconds: 0.1, Work: 0.1, Disk: disk, Spill: spill}
+	return &Job{ID: user, User: user, Length: 1, Alternatives: &plan.Alternatives{Plans: []plan.Alternative{only}}}
+}
+
+func TestWhatARunningJobHasTakenCountsOnce(t *testing.T) {
+	large := needing("large", 2, 800, 300)
+	Start([]*Job{large}, withDisks(500, 0))
+	large.Written = 400
+	for disk, want := range map[int64]int{200: 1, 201: 0} {
+		if started := Start([]*Job{large, needing("small", 2, disk, 0)}, withDisks(200, 100)); len(started) != want {
+			t.Errorf("%d jobs of %d bytes start beside one that was granted 800 of 1000", len(started), disk)
+		}
+	}
+}
+
+func TestAJobWaitsForTheRoomOfAnothersSpill(t *testing.T) {
+	if err := CheckDisk(needing("small", 2, 100, 0).Alternatives, withDisks(0, 500)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASpillMustFitTheNodesOfItsPlan(t *testing.T) {
+	c, narrow, wide := withDisks(500, 0), needing("a", 1, 600, 600), needing("a", 2, 900, 900)
+	if err := CheckDisk(narrow.Alternatives, c); !errors.Is(err, errs.Overloaded) {
+		t.Errorf("a spill of 600 bytes on a node with 500 got %v", err)
+	}
+	narrow.Alternatives.Plans = append(narrow.Alternatives.Plans, wide.Alternatives.Plans...)
+	if g, _ := Place(narrow, nil, c); len(g.Nodes) != 2 || CheckDisk(narrow.Alternatives, c) != nil {
+		t.Errorf("the job got %+v", g)
 	}
 }

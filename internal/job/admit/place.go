@@ -41,11 +41,13 @@ type view struct {
 	sending         float64 // the holders' mean
 	users           float64 // that its work would delay
 	running         int     // the other jobs that have started
-	disk, allDisk   int64   // that is free and not reserved, and that is free
+	cluster         Cluster
+	// The running jobs have yet to write so many bytes, and may spill so many in all.
+	unwritten, spill int64
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
-	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk, allDisk: c.Disk, caches: c.Caches.of(job)}
+	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), cluster: c, caches: c.Caches.of(job)}
 	for id, budget := range c.Memory {
 		n := &node{id: id, speed: v.alternatives.Speed(id), budget: budget, free: budget}
 		if v.nodes[id] = n; slices.Contains(v.alternatives.Spared, id) {
@@ -101,7 +103,8 @@ func compareNodes(a, b *node, length float64) int {
 
 // enter counts a running job's work and reservations.
 func (v *view) enter(job *Job, earlier bool) {
-	v.running, v.disk = v.running+1, v.disk-job.Grant.Disk
+	v.running++
+	v.unwritten, v.spill = v.unwritten+max(0, job.Grant.Disk-job.Grant.Spill-job.Written), v.spill+job.Grant.Spill
 	for id, seconds := range job.Work {
 		if n := v.nodes[id]; n != nil {
 			if n.all += seconds; earlier {
@@ -128,7 +131,7 @@ func (n *node) fits(memory int64) bool { return 2*n.reservation(memory) <= n.fre
 
 // team returns the best nodes for a plan, but for some. Those that have its memory come first.
 func (v *view) team(b *plan.Alternative, but map[int]bool) []*node {
-	team := make([]*node, 0, b.Holders+b.Others)
+	team := make([]*node, 0, b.Width())
 	take := func(nodes []*node, count int) {
 		for _, fits := range []bool{true, false} {
 			for k := 0; k < len(nodes) && count > 0; k++ {
@@ -183,7 +186,7 @@ type posting struct {
 // post returns the cheapest nodes for a plan. One that reads through caches takes a set of its width
 // that has the input, or fills another. Those sets never overlap, so a hot input gains only as many as fit the cluster.
 func (v *view) post(b *plan.Alternative) posting {
-	best, width := posting{Price: plan.Price{Total: unplaceable}}, b.Holders+b.Others
+	best, width := posting{Price: plan.Price{Total: unplaceable}}, b.Width()
 	var taken map[int]bool
 	for _, set := range v.caches {
 		if b.Placement != plan.Cache {
@@ -229,11 +232,11 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	if len(prices) == 0 {
 		return g, nil
 	}
-	mostDisk := max(v.allDisk, v.alternatives.LeastDisk())
+	mostLacking := v.cluster.lacks(v.cluster.nearestToFitting(v.alternatives))
 	var best posting
 	for k := range prices {
 		p := v.post(&v.alternatives.Plans[k])
-		if v.alternatives.Plans[k].Disk > mostDisk {
+		if v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking {
 			p.Total = unplaceable
 		}
 		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
@@ -246,7 +249,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	}
 	slices.Sort(g.Nodes)
 	g.Crowding, g.Wait = v.delay(float64(len(g.Nodes))), best.Wait
-	g.Memory, g.Disk = alt.Memory, alt.Disk
+	g.Memory, g.Disk, g.Spill = alt.Memory, alt.Disk, alt.Spill
 	return g, prices
 }
 
@@ -258,5 +261,6 @@ func (v *view) hasTime() bool {
 
 // hasRoom reports whether a grant's disk is free, and its memory on all its nodes.
 func (v *view) hasRoom(g *Grant) bool {
-	return g.Disk <= v.disk && !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
+	free := v.cluster.Disk - v.unwritten - max(0, v.spill-v.cluster.Spilled)
+	return g.Disk <= free && !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
 }

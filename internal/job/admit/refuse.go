@@ -1,7 +1,9 @@
 package admit
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,12 +21,33 @@ const (
 
 // CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
 func CheckDisk(t *plan.Alternatives, c Cluster) error {
-	bytes := t.LeastDisk()
-	if bytes > c.Disk {
-		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes",
-			humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(max(0, c.Disk))))
+	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+	switch b, free := c.nearestToFitting(t), c.Disk+c.Spilled; {
+	case c.lacks(b) == 0:
+		return nil
+	case b.Spill > min(free, c.roomOn(b.Width())):
+		return errs.Overloaded.Errorf("the job needs %s of disk for its spill, and the nodes that would run it have %s free; split the job, as by its DMs, or drop signals",
+			size(b.Spill), size(min(free, c.roomOn(b.Width()))))
+	default:
+		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes", size(b.Disk), size(free))
 	}
-	return nil
+}
+
+// roomOn returns the most that so many nodes could spill.
+func (c Cluster) roomOn(nodes int) (bytes int64) {
+	for _, room := range c.rooms[:min(nodes, len(c.rooms))] {
+		bytes += room
+	}
+	return bytes
+}
+
+// lacks returns the bytes of disk that a plan would be short of, even if no other job ran.
+func (c Cluster) lacks(b plan.Alternative) int64 {
+	return max(0, b.Disk-c.Disk-c.Spilled, b.Spill-c.roomOn(b.Width()))
+}
+
+func (c Cluster) nearestToFitting(t *plan.Alternatives) plan.Alternative {
+	return slices.MinFunc(t.Plans, func(a, b plan.Alternative) int { return cmp.Compare(c.lacks(a), c.lacks(b)) })
 }
 
 // CheckQueue says whether a user may add a job to the others. One who has none waiting

@@ -51,7 +51,12 @@ type Alternative struct {
 	// Memory is the bytes that it holds on each node, and Disk those that it writes on all.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`
+	// Spill is the part of Disk that is for tiles, which only its own nodes' disks can take.
+	Spill int64 `json:"spill,omitempty"`
 }
+
+// Width returns the number of its nodes.
+func (b Alternative) Width() int { return b.Holders + b.Others }
 
 // Fill is the cost of filling some nodes' caches, in the terms of an Alternative.
 type Fill struct {
@@ -82,7 +87,7 @@ func (s *Planner) summarize(t *Alternatives, c *candidate) Alternative {
 		Method: c.method.Name, Placement: c.placement, Twice: c.shape.Twice, Relay: c.shape.Relay, Tasks: c.shape.Tasks,
 		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll, Uneven: c.uneven,
 		Seconds: jobSeconds + c.Seconds + move.Seconds/jobs, Work: c.work + move.work/jobs, Serving: c.serving, Fill: fill,
-		Memory: s.memory(c), Disk: s.disk(c),
+		Memory: s.memory(c), Disk: s.disk(c), Spill: s.spillRoom(c),
 	}
 	for _, i := range c.nodes {
 		b.Speed += t.Speed(s.nodes[i].id)
@@ -102,11 +107,6 @@ func (t *Alternatives) Length() float64 {
 	return least
 }
 
-// LeastDisk returns the bytes that the job must write, whichever way it runs.
-func (t *Alternatives) LeastDisk() int64 {
-	return slices.MinFunc(t.Plans, func(a, b Alternative) int { return cmp.Compare(a.Disk, b.Disk) }).Disk
-}
-
 // Trim drops each plan that cannot win, because another is no slower, and needs no more
 // work, disk or nodes of either kind, nor waits longer for them. What a Cache plan costs depends
 // on which nodes have the input by then, so it is compared only with others of its width.
@@ -115,10 +115,11 @@ func (t *Alternatives) Trim() {
 	var kept []Alternative
 	for _, b := range t.Plans {
 		better := func(a Alternative) bool {
-			if (a.Placement == Cache || b.Placement == Cache) && (a.Placement != b.Placement || a.Holders+a.Others != b.Holders+b.Others) {
+			if (a.Placement == Cache || b.Placement == Cache) && (a.Placement != b.Placement || a.Width() != b.Width()) {
 				return false
 			}
-			return a.Work <= b.Work && a.Disk <= b.Disk && a.Holders <= b.Holders && a.Others <= b.Others && (!a.AllToAll || b.AllToAll)
+			lessDisk := a.Disk <= b.Disk && a.Spill*int64(b.Width()) <= b.Spill*int64(a.Width())
+			return a.Work <= b.Work && lessDisk && a.Holders <= b.Holders && a.Others <= b.Others && (!a.AllToAll || b.AllToAll)
 		}
 		if !slices.ContainsFunc(kept, better) {
 			kept = append(kept, b)

@@ -13,7 +13,7 @@ func subbandStages(log2, sweep int) func(string, flow.Shape) ([]flow.Stage, erro
 	return func(string, flow.Shape) ([]flow.Stage, error) {
 		tasks, series := int(n>>21), 15*n/2
 		return []flow.Stage{
-			{Name: "split", Tasks: tasks, Along: true, ReadBytes: 2 * n, KeepBytes: series, Seconds: 4e-9 * float64(n), Memory: 24 << 20},
+			{Name: "split", Tasks: tasks, Along: true, Window: math.Ldexp(1, sweep-log2), ReadBytes: 2 * n, KeepBytes: series, Seconds: 4e-9 * float64(n), Memory: 24 << 20},
 			{Name: "join", Tasks: tasks, Along: true, Reach: math.Ldexp(1, sweep-log2), FetchBytes: series, StoreBytes: 8 * n, Seconds: 7e-9 * float64(n), Memory: 40 << 20},
 		}, nil
 	}

@@ -15,19 +15,21 @@ const (
 	reportLasts = 3 * time.Second
 )
 
-// workLeft is a driver's report: the seconds that its job still needs of each node.
+// workLeft is a driver's report: the seconds that its job still needs of each node, and admit.Job's Written.
 type workLeft struct {
-	ID   string          `json:"id"`
-	Work map[int]float64 `json:"work"`
+	ID      string          `json:"id"`
+	Work    map[int]float64 `json:"work"`
+	Written int64           `json:"written,omitempty"`
 }
 
 // report sends the work that is left. Nothing waits for it, so a run outlives the admitter.
 func (d *driver) report(work map[int]float64) {
+	left := workLeft{d.id, work, written(&d.record.Plan, d.tracker.status().Stages)}
 	go func() {
 		ctx, cancel := context.WithTimeout(d.life, reportLasts)
 		defer cancel()
 		var slow []int
-		if d.askAdmitter(ctx, reportPath, workLeft{d.id, work}, &slow) == nil {
+		if d.askAdmitter(ctx, reportPath, left, &slow) == nil {
 			d.slowDisks.Store(&slow)
 		}
 	}()
@@ -43,7 +45,7 @@ func (s *Service) serveReport(_ context.Context, left workLeft) (slowDisks []int
 	defer a.mu.Unlock()
 	if e := a.mu.jobs[left.ID]; e != nil && e.Grant != nil {
 		e.Report(left.Work)
-		e.heard = monotonic.Now()
+		e.Written, e.heard = left.Written, monotonic.Now()
 		a.nudge()
 	}
 	if time.Since(a.mu.surveyed) > time.Second {

@@ -78,6 +78,8 @@ type driver struct {
 	littered bool
 	// lastJoined has the run that each worker last joined. One that no longer knows that run has restarted.
 	lastJoined map[int]worker.Run
+	// spills has the bytes of tiles that each worker had on disk when it joined the last try.
+	spills map[int]int64
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
@@ -205,13 +207,18 @@ func (d *driver) own(ctx context.Context) (*record, error) {
 func (d *driver) finish(ctx context.Context) {
 	var stalled stall
 	for {
+		began := monotonic.Now()
 		err := d.try(ctx)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		slog.Warn("a job was held up", "job", d.id, "cause", err)
 		d.tracker.heldUp(err)
-		stalled.note(d.tracker.status().TasksDone)
+		if d.blockedBySpill(err) {
+			stalled.noteWork(d.tracker.status().TasksDone, time.Since(began))
+		} else {
+			stalled.note(d.tracker.status().TasksDone)
+		}
 		if errors.Is(err, errs.Overloaded) && d.Store.Files.EmptyCaches(ctx) {
 			// Disks are seen to have room one by one. Each try before two are would leave a lone copy there, and fill it again.
 			sleep.For(ctx, 2*d.Store.Pace)
@@ -248,7 +255,7 @@ func (d *driver) finish(ctx context.Context) {
 			d.enter(unplanned)
 			stalled = stall{}
 		default:
-			if d.abort(ctx, r, d.tracker.status(), api.Failed, err) == nil {
+			if d.abort(ctx, r, d.tracker.status(), api.Failed, d.blameSpill(err)) == nil {
 				d.dismiss()
 				return
 			}
@@ -267,7 +274,7 @@ func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {
 
 // crowdedByItself reports whether an error may be for lack of the room that the job's own lost rows take.
 func (d *driver) crowdedByItself(err error) bool {
-	return d.littered && errors.Is(err, errs.Overloaded)
+	return d.littered && errors.Is(err, errs.Overloaded) && !d.blockedBySpill(err)
 }
 
 // reread waits for the catalog, and returns the record if the job is still ours.

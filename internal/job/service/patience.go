@@ -100,8 +100,21 @@ func (s *stall) note(tasksDone int) {
 	}
 }
 
+// noteWork is note for a job that would finish a task now and then however long it were held up.
+// A try that got further earns back only the time that it ran.
+func (s *stall) noteWork(tasksDone int, ran time.Duration) {
+	before := s.since
+	s.note(tasksDone)
+	if earned := before.Add(ran); !before.IsZero() && earned.Before(s.since) {
+		s.since = earned
+	}
+}
+
 // mayWait reports whether a job that is held up by an error should be tried again.
 func (d *driver) mayWait(s *stall, err error) bool {
+	if d.blockedBySpill(err) {
+		return time.Since(s.since) < spillLimit
+	}
 	limit := stallLimit
 	if d.record.Checkpoint != nil || d.record.GaveUpCheckpoint && errors.Is(err, errs.Overloaded) {
 		limit = savedStallLimit

@@ -29,7 +29,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			if err != nil {
 				return nil, err
 			}
-			return program.Stages(), nil
+			return flow.MeasuredStages(program), nil
 		},
 		Graph: func(method string, shape flow.Shape) (schedule.Graph, error) {
 			program, err := problem.Program(method, shape)

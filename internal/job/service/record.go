@@ -226,7 +226,8 @@ func (r *record) start(at time.Time) {
 func (r *record) demand() *admit.Job {
 	job := &admit.Job{ID: r.ID, User: r.User, Length: r.Length, Due: r.Due, Alternatives: r.Alternatives}
 	if r.State == api.Running {
-		job.Grant, job.Work = cmp.Or(r.Grant, &admit.Grant{Nodes: r.Plan.Nodes, Memory: r.Plan.Memory, Disk: r.Plan.Disk}), map[int]float64{}
+		job.Grant, job.Work = cmp.Or(r.Grant, &admit.Grant{Nodes: r.Plan.Nodes, Memory: r.Plan.Memory, Disk: r.Plan.Disk, Spill: r.Plan.Spill}), map[int]float64{}
+		job.Written = written(&r.Plan, r.Stages)
 		for _, node := range job.Grant.Nodes {
 			job.Work[node] = r.Plan.Seconds / 2
 		}

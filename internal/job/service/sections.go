@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
-	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -65,7 +64,7 @@ func pairedRoom(nodes []load.Report) int64 {
 	for i := range nodes {
 		all, most = all+nodes[i].DiskFree, max(most, nodes[i].DiskFree)
 	}
-	return min(admit.ClusterOf(nodes).Disk, replica.Copies*(all-most)) // nodes may share a disk
+	return min(load.FreeRoom(nodes), replica.Copies*(all-most)) // nodes may share a disk
 }
 
 // cutSections returns the passes of a plan that is long enough to have any. A transpose has

@@ -48,6 +48,7 @@ type Set struct {
 
 	resident *list.Element // nil once it is being spilled, or removed
 	removed  bool
+	closed   bool // its file
 }
 
 // NewSet makes room for tiles of these sizes, and returns them to be filled.
@@ -97,6 +98,7 @@ type Store struct {
 		bytes    int64
 		listed   int64 // see Set.entries
 		spills   int
+		spilled  int64 // bytes in files
 		// crowded is set if the last Shrink found more than half of its budget used, and no ample room.
 		crowded bool
 	}
@@ -174,6 +176,25 @@ func (s *Store) Resident() int64 {
 	return s.mu.bytes
 }
 
+// Spilled returns the bytes of tiles on disk.
+func (s *Store) Spilled() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.spilled
+}
+
+// SpilledBy returns one run's part of those.
+func (s *Store) SpilledBy(run string) (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, set := range s.mu.runs[run] {
+		if set.file != nil {
+			bytes += int64(set.file.size)
+		}
+	}
+	return bytes
+}
+
 // Shrink spills sets until at most budget bytes are in memory, with the lists of all sets, and returns how
 // many it wrote.
 func (s *Store) Shrink(budget int64) (spilled int64, err error) {
@@ -192,7 +213,9 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 		file, err := s.spill(first, data)
 		s.mu.Lock()
 		set.readers--
-		set.file = file
+		if set.file = file; err == nil {
+			s.mu.spilled += int64(file.size)
+		}
 		if err != nil && !set.removed {
 			set.resident = s.mu.resident.PushFront(set)
 			s.mu.bytes += int64(len(data))
@@ -234,7 +257,8 @@ func (s *Store) tidy(set *Set) {
 	if set.removed || set.file != nil {
 		set.buffer.Release()
 	}
-	if set.removed && set.file != nil && set.fileReaders == 0 {
+	if set.removed && set.file != nil && set.fileReaders == 0 && !set.closed {
+		set.closed, s.mu.spilled = true, s.mu.spilled-int64(set.file.size)
 		go set.file.file.Close() // freeing a large file's blocks is slow
 	}
 }

@@ -98,7 +98,7 @@ func New(c Config) *Worker {
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
 		tasks, memory := w.gate.usage()
-		return load.Usage{MemoryBudget: c.Memory, MemoryUsed: memory + w.tiles.Resident(), Tasks: tasks, Enlisted: w.enlisted()}
+		return load.Usage{MemoryBudget: c.Memory, MemoryUsed: memory + w.tiles.Resident(), Spilled: w.tiles.Spilled(), Tasks: tasks, Enlisted: w.enlisted()}
 	})
 	return w
 }
@@ -170,6 +170,7 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	if j.Epoch >= r.epoch {
 		r.epoch, r.driver = j.Epoch, j.Driver
 	}
+	joined.Spilled = w.tiles.SpilledBy(r.String())
 	for task, report := range r.done {
 		report.Freed = !w.tiles.Has(r.String(), task)
 		joined.Held = append(joined.Held, report)

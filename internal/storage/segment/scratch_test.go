@@ -3,12 +3,14 @@ package segment_test
 import (
 	"bytes"
 	"errors"
+	"os"
 	"testing"
 	"testing/synctest"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
 // hangingFile is a scratch file on a hangingDisk.
@@ -75,4 +77,27 @@ func TestScratchFilesDoNotWaitForAHungDisk(t *testing.T) {
 			t.Error("a read that was given up wrote to its caller's memory")
 		}
 	})
+}
+
+func TestSpillLeavesTheRoomOfIngest(t *testing.T) {
+	const reserve, room = 1 << 30, 100 << 20
+	d := &sized{Disk: segmenttest.NewDisk()}
+	d.free.Store(reserve + room)
+	s, tiles := open(d), make([]byte, 20<<20)
+	for {
+		f, err := s.Spill(func(string) (disk.ScratchFile, error) { return os.OpenFile(os.DevNull, os.O_RDWR, 0) }, "")
+		if err == nil {
+			defer f.Close()
+			_, err = f.Write(tiles)
+		}
+		if errors.Is(err, errs.Overloaded) {
+			break
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		d.free.Add(-int64(len(tiles)))
+	}
+	if left := d.free.Load() - reserve; left < (reserve+room)/20 || left == room {
+		t.Errorf("tiles left %d MiB of %d", left>>20, room>>20)
+	}
 }

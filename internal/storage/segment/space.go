@@ -38,12 +38,14 @@ type space struct {
 	spare          int64 // see Status.Spare
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
-	refused        bool
-	catalog        bool // see HostCatalog
-	beside         int64
-	promised       int64     // see Promise
-	reclaimedUntil time.Time // see Reclaim
-	reclaimable    int64     // see Status.Reclaimable
+	refused bool
+	catalog bool // see HostCatalog
+	beside  int64
+	// spilled is the bytes in open files of Spill, and spilling those that are being written to them.
+	spilled, spilling int64
+	promised          int64     // see Promise
+	reclaimedUntil    time.Time // see Reclaim
+	reclaimable       int64     // see Status.Reclaimable
 }
 
 // HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
@@ -85,7 +87,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	if s.failure = cmp.Or(s.failure, err); s.failure != nil { // the first cause says the most
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
-	capacity, reserve := min(free+s.totals.all.Bytes, total), min(total/reserveShare, maxReserve)
+	capacity, reserve := min(free+s.totals.all.Bytes+s.space.spilled, total), min(total/reserveShare, maxReserve)
 	var forCatalog int64
 	if s.space.catalog {
 		forCatalog = min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)
@@ -100,7 +102,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	if c != Essential && (s.space.full || size > room+reserve/2) {
 		return s.errFull()
 	}
-	if c == Job && s.space.reserved {
+	if c == Job && room-s.space.spilling <= forIngest {
 		return errs.Overloaded.Errorf("the disk of segment %d is full, but for room that is kept for ingest", s.ID)
 	}
 	return nil
