@@ -30,7 +30,32 @@ func init() {
 		Short: "Save the catalog of a running cluster: names, versions, jobs and users, but no samples",
 		Args:  cobra.ExactArgs(1),
 		RunE:  connected(backUpCatalog),
-	}, restoreCommand()))
+	}, restoreCommand(), createCommand()))
+}
+
+func createCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create --dir D",
+		Short: "Let a new cluster start for the first time without one or two of its nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := openCluster()
+			if err != nil {
+				return err
+			}
+			if err := dir.CreateCatalog(cmd.Context()); err != nil {
+				return err
+			}
+			c, err := connectTo(dir, global.via)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			return catalogStatus(cmd.Context(), c, nil)
+		},
+	}
+	dirFlag(cmd.Flags())
+	return cmd
 }
 
 func catalogStatus(ctx context.Context, c *client.Client, _ []string) error {

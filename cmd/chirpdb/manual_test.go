@@ -131,7 +131,7 @@ func (o *observatory) start(node int) {
 	for disk := range o.disks[node] {
 		dirs = append(dirs, fmt.Sprintf("%s/m%d/data%d", o.home, node, disk))
 	}
-	service := o.command(fmt.Sprintf("ulimit -v 8000000; chirpdb node --dir m%[1]d/node --segment-dirs %s --memory 128MiB --cores 1 --repair-after %s --tick %s 2>>m%[1]d.log & read -r _ || kill $!; wait $!",
+	service := o.command(fmt.Sprintf("ulimit -v 8000000; chirpdb node --dir m%[1]d/node --segment-dirs=%s --memory 128MiB --cores 1 --repair-after %s --tick %s 2>>m%[1]d.log & read -r _ || kill $!; wait $!",
 		node, strings.Join(dirs, ","), manualRepairAfter, clustertest.Tick))
 	pipe, err := service.StdinPipe()
 	o.check(err)

@@ -150,6 +150,8 @@ func (s clusterStatus) print(w io.Writer) {
 				n.Problem += fmt.Sprintf("segment %d has failed: %s. ", segment.Segment, segment.Failure)
 			} else if s.Storage != nil && slices.Contains(s.Storage.DrainedSegments, segment.Segment) {
 				n.Problem += fmt.Sprintf("segment %d is drained. ", segment.Segment)
+			} else if slices.Contains(n.DrainingSegments, segment.Segment) && slices.Contains(n.Catalog.Segments, segment.Segment) {
+				n.Problem += fmt.Sprintf("segment %d is draining, and has %d files left, and the catalog's log. ", segment.Segment, segment.Files)
 			} else if slices.Contains(n.DrainingSegments, segment.Segment) {
 				n.Problem += fmt.Sprintf("segment %d is draining, and has %d files left. ", segment.Segment, segment.Files)
 			} else if segment.Full {
@@ -158,6 +160,12 @@ func (s clusterStatus) print(w io.Writer) {
 			for _, dir := range segment.LostDirs {
 				n.Problem += fmt.Sprintf("segment %d has lost its directory %s. ", segment.Segment, dir)
 			}
+		}
+		if n.Catalog.Refuge != "" {
+			n.Problem += fmt.Sprintf("the catalog's log is in %s for now, since its proper disk failed, filled or was drained. ", n.Catalog.Refuge)
+		}
+		if n.Catalog.Joining {
+			n.Problem += "its member of the catalog is joining. "
 		}
 		if !n.MaintainedUntil.IsZero() {
 			n.Problem = fmt.Sprintf("under maintenance until %s. ", timeText(n.MaintainedUntil)) + n.Problem

@@ -64,8 +64,11 @@ func TestNeitherAPausedNodeNorAUserTakesASecondCatalogForTheFirst(t *testing.T) 
 	o.run("chirpdb project add first")
 	func() {
 		defer o.pause(3)()
+		o.run("rm m0.log")
 		o.setUpAfresh("image", 0, 1, 2)
-		o.await("", "chirpdb list --via 0 --cluster image")
+		o.await("a new catalog is not begun while nodes [3] do not answer", "cat m0.log")
+		o.refused("has had a catalog", "chirpdb catalog create")
+		o.await("", "chirpdb catalog create --dir image || chirpdb list --via 0 --cluster image")
 	}()
 	o.await("the cluster has two catalogs", "cat m3.log")
 	o.run("chirpdb project add second --cluster image --via 0")
@@ -85,4 +88,55 @@ func TestNeitherAPausedNodeNorAUserTakesASecondCatalogForTheFirst(t *testing.T) 
 	o.run("chirpdb catalog restore --dir m3/node --segment-dirs $HOME/m3/data0,$HOME/m3/data1 --users '*' --accept-loss")
 	o.start(3)
 	o.await("first", "chirpdb project list")
+}
+
+// reinstall sets up three machines again from their first images, with their sample disks unmounted. It returns a function that stops them and mounts those.
+func (o *observatory) reinstall() (mount func()) {
+	for node := range 3 {
+		o.stop(node)
+	}
+	for node := range 3 {
+		o.run("mv m%[1]d away%[1]d; mkdir m%[1]d; cp -r image/nodes/%[1]d m%[1]d/node; rm m%[1]d.log", node)
+		o.disks[node] = 0
+		o.start(node)
+	}
+	return func() {
+		for node := range 3 {
+			o.stop(node)
+			o.run("mv away%[1]d/data? m%[1]d; rm -r m%[1]d/node/segment-*", node)
+			o.disks[node] = 2
+		}
+	}
+}
+
+func TestAnUnusedSecondCatalogGivesWayToTheFirst(t *testing.T) {
+	t.Parallel()
+	o := newObservatory(t, 3)
+	o.found(3)
+	o.run("chirpdb project add first")
+	mount := o.reinstall()
+	o.await("only when an administrator who has known none", "chirpdb cluster status || cat m0.log")
+	for node := range 3 {
+		o.await("", "chirpdb list --cluster image --via %d", node)
+	}
+	mount()
+	for node := range 3 {
+		o.start(node)
+	}
+	o.await("first", "chirpdb project list")
+	o.run("ls m0/node/catalog/lost+found/log-*")
+}
+
+func TestANodeWithTwoUsedCatalogsKeepsBothAndRefusesToStart(t *testing.T) {
+	t.Parallel()
+	o := newObservatory(t, 3)
+	o.found(3)
+	o.run("chirpdb project add first")
+	mount := o.reinstall()
+	o.await("", "chirpdb list --cluster image --via 0")
+	o.run("chirpdb project add second --cluster image")
+	o.await("", "grep -rq event/new m0/node/catalog")
+	mount()
+	o.refused("both have been used", "chirpdb node --dir m0/node --segment-dirs $HOME/m0/data0,$HOME/m0/data1")
+	o.run("ls m0/node/catalog/log-* m0/data0/*/segment-*/catalog/log-*")
 }

@@ -75,7 +75,20 @@ type NodeStatus struct {
 	Cores    int             `json:"cores"`
 	Memory   int64           `json:"memory"` // the budget for jobs, in bytes
 	Segments []SegmentStatus `json:"segments"`
+	Catalog  CatalogMember   `json:"catalog,omitzero"`
 	NodeLoad
+}
+
+// CatalogMember describes a node's member of the catalog.
+type CatalogMember struct {
+	// Segments lists those that have a log that the node needs.
+	Segments []int `json:"segments,omitempty"`
+	// Refuge is the directory that it runs in, if that is not where the node's options put it.
+	Refuge string `json:"refuge,omitempty"`
+	// Moving says that it is about to rejoin on another disk.
+	Moving bool `json:"moving,omitempty"`
+	// Joining says that it lacks a copy of the catalog, or a leader.
+	Joining bool `json:"joining,omitempty"`
 }
 
 // Space returns the bytes that the node's segments hold, and those for which they have room.

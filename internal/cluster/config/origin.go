@@ -1,14 +1,47 @@
 package config
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
+
+// CreatePath is where a node takes leave to found a catalog while some others are silent.
+const CreatePath = rpc.Prefix + "create"
+
+// CreateCatalog gives that leave to the first node that answers.
+func (c *Cluster) CreateCatalog(ctx context.Context) error {
+	if _, known := c.origin(); known {
+		return errs.Exists.Errorf("the cluster in %s has had a catalog: start its nodes, or see `chirpdb catalog restore --help`", c.Dir)
+	}
+	probe, err := c.newProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.Close()
+	for _, n := range c.Members() {
+		if err = probe.Call(ctx, n.ID, CreatePath, struct{}{}, nil); !errors.Is(err, errs.Unavailable) {
+			break
+		}
+	}
+	return err
+}
+
+// origin returns that of the catalog that has answered this directory's administrator, if any has.
+func (c *Cluster) origin() (_ trust.Origin, known bool) {
+	admin, err := OpenCredential(c.Dir)
+	if err != nil {
+		return trust.Origin{}, false
+	}
+	return admin.Identity.Origin()
+}
 
 // NoteFounded records that the catalog has answered, so that no later copy of a node's directory can found another.
 func (c *Cluster) NoteFounded() (err error) {

@@ -179,6 +179,8 @@ func (c *child) keepReporting() {
 			self := s.Cluster().Member(s.MemberID())
 			// A founder that can't send its copy is elected, but commits nothing. Its first entries are of term 1.
 			now.HasLeader, now.Learner = s.Leader() != 0 && s.Term() > 1, self == nil || self.IsLearner
+		} else {
+			now.Copying = true // it makes dozens of syncs before it has a port
 		}
 		if now != last || time.Since(said) > c.Timeouts.Election/2 {
 			last, said = now, monotonic.Now()

@@ -1,12 +1,17 @@
 package etcd
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -69,4 +74,24 @@ func ReadLog(dir string) (Log, error) {
 		return Log{}, errs.Corrupt.Errorf("the log in %s has no database", dir)
 	}
 	return l, nil
+}
+
+// MayHave reports false only if no record in the log or its database has a key with some prefix.
+func (l Log) MayHave(prefix string) bool {
+	has := func(record []byte) bool { return bytes.Contains(record, []byte(prefix)) }
+	db, err := bbolt.Open(l.database, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return true
+	}
+	defer db.Close()
+	return slices.ContainsFunc(l.entries, func(e *raftpb.Entry) bool { return has(e.Data) }) || db.View(func(tx *bbolt.Tx) error {
+		return tx.ForEach(func(name []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(_, record []byte) error {
+				if bytes.Equal(name, schema.Key.Name()) && has(record) {
+					return fs.ErrExist
+				}
+				return nil
+			})
+		})
+	}) != nil
 }

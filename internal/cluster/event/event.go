@@ -22,9 +22,11 @@ import (
 )
 
 const (
+	// Prefix starts every key of the events.
+	Prefix = "event/"
 	// LoosePrefix and an ID are the key of an api.Event that is in no page yet.
-	LoosePrefix = "event/new/"
-	pagesPrefix = "event/archive/"
+	LoosePrefix = Prefix + "new/"
+	pagesPrefix = Prefix + "archive/"
 	// Budget is a thirty-second of the catalog.
 	Budget = 256 << 20
 	// leastArchived is the fewest events that are worth rewriting the newest page for.

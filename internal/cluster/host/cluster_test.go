@@ -75,6 +75,7 @@ func open(ctx context.Context, cfg host.Config) *host.Host {
 	cfg.Identity = identity(cfg)
 	h, mux := must(host.Open(cfg)), http.NewServeMux()
 	h.Routes(mux)
+	h.AllowFounding(recovery.DespiteSilence)
 	go rpc.Serve(ctx, must(net.Listen("tcp", cfg.Nodes[cfg.Node].Addr)), cfg.Identity, mux) //nolint:errcheck // ends with ctx
 	return h
 }

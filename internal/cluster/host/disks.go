@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -35,11 +34,15 @@ type disks struct {
 	leftOut, doubtful []*home
 	// fixed has floorFile.
 	fixed *home
-	// current is the index of the home in use. It moves on when that fails.
+	// current is the index of the home in which the next member starts. It moves on when that fails.
 	current atomic.Int32
 	// lock is held by the node and by its member, so a later node process waits for both to end.
 	lock    *os.File
 	process atomic.Pointer[runningMember]
+	// latestHome is that of the latest log, until the running member's has taken its place.
+	latestHome atomic.Pointer[home]
+	// floor is the last that this process has raised.
+	floor atomic.Pointer[recovery.Position]
 
 	// promise is the last one saved in the home promisedAt.
 	promise    uint64
@@ -54,7 +57,7 @@ func newDisks(h *Host) (*disks, error) {
 	for _, dir := range h.cfg.homes() {
 		d.homes = append(d.homes, &home{dir: dir})
 	}
-	d.all, d.fixed = slices.Clone(d.homes), &home{dir: cmp.Or(h.cfg.Fixed, h.cfg.Dir)}
+	d.all, d.fixed = slices.Clone(d.homes), &home{dir: h.cfg.fixed()}
 	for _, dir := range h.cfg.formerHomes() {
 		d.all = append(d.all, &home{dir: dir})
 	}
@@ -99,17 +102,23 @@ func (d *disks) leave(h *home, why error) {
 // Load reads every home, since one that failed may have come back. The highest promise stands.
 func (d *disks) Load() (s recovery.Stored) {
 	d.latest, d.running = "", ""
-	if _, err := os.Stat(filepath.Join(d.host.cfg.Dir, founderFile)); err == nil {
-		s.Log = &recovery.Position{}
-	}
+	// A disk that was away or left out when the logs were cleared has an old one. That must not stand in for a later one that is away now.
+	floor, _ := within(d.fixed, d.limit(), func() (recovery.Position, error) { return d.fixed.readFloor(), nil }) // it is zero if it can't be read
+	var latestHome *home
 	var sound, leftOut []storedLog
 	for _, h := range slices.Concat(d.all, d.leftOut) {
-		c, err := within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) })
+		c, err := d.read(h)
 		if err != nil {
 			slog.Warn("reading the catalog's files", "error", err)
 			d.leave(h, err)
 		}
 		s.Promise = max(s.Promise, c.promise)
+		if c.marked {
+			s.Log = &recovery.Position{}
+		}
+		if c.floor.Compare(floor) > 0 {
+			floor = c.floor
+		}
 		if c.witnessed.Compare(s.Witnessed) > 0 {
 			s.Witnessed = c.witnessed
 		}
@@ -132,29 +141,37 @@ func (d *disks) Load() (s recovery.Stored) {
 	// Members that keep failing must not fill the disk. The log from before the trouble is kept, and the latest two.
 	slices.SortFunc(sound, func(a, b storedLog) int { return a.end.Compare(b.end) })
 	for i, l := range sound {
-		if s.Log, d.latest = &l.end, l.dir; i > 0 && i < len(sound)-2 {
+		if s.Log, d.latest, latestHome = &l.end, l.dir, l.home; i > 0 && i < len(sound)-2 {
 			d.discard(l)
 		}
 	}
 	for _, l := range leftOut {
 		if s.Log == nil || l.end.Compare(*s.Log) > 0 {
-			s.Log, d.latest = &l.end, l.dir
+			s.Log, d.latest, latestHome = &l.end, l.dir, l.home
 		}
 	}
-	// A disk that was away or left out when the logs were cleared has an old one. That must not stand in for a later one that is away now.
-	floor, _ := within(d.fixed, d.limit(), func() (floor recovery.Position, _ error) { // it is zero if it can't be read
-		readSealed(filepath.Join(d.fixed.dir, floorFile), &floor)
-		return floor, nil
-	})
+	// A node's first member starts where its last ran, which may have left a draining segment.
+	if i := slices.Index(d.homes, latestHome); i >= 0 && d.process.Load() == nil && d.promisedAt == nil && d.rank(latestHome) == properHome {
+		d.current.Store(int32(i))
+	}
+	d.latestHome.Store(latestHome)
 	outranked := d.outranked(s.Log)
 	s.Outdated = s.Log != nil && (outranked || s.Log.Compare(floor) < 0)
 	return s
 }
 
+// read gives nothing of a rival's home.
+func (d *disks) read(h *home) (contents, error) {
+	if err := d.use(h, func() error { return nil }); err != nil {
+		return contents{}, err
+	}
+	return within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) })
+}
+
 // outranked reports whether a doubtful home has a later log than the node's own, which may be nil.
 func (d *disks) outranked(own *recovery.Position) bool {
 	return slices.ContainsFunc(d.doubtful, func(h *home) bool {
-		c, _ := within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) }) // it is empty if it can't be read
+		c, _ := d.read(h) // it is empty if it can't be read
 		later := slices.ContainsFunc(c.logs, func(l storedLog) bool { return l.err == nil && (own == nil || l.end.Compare(*own) > 0) })
 		if later {
 			slog.Warn("a former data directory has a later log of the catalog, which is the original's if this node is a copy. "+
@@ -185,7 +202,7 @@ func (d *disks) SavePromise(incarnation uint64) (err error) {
 		if d.promisedAt == h && d.promise == incarnation {
 			return nil
 		}
-		if err = h.do(d.limit(), func() error { return h.write(promiseFile, text) }); err == nil {
+		if err = d.use(h, func() error { return h.write(promiseFile, text) }); err == nil {
 			d.promise, d.promisedAt = incarnation, h
 			return nil
 		}
@@ -219,10 +236,13 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	running := &runningMember{p, d, h, spec.Timeouts.Election}
-	d.process.Store(running)
+	running := &runningMember{p, d, h, spec.Dir, spec.Timeouts.Election}
+	last := d.process.Swap(running)
 	p.Withdraw(d.host.Roster().Withdrawn) // it may just have grown
 	d.running = spec.Dir
+	if last == nil || last.home != h {
+		d.host.saveRosterSoon()
+	}
 	go d.watch(p, h)
 	return running, nil
 }
@@ -235,8 +255,8 @@ func (d *disks) watch(p Process, h *home) {
 			return
 		case <-time.After(d.limit() / 4):
 		}
-		if err := h.do(d.limit(), func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes) > 1 {
-			d.leave(h, err)
+		if err := d.use(h, func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes) > 1 {
+			d.failedIn(h, err)
 			p.Stop()
 			return
 		}
@@ -248,6 +268,7 @@ type runningMember struct {
 	Process
 	disks *disks
 	home  *home
+	dir   string
 	// election is the timeout that it was started with.
 	election time.Duration
 }
@@ -256,7 +277,7 @@ type runningMember struct {
 func (m runningMember) Stop() {
 	m.Process.Stop()
 	if m.disks.promisedAt = nil; m.State().Damaged || m.State().Full {
-		m.disks.leave(m.home, errors.New("it failed there"))
+		m.disks.failedIn(m.home, errors.New("it failed there"))
 	}
 }
 
@@ -264,11 +285,11 @@ func (m runningMember) Stop() {
 func (d *disks) Prune(restored uint64) {
 	keep := d.running
 	for _, h := range d.all {
-		if err := h.do(d.limit(), func() error { return h.prune(keep, restored) }); err != nil {
+		if err := d.use(h, func() error { return h.prune(keep, restored) }); err != nil {
 			slog.Warn("clearing away the catalog's old logs", "error", err)
 		}
 	}
-	if keep == "" {
+	if d.latestHome.Store(nil); keep == "" {
 		return
 	}
 	if err := d.raiseFloor(keep); err != nil {
@@ -280,7 +301,7 @@ func (d *disks) Prune(restored uint64) {
 
 func (d *disks) raiseFloor(running string) error {
 	members := d.host.cfg.Members
-	floor, err := within(d.home(), d.limit(), func() (recovery.Position, error) {
+	floor, err := within(d.process.Load().home, d.limit(), func() (recovery.Position, error) {
 		incarnation, _ := parseLogName(filepath.Base(running))
 		log, err := members.ReadLog(running)
 		return recovery.Position{Incarnation: incarnation, Term: log.Term, Index: log.Index}, err
@@ -288,8 +309,8 @@ func (d *disks) raiseFloor(running string) error {
 	if err != nil {
 		return err
 	}
-	text, _ := binary.Append(nil, binary.LittleEndian, floor) // its size is fixed
-	return d.fixed.do(d.limit(), func() error { return d.fixed.write(floorFile, sealed(text)) })
+	d.floor.Store(&floor)
+	return d.fixed.do(d.limit(), func() error { return d.fixed.writeFloor(floor) })
 }
 
 func (d *disks) DropRestore() error { return dropRestore(d.host.cfg.Dir) }

@@ -19,7 +19,7 @@ import (
 const (
 	promiseFile = "promise"
 	probeFile   = "probe"
-	// floorFile is only in Config.Fixed. It has where the node's log ended when it last cleared away the others.
+	// floorFile has where the node's log ended when it last cleared away the others. It is in Config.Fixed, and beside any that were missed.
 	floorFile = "floor"
 	asideDir  = "lost+found"
 	// logName takes the incarnation and the member's id.
@@ -37,6 +37,7 @@ type home struct {
 	readOnly bool
 	// overdue counts the operations that were given up on, and have yet to return.
 	overdue atomic.Int32
+	rest    atomic.Pointer[rest]
 }
 
 var errHung = errors.New("does not answer")
@@ -95,6 +96,17 @@ func readSealed(path string, v any) {
 	}
 }
 
+// readFloor returns the zero Position if it can't be read.
+func (h *home) readFloor() (floor recovery.Position) {
+	readSealed(filepath.Join(h.dir, floorFile), &floor)
+	return floor
+}
+
+func (h *home) writeFloor(floor recovery.Position) error {
+	text, _ := binary.Append(nil, binary.LittleEndian, floor) // its size is fixed
+	return h.write(floorFile, sealed(text))
+}
+
 // storedLog is a member's directory.
 type storedLog struct {
 	home *home
@@ -139,9 +151,11 @@ func (h *home) logs() (logs []storedLog, err error) {
 
 // contents is what a home holds.
 type contents struct {
-	promise   uint64
-	witnessed recovery.Position
-	logs      []storedLog
+	promise          uint64
+	witnessed, floor recovery.Position
+	// marked is set if it has founderFile.
+	marked bool
+	logs   []storedLog
 }
 
 func (h *home) read(members Members) (c contents, err error) {
@@ -151,7 +165,8 @@ func (h *home) read(members Members) (c contents, err error) {
 		Mark   recovery.Position
 	}
 	readSealed(filepath.Join(h.dir, witnessFile), &witness)
-	c.witnessed = witness.Mark
+	_, err = os.Stat(filepath.Join(h.dir, founderFile))
+	c.witnessed, c.floor, c.marked = witness.Mark, h.readFloor(), err == nil
 	c.logs, err = h.logs()
 	for i, l := range c.logs {
 		if !h.readOnly {

@@ -39,8 +39,10 @@ type Config struct {
 	// Dir is the catalog's own directory on this node.
 	Dir string
 	// Homes lists the directories in which a member may keep its files, best first. It moves to the next if one fails.
-	// Each is made only if its parent exists. Dir comes last, unless it is listed.
+	// Each is made only if its parent exists. If Dir is listed, it alone is a proper home. If not, it is the last refuge.
 	Homes []string
+	// Segments has the directory of each segment, which is the parent of any home on it.
+	Segments map[int]string
 	// Former lists directories in which a member may have kept its files under other options. Their logs are read and cleared away, but none is made there.
 	Former []string
 	// LeftOut lists such directories on disks that the node has not been given. They are only read.
@@ -51,6 +53,8 @@ type Config struct {
 	ForgetLeftOut func() error `json:"-"`
 	// Fixed is a directory that the node has whatever its options. It is Dir if empty.
 	Fixed string
+	// SignsOfUse lists prefixes, of which some key has one once anything has been done in a catalog.
+	SignsOfUse []string
 	// Listen is where a member on this node listens.
 	Listen string
 	// Nodes is the cluster when this node's settings were written, indexed by number.
@@ -76,6 +80,8 @@ func (c Config) homes() []string {
 	return append(slices.Clip(c.Homes), c.Dir)
 }
 
+func (c Config) fixed() string { return cmp.Or(c.Fixed, c.Dir) }
+
 func (c Config) formerHomes() []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.Former))), func(dir string) bool { return slices.Contains(c.homes(), dir) })
 }
@@ -100,6 +106,7 @@ type Host struct {
 	joined  uint64 // Roster.Restored, as Join found it
 	now     atomic.Pointer[func() time.Time]
 	refused chan error
+	told    atomic.Bool   // the first founder, of leave to found
 	unsaved chan struct{} // the roster has changed
 	turn    chan struct{} // full while a node that this one relays for is joining
 
@@ -124,7 +131,11 @@ func Open(cfg Config) (*Host, error) {
 	cfg.Members = cmp.Or[Members](cfg.Members, children{})
 	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
 	h.UseClock(time.Now)
-	r, id := cfg.readRoster(), cfg.Identity
+	copies, err := cfg.settleRivals()
+	if err != nil {
+		return nil, err
+	}
+	r, id := cfg.newestRoster(copies), cfg.Identity
 	// Only the roster speaks of removals: a restore may have undone those in the settings.
 	kept := slices.DeleteFunc(slices.Clone(cfg.Nodes), func(n member.Node) bool { return n.State == member.Removed })
 	id.Withdraw(r.Withdrawn.With(withdrawn(kept)))
@@ -157,6 +168,7 @@ func Open(cfg Config) (*Host, error) {
 		}
 	})
 	h.tasks.Go(func() { h.saveRosters(h.life) })
+	go h.disks.tendHomes(h.life) // Close does not wait for a disk that hangs
 	return h, nil
 }
 
@@ -175,6 +187,17 @@ func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }
 
 // Trouble returns what this node knows that the catalog is waiting for, or nil.
 func (h *Host) Trouble() error { return h.node.Trouble() }
+
+// AllowFounding gives leave to found a catalog, and tells the founders. It reports false if this node knows one.
+func (h *Host) AllowFounding(leave recovery.Leave) bool {
+	if !h.node.AllowFounding(leave) {
+		return false
+	}
+	if !h.told.Swap(true) { // they also hear of it whenever they poll, or this node asks around
+		go h.greetAll(h.life, h.Roster().Nodes()[:1])
+	}
+	return true
+}
 
 // Loading reports whether this node's member is reading the catalog's files, or being sent them.
 func (h *Host) Loading() bool { return h.node.Loading() }
@@ -235,7 +258,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	}
 	h.view.Store(view)
 	h.catalog.Heed(func(node int) bool { return fitToServe(node, view.Health()) })
-	h.tasks.Go(func() { h.retime(h.life, view) })
+	h.tasks.Go(func() { h.restartWhenDue(h.life, view) })
 	h.tasks.Go(func() { h.leadOnlyIfFit(h.life, view) })
 	h.tasks.Go(func() { h.compareLags(h.life) })
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })

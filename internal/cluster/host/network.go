@@ -46,10 +46,7 @@ type network struct{ *Host }
 
 func (n network) Greet(ctx context.Context, node int, in recovery.Greeting) (s recovery.Status, err error) {
 	if err = n.peers.Call(ctx, node, greetPath, in, &s); errors.Is(err, errs.Denied) && n.believesRefusal(ctx, node, in) {
-		select {
-		case n.refused <- err:
-		default: // one is enough
-		}
+		n.refuse(err)
 	}
 	return s, err
 }

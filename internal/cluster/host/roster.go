@@ -52,24 +52,45 @@ func outsiders(nodes []member.Node) (seats []recovery.Seat) {
 	return seats[max(0, len(seats)-2*recovery.MaxSeats):]
 }
 
-// readRoster returns the newest copy that the node has, or a guess from its settings. A lost copy can be had again from others.
-func (c Config) readRoster() recovery.Roster {
-	newest := founders(c.Nodes)
+// A rosterCopy is what a home has of the roster.
+type rosterCopy struct {
+	recovery.Roster
+	home *home
+}
+
+func (h *home) readRoster() (r recovery.Roster, err error) {
+	return r, readChecked(filepath.Join(h.dir, rosterFile), &r)
+}
+
+// rosterCopies returns those that can be read. A lost copy can be had again from others.
+func (c Config) rosterCopies() (copies []rosterCopy) {
 	for _, dir := range slices.Concat(c.homes(), c.formerHomes(), c.LeftOut) {
-		r, err := within(&home{dir: dir}, disk.HangLimit, func() (r recovery.Roster, err error) {
-			return r, readChecked(filepath.Join(dir, rosterFile), &r)
-		})
+		h := &home{dir: dir, readOnly: slices.Contains(c.LeftOut, dir)}
+		r, err := within(h, disk.HangLimit, h.readRoster)
 		known := slices.Contains([]int{recovery.WitnessFormat, recovery.Format}, r.Format) && len(r.Seats) > 0
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil || !known:
 			slog.Warn("ignoring an unreadable copy of the catalog's roster", "dir", dir, "error", err)
-		case newest.Before(r):
-			newest = r
+		default:
+			copies = append(copies, rosterCopy{r, h})
+		}
+	}
+	return copies
+}
+
+// newestRoster returns the newest of some copies, or else a guess from the node's settings.
+func (c Config) newestRoster(copies []rosterCopy) recovery.Roster {
+	newest := founders(c.Nodes)
+	for _, r := range copies {
+		if newest.Before(r.Roster) {
+			newest = r.Roster
 		}
 	}
 	return newest
 }
+
+func (c Config) readRoster() recovery.Roster { return c.newestRoster(c.rosterCopies()) }
 
 // Roster returns the newest roster that this node knows.
 func (h *Host) Roster() recovery.Roster { return h.node.Roster() }
@@ -95,6 +116,10 @@ func (h *Host) rosterChanged(r recovery.Roster, seats []recovery.Seat) {
 	if p := h.disks.process.Load(); p != nil {
 		p.Withdraw(r.Withdrawn)
 	}
+	h.saveRosterSoon()
+}
+
+func (h *Host) saveRosterSoon() {
 	select {
 	case h.unsaved <- struct{}{}:
 	default: // one is enough
@@ -115,17 +140,23 @@ func (h *Host) saveRosters(ctx context.Context) {
 		if r.Format != recovery.Format { // until it is converted, release 0.2.0 can still use its files
 			continue
 		}
-		text, err := checkedJSON(r)
-		if err == nil {
-			err = disk.WriteFile(filepath.Join(h.cfg.Dir, rosterFile), text)
-		}
-		if home := h.disks.home(); err == nil && home.dir != h.cfg.Dir {
-			err = home.do(h.disks.limit(), func() error { return home.write(rosterFile, text) })
-		}
-		if err != nil {
-			slog.Error("saving the catalog's roster", "error", err)
+		for _, home := range h.disks.homes {
+			if m := h.disks.member(); home.dir == h.cfg.Dir || home == h.disks.home() || m != nil && home == m.home {
+				if err := h.disks.use(home, func() error { return home.writeRoster(r) }); err != nil {
+					slog.Error("saving the catalog's roster", "error", err)
+				}
+			}
 		}
 	}
+}
+
+// writeRoster never puts a guess in the place of a catalog's roster, which says whose the logs are.
+func (h *home) writeRoster(r recovery.Roster) error {
+	text, err := checkedJSON(r)
+	if old, _ := h.readRoster(); err != nil || old.IsFounded() && !r.IsFounded() { // one that can't be read says nothing
+		return err
+	}
+	return h.write(rosterFile, text)
 }
 
 func (h *Host) adoptRecord(e catalog.Entry) (r recovery.Roster, err error) {

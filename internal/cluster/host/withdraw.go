@@ -46,7 +46,14 @@ func (h *Host) AwaitWithdrawals(ctx context.Context) error {
 	return nil
 }
 
-// AwaitRefusal returns the reason if the others turn this node away, or nil when ctx ends.
+func (h *Host) refuse(why error) {
+	select {
+	case h.refused <- why:
+	default: // one is enough
+	}
+}
+
+// AwaitRefusal returns the reason if the others turn this node away or it finds another catalog's disk, or nil when ctx ends.
 func (h *Host) AwaitRefusal(ctx context.Context) error {
 	select {
 	case err := <-h.refused:

@@ -45,7 +45,7 @@ type MemberState struct {
 	Leaderless time.Time
 	// Learner is set until Raft lets it stand for election. A learner never forgets a leader, even one that has gone.
 	Learner bool
-	// Copied is when it was last seen receiving a copy of the catalog.
+	// Copied is when it was last seen making its files, or receiving a copy of the catalog.
 	Copied time.Time
 	Lag    Lag
 	HasLog bool

@@ -82,6 +82,9 @@ type Node struct {
 		// failedAt is when the node last failed to found an incarnation.
 		failedAt time.Time
 		trouble  error
+		leave    Leave
+		// retries is Status.Retries.
+		retries int
 
 		// These change only during a turn.
 		ready     bool

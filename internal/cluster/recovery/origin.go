@@ -11,10 +11,31 @@ import (
 // Seats move, so the founders may come to hold none of the logs that count. If they are then set up afresh, they take the
 // cluster for a new one. This file keeps them from founding a second catalog, and keeps the first safe if they do.
 
-// mostSilent is how many nodes a first start does without. A catalog that outlives a rack has more seats than this outside it.
+// Leave is an administrator's to found a catalog. A node's mark is not enough, since any copy of its first directory has that too.
+type Leave int
+
+// The kinds of leave, narrowest first. The zero Leave is none.
+const (
+	// IfAllAnswer needs the founders and Config.Outsiders to say that they know of no catalog.
+	IfAllAnswer Leave = iota + 1
+	// DespiteSilence does without mostSilent of them.
+	DespiteSilence
+)
+
+// mostSilent is how many nodes a first start can do without. A catalog that outlives a rack has more seats than this outside it.
 const mostSilent = 2
 
-// confirmNew succeeds once the founders and Config.Outsiders, but for mostSilent of them, have said that they know of no catalog.
+// AllowFounding gives leave, which the node passes on and keeps only in memory. It reports false if the node knows a catalog.
+func (n *Node) AllowFounding(leave Leave) bool {
+	if n.Roster().IsFounded() {
+		return false
+	}
+	n.locked(func() { n.mu.leave = max(n.mu.leave, leave) })
+	n.Wake()
+	return true
+}
+
+// confirmNew succeeds once there is leave to found a catalog, and the nodes that it needs have said that they know of none.
 func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	if l.confirmedNew {
 		return nil
@@ -28,8 +49,17 @@ func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	}
 	_, silentFounders := founders.split(r.Seats, anyStatus)
 	_, silentOutsiders := outsiders.split(l.cfg.Outsiders, anyStatus)
-	if silent := l.restore.awaited(slices.Concat(silentFounders, silentOutsiders)); len(silent) > mostSilent {
-		return errs.Unavailable.Errorf("a new catalog is not begun while nodes %v do not answer, since they may have one: start at least %d of them", silent, len(silent)-mostSilent)
+	leave := DespiteSilence // an administrator has asked for the restore
+	if !l.restoring {
+		l.locked(func() { leave = l.mu.leave })
+	}
+	switch silent := l.restore.awaited(slices.Concat(silentFounders, silentOutsiders)); {
+	case len(silent) > mostSilent || len(silent) > 0 && leave < DespiteSilence:
+		return errs.Unavailable.Errorf("a new catalog is not begun while nodes %v do not answer, since they may have one: start them. "+
+			"If the cluster is new, `chirpdb catalog create` does without %d nodes", silent, mostSilent)
+	case leave < IfAllAnswer:
+		return errs.Unavailable.Errorf("these nodes are new, and begin a catalog only when an administrator who has known none calls them, as with `chirpdb cluster status`. "+
+			"If the cluster has run before, bring back the members' disks. %s", acceptLoss)
 	}
 	l.confirmedNew = true
 	return nil
@@ -55,6 +85,9 @@ func (r Roster) Origin() trust.Origin {
 func (r Roster) rejects(o Roster) bool {
 	return r.IsFounded() && o.IsFounded() && !o.Origin().Serves(r.Origin())
 }
+
+// Rivals reports whether two rosters are of separate foundings, and no restore has put one in the other's place.
+func (r Roster) Rivals(o Roster) bool { return r.rejects(o) && o.rejects(r) }
 
 func twoCatalogs(own, other Roster) error {
 	return errs.Unavailable.Errorf("the cluster has two catalogs, this node's on nodes %v and another on nodes %v, since some nodes were set up afresh while the rest were out of reach: "+

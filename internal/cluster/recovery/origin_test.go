@@ -128,3 +128,26 @@ func TestNoLogYieldsToAnotherFounding(t *testing.T) {
 		w.await(moved)
 	})
 }
+
+func TestMarksAloneFoundNoCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		waitsFor := func(why string) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			if trouble := w.machines[0].process.node.Trouble(); !strings.Contains(fmt.Sprint(trouble), why) {
+				t.Fatalf("node 0 waits for: %v", trouble)
+			}
+		}
+		w.do(func() { w.leave = 0; w.start(0, 1, 2, 3) })
+		waitsFor("only when an administrator")
+		w.do(func() { w.crash(3) })
+		w.machines[2].process.node.AllowFounding(IfAllAnswer)
+		waitsFor("nodes [3] do not answer")
+		w.do(func() { w.start(3) })
+		w.await(seats(0, 1, 2, 3))
+		if w.machines[0].process.node.AllowFounding(DespiteSilence) {
+			t.Error("a node that has a catalog took leave to found another")
+		}
+	})
+}

@@ -27,7 +27,7 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	err, stuck := l.suffice(got, r), got.stuck(r, got[self].Promise, t)
 	if err != nil && l.restore != nil {
 		restore, err = l.restore, got.sufficeToRestore(r, *l.restore)
-		stuck = !got.any(func(s Status) bool { return s.Votes && s.Leaderless < t.leaderless() })
+		stuck = !got.any(func(s Status) bool { return s.Votes && !s.overdue(t) })
 	} else if err == nil && !got.any(Status.hasEntries) {
 		err = l.confirmNew(ctx, got)
 	}
@@ -94,7 +94,7 @@ func (a answers) stuck(r Roster, promise uint64, t Timing) bool {
 	idle := func(s Status) bool { return s.Incarnation < newest || !s.Votes }
 	seats := r.founders()
 	absent, _ := a.split(seats, idle)
-	waiting, _ := a.split(seats, func(s Status) bool { return idle(s) || s.Leaderless >= t.leaderless() })
+	waiting, _ := a.split(seats, func(s Status) bool { return idle(s) || s.overdue(t) })
 	return len(absent) >= logQuorum(len(seats)) || len(waiting) >= readQuorum(len(seats))
 }
 

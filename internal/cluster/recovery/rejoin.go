@@ -59,7 +59,7 @@ func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
 		if err := l.prune(ctx, m, r); err != nil {
 			return true, err
 		}
-		l.locked(func() { m.settled, l.mu.damagedAt, l.mu.foundAt = true, time.Time{}, time.Time{} })
+		l.locked(func() { m.settled, l.mu.damagedAt, l.mu.foundAt, l.mu.retries = true, time.Time{}, time.Time{}, 0 })
 		l.cfg.Log.Info("the catalog member on this node votes", "incarnation", m.incarnation)
 	}
 	l.checked, l.version, l.rest = monotonic.Now(), r.Version, 0

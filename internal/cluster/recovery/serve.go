@@ -20,6 +20,8 @@ type Greeting struct {
 	Backup int64 `json:"backup,omitempty"`
 	// Seeks lists the nodes that the caller's restore could not reach.
 	Seeks []int `json:"seeks,omitempty"`
+	// Leave is the widest that the node has heard of, while it knows no catalog.
+	Leave Leave `json:"leave,omitempty"`
 }
 
 // Status is a node's answer to a greeting, or its promise. Stored.Log is exact only in a promise.
@@ -45,11 +47,22 @@ type Status struct {
 	// Leaderless is how long it has known no leader.
 	Leaderless time.Duration `json:"leaderless,omitempty"`
 	Lag        Lag           `json:"lag,omitzero"`
+	// TakesPart is set if it has a leader and a log that counts.
+	TakesPart bool `json:"takes_part,omitempty"`
+	// Retries is how many of the node's members in a row a recovery has ended for taking too long.
+	Retries int `json:"retries,omitempty"`
 }
+
+// overdue reports whether the member has had its time to find a leader. That doubles with each try, so that slow disks get enough in the end.
+func (s Status) overdue(t Timing) bool { return s.Leaderless>>s.Retries >= t.leaderless() }
 
 // greeting is called with mu held.
 func (n *Node) greeting() Greeting {
-	return Greeting{From: n.cfg.Self, Roster: n.mu.roster, Backup: n.mu.backups[n.cfg.Self.Node]}
+	g := Greeting{From: n.cfg.Self, Roster: n.mu.roster, Backup: n.mu.backups[n.cfg.Self.Node]}
+	if !g.Roster.IsFounded() {
+		g.Leave = n.mu.leave
+	}
+	return g
 }
 
 func (n *Node) status() (Status, error) {
@@ -58,7 +71,7 @@ func (n *Node) status() (Status, error) {
 	if !n.mu.ready {
 		return Status{}, n.notReady()
 	}
-	s := Status{Greeting: n.greeting(), Stored: n.mu.stored, Coordinating: n.mu.coordinating, Clock: monotonic.Now()}
+	s := Status{Greeting: n.greeting(), Stored: n.mu.stored, Coordinating: n.mu.coordinating, Retries: n.mu.retries, Clock: monotonic.Now()}
 	s.Reached = slices.Max(slices.Collect(maps.Values(n.mu.backups)))
 	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
@@ -75,7 +88,7 @@ func (n *Node) status() (Status, error) {
 		}
 		if !state.Ended {
 			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
-			s.Lag = state.Lag
+			s.Lag, s.TakesPart = state.Lag, s.HasLeader && state.HasLog
 			if !s.HasLeader {
 				s.Leaderless = min(time.Since(state.Leaderless), time.Since(state.Copied))
 			}
@@ -102,11 +115,32 @@ func (n *Node) Greet(_ context.Context, in Greeting) (Status, error) {
 // Call greets another node.
 func (n *Node) Call(ctx context.Context, node int) (Status, error) { return n.ask(ctx, node, nil) }
 
-// OthersLags returns those of the other members that answer soon.
-func (n *Node) OthersLags(ctx context.Context) (lags []Lag) {
+// survey returns the answers of those of some nodes that give one soon.
+func (n *Node) survey(ctx context.Context, nodes []int) answers {
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.Timing().call())
 	defer cancel()
-	for node, s := range gather(n.Roster().Nodes(), func(Status) bool { return false }, func(node int) (Status, error) { return n.Call(ctx, node) }) {
+	return gather(nodes, func(Status) bool { return false }, func(node int) (Status, error) { return n.Call(ctx, node) })
+}
+
+// Idle lists those of some nodes that answer, and whose members take no part.
+func (n *Node) Idle(ctx context.Context, nodes []int) (idle []int) {
+	for node, s := range n.survey(ctx, nodes) {
+		if !s.TakesPart {
+			idle = append(idle, node)
+		}
+	}
+	return idle
+}
+
+// TakesPart reports whether the node's member does, or the node has no seat.
+func (n *Node) TakesPart() bool {
+	s, _ := n.status() // it takes none until it is ready
+	return s.TakesPart || !n.Roster().Holds(n.cfg.Self.Node)
+}
+
+// OthersLags returns those of the other members that answer soon.
+func (n *Node) OthersLags(ctx context.Context) (lags []Lag) {
+	for node, s := range n.survey(ctx, n.Roster().Nodes()) {
 		if node != n.cfg.Self.Node {
 			lags = append(lags, s.Lag)
 		}
@@ -132,6 +166,7 @@ func (n *Node) hear(g Greeting) {
 		if g.From.Node != n.cfg.Self.Node {
 			n.mu.backups[g.From.Node] = g.Backup
 		}
+		n.mu.leave = max(n.mu.leave, g.Leave)
 		if reflect.DeepEqual(g.Roster, n.mu.overruled) {
 			g.Roster = Roster{}
 		}
@@ -147,6 +182,9 @@ func (n *Node) Promise(ctx context.Context, incarnation uint64) (s Status, err e
 		}
 		if err := n.savePromise(incarnation); err != nil {
 			return err
+		}
+		if own, _ := n.status(); own.overdue(n.cfg.Timing()) && !n.Settled() { // it is ready during a turn
+			n.locked(func() { n.mu.retries++ })
 		}
 		n.stop()
 		n.locked(func() { n.mu.unused = newID(n.cfg.Self.Node) })

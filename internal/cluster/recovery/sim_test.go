@@ -14,6 +14,8 @@ import (
 const (
 	election = 500 * time.Millisecond
 	latency  = time.Millisecond
+	// A member makes so many syncs before it has a port, and so many more before it has a leader.
+	syncsToStart, syncsToElect = 35, 10
 )
 
 var errDown = errors.New("it does not answer")
@@ -29,6 +31,8 @@ type world struct {
 	machines []*machine
 	// outsiders is the Config.Outsiders of the nodes that start.
 	outsiders []Seat
+	// leave is what each is given as it starts.
+	leave Leave
 	// clusters holds each incarnation's membership, and its committed log.
 	clusters map[uint64]*simCluster
 	used     map[uint64]bool
@@ -86,6 +90,8 @@ type machine struct {
 	walled bool
 	// skew is added to the time that it tells others, and itself.
 	skew time.Duration
+	// sync is how long its disk takes for each of a member's syncs.
+	sync time.Duration
 }
 
 // process is one run of a node. Once it has crashed, nothing that it does has any effect.
@@ -106,6 +112,8 @@ type simMember struct {
 	draft      *simCluster
 	leaderless time.Time
 	failed     bool
+	// It has made its files at made, and takes part from ready.
+	made, ready time.Time
 }
 
 func seats(nodes ...int) (list []Seat) {
@@ -125,7 +133,7 @@ func upTo(n int) (nodes []int) {
 
 // newWorld makes a new cluster of some nodes, and one more machine that is yet to join. It starts none.
 func newWorld(t *testing.T, nodes int) *world {
-	w := &world{t: t, clusters: map[uint64]*simCluster{}, used: map[uint64]bool{}}
+	w := &world{t: t, leave: DespiteSilence, clusters: map[uint64]*simCluster{}, used: map[uint64]bool{}}
 	first := Roster{Format: Format, Seats: seats(upTo(nodes)...)}
 	for node := range nodes + 1 {
 		m := &machine{files: files{kept: map[uint64]simLog{}, roster: first}}
@@ -176,6 +184,7 @@ func (w *world) start(nodes ...int) {
 				})
 			},
 		})
+		p.node.AllowFounding(w.leave)
 		m.process = p
 		w.tasks.Go(func() { p.node.Run(ctx) })
 	}
@@ -200,7 +209,8 @@ func (w *world) quorum(c *simCluster) (members []*simMember, majority int) {
 			voters++
 		}
 		m := w.machines[r.Node()]
-		if m.process == nil || m.cut || m.walled || m.process.member == nil || m.process.member.id != r.ID || m.process.member.draft != nil || r.Addr == "" {
+		if m.process == nil || m.cut || m.walled || m.process.member == nil || m.process.member.id != r.ID || m.process.member.draft != nil || r.Addr == "" ||
+			time.Now().Before(m.process.member.ready) {
 			continue
 		}
 		if r.Learner {
@@ -344,6 +354,8 @@ func (d simDisk) launch(c Cluster, id uint64, draft func() *simCluster) (Member,
 			d.t.Errorf("node %d starts a second member, or uses id %x twice", d.number, id)
 		}
 		d.used[id], m.draft = true, draft()
+		sync := d.machines[d.number].sync
+		m.made, m.ready = time.Now().Add(syncsToStart*sync), time.Now().Add((syncsToStart+syncsToElect)*sync)
 		if m.failed = m.draft == nil && d.machines[d.number].failing; !m.failed {
 			d.member = m
 		}
@@ -372,6 +384,7 @@ func (m *simMember) State() (s MemberState) {
 	m.do(func() {
 		_, s.HasLog = m.machines[m.number].kept[m.id]
 		s.Leaderless, s.Learner, s.Ended = m.leaderless, m.learner(), m.failed
+		s.Copied = time.Now().Add(min(0, time.Until(m.made)))
 	})
 	return s
 }
@@ -382,7 +395,7 @@ func (m *simMember) Applied(ctx context.Context) (r Roster, err error) {
 		<-ctx.Done()
 		return r, ctx.Err()
 	}
-	time.Sleep(election / 5)
+	time.Sleep(max(election/5, time.Until(m.made)))
 	return r, m.step(func() error { r = m.draft.log.roster; return nil })
 }
 

@@ -2,15 +2,20 @@ package node
 
 import (
 	"context"
+	"maps"
 	"path/filepath"
+	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func (c Config) hostConfig() host.Config {
@@ -22,10 +27,11 @@ func (c Config) hostConfig() host.Config {
 	if len(c.SegmentDirs) > 0 {
 		config.Homes = append(config.Homes, catalogsIn(c.disks.Paths())...)
 	}
-	config.Fixed = c.CatalogDir("")
+	config.Fixed, config.Segments = c.CatalogDir(""), maps.Clone(c.disks.Dirs)
 	config.Former = catalogsIn(c.disks.Places())
 	own, doubtful := c.disks.LeftOut()
 	config.LeftOut, config.Doubtful, config.ForgetLeftOut = catalogsIn(own), catalogsIn(doubtful), c.disks.ForgetLeftOut
+	config.SignsOfUse = []string{event.Prefix, version.NamePrefix}
 	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
 	for _, n := range c.Nodes {
 		state := member.Active
@@ -52,12 +58,30 @@ func (s *services) catalogSeats(c *call) (any, error) {
 		Votes  bool `json:"votes"`
 	}
 	cluster, err := s.host.Raft().Cluster(c.ctx)
-	roster := s.host.Roster()
+	roster, voters := s.host.Roster(), s.host.Voters(c.ctx, cluster)
 	var seats []seat
 	for _, held := range roster.All() {
-		seats = append(seats, seat{held, true, cluster.Votes(held.Node)})
+		seats = append(seats, seat{held, true, slices.Contains(voters, held.Node)})
 	}
 	return map[string]any{"incarnation": roster.Restored, "seats": seats}, err
+}
+
+// memberOn asks a node about its member of the catalog.
+func (s *services) memberOn(ctx context.Context, node int) (_ api.CatalogMember, known bool) {
+	var status api.NodeStatus
+	known = s.members.Live(node) && s.peers.Call(ctx, node, config.StatusPath, struct{}{}, &status) == nil && status.Serving
+	return status.Catalog, known
+}
+
+// mayHaveLog reports whether the catalog may need a log on a segment.
+func (s *services) mayHaveLog(ctx context.Context, segment int) bool {
+	for _, n := range s.members.Nodes() {
+		if slices.Contains(n.Segments, segment) {
+			m, known := s.memberOn(ctx, n.ID)
+			return slices.Contains(m.Segments, segment) || !known && s.host.Roster().Holds(n.ID)
+		}
+	}
+	return false
 }
 
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.

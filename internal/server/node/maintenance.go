@@ -111,7 +111,7 @@ func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int
 			case seat.Node == id:
 			case slices.Contains(maintained, seat.Node) || !files.Reachable(files.Roster(), seat.Node):
 				away = append(away, seat.Node)
-			case !raft.Votes(seat.Node):
+			case !raft.Votes(seat.Node) || !s.isSteady(ctx, seat.Node):
 				joining = append(joining, seat.Node)
 			}
 		}
@@ -125,4 +125,10 @@ func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int
 		}
 	}
 	return nil
+}
+
+// isSteady reports whether a node says that its member has the catalog, and is not about to rejoin.
+func (s *services) isSteady(ctx context.Context, node int) bool {
+	m, known := s.memberOn(ctx, node)
+	return known && !m.Joining && !m.Moving
 }

@@ -125,13 +125,14 @@ func Run(ctx context.Context, c Config) error {
 	n.host.Routes(early)
 	clock.Routes(early, time.Now)
 	early.Handle("POST "+config.StatusPath, rpc.JSON(n.serveStatus))
+	early.Handle("POST "+config.CreatePath, rpc.JSON(n.serveCreate))
 	early.Handle("POST "+processPath, rpc.JSON(serveProcess))
 	early.Handle("/", rpc.SameOrigin(c.Identity, http.HandlerFunc(n.serveJoined)))
 
 	// The port outlives the rest, since a recovery of the catalog may need this node until it has left.
 	open, closePort := context.WithCancel(context.WithoutCancel(ctx))
 	group, working := errgroup.WithContext(ctx)
-	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, c.Env.intercept(early)) })
+	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, c.Env.intercept(n.heedFirstCall(early))) })
 	group.Go(func() error {
 		defer closePort()
 		defer n.host.Close()
@@ -280,6 +281,7 @@ func (c Config) status() api.NodeStatus {
 func (s *services) status() api.NodeStatus {
 	status := s.Config.status()
 	status.Serving, status.Upgrading, status.Segments = true, s.gateIsShut(), s.store.Files.Segments()
+	status.Catalog = s.host.Member()
 	busy := s.monitor.Report()
 	status.NodeLoad = api.NodeLoad{Tasks: busy.Tasks, MemoryUsed: busy.MemoryUsed, CPUShare: busy.CPU, DiskShare: busy.Disk, NetworkShare: busy.Network}
 	for _, other := range s.members.Nodes() {

@@ -29,7 +29,7 @@ func (s *services) machines(ctx context.Context) []api.Machine {
 func (s *services) storageHealth(ctx context.Context) (api.StorageHealth, error) {
 	storage, err := s.store.Health(ctx)
 	if err == nil && storage.Migration == nil {
-		storage.DrainedSegments = s.store.DrainedSegments(ctx)
+		storage.DrainedSegments = slices.DeleteFunc(s.store.DrainedSegments(ctx), func(segment int) bool { return s.mayHaveLog(ctx, segment) })
 	}
 	return storage, err
 }

@@ -101,3 +101,6 @@ func MayRebalance(caller api.Caller, sig api.Signal, forced bool) error {
 	}
 	return nil
 }
+
+// NamePrefix starts a key for each name that any signal has had.
+const NamePrefix = headPrefix
