@@ -112,12 +112,6 @@ func versionsView() *view {
 					g.gone, failure = true, nil
 				}
 			}
-			if failure == nil && sig.IsJoin() && !request.NeedsOnlyFirst(len(described)+1) {
-				info, err := r.Store.Info(r.live, sig.Ref().String())
-				if g.Seal = info.Seal; !errors.Is(err, errs.NotFound) {
-					failure = err
-				}
-			}
 			return failure == nil && each(g)
 		})
 		return errors.Join(err, failure)

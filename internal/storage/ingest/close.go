@@ -117,7 +117,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 		return errs.Exists.Errorf("the samples of %s are not those of the version whose manifest is lost: drop it, and ingest the original, or these under another name", v.Ref())
 	}
 	held, owner := v.Held, v.Ingest.Writer
-	held.Tree, held.Open, held.Trimmed = []manifest.Child{v.Root}, false, len(batches) < len(v.Tail)
+	held.Tree, held.Open, held.Trimmed = []manifest.Child{v.Root}, false, held.Trimmed || len(batches) < len(v.Tail)
 	v.Held, v.Tail = nil, nil
 	same, ops, err := s.Grow(ctx, &v.Record, v.Bytes)
 	if err != nil {

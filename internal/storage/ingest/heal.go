@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -111,8 +110,39 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 	}
 	if err == nil {
 		offer.Ref = latest.Ref() // the version with the rows may be in the trash
+	} else if errors.Is(err, refusal) && v.Ingest != nil && caller.Owns(v.Owner) {
+		return in.offerHealingBefore(ctx, caller, latest.Ref(), v, r, err)
 	}
 	return offer, err
+}
+
+// offerHealingBefore is offerHealing for the kept versions before one, if they have files that no later one shares. A seal or a move may have parted them.
+func (in *Ingester) offerHealingBefore(ctx context.Context, caller api.Caller, latest signal.Ref, v *version.Version, r api.IngestRequest, refusal error) (api.Ingest, error) {
+	s, shared := in.versions, map[version.HoldingID]bool{}
+	for ref, err := range s.Before(ctx, v.Ref()) {
+		if err != nil {
+			break
+		}
+		for held, err := range s.Chain(ctx, v.Holding) {
+			if err != nil || shared[held.ID] {
+				break
+			}
+			shared[held.ID] = true
+		}
+		earlier, err := s.Load(ctx, ref)
+		if err != nil || shared[earlier.Holding] || earlier.IsJoin() || earlier.Open || earlier.Dropped && !earlier.InTrash {
+			continue
+		}
+		v = earlier
+		offer, err := in.offerHealingOf(ctx, caller, v, r, refusal)
+		if offer.Ref = ref; v.Dropped { // which takes no batch
+			offer.Ref = latest
+		}
+		if err == nil {
+			return offer, nil
+		}
+	}
+	return api.Ingest{}, refusal
 }
 
 func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *version.Version, r api.IngestRequest, refusal error) (api.Ingest, error) {
@@ -289,33 +319,4 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 		}
 	}
 	return nil
-}
-
-// rewrite writes the copies of a piece again, after giving its group new homes if the old ones have gone.
-func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.Piece, data []byte) error {
-	s := in.versions
-	groups, err := s.Groups(ctx)
-	if err != nil {
-		return err
-	}
-	if err := s.Resettle(ctx, groups.Find(p), v.OnSegments); err != nil {
-		return err
-	}
-	var failures []error
-	copies := groups.Locate(p).Copies
-	for _, c := range copies {
-		if err := s.Files.Overwrite(ctx, c, data); err != nil {
-			failures = append(failures, err)
-		}
-	}
-	if p.Stripe != nil && len(failures) == 0 { // the janitor may now be able to decode the rest of its stripe
-		return s.Commit(ctx, nil, version.MarkHurt(v.Ref()))
-	} else if len(failures) == 0 || len(failures) == len(copies) {
-		return cmp.Or(failures...)
-	}
-	// A home may be out of reach, and not yet seen to be down. The rows are then as safe as any others that it has, once the janitor knows of them.
-	if err := s.Commit(ctx, nil, version.MarkHurt(v.Ref())); err != nil || errors.Is(failures[0], rpc.ErrUnreachable) {
-		return err
-	}
-	return failures[0]
 }

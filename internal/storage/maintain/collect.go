@@ -284,6 +284,11 @@ func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(repl
 		}
 		openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
 			page, err := open(file)
+			if err != nil && h.Appended && h.Tree[0].Level == manifest.Top && file.Copies[0] == h.Tree[0].File.Copies[0] {
+				if page = k.versions.TopFromAppends(ctx, h, open); page != nil {
+					return page, nil
+				}
+			}
 			if err != nil {
 				page, unread = &manifest.Page{}, cmp.Or(unread, fmt.Errorf("%s: %w", h.Ref, err))
 			} else if r, err := version.RecordIn(page); err == nil && placement.ByHand(&r.Signal) { // only a top page has one

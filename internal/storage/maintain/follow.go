@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -180,10 +179,6 @@ type ancestor struct {
 	shared *version.Holding
 }
 
-func (a ancestor) sharedTotals() manifest.Totals {
-	return (&manifest.Page{Children: a.shared.Tree}).Totals()
-}
-
 // ancestors yields those of a version that are still kept, the newest first.
 func (k *Keeper) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
 	return func(yield func(ancestor, error) bool) {
@@ -202,7 +197,7 @@ func (k *Keeper) ancestors(ctx context.Context, v *version.Version) iter.Seq2[an
 			if a.Version, err = k.versions.Load(ctx, held.Ref); errors.Is(err, errs.NotFound) {
 				continue
 			}
-			if (err != nil || (!a.Dropped || a.InTrash) && a.Root.Sum == a.sharedTotals().Sum) && !yield(a, err) {
+			if (err != nil || (!a.Dropped || a.InTrash) && a.Root.Sum == a.shared.Totals().Sum) && !yield(a, err) {
 				return
 			}
 		}

@@ -33,12 +33,22 @@ func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) 
 	return best, unsearched, nil
 }
 
-// furthestFirst returns one of some full notes for each sample at which their pages end.
+// furthestFirst returns one of some full notes for each sample at which their pages end, and for each base that they have had.
 func furthestFirst(notes map[segment.Name]*source) []segment.Name {
 	names := slices.SortedFunc(maps.Keys(notes), func(a, b segment.Name) int {
-		return cmp.Or(cmp.Compare(notes[b].pagedTo(), notes[a].pagedTo()), cmp.Compare(b.Serial, a.Serial))
+		return cmp.Or(cmp.Compare(notes[b].pagedTo(), notes[a].pagedTo()), notes[a].firstPage().Compare(notes[b].firstPage()), cmp.Compare(b.Serial, a.Serial))
 	})
-	return slices.CompactFunc(names, func(a, b segment.Name) bool { return notes[a].pagedTo() == notes[b].pagedTo() })
+	return slices.CompactFunc(names, func(a, b segment.Name) bool {
+		return notes[a].pagedTo() == notes[b].pagedTo() && notes[a].firstPage() == notes[b].firstPage()
+	})
+}
+
+// firstPage returns the name of the first that a full note lists, if any.
+func (src *source) firstPage() (name segment.Name) {
+	if len(src.page.Children) > 0 {
+		name = src.page.Children[0].File.Copies[0].File
+	}
+	return name
 }
 
 // gatherBatches returns the tries at an ingest which never closed, given one of its full notes. There is one, unless some batch was sent again with other samples.

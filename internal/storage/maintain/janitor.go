@@ -198,6 +198,7 @@ func lacksNote(v *version.Version, notes [][]replica.Condition) bool {
 // mendAll is mend for some of a version's files.
 func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
+	others := standIns{Keeper: k, of: v}
 	err := k.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
 		links, err := k.lostLinks(ctx, chunk)
 		if err != nil {
@@ -207,6 +208,10 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 		for i, p := range chunk.pieces {
 			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
 				return err
+			}
+			if replica.AllGone(chunk.found[i]) && others.restore(ctx, chunk.listed[i]) {
+				mended = true
+				continue
 			}
 			for slot := range p.Copies {
 				if chunk.found[i][slot] == replica.Gone {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -124,7 +123,7 @@ func (k *Keeper) chainOf(ctx context.Context, last *version.Version) ([]*version
 		if err != nil {
 			return nil, err
 		}
-		if base.Root.Pieces == base.sharedTotals().Pieces { // place counts the pieces of last
+		if base.Root.Pieces == base.shared.Totals().Pieces { // place counts the pieces of last
 			chain = append(chain, base.Version)
 		}
 	}
@@ -200,8 +199,19 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	if err != nil {
 		return err
 	}
-	w.BeforeCommit = func(*manifest.Page) error { return showBase() }
-	if err := m.move(ctx, w, old, cmp.Or(base, &version.Record{}).Samples); err != nil {
+	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), showBase()) }
+	from := cmp.Or(base, &version.Record{}).Samples
+	if old.Open { // only the rows that it continues move
+		parent, err := m.versions.Holding(ctx, old.Held.Parent)
+		if err == nil {
+			err = m.move(ctx, w, old, from, parent.Totals())
+		}
+		if err != nil {
+			return err
+		}
+		return w.Rebase(ctx, old, parent, m.eventOf(ctx, w, next))
+	}
+	if err := m.move(ctx, w, old, from, old.Root.Totals); err != nil {
 		return err
 	}
 	held, err := m.versions.Holding(ctx, old.Holding)
@@ -211,13 +221,35 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	if m.keepsOldNames {
 		w.OldNames, held.OldNames = held.OldNames, ""
 	}
-	action, detail := "move", fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
-	if !m.code.IsCopies() {
-		action, detail = "seal", fmt.Sprintf("%s, %d bytes written", m.code, w.Copied)
-		//guard:seal-pages-first m.spreadPages(ctx, w, all) => nil
-		w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.spreadPages(ctx, w, all), showBase()) }
+	return w.Replace(ctx, old, held, next, m.eventOf(ctx, w, next))
+}
+
+func (m *rowMover) eventOf(ctx context.Context, w *version.Mover, next *version.Record) catalog.Op {
+	if m.code.IsCopies() {
+		return event.OfSignal(ctx, "move", next.Ref(), fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied))
 	}
-	return w.Replace(ctx, old, held, next, event.OfSignal(ctx, action, old.Ref(), detail))
+	return event.OfSignal(ctx, "seal", next.Ref(), fmt.Sprintf("%s, %d bytes written", m.code, w.Copied))
+}
+
+// showOwn looks at the files that w has made, just before their commit. Unless they are to have a spare, the old ones then go at once.
+// So it returns ErrRaced if any has been lost or found rotten meanwhile, and it reads such stripes back first.
+func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.Page, forOpen bool) error {
+	depth := replica.ByName
+	if !m.code.IsCopies() {
+		//guard:seal-pages-first m.spreadPages(ctx, w, all) => error(nil)
+		if err := m.spreadPages(ctx, w, all); err != nil || !forOpen {
+			return err
+		}
+		depth = replica.ByReread
+	}
+	own := owners{w.Owner: true}
+	return m.survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.opener(ctx, m.class, w.Groups), own.wrote, own.wrote), depth, func(chunk surveyed) error {
+		//guard:move-own-files slices.Contains(slices.Concat(chunk.found...), replica.Gone)
+		if slices.Contains(slices.Concat(chunk.found...), replica.Gone) {
+			return version.ErrRaced
+		}
+		return nil
+	})
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
@@ -229,7 +261,7 @@ func (k *Keeper) rewriting(ctx context.Context, old *version.Version, work func(
 func (k *Keeper) racedOr(ctx context.Context, old *version.Version, err error) error {
 	if err != nil && ctx.Err() == nil {
 		now, unread := k.versions.Load(ctx, old.Ref())
-		if errors.Is(unread, errs.NotFound) || unread == nil && (now.Holding != old.Holding || errors.Is(err, replica.ErrNoCopy) && now.Groups.Epoch != old.Groups.Epoch) {
+		if errors.Is(unread, errs.NotFound) || unread == nil && (now.FilesKey() != old.FilesKey() || errors.Is(err, replica.ErrNoCopy) && now.Groups.Epoch != old.Groups.Epoch) {
 			return version.ErrRaced
 		}
 	}
@@ -319,27 +351,20 @@ type rowMover struct {
 	ordinal       int // of the next piece
 }
 
-// piecesFrom yields a version's pieces from some sample on.
-func piecesFrom(all *manifest.Page, open manifest.Opener, from int64) iter.Seq2[replica.Piece, error] {
-	if from > 0 {
-		return all.During(open, from, math.MaxInt64)
-	}
-	return all.All(open)
-}
-
-// move has w adopt a version's pieces from some sample on. It must have been given those before.
-func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) (err error) {
-	pieces, look := piecesFrom(old.All(), m.opener(ctx, m.class, w.Groups), from), surveyor(m.versions.SurveyCopies)
+// move has w adopt a version's pieces from some sample on, until it has some totals. It must have been given those before.
+func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64, all manifest.Totals) (err error) {
+	wanted := func(t manifest.Totals) bool { return (from == 0 || t.To > from) && t.From < all.To }
+	pieces, look := old.All().Search(m.opener(ctx, m.class, w.Groups), wanted), surveyor(m.versions.SurveyCopies)
 	if m.found != nil {
-		pieces, look = piecesFrom(m.found.page, m.openAnywhere(ctx, w.Groups), from), m.surveyFound
+		pieces, look = m.found.page.Search(m.openAnywhere(ctx, w.Groups), wanted), m.surveyFound
 	}
 	if m.code.IsCopies() {
 		err = m.copy(ctx, w, pieces, look)
 	} else {
-		err = m.encode(ctx, w, pieces, old.Root.Totals, look)
+		err = m.encode(ctx, w, pieces, all, look)
 	}
-	//guard:move-checksum t.Rows != old.Root.Rows || t.Sum != old.Root.Sum
-	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
+	//guard:move-checksum t.Rows != all.Rows || t.Sum != all.Sum
+	if t := w.Totals(); err == nil && (t.Rows != all.Rows || t.Sum != all.Sum) {
 		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
 	}
 	return err

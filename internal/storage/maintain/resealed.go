@@ -20,7 +20,7 @@ import (
 
 // takeUpStripes does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
 func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
-	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Open || v.Made != nil {
+	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
 	}
 	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
@@ -29,6 +29,9 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil || lost == nil && k.isInReach(ctx, v) {
 		return err
 	}
+	if v.Open {
+		return k.followSealedBase(ctx, v)
+	}
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {
 		if err != nil {
 			return err
@@ -36,6 +39,17 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 		if (v.Seal != nil || k.beginsSealed(ctx, src)) && k.missingRows(ctx, src) == 0 {
 			return k.replaceWith(ctx, v, src)
 		}
+	}
+	return nil
+}
+
+// followSealedBase rebases an open append, once the version that it continues has taken up its stripes.
+func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error {
+	for base, err := range k.ancestors(ctx, v) {
+		if err != nil || base.shared.ID != v.Held.Parent || base.Holding == base.shared.ID {
+			return err
+		}
+		return cmp.Or(k.newMover(segment.Background, new(atomic.Int64)).replace(ctx, v, &v.Record, &base.Record), version.ErrRaced)
 	}
 	return nil
 }
@@ -107,6 +121,9 @@ func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*
 				continue
 			}
 			rows := rowsOf{src.Name, src.Checksum}
+			if src.IsJoin() { // an amendment has the name and checksum of its recording, and lists nothing
+				rows = rowsOf{}
+			}
 			if k.lostTops.Add(name, rows); rows == wanted && !yield(src, nil) {
 				return
 			}

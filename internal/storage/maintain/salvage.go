@@ -73,12 +73,19 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
 func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
+	others := standIns{Keeper: k, of: v}
 	err = surveyor(k.versions.SurveyCopies).all(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk surveyed) error {
 		var orders []replica.Recopy
 		var salvaged []replica.Piece
 		for i, p := range chunk.pieces {
 			if replica.ReadableCopies(chunk.found[i]) > 0 {
 				orders = append(orders, version.InPlace(p, chunk.found[i], segment.Job))
+				continue
+			}
+			if other, err := others.find(ctx, chunk.listed[i]); err != nil {
+				return err
+			} else if other != nil {
+				orders = append(orders, replica.Recopy{From: *other, Part: p, Class: segment.Job})
 				continue
 			}
 			p, lost, err := k.salvagePiece(ctx, w.Owner, v.Signal, chunk.listed[i])

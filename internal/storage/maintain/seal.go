@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -35,6 +34,9 @@ func (k *Keeper) Seal(ctx context.Context, caller api.Caller, r api.SealRequest)
 		return api.Sealed{}, err
 	}
 	info, err := k.reader.Info(ctx, v.Ref().String())
+	if err == nil && info.Seal != nil && !info.Seal.Proven {
+		err = errs.Unavailable.Errorf("the stripes of %s have just been moved, or have too many files in one rack: see `chirpdb cluster status`, and try again", v.Ref())
+	}
 	return api.Sealed{SignalInfo: info, WrittenBytes: written.Load()}, err
 }
 
@@ -85,9 +87,9 @@ func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
 	return nil
 }
 
-// codeFor returns the code that a version's rows are to be moved into, given the stripes that it has.
+// codeFor returns the code that a version's rows are to be moved into, given the stripes that it has. Of an open append, those are the rows that it continues.
 func (k *Keeper) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
-	if v.Sealable() {
+	if v.Sealable() || v.Open && !placement.ByHand(&v.Signal) {
 		code = k.versions.RoomForStripes().CodeFor(has.Code)
 	}
 	return code
@@ -187,7 +189,7 @@ func (k *Keeper) sealedParent(ctx context.Context, v *version.Version, code plac
 	has, err := k.versions.StripesUnder(ctx, held.ID)
 	if err == nil && !has.Partial {
 		base = &version.Record{Holding: held.ID}
-		base.Samples = (&manifest.Page{Children: held.Tree}).Totals().To
+		base.Samples = held.Totals().To
 	}
 	return base, err
 }

@@ -138,10 +138,7 @@ func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code
 	code := s.codeFor(v, has)
 	switch {
 	case has.MustGo(s.versions.RoomForStripes()) && (!v.Dropped || v.InTrash):
-		if v.Open {
-			return code, errOpen
-		}
-	case v.Dropped || v.Seal != nil || code.IsCopies():
+	case v.Dropped || v.Open || v.Seal != nil || code.IsCopies():
 		return code, errEnough
 	case !s.SealsUnasked:
 		return code, errUnasked
@@ -186,7 +183,7 @@ func (k *Keeper) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
 		if err := cmp.Or(err, e.Decode(&u)); err != nil {
 			return all, err
 		}
-		if all.Versions, all.Bytes = all.Versions+1, all.Bytes+u.Bytes; all.Versions == 1 || u.Since.Before(all.Oldest) {
+		if all.Versions, all.Bytes = all.Versions+1, all.Bytes+u.Bytes; !u.Since.IsZero() && (all.Oldest.IsZero() || u.Since.Before(all.Oldest)) {
 			all.Oldest = u.Since
 		}
 	}

@@ -27,32 +27,32 @@ func Lap(nodes int, pieces int64, code Code) int {
 // Invariant: each piece is in one stripe, and the stripes are as few as can hold them.
 func Deal(r *replica.Roster, code Code, table []Slots, pieces []Slots, seed uint64) (stripes []Dealt) {
 	d := newDealer(pieces)
-	groups := make([][]replica.Site, len(table))
+	places, groups, placed := segmentPlaces(r), make([][]replica.Site, len(table)), make([][]int, len(table))
 	for i, j := range rand.New(rand.NewPCG(seed, 0)).Perm(len(table)) {
 		groups[i] = table[j].Sites()
+		for _, site := range groups[i] {
+			placed[i] = append(placed[i], places[site.Segment])
+		}
 	}
-	segments := 0
-	for _, site := range r.Sites {
-		segments = max(segments, site.Segment+1)
-	}
-	asData, asParity, parities := make([]float64, segments), make([]float64, segments), map[int]int{}
+	asData, asParity, parities := make([]float64, len(places)), make([]float64, len(places)), map[int]int{}
 	for left := len(pieces); left > 0; left -= code.K {
 		for _, site := range r.Sites {
 			// Parity goes round the nodes, and keeps off the disks that are short of room or slow.
-			asData[site.Segment], asParity[site.Segment] = d.worth(site), 2*r.Share(site.Segment)-float64(parities[site.Node])/mostRun
+			place := places[site.Segment]
+			asData[place], asParity[place] = d.worth(site), 2*r.Share(site.Segment)-float64(parities[site.Node])/mostRun
 			if !r.Sound(site) {
-				asParity[site.Segment]--
+				asParity[place]--
 			}
 		}
 		var best []replica.Site
 		most := math.Inf(-1)
-		for _, homes := range groups {
+		for i, homes := range groups {
 			var worth float64
-			for _, site := range homes[:code.K] {
-				worth += asData[site.Segment]
+			for _, place := range placed[i][:code.K] {
+				worth += asData[place]
 			}
-			for _, site := range homes[code.K:] {
-				worth += asParity[site.Segment]
+			for _, place := range placed[i][code.K:] {
+				worth += asParity[place]
 			}
 			if worth > most {
 				best, most = homes, worth

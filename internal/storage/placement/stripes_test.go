@@ -124,3 +124,22 @@ func TestRehomingReplacesAsManyHomesAsThereAreNodesFor(t *testing.T) {
 		}
 	})
 }
+
+func TestStripesAreDrawnAlikeHoweverHighTheSegmentsAreNumbered(t *testing.T) {
+	nodesOf := func(jump int) (all [][]int) {
+		r := rosterOf(9, 0)
+		for i, site := range r.Sites {
+			if site.Node == 8 {
+				r.Sites[i].Segment += jump
+			}
+		}
+		table := Table(r, Code{4, 2}, everySite)
+		for _, stripe := range Deal(r, Code{4, 2}, table, slices.Repeat([]Slots{SlotsOf(r.Sites[8])}, 40), 1) {
+			all = append(all, stripe.Homes.Nodes())
+		}
+		return all
+	}
+	if dense, sparse := nodesOf(0), nodesOf(1<<14); !slices.EqualFunc(dense, sparse, slices.Equal) {
+		t.Errorf("the stripes went from %v to %v", dense, sparse)
+	}
+}

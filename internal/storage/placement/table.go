@@ -38,14 +38,34 @@ func bySegment(sites []replica.Site) map[int]*replica.Site {
 	return index
 }
 
-// drawGroups gives each site some groups. Each takes the first sites that fit from its own fixed sequence
-// of segment numbers, so a disk that is added or lost changes only the groups that draw it.
-func drawGroups(r *replica.Roster, code Code, sites []replica.Site) (table []Slots) {
-	index, racks, highest := bySegment(sites), RacksOf(r), 0
+// segmentPlaces numbers from 0 all the segments that the cluster has had. Their own numbers jump by millions after a restore.
+func segmentPlaces(r *replica.Roster) map[int]int {
+	var segments []int
+	for _, n := range r.Nodes {
+		segments = append(segments, n.Segments...)
+	}
 	for _, site := range r.Sites {
-		highest = max(highest, site.Segment)
+		segments = append(segments, site.Segment)
+	}
+	places := map[int]int{}
+	for place, segment := range slices.Compact(slices.Sorted(slices.Values(segments))) {
+		places[segment] = place
+	}
+	return places
+}
+
+// drawGroups gives each site some groups. Each takes the first sites that fit from its own fixed sequence
+// of segmentPlaces, so a disk that is added or lost changes only the groups that draw it.
+func drawGroups(r *replica.Roster, code Code, sites []replica.Site) (table []Slots) {
+	places, racks, highest := segmentPlaces(r), RacksOf(r), 0
+	for _, site := range r.Sites {
+		highest = max(highest, places[site.Segment])
 	}
 	numbers := 1 << bits.Len(uint(highest))
+	index := make([]*replica.Site, numbers)
+	for i, site := range sites {
+		index[places[site.Segment]] = &sites[i]
+	}
 	for _, first := range sites {
 		for turn := range (groupsPerDisk-1)/code.Width() + 1 {
 			random, homes := rand.New(rand.NewPCG(uint64(first.Segment), uint64(turn))), SlotsOf(first)

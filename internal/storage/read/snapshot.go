@@ -53,10 +53,10 @@ type Snapshot struct {
 
 // layout is where a version's pieces were at one moment.
 type layout struct {
-	page    *manifest.Page
-	groups  *placement.Groups
-	holding version.HoldingID
-	spare   uint64 // the owner of the spare copies that are still kept
+	page   *manifest.Page
+	groups *placement.Groups
+	files  [2]version.HoldingID // see Version.FilesKey
+	spare  uint64               // the owner of the spare copies that are still kept
 	// doubted is set once a read has failed. Reads then also look where groups used to be.
 	doubted bool
 }
@@ -66,7 +66,7 @@ func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
 	snap := &Snapshot{Signal: sig, IDs: v.IDs(), Original: v.Original, Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
 	snap.Count, snap.handle = snap.totals.Pieces, Handle{Ref: v.Ref(), Root: v.Root, Epoch: v.Groups.Epoch, IDs: snap.IDs, Embargoes: v.Embargoes, Spare: spareOf(v)}
-	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding, spare: spareOf(v).Owner})
+	snap.current.Store(&layout{page: page, groups: v.Groups, files: v.FilesKey(), spare: spareOf(v).Owner})
 	return snap
 }
 
@@ -221,11 +221,11 @@ func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) err
 		return failure
 	}
 	sameGroups := !v.Groups.AnyMoved() && !snap.mayHaveFurther() || at.doubted && v.Groups.Epoch == at.groups.Epoch
-	if v.Holding == at.holding && sameGroups {
+	if v.FilesKey() == at.files && sameGroups {
 		return snap.advise(failure)
 	}
 	_, page := v.Visible()
-	snap.current.Store(&layout{page, v.Groups, v.Holding, spareOf(v).Owner, v.Holding == at.holding})
+	snap.current.Store(&layout{page, v.Groups, v.FilesKey(), spareOf(v).Owner, v.FilesKey() == at.files})
 	return nil
 }
 

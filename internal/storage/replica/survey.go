@@ -53,6 +53,8 @@ type inspection struct {
 	Class segment.Class `json:"class"` // of any rereading
 	// Pieces each list only their copy on the node asked.
 	Pieces []Piece `json:"pieces"`
+	// Sealed says of each whether it is a member of a stripe.
+	Sealed []bool `json:"sealed"`
 }
 
 type backgroundKey struct{}
@@ -164,7 +166,7 @@ func (s *Store) surveyCopies(ctx context.Context, pieces []Piece, d Depth, ask f
 			}
 			q := questions[c.Node]
 			q.Pieces = append(q.Pieces, Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{c}})
-			q.answers = append(q.answers, &found[i][j])
+			q.Sealed, q.answers = append(q.Sealed, p.Stripe != nil), append(q.answers, &found[i][j])
 		}
 	}
 	var calls sync.WaitGroup
@@ -238,7 +240,9 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			group.Go(func() error {
 				sum, err := SumOnDevice(ctx, seg, in.Class, c.File, p)
 				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && sum != p.Sum {
-					seen[i] = Gone
+					if seen[i] = Gone; in.Sealed[i] { // its pages pass their checksums, so nothing else would have it decoded again
+						seg.NoteWrong(c.File)
+					}
 				}
 				return ctx.Err()
 			})

@@ -26,6 +26,9 @@ func (s *Segment) noteRotten(name Name) {
 	s.damaged(name)
 }
 
+// NoteWrong has a file count as rotten, though its pages pass their checksums.
+func (s *Segment) NoteWrong(name Name) { s.noteRotten(name) }
+
 // noteDenied is noteRotten for a file that the node's user may not open. It leaves no note, since each mount looks again.
 func (s *Segment) noteDenied(name Name) {
 	s.mu.Lock()

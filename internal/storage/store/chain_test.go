@@ -112,19 +112,16 @@ func TestAPurgeLeavesTheSpareOfStripesThatAnAppendHasUntilTheyAreWhole(t *testin
 	c.must(c.reads("x", c.whole))
 }
 
-// withAppendBehind moves x@1 while an append is open, and then closes that.
+// withAppendBehind moves x@1 to other nodes while an append is open, and then closes that.
 func withAppendBehind(t *testing.T) chained {
 	c := newChain(t, 4)
+	c.twoCopies = true
+	c.useLeaf(c.leaf)
+	c.must(c.moving("x", api.Distribution{OnSegments: []int{0}, Mirrors: api.Paired})(c.ctx))
 	c.beginAppend()
 	c.must(c.moving("x@1", onNodes1And3)(c.ctx))
 	c.append()
 	return c
-}
-
-// copiedPiece returns one of x@1 that is no link to the append's copies, or to only one.
-func (c chained) copiedPiece() replica.Piece {
-	pieces := c.pieces("x@1")
-	return pieces[slices.IndexFunc(pieces, func(p replica.Piece) bool { return p.Copies[0].File.Origin == 0 || p.Copies[1].File.Origin == 0 })]
 }
 
 //proves:base-reread
@@ -136,7 +133,7 @@ func TestAnAppendKeepsItsFilesUntilThoseOfItsBaseAreWhole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := withAppendBehind(t)
 			held := c.record("x").Holding
-			for _, file := range c.copiedPiece().Copies {
+			for _, file := range c.pieces("x@1")[0].Copies {
 				ruin(c, file)
 			}
 			c.run().soon(func() error { return errIf(c.record("x").Holding == held) })

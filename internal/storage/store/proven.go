@@ -32,10 +32,17 @@ func (s *Store) Describe(ctx context.Context, ref signal.Ref) (api.Signal, error
 }
 
 // checkProofs shows as unproven the signals whose stripes are crowded into a rack. It reads manifests only while some may be.
+// It also gives each join the seal of its members.
 func (s *Store) checkProofs(ctx context.Context, signals []api.Signal) error {
 	ctx = catalog.ReadingAt(ctx, 0) // a listing may be of an earlier revision, but the files are where they are now
 	inDoubt := map[placement.Code]bool{}
 	for i, sig := range signals {
+		if sig.IsJoin() && len(s.Files.Roster().Nodes) >= placement.LeastNodes {
+			var err error
+			if signals[i].Seal, err = s.sealOfJoin(ctx, &sig); err != nil {
+				return err
+			}
+		}
 		if sig.Seal == nil || !sig.Seal.Proven {
 			continue
 		}
@@ -54,4 +61,16 @@ func (s *Store) checkProofs(ctx context.Context, signals []api.Signal) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (s *Store) sealOfJoin(ctx context.Context, join *api.Signal) (*api.Seal, error) {
+	members, err := s.DescribeMembers(ctx, join)
+	if err == nil {
+		err = s.checkProofs(ctx, members)
+	}
+	seals := make([]*api.Seal, len(join.Members))
+	for i, member := range members {
+		seals[i] = member.Seal
+	}
+	return api.LeastSeal(seals), err
 }

@@ -73,14 +73,14 @@ func TestALostNodeIsNotRemovedOnceItsHeirsHaveComeBackEmpty(t *testing.T) {
 	}
 }
 
-func TestASealIsOnlyPutOffByANodeThatIsLostDuringADrain(t *testing.T) {
+func TestASealIsOnlyPutOffByNodesThatAreLostDuringADrain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 9).withScans(1)
 	c.drain(8)
-	c.stopUntilLost(7)
+	c.stopUntilLost(5, 6, 7)
 	c.refused(errs.Unavailable, c.sealing("x", false)(c.ctx))
 	c.start(7)
-	c.soon(func() error { return c.sealing("x", false)(c.ctx) })
+	c.soon(func() error { return errors.Join(c.sealing("x", false)(c.ctx), c.isSealed("x", narrow, true)) })
 }
 
 func TestARottenThirdCopyIsMendedThoughTheFirstTryFails(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 // could list a stripe without some of its pieces, whose parity was then deleted. The files that were proven need not be read again.
 func (u *Upgrader) doubtStripes(ctx context.Context) error {
 	s := u.versions
+	if err := u.forgetSealTimes(ctx); err != nil {
+		return err
+	}
 	names, err := s.NamesWithUnprovenStripes(ctx)
 	if err != nil || len(names) == 0 {
 		return err
@@ -30,5 +33,16 @@ func (u *Upgrader) doubtStripes(ctx context.Context) error {
 		}
 		r.Seal.Proven, held.Proof = false, version.ReadBack
 		return []catalog.Op{r.Put(), held.Put(), s.MarkUnsealed(&r)}, nil
+	})
+}
+
+// forgetSealTimes clears the times in the marks of unsealed recordings. They said when each was closed, and now say when its seal was first tried.
+func (u *Upgrader) forgetSealTimes(ctx context.Context) error {
+	return u.rewrite(ctx, version.UnsealedPrefix, func(e catalog.Entry) ([]catalog.Op, error) {
+		var mark version.Unsealed
+		if err := e.Decode(&mark); err != nil || mark.Since.IsZero() {
+			return nil, err
+		}
+		return []catalog.Op{catalog.PutJSON(e.Key, version.Unsealed{Bytes: mark.Bytes})}, nil
 	})
 }

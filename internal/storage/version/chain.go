@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 )
 
@@ -43,6 +44,55 @@ func (s *Store) Chain(ctx context.Context, newest HoldingID) iter.Seq2[*Holding,
 			id = held.Parent
 		}
 	}
+}
+
+// TopFromAppends returns what a holding's top page lists, from the manifest of a version that continues it.
+// Nothing mends that page once its own version has gone. The result is nil if no such manifest can be read.
+func (s *Store) TopFromAppends(ctx context.Context, h *Holding, open manifest.Opener) *manifest.Page {
+	for ref, err := range s.After(ctx, h.Ref) {
+		if err != nil {
+			break
+		}
+		v, err := s.Load(ctx, ref)
+		if err != nil {
+			continue
+		}
+		later := map[uint64]bool{}
+		for held, err := range s.Chain(ctx, v.Holding) {
+			if err != nil || held.ID == h.ID {
+				break
+			}
+			later[held.ID.Owner] = true
+		}
+		var top manifest.Page
+		if gatherShared(&top, v.All(), open, later, h.Totals().To) == nil && top.Totals() == h.Totals() {
+			return &top
+		}
+	}
+	return nil
+}
+
+// gatherShared adds to top the pages and pieces under a page that some later owners did not write. None of those begins after an end.
+func gatherShared(top, page *manifest.Page, open manifest.Opener, later map[uint64]bool, end int64) error {
+	for _, c := range page.Children {
+		if !later[c.File.Copies[0].File.Owner] {
+			top.Children = append(top.Children, c)
+		} else if c.From < end {
+			below, err := open(c.File)
+			if err == nil {
+				err = gatherShared(top, below, open, later, end)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	for _, p := range page.Pieces {
+		if !later[p.Copies[0].File.Owner] {
+			top.Pieces = append(top.Pieces, p)
+		}
+	}
+	return nil
 }
 
 // Stripes describes those of a chain. It is zero if there are none.

@@ -247,11 +247,24 @@ func (s *Store) chooseSites(goal placement.Slots, slots []int, to replica.Target
 // Resettle replaces a group's homes that are unfit or down at once, with nothing copied, for a caller that has the files from elsewhere.
 // The new homes are audited, since they lack the group's other files. It returns nil if they are fit, and ErrRaced once the place has changed.
 func (s *Store) Resettle(ctx context.Context, h placement.Housed, within []int) error {
-	r, g, place := s.Files.Roster(), h.Group, h.Place
-	gone := place.Homes.Where(func(site replica.Site) bool { return s.Unfit(r, site) || !r.IsLive(site.Node) })
+	return s.ResettleSlots(ctx, h, s.GoneSlots(h), within)
+}
+
+// GoneSlots returns those of a group whose homes are unfit or down.
+func (s *Store) GoneSlots(h placement.Housed) []int {
+	r := s.Files.Roster()
+	return h.Place.Homes.Where(func(site replica.Site) bool { return s.Unfit(r, site) || !r.IsLive(site.Node) })
+}
+
+// ErrTooFewNodes is the error of a Resettle that can replace no home.
+var ErrTooFewNodes = errs.Unavailable.Errorf("there are too few nodes to store the lost rows on: start more nodes")
+
+// ResettleSlots is Resettle for only some of the GoneSlots.
+func (s *Store) ResettleSlots(ctx context.Context, h placement.Housed, gone, within []int) error {
+	g, place := h.Group, h.Place
 	homes, ok := s.ReplaceSites(placement.Housed{Group: g, Place: placement.Place{Homes: place.Homes, Further: place.Further}}, gone, replica.Target{Within: within})
 	if !ok && len(gone) > 0 {
-		return errs.Unavailable.Errorf("there are too few nodes to store the lost rows on: start more nodes")
+		return ErrTooFewNodes
 	}
 	if homes == place.Homes {
 		return nil

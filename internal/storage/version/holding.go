@@ -116,6 +116,9 @@ func (h *Holding) Keeps(name segment.Name) bool {
 	return h != nil && !h.Dissolved && (h.Open || !IsNote(name))
 }
 
+// Totals adds up the pieces in its tree, with those of its parents.
+func (h *Holding) Totals() manifest.Totals { return (&manifest.Page{Children: h.Tree}).Totals() }
+
 // Put saves the holding.
 func (h *Holding) Put() catalog.Op { return catalog.PutJSON(h.ID.key(holdingPrefix), h) }
 

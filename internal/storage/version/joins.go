@@ -134,6 +134,21 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 	})
 }
 
+// DescribeMembers returns, from one call to the catalog, those of a join's members that it can read.
+func (s *Store) DescribeMembers(ctx context.Context, join *api.Signal) (members []api.Signal, _ error) {
+	var keys []string
+	for _, m := range join.Members {
+		keys = append(keys, RefKey(RecordPrefix, m.Ref))
+	}
+	entries, err := s.getMany(ctx, keys...)
+	for i, e := range entries {
+		if r, unread := decode(e); unread == nil && CheckMember(join, join.Members[i], r) == nil {
+			members = append(members, r.Signal)
+		}
+	}
+	return members, err
+}
+
 // RenewPage gives a join a new page. That only repeats its record, so it needs no copy of the old one.
 func (s *Store) RenewPage(ctx context.Context, join *Version) error {
 	held, err := s.Holding(ctx, join.Holding)

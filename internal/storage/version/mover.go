@@ -251,12 +251,22 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	ops = append(ops, w.store.AskSeal(v)...)
 	held := v.NewHolding()
 	held.OldNames = w.OldNames
-	if base := w.base; base != nil {
-		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true
-		//guard:mover-base base.Same
-		conds, ops = append(conds, base.Same), append(ops, base.Put())
+	if w.base != nil {
+		held.Parent = w.base.ID
 	}
-	return &manifest.Page{Children: held.Tree}, conds, append(ops, held.Put(), catalog.Delete(LiveKey(w.Owner))), nil
+	same, shared := w.shareBase()
+	return &manifest.Page{Children: held.Tree}, append(conds, same...), slices.Concat(ops, shared, []catalog.Op{held.Put(), catalog.Delete(LiveKey(w.Owner))}), nil
+}
+
+// shareBase returns the part of a transaction that gives the mover's base, if it has one, another child.
+func (w *Mover) shareBase() ([]catalog.Cond, []catalog.Op) {
+	base := w.base
+	if base == nil {
+		return nil, nil
+	}
+	base.Refs, base.Appended = base.Refs+1, true
+	//guard:mover-base base.Same
+	return []catalog.Cond{base.Same}, []catalog.Op{base.Put()}
 }
 
 // AdoptAll adopts and adds the pieces of some orders, or returns the first error.

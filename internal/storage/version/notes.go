@@ -105,21 +105,27 @@ func (s *Store) NoteOpening(ctx context.Context, v *Version) error {
 }
 
 // putFullNote replaces an open ingest's Notes with a full one, unless it has changed since it was v.
-func (s *Store) putFullNote(ctx context.Context, v *Version) (err error) {
-	page := pageOf(v.Held.Tree, slices.DeleteFunc(v.Tail, func(b Batch) bool { return v.isPlain(b.Pieces) }))
-	if page.Note, err = json.Marshal(&v.Record); err != nil {
-		return err
-	}
-	notes, err := s.writeNote(ctx, v, page)
+func (s *Store) putFullNote(ctx context.Context, v *Version) error {
+	ops, err := s.writeFullNote(ctx, v)
 	if err != nil {
 		return err
 	}
-	ops := ListNotes(notes)
+	//guard:note-writing v.Writing()
+	return s.Commit(ctx, v.Writing(), ops...)
+}
+
+// writeFullNote stores such a note, and returns the changes that put it in place of the others.
+func (s *Store) writeFullNote(ctx context.Context, v *Version) (ops []catalog.Op, err error) {
+	page := pageOf(v.Held.Tree, slices.DeleteFunc(v.Tail, func(b Batch) bool { return v.isPlain(b.Pieces) }))
+	if page.Note, err = json.Marshal(&v.Record); err != nil {
+		return nil, err
+	}
+	notes, err := s.writeNote(ctx, v, page)
+	ops = ListNotes(notes)
 	for _, earlier := range v.Notes[:min(len(v.Notes), catalog.MaxOps/2)] {
 		ops = append(ops, catalog.Delete(noteKey(earlier.Copies[0].File)))
 	}
-	//guard:note-writing v.Writing()
-	return s.Commit(ctx, v.Writing(), ops...)
+	return ops, err
 }
 
 // NoteBatch writes a batch's note, if it needs one. Commit it with ListNotes.

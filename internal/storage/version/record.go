@@ -176,6 +176,11 @@ type Version struct {
 	justOpened bool // by CommitOpening, so it has no batches and no notes
 }
 
+// FilesKey differs between two readings of a version if it has been given other files. An open append keeps its holding then, but not its parent.
+func (v *Version) FilesKey() [2]HoldingID {
+	return [2]HoldingID{v.Holding, cmp.Or(v.Held, &Holding{}).Parent}
+}
+
 // Batch is one batch of an open ingest.
 type Batch struct {
 	Index  int64

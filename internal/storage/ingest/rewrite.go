@@ -1,0 +1,76 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// rewrite writes the copies of a piece again, after giving its group new homes if the old ones have gone.
+func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.Piece, data []byte) error {
+	s := in.versions
+	groups, err := s.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	if p.Stripe != nil {
+		return in.rewriteSealed(ctx, v, groups, p, data)
+	}
+	if err := s.Resettle(ctx, groups.Find(p), v.OnSegments); err != nil {
+		return err
+	}
+	var failures []error
+	copies := groups.Locate(p).Copies
+	for _, c := range copies {
+		if err := s.Files.Overwrite(ctx, c, data); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) == 0 || len(failures) == len(copies) {
+		return cmp.Or(failures...)
+	}
+	// A home may be out of reach, and not yet seen to be down. The rows are then as safe as any others that it has, once the janitor knows of them.
+	if err := s.Commit(ctx, nil, version.MarkHurt(v.Ref())); err != nil || errors.Is(failures[0], rpc.ErrUnreachable) {
+		return err
+	}
+	return failures[0]
+}
+
+// rewriteSealed is rewrite for a piece in a stripe, which needs only its own home. The janitor may then be able to decode the rest.
+// If no node is left for that home, it is enough that the piece can be decoded once the source has restored those that have one.
+func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, groups *placement.Groups, p replica.Piece, data []byte) (err error) {
+	s, group, located := in.versions, groups.Find(p), groups.Locate(p)
+	if gone := s.GoneSlots(group); !slices.Contains(gone, p.Role) {
+		err = s.Files.Overwrite(ctx, located.Copies[0], data)
+	} else if err = s.ResettleSlots(ctx, group, []int{p.Role}, nil); errors.Is(err, version.ErrTooFewNodes) && in.willDecode(ctx, located.Stripe, gone) {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.Commit(ctx, nil, version.MarkHurt(v.Ref()))
+}
+
+// willDecode reports whether a stripe that has no homes in some slots will have K members, once each of its other pieces is stored.
+func (in *Ingester) willDecode(ctx context.Context, stripe *replica.Stripe, gone []int) bool {
+	var parity []replica.Piece
+	members := 0
+	for role, m := range stripe.Members {
+		if role >= stripe.K {
+			parity = append(parity, stripe.File(role))
+		} else if !m.Rows || !slices.Contains(gone, role) {
+			members++
+		}
+	}
+	found, err := in.versions.Files.Survey(ctx, parity, replica.ByReread, replica.EveryNode)
+	for _, conditions := range found {
+		members += replica.ReadableCopies(conditions[:1])
+	}
+	return err == nil && members >= stripe.K
+}

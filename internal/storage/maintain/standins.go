@@ -1,0 +1,97 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A name may keep the same rows in several sets of files: those of a spare, and of an append that has yet to follow a move.
+// A piece is not lost while one of those stand-ins is left.
+
+// standIns looks for those of a version's pieces.
+type standIns struct {
+	*Keeper
+	of    *version.Version
+	trees []*manifest.Page // nil until they are needed
+}
+
+// readTrees finds the holdings of the version's name that no other of them continues.
+func (s *standIns) readTrees(ctx context.Context) error {
+	var ids []version.HoldingID
+	for r, err := range s.versions.Records(ctx, s.of.Name) {
+		if err != nil {
+			return err
+		}
+		ids = append(ids, r.Holding, r.Spare)
+	}
+	all := map[version.HoldingID]*version.Holding{}
+	for some := range slices.Chunk(ids, catalog.MaxOps) {
+		found, err := s.versions.Holdings(ctx, some)
+		if err != nil {
+			return err
+		}
+		maps.Copy(all, found)
+	}
+	for _, held := range maps.Clone(all) {
+		delete(all, held.Parent)
+	}
+	for _, held := range all {
+		s.trees = append(s.trees, &manifest.Page{Children: held.Tree})
+	}
+	return nil
+}
+
+// find returns a stand-in for a piece that can be read, or nil. The error is errs.Conflict if there is none, but one may come back.
+func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Piece, away error) {
+	if purpose, _ := version.PurposeOf(s.of.Ref()); s.trees == nil && s.of.Ingest != nil && purpose == "" {
+		if err := s.readTrees(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var others []replica.Piece
+	for _, tree := range s.trees {
+		for other, err := range tree.During(s.versions.Opener(ctx, segment.Job, s.of.Groups), p.Box.From, p.Box.To) {
+			if err == nil && other.Box == p.Box && other.Sum == p.Sum && other.Copies[0].File != p.Copies[0].File {
+				others = append(others, other)
+			}
+		}
+	}
+	located, conditions, err := s.versions.SurveyCopies(ctx, s.of.Groups, others, replica.ByReread)
+	for i, other := range located {
+		if replica.ReadableCopies(conditions[i]) > 0 {
+			return &other, nil
+		} else if !replica.LostForGood(conditions[i]) {
+			away = errs.Conflict.Errorf("samples %d to %d of %s may still be in its spare or in another version, on a node or disk that is out of reach: bring that back, or give it up (see `chirpdb cluster status`)",
+				p.Box.From, p.Box.To, s.of.Ref())
+		}
+	}
+	return nil, cmp.Or(err, away)
+}
+
+// restore writes a piece on its homes again from a stand-in, and reports whether it could on any.
+func (s *standIns) restore(ctx context.Context, listed replica.Piece) (restored bool) {
+	from, _ := s.find(ctx, listed) // the piece then stays lost, as a survey shows
+	if from == nil {
+		return false
+	}
+	_ = s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error { // likewise
+		err := s.files.FetchSpan(ctx, segment.Background, *from, segment.Span{To: listed.Size}, data)
+		if err != nil || listed.SumOf(data) != listed.Sum {
+			return err
+		}
+		for _, home := range s.of.Groups.Locate(listed).Copies {
+			restored = s.files.Serves(home) && s.files.Overwrite(ctx, home, data) == nil || restored
+		}
+		return nil
+	})
+	return restored
+}

@@ -1,0 +1,102 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// An open append keeps its holding, since its writer goes on adding to that. So it is moved by giving that holding another parent.
+
+// rebaseTries is how many races an open append's rebase may lose to its writer, before the mover's work is wasted.
+const rebaseTries = 10
+
+// Rebase has an open append continue the mover's list, in place of a parent with the same rows. That may end the mover.
+// Any rows beyond its base get a holding that no version has, as if that of the parent had been purged.
+func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with catalog.Op) (err error) {
+	next, ops := w.base, []catalog.Op{with}
+	if next == nil || next.Totals().Pieces < w.Totals().Pieces {
+		next = &Holding{ID: HoldingID{Owner: w.Owner}, Ref: parent.Ref, Refs: 1, OnSegments: parent.OnSegments, Code: w.Code, Appended: true}
+		if next.Tree, err = w.Flush(); err != nil {
+			return err
+		}
+		if w.base != nil {
+			next.Parent = w.base.ID
+		}
+		ops = append(ops, next.Put(), catalog.Delete(LiveKey(w.Owner)))
+	}
+	page := &manifest.Page{Children: next.Tree}
+	if err := w.BeforeCommit(page); err != nil {
+		return err
+	}
+	conds, shared := w.shareBase()
+	for range rebaseTries {
+		var change part
+		if change, err = w.store.reparent(ctx, open, parent.ID, next); err == nil {
+			//guard:rebase-append change.conds
+			err = w.Commit(ctx, page, slices.Concat(conds, change.conds), slices.Concat(ops, shared, change.ops)...)
+		}
+		if !errors.Is(err, ErrRaced) {
+			break
+		}
+	}
+	return err
+}
+
+// reparent writes the pages and the note that an open append needs to continue another holding, as it is now, and returns the transaction that has it do so.
+func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to *Holding) (change part, _ error) {
+	v, err := s.LoadKept(ctx, open.Ref())
+	if err != nil || !v.Open || v.Held.Parent != from {
+		return change, cmp.Or(err, ErrRaced)
+	}
+	if err := s.Revive(ctx, v); err != nil {
+		return change, err
+	}
+	parent, err := s.Holding(ctx, from)
+	if err != nil {
+		return change, err
+	}
+	held, was := v.Held, v.Held.Totals()
+	if held.Tree, err = s.graft(ctx, v, to); err != nil {
+		return change, err
+	}
+	if now := held.Totals(); now.Rows != was.Rows || now.Sum != was.Sum {
+		return change, errs.Corrupt.Errorf("the rows that %s continues changed as they were copied, so they stay where they were", v.Ref())
+	}
+	held.Parent, held.Trimmed = to.ID, true
+	change.add(append(v.Writing(), v.Same, parent.Same), append(parent.Release(), held.Put())...)
+	if v.IsNoted() {
+		var noted []catalog.Op
+		noted, err = s.writeFullNote(ctx, v)
+		change.add(nil, noted...)
+	}
+	return change, err
+}
+
+// graft returns an open append's tree, with a base's in place of the pages for those rows.
+func (s *Store) graft(ctx context.Context, v *Version, base *Holding) ([]manifest.Child, error) {
+	from := base.Totals().To
+	if v.Held.Totals().To == from {
+		return base.Tree, nil
+	}
+	b := s.NewBuilder(ctx, v.Ingest.Writer, v.Groups)
+	if err := b.Continue(base.Tree); err != nil {
+		return nil, err
+	}
+	for p, err := range v.with(nil).During(s.Opener(ctx, segment.Background, v.Groups), from, math.MaxInt64) {
+		if err == nil {
+			err = b.Add(p)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return b.Flush()
+}
