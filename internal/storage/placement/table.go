@@ -68,7 +68,7 @@ func drawGroups(r *replica.Roster, code Code, sites []replica.Site) (table []Slo
 	}
 	for _, first := range sites {
 		for turn := range (groupsPerDisk-1)/code.Width() + 1 {
-			random, homes := rand.New(rand.NewPCG(uint64(first.Segment), uint64(turn))), SlotsOf(first)
+			random, homes := rand.New(rand.NewPCG(uint64(places[first.Segment]), uint64(turn))), SlotsOf(first)
 			slot := random.IntN(code.Width()) // of the first
 			for draws := 0; homes.Len() < code.Width(); draws++ {
 				if draws > 64*numbers { // every site has been drawn
