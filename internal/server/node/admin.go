@@ -244,7 +244,7 @@ func (s *services) removable(ctx context.Context, id int, acceptLoss bool) error
 		if drained, err := s.store.Drained(ctx, id); err != nil {
 			return err
 		} else if !drained {
-			return errs.Conflict.Errorf("node %d is draining, and some of its rows do not yet have two copies elsewhere", id)
+			return s.store.WhyUndrained(ctx, id)
 		}
 	}
 	if s.host.Roster().Holds(id) {

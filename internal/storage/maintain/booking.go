@@ -80,7 +80,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 		return nil
 	}
 	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	request := roomRequest{Group: sh.group, Room: size.Room, Sparing: place.InOutage(k.versions.View(k.files.Roster())), Book: true, Place: place.Rev}
+	request := roomRequest{Group: sh.group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.group, Place: place}), Book: true, Place: place.Rev}
 	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err
 	}
@@ -91,14 +91,23 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 		return err
 	}
 	request.Book = false
-	sites, rooms, err := k.redirect(ctx, request, place, slot, short, nil)
+	roster := k.files.Roster()
+	view := k.versions.View(roster)
+	flapping := slices.DeleteFunc(slices.Clone(roster.Sites), func(site replica.Site) bool { return !view(site).OnlyFlaps })
+	sites, rooms, err := k.redirect(ctx, request, place, slot, short, flapping)
+	if err == nil && len(flapping) > 0 && placement.Fit(size.Slices, rooms, false) == nil {
+		sites, rooms, err = k.redirect(ctx, request, place, slot, short, nil)
+	}
 	if err != nil {
 		return err
 	}
 	k.files.EmptyCaches(ctx) // for the next try, and for other groups
 	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
-	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(k.versions.View(k.files.Roster()).Unfit)) {
+	if to == nil && k.fitsButForHalfCopy(ctx, sh.group, site, size.Slices, rooms) {
+		to = placement.Fit(size.Slices, rooms, true)
+	}
+	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(view.Unfit)) {
 		k.reclaimer.askAll(ctx)
 	}
 	if to == nil {
@@ -113,6 +122,13 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 	return cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
+// fitsButForHalfCopy reports whether a group would fit, given also the room that its own files take on the site that it is going to.
+// Its parts then either keep those files, or give that room back as they end their moves.
+func (k *Keeper) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
+	half, _ := k.askSize(ctx, site, g, 0) // one that does not answer has none
+	return placement.Fit(all, append(slices.Clip(rooms), half.Room), false) != nil
+}
+
 // redirect gives one slot of a group's goal to a site that has room, but for some, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
 func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
 	within, err := k.listOf(ctx, r.Group)
@@ -122,17 +138,17 @@ func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Pl
 	s, roster, goal := k.versions, k.files.Roster(), *place.Next
 	// Only need puts two homes in one rack, since they would be parted again.
 	needed := short || place.Homes.Any(s.View(roster).Unfit)
-	to, disks := replica.Target{Within: within, Not: not}, map[int][]string{}
+	h, to, disks := placement.Housed{Group: r.Group, Place: place}, replica.Target{Within: within, Not: not}, map[int][]string{}
 	choose := func() (replica.Site, bool) {
 		if r.Group.K == 0 {
 			return k.files.ChooseBeside(to, slot, goal.Without(slot).Sites())
 		}
-		site := placement.Housed{Group: r.Group, Place: place}.Rehome(roster, s.View(roster), []int{slot}, to.Not).At(slot)
+		site := h.Rehome(roster, s.View(roster), []int{slot}, to.Not).At(slot)
 		return site, site != place.Homes.At(slot) && site != goal.At(slot)
 	}
 	for range mostAsked {
 		site, ok := choose()
-		if !ok || !k.files.Reachable(roster, site.Node) || !needed && r.Group.Crowds(roster, goal.With(slot, site), slot) {
+		if !ok || !k.files.Reachable(roster, site.Node) || h.Bars(s.View(roster), slot, site) || !needed && r.Group.Crowds(roster, goal.With(slot, site), slot) {
 			break
 		}
 		reply, _ := k.askRoom(ctx, site, r) // one that does not answer has no room
@@ -160,7 +176,9 @@ func (k *Keeper) split(ctx context.Context, place placement.Place, slot int, par
 	if err := k.versions.SetPlaces(ctx, places); err != nil {
 		return err
 	}
-	slog.Info("a group that fits on no disk has been split", "group", parts[0].Group.Whole().String(), "parts", len(places))
+	if len(places) > 1 {
+		slog.Info("a group that fits on no disk has been split", "group", parts[0].Group.Whole().String(), "parts", len(places))
+	}
 	for _, part := range parts { // at once, or other groups would be split to fit the same room
 		_, _ = k.askRoom(ctx, part.To.At(slot), roomRequest{Group: part.Group, Room: part.Room, Book: true}) // its move books again
 	}

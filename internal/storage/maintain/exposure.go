@@ -2,8 +2,10 @@ package maintain
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -19,8 +21,22 @@ type exposure struct {
 	Segments []int `json:"segments,omitempty"`
 	// Coming also counts the files that are on their way there.
 	Coming bool `json:"coming,omitempty"`
+	// Resting are among Nodes, but are under maintenance. They count only for the groups that can't do without them.
+	Resting []int `json:"resting,omitempty"`
 	// Beside narrows it to the files that would have no margin without this node too, now or once their move has ended.
 	Beside *int `json:"beside,omitempty"`
+}
+
+// String names the nodes and segments.
+func (q exposure) String() string {
+	var names []string
+	for _, node := range q.Nodes {
+		names = append(names, fmt.Sprint("node ", node))
+	}
+	for _, id := range q.Segments {
+		names = append(names, fmt.Sprint("segment ", id))
+	}
+	return strings.Join(names, ", ")
 }
 
 type exposed struct {
@@ -34,6 +50,9 @@ func (q exposure) covers(g placement.Group, place placement.Place, here replica.
 		return slices.Contains(q.Nodes, site.Node) || slices.Contains(q.Segments, site.Segment)
 	}
 	homes, goal := place.Homes, place.Goal()
+	if len(q.Resting) > 0 && (placement.Housed{Group: g, Place: place}).MayDoWithout(asked) {
+		q.Nodes = without(q.Nodes, q.Resting...)
+	}
 	if q.Beside == nil {
 		return asked(here) || homes.Any(asked) || q.Coming && goal.Any(asked)
 	}

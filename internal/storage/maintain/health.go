@@ -187,6 +187,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 	risk.shortNotes, risk.unnoted = len(add(notes, found).Nodes) > 0, lacksNote(v, found)
 	open := k.versions.Opener(ctx, segment.Background, v.Groups)
 	var underSingle int64 // the most rows under a page with one copy
+	var awaited []int     // the nodes that may have what is out of reach
 	var unsurveyed error
 	pages := func(c *manifest.Child) bool {
 		file, found, err := look(ctx, v.Groups, []replica.Piece{c.File}, replica.ByName)
@@ -197,7 +198,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 		switch page := add(file, found); {
 		case page.UnavailableRows > 0:
 			risk.UnavailableRows += c.Rows
-			risk.pageless = v.IsJoin()
+			risk.pageless, awaited = v.IsJoin(), union(awaited, k.versions.AwaitedFor(v.Groups, c.File))
 			return false
 		case page.SingleRows > 0:
 			underSingle = max(underSingle, c.Rows)
@@ -208,7 +209,10 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 		some := add(chunk.pieces, chunk.found)
 		risk.SingleRows, risk.UnavailableRows = risk.SingleRows+some.SingleRows, risk.UnavailableRows+some.UnavailableRows
 		var companions []replica.Piece
-		for _, p := range chunk.listed {
+		for i, p := range chunk.listed {
+			if chunk.pieces[i].Margin(chunk.found[i]) < 0 {
+				awaited = union(awaited, k.versions.AwaitedFor(v.Groups, p))
+			}
 			companions = append(companions, p.Companions()...)
 		}
 		companions, found, err := look(ctx, v.Groups, companions, replica.ByName)
@@ -231,6 +235,9 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 	}
 	if risk.SingleRows == 0 && risk.UnavailableRows == 0 {
 		risk.SingleRows = underSingle
+	}
+	if len(awaited) > 0 { // the homes that lack those rows may never have had them
+		risk.Nodes = union(without(risk.Nodes, risk.lacking...), awaited)
 	}
 	return risk, files, cmp.Or(ctx.Err(), unsurveyed)
 }

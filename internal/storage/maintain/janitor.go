@@ -261,7 +261,7 @@ func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p repli
 	if p.Stripe != nil {
 		slot = p.Role
 	}
-	if k.versions.Unfit(k.files.Roster(), home) {
+	if k.versions.View(k.files.Roster()).Spent(home) {
 		return false
 	}
 	file.label, file.Sources, file.Bare = labelOf(p, version.HoldingID{}), append(placesOf(groups.Anywhere(p)), file.Sources...), true

@@ -129,6 +129,8 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
+	mux.Handle("POST "+makeWayPath, rpc.JSON(k.makeWayHere))
+	mux.Handle("POST "+waitsPath, rpc.JSON(k.repairer.waitsHere))
 	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimer.askedHere))
 	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))

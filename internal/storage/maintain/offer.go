@@ -283,3 +283,12 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 	}
 	return files, offers, holdings, err
 }
+
+var errUnreadable = errors.New("can't be read")
+
+func (o outcome) err() error {
+	if o.unreadable > 0 {
+		return errs.Unavailable.Errorf("%d of its files %w", o.unreadable, errUnreadable)
+	}
+	return nil
+}

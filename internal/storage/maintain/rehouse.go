@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -156,7 +157,12 @@ func (k *Keeper) hasGiven(sh share, try attempt) bool {
 // givenByHomes returns how many files a group's old homes have given, or errWaiting if one may have more, or errNoRoom if it found none for them.
 func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, _ error) {
 	roster, stopped := k.files.Roster(), false
-	for _, home := range place.Homes.All() {
+	// A stripe's home that keeps its slot has nothing to give but news of stripes, which enough others have too.
+	silent := place.Homes.Where(k.versions.View(roster).Out)
+	enough := placement.Housed{Group: g, Place: place}.MayDoWithout(func(home replica.Site) bool {
+		return slices.Contains(silent, slices.Index(place.Homes.Sites(), home))
+	})
+	for slot, home := range place.Homes.All() {
 		var answer givenAnswer
 		switch {
 		case roster.Failed[home.Segment] || k.files.Lost(roster, home.Node):
@@ -164,7 +170,10 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 		case !roster.IsLive(home.Node) && roster.Is(home.Node, member.Draining) && k.files.Maintained(roster, home.Node):
 			stopped = true // it is being retired, and may never start again
 			continue
-		case !k.files.Reachable(roster, home.Node):
+		case slices.Contains(silent, slot):
+			if enough && place.Next.At(slot) == home {
+				continue
+			}
 			//guard:rehouse-awaits-home return 0, errWaiting => continue
 			return 0, errWaiting
 		}

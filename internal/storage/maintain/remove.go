@@ -83,12 +83,12 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 		return false, err
 	}
 	others := d.exposure()
-	others.Nodes = without(others.Nodes, node)
+	others.Nodes, others.Resting = without(others.Nodes, node), without(d.maintained, d.unproven()...)
 	//guard:drain-no-rebuild others => exposure{}
 	ref, err := k.anyExposed(ctx, d, others)
 	if ref != nil {
-		err = errs.Conflict.Errorf("node %d is drained, but rows of %s may lack copies on nodes %v or segments %v, which are down, have failed or are catching up: "+
-			"bring those back, or wait for the repair that `chirpdb cluster status` shows", node, version.Title(*ref), others.Nodes, others.Segments)
+		err = errs.Conflict.Errorf("node %d is drained, but rows of %s may lack copies on %s: "+
+			"bring back whatever is down or has failed, or wait for the repair that `chirpdb cluster status` shows", node, version.Title(*ref), others)
 	} else if err == nil {
 		err = k.checkMended(ctx, d, node)
 	}

@@ -182,10 +182,14 @@ func withSpare(sealed, was replica.Piece) replica.Piece {
 func (k *Keeper) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
 	roster := k.files.Roster()
 	view := k.versions.View(roster)
-	table := placement.Table(roster, code, func(site replica.Site) bool {
+	usable := func(site replica.Site) bool {
 		f := view(site)
-		return !f.Unfit && !f.Out() && !f.Full && !f.Maintained
-	})
+		return !view.Spent(site) && !f.Out() && !f.Full && !f.Maintained
+	}
+	table := placement.Table(roster, code, func(site replica.Site) bool { return usable(site) && !view.Unfit(site) })
+	if len(table) == 0 { // without the nodes that flap
+		table = placement.Table(roster, code, usable)
+	}
 	if len(table) == 0 {
 		return nil, errs.Unavailable.Errorf("stripes of %s need %d nodes that are up, have room and are not under maintenance, with at most %d in a rack: see `chirpdb cluster status`",
 			code, code.Width(), code.M)

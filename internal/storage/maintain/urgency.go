@@ -6,13 +6,25 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // awaitsRack reports whether a group's rebuild is to be put off.
 func (k *Keeper) awaitsRack(ctx context.Context, h placement.Housed, view placement.View) bool {
-	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Unfit)
-	return h.MayAwaitRack(view) && len(left) > 0 && (h.Group.K > 0 || k.furtherHaveAll(ctx, h.Group, left[0], h.Place.Further))
+	return h.MayAwaitRack(view) && k.showsMargin(ctx, h, view)
+}
+
+// isSparing reports whether a group's rebuild must leave the room that jobs and ingests need. That of a last copy never does.
+func (k *Keeper) isSparing(ctx context.Context, h placement.Housed) bool {
+	view := k.versions.View(k.files.Roster())
+	return h.Place.InOutage(view) && h.MayLoseAnother(view) && k.showsMargin(ctx, h, view)
+}
+
+// showsMargin reports whether the further homes that a group's margin counts on have all its files.
+func (k *Keeper) showsMargin(ctx context.Context, h placement.Housed, view placement.View) bool {
+	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Out)
+	return h.Group.Margin(h.Place.Homes, view.Out) >= replica.LeastMargin || len(left) > 0 && k.furtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
 }
 
 // isNeedless reports whether a share's move is to be called off. That of stripes goes on if a home has come back without
@@ -33,7 +45,7 @@ func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placemen
 	laggards := place.Laggards(s.View(roster))
 	for _, slot := range laggards {
 		size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-		request := roomRequest{Group: sh.group, Room: size.Room, Sparing: place.InOutage(s.View(roster))}
+		request := roomRequest{Group: sh.group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.group, Place: place})}
 		unsound := slices.DeleteFunc(slices.Clone(roster.Sites), roster.Sound)
 		if _, _, err := k.redirect(ctx, request, place, slot, short, unsound); err != nil {
 			return err

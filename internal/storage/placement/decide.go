@@ -45,17 +45,40 @@ func (v View) Out(site replica.Site) bool { return v(site).Out() }
 // Unfit reports whether a site should hold nothing.
 func (v View) Unfit(site replica.Site) bool { return v(site).Unfit }
 
+// Spent reports whether a site is unfit for more than flapping.
+func (v View) Spent(site replica.Site) bool {
+	f := v(site)
+	return f.Unfit && !f.OnlyFlaps
+}
+
 // Maintained reports whether a site's node may be stopped at any moment.
 func (v View) Maintained(site replica.Site) bool { return v(site).Maintained }
 
-// Unwanted returns the slots of a group's goal that need another site. Each is unfit, or is not yet a home and can't
+// Bars reports whether a site is too unfit for one slot of a group's goal. One that only flaps is the last resort for a file that must move,
+// and it keeps its own file until that has: a verdict on health may steer a copy, but never prevent one.
+func (h Housed) Bars(view View, slot int, site replica.Site) bool {
+	homes := h.Place.Homes
+	switch f := view(site); {
+	case !f.OnlyFlaps:
+		return f.Unfit
+	case homes.Has(site):
+		return !homes.Any(view.Spent)
+	}
+	was := view(homes.At(slot))
+	return was.OnlyFlaps || !was.Unfit && !was.Full
+}
+
+// Unwanted returns the slots of a group's goal that need another site. Each is barred, or is not yet a home and can't
 // become one: it is full, or stopped, or too much of the goal is under maintenance.
-func (h Housed) Unwanted(view View) []int {
+func (h Housed) Unwanted(view View) (slots []int) {
 	goal := h.Place.Goal()
-	return goal.Where(func(site replica.Site) bool {
+	for slot, site := range goal.All() {
 		f := view(site)
-		return f.Unfit || !h.Place.Homes.Has(site) && (f.Full || f.Stopped || f.Maintained && h.Group.Margin(goal, view.Maintained) < 0)
-	})
+		if f.Unfit && h.Bars(view, slot, site) || !h.Place.Homes.Has(site) && (f.Full || f.Stopped || f.Maintained && h.Group.Margin(goal, view.Maintained) < 0) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }
 
 // ToFill returns the slots of a group's goal that must have every file before its move ends. With whole copies that is all.
@@ -74,6 +97,13 @@ func (h Housed) MayMoveInPart(view View) bool {
 	return h.Place.Next != nil && !slices.ContainsFunc(h.Unwanted(view), func(slot int) bool { return slices.Contains(h.ToFill(), slot) })
 }
 
+// MayDoWithout reports whether a group of stripes can go on with a move, and hand over, while some homes are out. The rest could lose
+// another node, and are too many to have all missed a stripe that can be decoded.
+func (h Housed) MayDoWithout(out func(replica.Site) bool) bool {
+	margin := h.Group.Margin(h.Place.Homes, out)
+	return h.Group.K > 0 && margin >= replica.LeastMargin && h.Group.K+margin > h.Group.Code().M
+}
+
 // Step is what a segment is to do with its files of a group.
 type Step int
 
@@ -84,13 +114,13 @@ const (
 	Rehouse       // choose other sites for the Unwanted slots
 	Give          // offer its files to the group's next homes, and end the move if it is the last to
 	Compare       // offer the other homes what they lack
-	HandOver      // delete each file that all the homes have
+	HandOver      // delete each file that the homes have
 )
 
 // Next returns the step for a site that has files of a group. compared says that nothing has put the homes in doubt since it last offered them those.
 //
-// Invariant: nothing is handed over by a home, during a move, or while any home is unfit or away. No move is
-// carried on to a site that is unwanted. A site rests only as a home, or a further one, of a group that is where it should be.
+// Invariant: nothing is handed over by a home, during a move, or while any home is unfit, or is away and
+// can't be done without. No move is carried on to a site that is unwanted. A site rests only as a home, or a further one, of a group that is where it should be.
 func (h Housed) Next(here replica.Site, view View, compared bool) Step {
 	switch homes := h.Place.Homes; {
 	case len(h.Unwanted(view)) > 0:
@@ -102,6 +132,8 @@ func (h Housed) Next(here replica.Site, view View, compared bool) Step {
 	case homes.Any(view.Out):
 		if h.Group.K > 0 && homes.Has(here) && !compared { // the rest of a stripe's homes can mend each other meanwhile
 			return Compare
+		} else if !homes.And(h.Place.Further).Has(here) && h.MayDoWithout(view.Out) {
+			return HandOver
 		}
 		return Wait
 	case !homes.Has(here) && !h.Place.Further.Has(here):

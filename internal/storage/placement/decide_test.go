@@ -69,6 +69,7 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 		h, view, compared := drawHoused(t), drawView(t), rapid.Bool().Draw(t, "compared")
 		homes, goal := h.Place.Homes, h.Place.Goal()
 		settled := h.Place.Next == nil && !homes.Any(view.Unfit)
+		needy := homes.Any(func(home replica.Site) bool { return view.Spent(home) || view(home).Full })
 		unfillable := func(site replica.Site) bool { return !homes.Has(site) && (view(site).Full || view(site).Stopped) }
 		for _, here := range append(homes.Sites(), anySite.Draw(t, "here")) {
 			whole := settled && hasFullMargin(h, view) && !view(here).Failed
@@ -76,9 +77,9 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 			if seen[step] = true; !map[Step]bool{
 				Rest:     whole && belongs && compared,
 				Compare:  !compared && (whole && belongs || h.Group.K > 0 && settled && homes.Has(here) && !view(here).Failed),
-				HandOver: whole && !belongs,
+				HandOver: !belongs && (whole || h.Group.K > 0 && settled && !view(here).Failed && h.Group.Margin(homes, view.Out) > 0),
 				Wait:     settled && !whole,
-				Give:     h.Place.Next != nil && !goal.Any(view.Unfit) && !goal.Any(unfillable),
+				Give:     h.Place.Next != nil && !goal.Any(view.Spent) && (needy || !goal.Any(view.Unfit)) && !goal.Any(unfillable),
 				Rehouse:  !settled,
 			}[step] {
 				t.Fatalf("%v is to take step %d", here, step)
@@ -97,21 +98,27 @@ func hasFullMargin(h Housed, view View) bool {
 func TestTheStepsBringAnyGroupToFitHomes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h, view, here := drawHoused(t), drawView(t), anySite.Draw(t, "here")
-		if h.Next(here, view, true) == Rehouse {
-			goal := h.Place.Goal()
-			for _, slot := range h.Unwanted(view) {
-				if site := goal.At(slot); h.Place.Homes.Has(site) && !view.Unfit(site) {
-					t.Fatalf("the fit home %v is to be replaced", site)
-				}
-				goal = goal.With(slot, replica.Site{Segment: 100 + slot, Node: 100 + slot})
-			}
-			h.Place.Next = &goal
+		moves := 1
+		if h.Place.Goal().Any(func(site replica.Site) bool { return view(site).OnlyFlaps }) {
+			moves++ // it may be emptied only after the homes that must be
 		}
-		if h.Next(here, view, true) == Give {
-			h.Place = h.Place.MovedTo(*h.Place.Next)
+		for range moves {
+			if h.Next(here, view, true) == Rehouse {
+				goal := h.Place.Goal()
+				for _, slot := range h.Unwanted(view) {
+					if site := goal.At(slot); h.Place.Homes.Has(site) && !view.Unfit(site) {
+						t.Fatalf("the fit home %v is to be replaced", site)
+					}
+					goal = goal.With(slot, replica.Site{Segment: 100 + slot, Node: 100 + slot})
+				}
+				h.Place.Next = &goal
+			}
+			if h.Next(here, view, true) == Give {
+				h.Place = h.Place.MovedTo(*h.Place.Next)
+			}
 		}
 		if h.Place.Next != nil || h.Place.Homes.Any(view.Unfit) || slices.Contains([]Step{Rehouse, Give}, h.Next(here, view, true)) {
-			t.Fatalf("after one move the group is at %+v", h.Place)
+			t.Fatalf("after %d moves the group is at %+v", moves, h.Place)
 		}
 	})
 }

@@ -20,7 +20,7 @@ func (p Place) unfitOnlyBy(least replica.Absence, view View) bool {
 }
 
 // InOutage reports whether a group has to move only because several nodes are away together. They will probably
-// return, and the rest may be unable to hold what they have. So its move must leave the room that jobs and ingests need.
+// return, and the rest may be unable to hold what they have. So unless it has a last copy, its move must leave the room that jobs and ingests need.
 func (p Place) InOutage(view View) bool { return p.unfitOnlyBy(replica.WithOthers, view) }
 
 // Rehoused returns the place with a goal that has other sites in the Unwanted slots.
@@ -43,6 +43,11 @@ func (h Housed) MayAwaitRack(view View) bool {
 	p := h.Place
 	return p.Next == nil && p.unfitOnlyBy(replica.WithRack, view) &&
 		h.Group.Margin(p.Homes.And(p.Further), func(site replica.Site) bool { return view.Out(site) || view.Unfit(site) }) >= replica.LeastMargin
+}
+
+// MayLoseAnother reports whether a group could lose one more node, if its further homes have all its files.
+func (h Housed) MayLoseAnother(view View) bool {
+	return h.Group.Margin(h.Place.Homes.And(h.Place.Further), view.Out) >= replica.LeastMargin
 }
 
 // Laggards returns the slots in which a group that has to move is being copied to a site that is not sound.

@@ -19,6 +19,7 @@ func (h Housed) Rehome(r *replica.Roster, view View, slots []int, not []replica.
 		unsound = 1 << iota
 		wasHome
 		maintained
+		flapping
 		overfull
 		barred
 	)
@@ -34,11 +35,11 @@ func (h Housed) Rehome(r *replica.Roster, view View, slots []int, not []replica.
 				continue
 			}
 			f := view(site)
-			if f.Unfit || f.Out() || f.Full || f.Maintained && h.Group.Margin(goal.With(slot, site), view.Maintained) < 0 {
+			if h.Bars(view, slot, site) || f.Out() || f.Full || f.Maintained && h.Group.Margin(goal.With(slot, site), view.Maintained) < 0 {
 				continue
 			}
 			cost := onlyIf(f.Unsound, unsound) | onlyIf(homes.Without(slot).HasNode(site.Node), wasHome) | onlyIf(f.Maintained, maintained) |
-				onlyIf(others.inRackOf(racks, site.Node) >= h.Group.Code().M, overfull)
+				onlyIf(f.Unfit, flapping) | onlyIf(others.inRackOf(racks, site.Node) >= h.Group.Code().M, overfull)
 			if waits && cost&overfull != 0 {
 				continue
 			}
@@ -59,4 +60,11 @@ func onlyIf(set bool, n int) int {
 		return n
 	}
 	return 0
+}
+
+// MayMakeWay reports whether a group may go from one of its homes to a site, only to leave its room to another. It must be in good order, and stay as safe.
+func (h Housed) MayMakeWay(r *replica.Roster, view View, home, to replica.Site) bool {
+	homes := h.Place.Homes
+	slot := slices.Index(homes.Sites(), home)
+	return slot >= 0 && h.Place.Next == nil && !homes.Any(view.Unfit) && !homes.Any(view.Out) && !homes.HasNode(to.Node) && !h.Group.Crowds(r, homes.With(slot, to), slot)
 }

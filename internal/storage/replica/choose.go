@@ -53,7 +53,7 @@ func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok 
 	c := choice{Store: s, Target: to, roster: s.Roster(), role: role, attempts: attempts, packed: map[int]bool{}}
 	if c.rank = to.Rank[role]; to.Want[role] == nil {
 		c.rank = rand.Float64()
-	} else if want := *to.Want[role]; c.unfit(want) == 0 && c.rank <= c.roster.Share(want.Segment) {
+	} else if want := *to.Want[role]; c.unfit(want) == 0 && c.rank <= c.roster.Share(want.Segment) && (role == 0 || !c.sharesRack(want) || !c.roster.HasRacks()) {
 		return want, true
 	}
 	for _, segment := range to.Within {
@@ -74,12 +74,17 @@ func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok 
 	return best, least < barred
 }
 
+// sharesRack reports whether another copy is in a site's rack. That may be so of a wanted mirror, if the first copy has gone elsewhere.
+func (c *choice) sharesRack(site Site) bool {
+	return slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.promising() && c.roster.SameRack(a.Node, site.Node) })
+}
+
 // unfit returns the drawbacks that count even against a site that was asked for.
 func (c *choice) unfit(site Site) (d drawback) {
 	if slices.Contains(c.Not, site) {
 		return barred
 	}
-	if c.essential && c.roster.works(site) && c.roster.Full[site.Segment] {
+	if c.essential && c.roster.Works(site) && c.roster.Full[site.Segment] {
 		d |= crowded
 	} else if !c.roster.TakesWrites(site) || c.result && c.roster.notice(site.Segment) == reserved {
 		return barred
@@ -110,7 +115,7 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	if c.roster.notice(site.Segment) == shared {
 		d |= besideCatalog
 	}
-	if slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.promising() && c.roster.SameRack(a.Node, site.Node) }) {
+	if c.sharesRack(site) {
 		d |= sameRack
 	}
 	if short := c.rank > c.roster.Share(site.Segment); short && c.result && c.role == 0 {

@@ -142,13 +142,14 @@ func (r *Roster) Sound(site Site) bool {
 }
 
 // TakesWrites reports whether a site is in use, and neither failed nor full.
-func (r *Roster) TakesWrites(site Site) bool { return r.works(site) && !r.Full[site.Segment] }
+func (r *Roster) TakesWrites(site Site) bool { return r.Works(site) && !r.Full[site.Segment] }
 
 func (r *Roster) drains(site Site) bool {
 	return r.Is(site.Node, member.Draining) || r.Draining[site.Segment]
 }
 
-func (r *Roster) works(site Site) bool {
+// Works reports whether a site is in use, and has not failed.
+func (r *Roster) Works(site Site) bool {
 	return r.Is(site.Node, member.Active) && !r.Draining[site.Segment] && !r.Failed[site.Segment]
 }
 

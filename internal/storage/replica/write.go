@@ -150,7 +150,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	var deadline time.Time
 	var made []Copy // by this write, and so none that is kept
 	for complete := data.complete; ; {
-		if p.Copies = finished(attempts); len(p.Copies) >= wanted && complete == nil {
+		if p.Copies = s.finished(attempts); len(p.Copies) >= wanted && complete == nil && !s.awaitsOtherRack(p.Copies, attempts) {
 			return p, nil
 		}
 		if len(p.Copies) < wanted && (complete == nil && monotonic.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
@@ -187,7 +187,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			return Piece{}, ctx.Err()
 		}
 		reinstate(attempts)
-		if len(finished(attempts)) < wanted {
+		if len(s.finished(attempts)) < wanted {
 			start()
 		}
 	}
@@ -230,16 +230,27 @@ func reinstate(attempts []*attempt) {
 	}
 }
 
-// finished returns the durable copies, one a node, the primary first.
-func finished(attempts []*attempt) (held []Copy) {
+// finished returns the durable copies, one a node, the primary first. Of more than enough, it takes two in different racks.
+func (s *Store) finished(attempts []*attempt) (held []Copy) {
 	for role := range Copies {
 		for _, a := range attempts {
-			if a.done && a.role == role && len(held) < Copies && !OnNode(held, a.Node) {
+			switch {
+			case !a.done || a.role != role || OnNode(held, a.Node):
+			case len(held) < Copies:
 				held = append(held, a.Copy)
+			case s.Roster().SameRack(held[0].Node, held[1].Node):
+				held[1] = a.Copy
 			}
 		}
 	}
 	return held
+}
+
+// awaitsOtherRack reports whether two copies share a rack, as when one that had stalled has finished, while a third is well on its way to another.
+func (s *Store) awaitsOtherRack(held []Copy, attempts []*attempt) bool {
+	r := s.Roster()
+	return len(held) == Copies && r.SameRack(held[0].Node, held[1].Node) &&
+		slices.ContainsFunc(attempts, func(a *attempt) bool { return a.pending() && a.promising() && !r.SameRack(a.Node, held[0].Node) })
 }
 
 func (s *Store) cannotWrite(to Target, attempts []*attempt) error {
@@ -247,7 +258,7 @@ func (s *Store) cannotWrite(to Target, attempts []*attempt) error {
 	if s.lacksRoom(attempts) || s.lacksRoomWithNodesDown(to, attempts) {
 		kind, remedy = errs.Overloaded, "disks are full, so drop some signals or add nodes"
 	}
-	reasons := []string{fmt.Sprintf("%d of them succeeded", len(finished(attempts)))}
+	reasons := []string{fmt.Sprintf("%d of them succeeded", len(s.finished(attempts)))}
 	for _, a := range attempts {
 		if !a.done && len(reasons) <= 4 {
 			reasons = append(reasons, fmt.Sprintf("node %d: %v", a.Node, cmp.Or(a.err, errors.New("its disk has stalled"))))

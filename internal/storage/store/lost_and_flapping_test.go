@@ -2,17 +2,12 @@ package store
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-const flappingHoldsUpRepairs = "A flapping node holds up repairs if only one other has room"
 
 func TestAGroupWithOneHomeLostAndOneFlappingIsCopiedToTheOnlyFitNode(t *testing.T) {
 	t.Parallel()
@@ -33,15 +28,7 @@ func TestAGroupWithOneHomeLostAndOneFlappingIsCopiedToTheOnlyFitNode(t *testing.
 	c.loseTogether(lost)
 	c.mark(flappingForLong(flapping))
 	c.tryRepairs()
-	broken := copied()
-
-	c.must(c.members.Views[fit].SetHealth(c.ctx, flapping, nil))
-	c.eventually(func() error {
-		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return len(s.Files.Roster().Health.Verdicts(flapping)) > 0 }))
-	})
-	c.tryRepairs()
 	c.must(errors.Join(copied(), c.reads("x", src)))
-	knownbug.Expect(t, flappingHoldsUpRepairs, broken)
 }
 
 func TestLostRowsCanBeRestoredOnOneFitNodeAndOneThatFlaps(t *testing.T) {
@@ -51,10 +38,38 @@ func TestLostRowsCanBeRestoredOnOneFitNodeAndOneThatFlaps(t *testing.T) {
 	c.loseTogether(1, 3)
 	c.mark(flappingForLong(2))
 	refusal := c.stores[0].Resettle(c.ctx, placement.Housed{Group: g, Place: place}, nil)
-	if c.placeOf(g).Homes.HasNode(0) && errors.Is(refusal, version.ErrRaced) {
-		refusal = nil
-	} else if refusal == nil || !strings.Contains(refusal.Error(), "too few nodes") {
+	if !c.placeOf(g).Homes.HasNode(0) || !errors.Is(refusal, version.ErrRaced) {
 		t.Fatalf("the group has no new homes, and the error is %v", refusal)
 	}
-	knownbug.Expect(t, flappingHoldsUpRepairs, refusal)
+}
+
+func TestALastCopyIsRebuiltOnAFlappingNodeIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	src := c.ingestSmall("x", 6, api.Distribution{})
+	c.collect()
+	c.mark(flappingForLong(1))
+	c.loseTogether(2)
+	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(2)), c.reads("x", src)) })
+}
+
+func TestADrainUsesAFlappingNodeIfOnlyThatHasRoom(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.1, ingestX)
+	c.roomy.Store(4)
+	c.mark(flappingForLong(4 / perNode))
+	c.run().drainAndRemove(1)
+	c.must(errors.Join(second(c.safe(1)), c.reads("x", c.src)))
+}
+
+func TestASealUsesAFlappingNodeIfItsRackHasNoOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 8).sealsUnasked(false)
+	c.inRacks("aaabbbcc")
+	c.ingestSmall("x", 4, api.Distribution{})
+	c.mark(flappingForLong(7))
+	c.must(c.sealing("x", true)(c.ctx))
+	c.collect()
+	c.tryRepairs() // which must not empty it into the other racks
+	c.must(errors.Join(c.isSealed("x", narrow, false), c.outlivesARack()))
 }

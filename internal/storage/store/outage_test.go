@@ -27,6 +27,14 @@ func (c *cluster) mark(v health.Verdict) {
 	})
 }
 
+// unmark withdraws the verdicts on a node, and waits likewise.
+func (c *cluster) unmark(node int) {
+	c.must(c.members.Views[0].SetHealth(c.ctx, node, nil))
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return len(s.Files.Roster().Health.Verdicts(node)) > 0 }))
+	})
+}
+
 func slowLink(node int) health.Verdict {
 	return health.Verdict{Node: node, Part: health.OfLink, Segment: health.NoSegment, State: health.Slow}
 }
@@ -179,23 +187,51 @@ func TestOneDiskIsDrainedAndPutBack(t *testing.T) {
 }
 
 // Node 1 has a copy of all of x, and the three other disks that stay have room for it only if they are filled.
+func TestLastCopiesTakeTheRoomToWorkEvenInAnOutage(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.4, ingestX)
+	c.loseTogether(1, 5)
+	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1, 5)), c.reads("x", c.src)) })
+}
+
+// calledOff returns the check that no part of x is moving, and that no more of it has left node 1.
+func (c tooLarge) calledOff() func() error {
+	whole := placement.Group{First: pairOf(0, 2), Gen: c.pieces("x")[0].Gen, Further: placement.SlotsOf(c.pieces("x")[0].Further...)}
+	left := len(slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) }))
+	return func() error {
+		groups, err := c.stores[0].Groups(c.ctx)
+		c.must(err)
+		pieces := slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) })
+		for _, h := range groups.Parts(whole) {
+			err = errors.Join(err, errIf(h.Place.Next != nil))
+		}
+		return errors.Join(err, errIf(len(pieces) != left), second(c.safe()))
+	}
+}
+
+func TestARebuildThatLacksRoomIsCalledOffWhenTheOutageEnds(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.3, ingestX)
+	c.loseTogether(1, 5)
+	c.tryRepairs()
+	check, err := c.stores[0].Check(c.ctx, "x")
+	if err != nil || check.SingleRows == 0 || check.SingleRows > 4 {
+		t.Fatalf("%d rows of 16 have one copy, or %v", check.SingleRows, err)
+	}
+	c.start(1)
+	c.start(5)
+	done := c.calledOff()
+	c.eventually(func() error { c.tryRepairs(); return errors.Join(done(), c.reads("x", c.src)) })
+}
+
+// Here the two nodes flap together, so node 1's copies can still be read.
 func TestARebuildInAnOutageLeavesRoomToWork(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(tooLarge) (done func() error){
-		"until the nodes return": func(c tooLarge) func() error {
-			whole := placement.Group{First: pairOf(0, 2), Gen: c.pieces("x")[0].Gen, Further: placement.SlotsOf(c.pieces("x")[0].Further...)}
-			c.start(1)
-			c.start(5)
-			left := len(slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) }))
-			return func() error {
-				groups, err := c.stores[0].Groups(c.ctx)
-				c.must(err)
-				pieces := slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) })
-				for _, h := range groups.Parts(whole) {
-					err = errors.Join(err, errIf(h.Place.Next != nil))
-				}
-				return errors.Join(err, errIf(len(pieces) != left), second(c.safe()))
-			}
+		"until the nodes settle": func(c tooLarge) func() error {
+			c.unmark(1)
+			c.unmark(5)
+			return c.calledOff()
 		},
 		"until the administrator drains them": func(c tooLarge) func() error {
 			c.drain(1)
@@ -206,12 +242,11 @@ func TestARebuildInAnOutageLeavesRoomToWork(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newTooLarge(t, 0.4, ingestX)
-			c.loseTogether(1, 5)
+			c.mark(flappingForLong(1))
+			c.mark(flappingForLong(5))
 			c.tryRepairs()
-			check, err := c.stores[0].Check(c.ctx, "x")
-			if err != nil || check.SingleRows == 0 || check.SingleRows > 4 {
-				t.Fatalf("%d rows of 16 have one copy, or %v", check.SingleRows, err)
-			}
+			left := slices.DeleteFunc(c.pieces("x"), func(p replica.Piece) bool { return !replica.OnNode(p.Copies, 1) })
+			c.must(errIf(len(left) == 0))
 			for _, id := range []int{4, 6, 8} {
 				c.must(errIf(c.stores[id/perNode].Files.Local()[id].Status().Reserved))
 			}

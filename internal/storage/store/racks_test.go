@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // nameRacks puts each two nodes in a rack.
@@ -138,11 +139,7 @@ func TestADrainWaitsForANodeRatherThanCrowdARack(t *testing.T) {
 	homes := placement.SlotsOf(c.fullStripe().Sites()...)
 	idle := 3 + slices.IndexFunc([]int{3, 4, 5}, func(node int) bool { return !homes.HasNode(node) })
 	leaving := 3 + (idle+1)%3
-	c.maintain(idle, time.Hour)
-	c.stop(idle)
-	c.eventually(func() error {
-		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return s.Files.Roster().IsLive(idle) }))
-	})
+	c.rest(idle)
 	c.drain(leaving)
 	c.tryRepairs()
 	c.must(c.outlivesARack())
@@ -150,4 +147,34 @@ func TestADrainWaitsForANodeRatherThanCrowdARack(t *testing.T) {
 	c.maintain(idle, -time.Hour)
 	c.run().drainAndRemove(leaving)
 	c.soon(c.outlivesARack)
+}
+
+func TestAMirrorLeavesTheRackThatADisplacedFirstCopyHasGoneTo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.nameRacks()
+	c.rest(5)
+	src := tiny(1)
+	for mirror := range 4 { // the first copy goes to each node in turn
+		for range 10 {
+			to := replica.Target{Want: [...]*replica.Site{{Segment: 5 * perNode, Node: 5}, {Segment: mirror * perNode, Node: mirror}}}
+			p, err := c.stores[0].Files.Write(c.ctx, segment.Interactive, replica.NewName(1), replica.Blob(int64(len(src.raw))), src.raw, to)
+			if c.must(err); p.Copies[0].Node/2 == p.Copies[1].Node/2 {
+				t.Fatalf("the copies %v share a rack", p.Copies)
+			}
+		}
+	}
+}
+
+func TestCopiesThatWereWrittenWhileTheOtherRackWasAwayPartWhenItReturns(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.nameRacks()
+	c.run().awaitAudits()
+	c.loseTogether(2, 3)
+	src := c.ingestSmall("x", 2, api.Distribution{})
+	c.must(errIf(!c.inOneRack("x")))
+	c.start(2)
+	c.start(3)
+	c.run(2, 3).soon(func() error { return errors.Join(errIf(c.inOneRack("x")), c.reads("x", src)) })
 }

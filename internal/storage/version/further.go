@@ -1,9 +1,11 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -38,6 +40,19 @@ func (s *Store) InReach(groups *placement.Groups, listed replica.Piece) replica.
 		}
 	}
 	return p
+}
+
+// AwaitedFor returns the nodes that are out, or have a failed disk, and may have a manifest's piece or a file of its stripe.
+// Its group may have gone on to new homes without it.
+func (s *Store) AwaitedFor(groups *placement.Groups, listed replica.Piece) (nodes []int) {
+	r, h := s.Files.Roster(), groups.Find(listed)
+	for _, site := range h.Place.Homes.And(h.Place.Further).And(*cmp.Or(h.Place.Former, &h.Place.Homes)).And(h.Group.First).All() {
+		if s.View(r).Out(site) && !r.Is(site.Node, member.Removed) {
+			nodes = append(nodes, site.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // SurveyCopies is SurveyHomes, but also gives each piece those of its further copies that are found to be readable.

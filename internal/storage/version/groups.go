@@ -166,7 +166,7 @@ func (s *Store) View(r *replica.Roster) placement.View {
 	return func(site replica.Site) placement.Fitness {
 		maintained, unfit := s.Files.Maintained(r, site.Node), s.Unfit(r, site)
 		return placement.Fitness{
-			Unfit: unfit, Failed: r.Failed[site.Segment], OnlyFlaps: unfit && r.IsLive(site.Node) && r.TakesWrites(site),
+			Unfit: unfit, Failed: r.Failed[site.Segment], OnlyFlaps: unfit && r.IsLive(site.Node) && r.Works(site),
 			Away: !s.Files.Reachable(r, site.Node), Full: r.Full[site.Segment],
 			Maintained: maintained, Stopped: maintained && !r.IsLive(site.Node),
 			Unsound: r.IsLive(site.Node) && !r.Sound(site), Absence: s.Files.Absence(r, site.Node),
@@ -210,7 +210,7 @@ func (s *Store) ReplaceSites(h placement.Housed, slots []int, to replica.Target)
 		return goal, goal != place.Goal()
 	}
 	elsewhere.Not = slices.Concat(to.Not, slices.DeleteFunc(slices.Clone(r.Sites), func(site replica.Site) bool { return !place.Further.HasNode(site.Node) }))
-	goal, ok := s.chooseSites(place.Goal(), slots, elsewhere)
+	goal, ok := s.chooseSites(h, slots, elsewhere)
 	isListed := func(site replica.Site) bool { return len(to.Within) == 0 || slices.Contains(to.Within, site.Segment) }
 	flawed := func(goal placement.Slots) bool {
 		return slices.ContainsFunc(slots, func(slot int) bool { return crowds(r, goal, slot) || slot == 0 && !isListed(goal.At(0)) })
@@ -221,13 +221,14 @@ func (s *Store) ReplaceSites(h placement.Housed, slots []int, to replica.Target)
 	if last, further := slices.Max(slots), place.Further.At(0); last > 0 || !ok || isListed(further) {
 		to.Want[min(last, 1)] = &further
 	}
-	if promoted, found := s.chooseSites(place.Goal(), slots, to); found && (!ok || !flawed(promoted)) {
+	if promoted, found := s.chooseSites(h, slots, to); found && (!ok || !flawed(promoted)) {
 		return promoted, true
 	}
 	return goal, ok
 }
 
-func (s *Store) chooseSites(goal placement.Slots, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
+func (s *Store) chooseSites(h placement.Housed, slots []int, to replica.Target) (_ placement.Slots, ok bool) {
+	r, goal := s.Files.Roster(), h.Place.Goal()
 	var kept []replica.Site
 	for slot, site := range goal.All() {
 		if !slices.Contains(slots, slot) {
@@ -236,7 +237,7 @@ func (s *Store) chooseSites(goal placement.Slots, slots []int, to replica.Target
 	}
 	for _, slot := range slots {
 		site, found := s.Files.ChooseBeside(to, slot, kept)
-		if !found || !s.Files.Reachable(s.Files.Roster(), site.Node) {
+		if !found || !s.Files.Reachable(r, site.Node) || h.Bars(s.View(r), slot, site) {
 			return goal, false
 		}
 		goal, kept = goal.With(slot, site), append(kept, site)

@@ -1,0 +1,93 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"maps"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// This file compares a share with its group's homes, and gives them what they lack.
+
+func anySite(replica.Site) bool { return true }
+
+func ignore([]held) error { return nil }
+
+// compare gives a group's homes whatever they lack of a share's files.
+func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+	return k.compareWith(ctx, sh, place, digest, anySite)
+}
+
+// compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
+func (k *Keeper) compareInReach(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+	if sh.group.K == 0 {
+		return nil
+	}
+	view := k.versions.View(k.files.Roster())
+	return k.repairer.oncePerDoubt(sh, func() error {
+		return k.compareWith(ctx, sh, place, digest, func(home replica.Site) bool { return !view.Out(home) })
+	})
+}
+
+func (r *repairer) oncePerDoubt(sh share, compare func() error) error {
+	r.mu.Lock()
+	state := cmp.Or(r.states[sh], &shareState{doubts: 1})
+	doubts, done := state.doubts, state.doubts == max(state.compared, state.comparedInReach)
+	r.mu.Unlock()
+	if done {
+		return nil
+	} else if err := compare(); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state.comparedInReach = doubts
+	return nil
+}
+
+// compareWith is compare for only some homes.
+func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Place, digest segment.Digest, with func(replica.Site) bool) error {
+	here, homes := k.site(sh.segment), place.Homes
+	digests := map[segment.Need]segment.Digest{}
+	if homes.Has(here) {
+		digests[segment.Undecided] = digest
+	} else if rows, pages := k.digestOfNeed(sh, segment.FurtherIfRoom), k.digestOfNeed(sh, segment.FurtherAlways); rows.Files+pages.Files == digest.Files {
+		digests[segment.FurtherIfRoom], digests[segment.FurtherAlways] = rows, pages
+		maps.DeleteFunc(digests, func(_ segment.Need, d segment.Digest) bool { return d.Files == 0 })
+	}
+	var differing []int
+	var lacking []replica.Site
+	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here && with(home) }) {
+		same := len(digests) > 0
+		for need, digest := range digests {
+			reply, err := k.send(ctx, offer{Group: sh.group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
+			if err != nil {
+				return err
+			}
+			if same = same && reply.Same; reply.Files < digest.Files {
+				lacking = append(lacking, homes.At(slot))
+			}
+		}
+		if !same {
+			differing = append(differing, slot)
+		}
+	}
+	if len(differing) > 0 {
+		k.repairer.setLacking(sh, lacking)
+		result, err := k.spread(ctx, sh, place, homes, differing, ignore)
+		if err := cmp.Or(err, result.err()); err != nil {
+			return err
+		}
+	}
+	k.repairer.setLacking(sh, nil)
+	return nil
+}
+
+func (r *repairer) setLacking(sh share, homes []replica.Site) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	cmp.Or(r.states[sh], &shareState{}).lacking = homes
+}

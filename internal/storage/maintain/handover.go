@@ -1,0 +1,122 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// This file deletes the files of a share whose group has left its segment.
+
+// handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
+func (k *Keeper) handOver(ctx context.Context, sh share) error {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+		//guard:handover-settled place.Next != nil
+		if place.Next != nil {
+			return version.ErrRaced
+		}
+		if view := k.versions.View(k.files.Roster()); place.Homes.Any(view.Out) && (placement.Housed{Group: sh.group, Place: place}).MayDoWithout(view.Out) {
+			return k.handOverInReach(ctx, sh, place, place.Homes.Where(func(home replica.Site) bool { return !view.Out(home) }), discard)
+		}
+		var unplaced error
+		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(anySite), func(files []held) error {
+			//guard:handover-further-filled k.passOn(ctx, sh, place, files) => error(nil)
+			if err := k.passOn(ctx, sh, place, files); err != nil {
+				unplaced, files = fmt.Errorf("%w, though %w", err, errHomesHaveAll), slices.DeleteFunc(files, needsFurther)
+			}
+			//guard:handover-keeps-further k.isFurtherCopy(f, place)
+			return discard(slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) }))
+		})
+		return cmp.Or(err, result.err(), unplaced)
+	})
+}
+
+// handOverInReach is handOver for stripes, among the homes in some slots. It keeps the files of the other slots.
+func (k *Keeper) handOverInReach(ctx context.Context, sh share, place placement.Place, slots []int, discard func([]held) error) error {
+	var kept error
+	result, err := k.spread(ctx, sh, place, place.Homes, slots, func(files []held) error {
+		return discard(slices.DeleteFunc(files, func(f held) bool {
+			//guard:handover-own-home !slices.Contains(slots, roleOf(f.Entry))
+			stays := !slices.Contains(slots, roleOf(f.Entry))
+			if stays {
+				kept = errWaiting
+			}
+			return stays
+		}))
+	})
+	return cmp.Or(err, result.err(), kept)
+}
+
+// isStray reports whether a site neither is one of a group's homes nor is to be.
+func isStray(place placement.Place, site replica.Site) bool {
+	return !place.Homes.Has(site) && !place.Goal().Has(site)
+}
+
+// whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
+func (k *Keeper) whileLeaving(ctx context.Context, sh share, work deletion) error {
+	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+		//guard:handover-stray !isStray(place, k.site(sh.segment))
+		if !isStray(place, k.site(sh.segment)) {
+			return version.ErrRaced
+		}
+		return work(place, discard)
+	})
+}
+
+// deletion discards some files of a share, given the place of its group.
+type deletion func(place placement.Place, discard func([]held) error) error
+
+// whileDeleting runs a deletion.
+//
+// The group might be sent here meanwhile, by a node that would count on these very files. So this
+// segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
+func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) error {
+	if _, busy := k.leaving.LoadOrStore(sh, true); busy {
+		return errWaiting
+	}
+	defer k.leaving.Delete(sh)
+	entries, err := k.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
+	if err != nil {
+		return err
+	}
+	groups, err := k.versions.GroupsSince(ctx, entries[0].Rev)
+	if err != nil {
+		return err
+	}
+	place, ok := groups.Of(sh.group)
+	if !ok {
+		return version.ErrSplit
+	}
+	restore := catalog.LastRestore(entries[1])
+	return work(place, func(files []held) error {
+		// Until they are sorted they could only be set aside, and lost+found would keep copies of versions that were never lost.
+		if slices.ContainsFunc(files, func(f held) bool { return f.seg.AwaitsSorting(f.Name.Owner, restore) }) {
+			return errWaiting
+		}
+		return k.discard(ctx, files, restore)
+	})
+}
+
+// staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving
+// as those of a larger or smaller group, since nodes hear of a split at different times.
+func (k *Keeper) staying(sh share) (*segment.Segment, error) {
+	seg := k.files.Local()[sh.segment]
+	if seg == nil {
+		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.segment)
+	}
+	for key := range k.leaving.Range {
+		//guard:leaving-overlaps other.group.Overlaps(sh.group) => other.group == sh.group
+		if other := key.(share); other.segment == sh.segment && other.group.Overlaps(sh.group) {
+			return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", sh.segment, other.group)
+		}
+	}
+	return seg, nil
+}

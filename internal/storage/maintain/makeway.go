@@ -1,0 +1,151 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// All the free room may be on a node that has a file of the group which needs it, and so can't take another.
+// Other groups then go to that node, from the disks that the first could use.
+//
+// Invariant: they go only to a disk with more room than all those have together, so no two groups push others to and fro.
+
+const (
+	makeWayPath = "/node/maintain/make-way"
+	// wayPaces is the longest between tries while room is being made.
+	wayPaces = 3
+)
+
+// errMakingWay is errNoRoom while room is being made.
+var errMakingWay = fmt.Errorf("%w, until others have made way", errNoRoom)
+
+// wayRequest asks a segment to send some Room of its groups to a site that has so much Free.
+type wayRequest struct {
+	Segment int          `json:"segment"`
+	Room    int64        `json:"room"`
+	To      replica.Site `json:"to"`
+	Free    int64        `json:"free"`
+}
+
+// makeWay is for a share whose group must move, and has found no room. It reports whether some is being made.
+func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place) bool {
+	roster, goal := k.files.Roster(), place.Goal()
+	view := k.versions.View(roster)
+	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
+	if slot < 0 {
+		return false
+	}
+	var open, beside []replica.Site
+	for _, site := range roster.Sites {
+		switch f := view(site); {
+		case f.Out() || f.Maintained:
+		case !goal.Without(slot).HasNode(site.Node):
+			open = append(open, site)
+		case !f.Unfit && !f.Full:
+			beside = append(beside, site)
+		}
+	}
+	if sh.group.K > 0 && !view.Out(place.Homes.At(slot)) { // it would sooner wait than crowd a rack
+		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.group.Crowds(roster, goal.With(slot, site), slot) })
+	}
+	if len(open) == 0 || len(beside) == 0 {
+		return false
+	}
+	from, to := k.roomiestFirst(ctx, sh.group, open), k.roomiestFirst(ctx, sh.group, beside)[0]
+	var usable int64
+	for _, disk := range from {
+		usable += disk.free
+	}
+	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 1+k.digestOf(sh).Bytes/mostSlices)
+	wanted := min(placement.Sum(size.Slices).Room, to.free)
+	if to.free <= usable || placement.Fit(size.Slices, []int64{usable + to.free}, short) == nil {
+		return false
+	}
+	var leaving int64
+	for _, disk := range from {
+		var more int64
+		if leaving < wanted && k.peers.Call(ctx, disk.Node, makeWayPath, wayRequest{disk.Segment, wanted - leaving, to.Site, to.free - leaving}, &more) == nil {
+			leaving += more
+		}
+	}
+	return leaving > 0
+}
+
+// siteRoom is a site, and the room on its disk that no move has booked.
+type siteRoom struct {
+	replica.Site
+	free int64
+}
+
+// roomiestFirst asks up to mostAsked sites for their room. That of a disk counts for only one of its segments.
+func (k *Keeper) roomiestFirst(ctx context.Context, g placement.Group, sites []replica.Site) (rooms []siteRoom) {
+	disks := map[int][]string{}
+	for _, i := range rand.Perm(len(sites))[:min(len(sites), mostAsked)] {
+		site := sites[i]
+		reply, _ := k.askRoom(ctx, site, roomRequest{Group: g, Room: math.MaxInt64}) // one that does not answer has none
+		if slices.Contains(disks[site.Node], reply.Disk) {
+			reply.Free = 0
+		}
+		rooms, disks[site.Node] = append(rooms, siteRoom{site, max(0, reply.Free)}), append(disks[site.Node], reply.Disk)
+	}
+	slices.SortFunc(rooms, func(a, b siteRoom) int { return cmp.Or(cmp.Compare(b.free, a.free), a.Segment-b.Segment) })
+	return rooms
+}
+
+// makeWayHere answers a wayRequest with the room of what is now on its way there.
+func (k *Keeper) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, _ error) {
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return 0, err
+	}
+	here, roster := k.site(r.Segment), k.files.Roster()
+	var movable []placement.Housed
+	for sh, now := range k.shares(groups) {
+		switch h := (placement.Housed{Group: sh.group, Place: now.place}); {
+		case sh.segment != r.Segment:
+		case h.Place.Goal().Has(r.To) && !h.Place.Goal().And(h.Place.Further).Has(here) && !h.Place.Homes.Any(k.versions.View(roster).Out):
+			leaving += now.digest.Room
+		case h.MayMakeWay(roster, k.versions.View(roster), here, r.To):
+			movable = append(movable, h)
+		}
+	}
+	slices.SortFunc(movable, func(a, b placement.Housed) int { // those that are confined to a list go last
+		return cmp.Or(cmp.Compare(a.Group.Gen, b.Group.Gen), cmp.Compare(a.Group.String(), b.Group.String()))
+	})
+	for _, h := range movable {
+		if leaving >= r.Room {
+			break
+		}
+		sent, err := k.sendAside(ctx, h, wayRequest{r.Segment, r.Room - leaving, r.To, r.Free - leaving})
+		if leaving += sent; err != nil && !errors.Is(err, version.ErrRaced) { // another request has sent it
+			return 0, err
+		}
+	}
+	return leaving, nil
+}
+
+// sendAside begins to move as much of a group as a request wants, and returns its room.
+func (k *Keeper) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
+	sh, homes := share{r.Segment, h.Group}, h.Place.Homes
+	slot, all := slices.Index(homes.Sites(), k.site(r.Segment)), k.slicesOf(sh, 1+k.digestOf(sh).Bytes/mostSlices)
+	goals, going := slices.Repeat([]placement.Slots{homes.With(slot, replica.Site{Segment: placement.Nowhere})}, len(all)), 0
+	if whole := placement.Sum(all).Room; whole <= min(2*r.Room, r.Free) { // which is not worth a split
+		r.Room = whole
+	}
+	for ; going < len(all) && sent < r.Room && sent+all[going].Room <= r.Free; going++ {
+		goals[going], sent = homes.With(slot, r.To), sent+all[going].Room
+	}
+	if going == 0 {
+		return 0, nil
+	}
+	return sent, k.split(ctx, h.Place, slot, placement.Cut(h.Group, homes, all, goals))
+}

@@ -1,0 +1,334 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const (
+	pendingPath = "/node/maintain/pending"
+	// repairWidth is how many shares a node works on at once. Each goes to a different segment, so all nodes share a rebuild.
+	repairWidth = 8
+)
+
+// repairer looks after this node's shares. At each tick it compares each with its group's place,
+// and starts whatever is due. What it remembers only saves work: a node that starts afresh comes to the same end.
+type repairer struct {
+	*Keeper
+	troubles string // the unfit nodes and segments at the last tick
+	// late holds the nodes that started while some files here could not be labelled. Those files have yet to be compared.
+	late  map[int]bool
+	ticks int
+	tasks sync.WaitGroup
+
+	mu    sync.Mutex
+	seen  int64 // the revision up to which starts have been taken up
+	begun bool  // it has been through the shares once
+	// Stripes that could lose another home have a line of their own. Their shares take hours, and must not hold every worker.
+	urgent, calm line
+	states       map[share]*shareState
+}
+
+// line is some workers, and the shares that were due at the last tick and have yet to be taken up, the least margin first.
+type line struct {
+	running int
+	queue   []share
+}
+
+type shareState struct {
+	// doubts counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
+	doubts, compared int
+	// comparedInReach counts those dealt with among the homes of stripes that were not out.
+	comparedInReach int
+	lacking         []replica.Site // the homes that were last found to have fewer files, and have yet to be given them
+	standing                       // at the last tick
+	busy            bool
+	untraced        bool // it was here at the start, and may be where a forgotten move left it
+	failures        int
+	failure         error // of the last try
+	marked          bool  // the last try failed only for files that can't be read, whose versions are now marked as hurt
+	waiting         bool  // the last try ended in errWaiting
+	waits           int   // such tries since the place last changed
+	due             time.Time
+}
+
+// margin returns how many more nodes the share's group may lose, as far as this node knows.
+func (s *shareState) margin(g placement.Group, view placement.View) int {
+	return g.Margin(s.place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(s.lacking, home) })
+}
+
+func (r *repairer) step(ctx context.Context) (err error) {
+	s := r.versions
+	epochs, err := s.Catalog.FollowShared(ctx, version.EpochKey)
+	if err != nil {
+		return err
+	}
+	started, seen := map[int]bool{}, r.seen
+	for _, e := range epochs.Entries() {
+		if e.Rev > r.seen && strings.HasPrefix(e.Key, version.StartPrefix) {
+			started[version.NumberIn(e.Key)], seen = true, max(seen, e.Rev)
+		}
+	}
+	// Every start begins an epoch, but moves no group, so it need not send every node to the catalog.
+	groups, err := s.GroupsSince(ctx, epochs.Get(version.PlacesKey).Rev)
+	if err != nil {
+		return err
+	}
+	late, troubles := r.late, fmt.Sprint(r.troubled())
+	news := troubles != r.troubles
+	if len(started) > 0 || news || len(late) > 0 && r.ticks%retryPaces == 0 {
+		r.troubles, r.late = troubles, nil
+		var all bool
+		if all, err = r.labelOrMark(ctx); !all {
+			r.late = maps.Clone(started)
+			maps.Copy(r.late, late)
+		}
+	}
+	r.ticks++
+	shares := maps.Collect(r.shares(groups)) // before the lock, since a disk may be slow to list them
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	states := map[share]*shareState{}
+	for sh, now := range shares {
+		place, state := now.place, r.states[sh]
+		if state == nil {
+			if state = (&shareState{}); !r.begun {
+				state.doubts, state.untraced = 1, true
+			}
+		}
+		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
+		missed := place.Rev != 0 || place.Homes.Any(func(home replica.Site) bool { return late[home.Node] })
+		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest && !place.Further.Has(r.site(sh.segment))
+		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
+			state.doubts, state.due = state.doubts+1, time.Time{}
+		}
+		if news || place.Further.Any(func(site replica.Site) bool { return started[site.Node] }) { // a wait for a rack may be over
+			state.due = time.Time{}
+		}
+		if place.Rev != state.place.Rev {
+			state.waits = 0
+		}
+		state.standing, states[sh] = now, state
+	}
+	for sh, state := range r.states {
+		if state.busy {
+			states[sh] = state
+		}
+	}
+	for sh := range r.gifts.Range {
+		if place, ok := groups.Of(sh.(share).group); !ok || place.Next == nil && place.Rev != 0 {
+			r.gifts.Delete(sh)
+		}
+	}
+	r.states, r.seen, r.begun = states, seen, true
+	r.startDue(ctx)
+	return err
+}
+
+// stuck reports whether a share's last try left only files that can't be read.
+func (r *repairer) stuck(sh share) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.states[sh] != nil && r.states[sh].marked
+}
+
+// nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
+func (k *Keeper) nodesOf(place placement.Place) []int {
+	return slices.Concat([]int{k.versions.Node}, place.Homes.Nodes(), place.Goal().Nodes())
+}
+
+// removedHomes returns the removed nodes that a share here had as a home at the last tick.
+func (r *repairer) removedHomes() (nodes []int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roster := r.files.Roster()
+	for _, state := range r.states {
+		for _, home := range state.place.Homes.All() {
+			if roster.Is(home.Node, member.Removed) && !slices.Contains(nodes, home.Node) {
+				nodes = append(nodes, home.Node)
+			}
+		}
+	}
+	return nodes
+}
+
+// troubled returns the segments that are unfit, each with its node's absence.
+func (k *Keeper) troubled() map[int]replica.Absence {
+	roster, unfit := k.files.Roster(), map[int]replica.Absence{}
+	for node, n := range roster.Nodes {
+		for _, id := range n.Segments {
+			if k.versions.Unfit(roster, replica.Site{Segment: id, Node: node}) {
+				unfit[id] = k.files.Absence(roster, node)
+			}
+		}
+	}
+	return unfit
+}
+
+// startDue starts workers for the shares that need one. r.mu must be held.
+func (r *repairer) startDue(ctx context.Context) {
+	type ranked struct {
+		share
+		margin int
+		draw   uint64 // the same on every node, so that a group's homes come to it together
+	}
+	roster := r.files.Roster()
+	view, racks := r.versions.View(roster), placement.RacksOf(roster)
+	var due []ranked
+	for sh, state := range r.states {
+		if !state.busy && monotonic.Now().After(state.due) && (r.needsWork(view, sh, state) || r.mayPart(view, racks, sh, state)) {
+			due = append(due, ranked{sh, state.margin(sh.group, view), xxh3.HashString(sh.group.String())})
+		}
+	}
+	slices.SortFunc(due, func(a, b ranked) int { return cmp.Or(a.margin-b.margin, cmp.Compare(a.draw, b.draw)) })
+	r.urgent.queue, r.calm.queue = nil, nil
+	for _, sh := range due {
+		if sh.group.K > 0 && sh.margin >= replica.LeastMargin {
+			r.calm.queue = append(r.calm.queue, sh.share)
+		} else {
+			r.urgent.queue = append(r.urgent.queue, sh.share)
+		}
+	}
+	for _, l := range []*line{&r.urgent, &r.calm} {
+		for n := len(l.queue); n > 0 && l.running < repairWidth; n-- {
+			l.running++
+			r.tasks.Go(func() {
+				for sh, ok := r.nextDue(l); ok; sh, ok = r.nextDue(l) {
+					r.work(ctx, sh)
+				}
+			})
+		}
+	}
+}
+
+// hasQueue reports whether some urgent shares wait for a worker.
+func (r *repairer) hasQueue() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.urgent.queue) > 0
+}
+
+// nextDue takes the first urgent share, or else the first of a worker's own line. If there is none, that worker must end.
+func (r *repairer) nextDue(own *line) (sh share, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range []*line{&r.urgent, own} {
+		if len(l.queue) > 0 {
+			sh, l.queue = l.queue[0], l.queue[1:]
+			return sh, true
+		}
+	}
+	own.running--
+	return sh, false
+}
+
+func (r *repairer) needsWork(view placement.View, sh share, state *shareState) bool {
+	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.place.Homes.Any(view.Out)
+	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, compared)
+	return step != placement.Rest && step != placement.Wait
+}
+
+// mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the
+// group, so nothing that happens there puts the share in doubt. The search is costly, so one that fails puts off the next.
+func (r *repairer) mayPart(view placement.View, racks placement.Racks, sh share, state *shareState) bool {
+	if !racks.Crowded(sh.group, state.place.Homes) || state.place.Homes.Any(view.Out) {
+		return false
+	}
+	_, ok := r.versions.PartRacks(placement.Housed{Group: sh.group, Place: state.place}, nil)
+	if !ok {
+		state.due = monotonic.Now().Add(retryPaces * r.versions.Pace)
+	}
+	return ok
+}
+
+func (r *repairer) work(ctx context.Context, sh share) {
+	r.mu.Lock()
+	state := r.states[sh]
+	if state == nil || state.busy || ctx.Err() != nil {
+		r.mu.Unlock()
+		return
+	}
+	doubts, digest := state.doubts, state.digest
+	state.busy = true
+	r.mu.Unlock()
+
+	err := version.UntilSettled(ctx, func() error {
+		if err := r.retraceOnce(ctx, sh); err != nil {
+			return err
+		}
+		return r.repair(ctx, sh, digest)
+	})
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
+	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
+		state.waits++
+		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(min(state.waits, retryPaces))*r.versions.Pace)
+		return
+	}
+	if err == nil {
+		state.compared, state.failures = doubts, 0
+		return
+	}
+	if errors.Is(err, errHomesHaveAll) {
+		state.compared = doubts
+	}
+	if state.failures++; state.failures == 3 && ctx.Err() == nil { // the first are often a node that is stopping
+		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", err)
+	}
+	paces := min(state.failures, retryPaces)
+	if errors.Is(err, errMakingWay) {
+		paces = min(paces, wayPaces)
+	}
+	state.due = monotonic.Now().Add(time.Duration(paces) * r.versions.Pace)
+}
+
+// backlog is what a node has yet to compare.
+type backlog struct {
+	// Seen is the revision up to which it has taken up starts.
+	Seen  int64 `json:"seen"`
+	Nodes []int `json:"nodes"`
+	// Deferred is the nodes of the shares that are in doubt too, but must wait for a node or a disk.
+	Deferred []int `json:"deferred,omitempty"`
+}
+
+// pending returns the nodes of the shares that are in doubt and could be compared now.
+// One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
+func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
+	for sh, state := range r.states {
+		// One failed call makes a live node a suspect for a moment, which must not end its audit.
+		live := !state.place.Homes.Any(func(home replica.Site) bool { return !roster.IsLive(home.Node) }) && !roster.Failed[sh.segment]
+		shown := state.failures >= 3 && state.marked || (state.failures >= 3 || state.waiting) && !live
+		if state.compared == state.doubts {
+			continue
+		}
+		for _, node := range r.nodesOf(state.place) {
+			if !shown && (live || r.needsWork(r.versions.View(roster), sh, state)) {
+				nodes[node] = true
+			} else if !live {
+				deferred[node] = true
+			}
+		}
+	}
+	return backlog{r.seen, slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
+}

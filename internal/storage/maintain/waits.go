@@ -1,0 +1,69 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+const waitsPath = "/node/maintain/waits"
+
+// waits is what holds up the groups that have to leave a node.
+type waits struct {
+	// Nodes are those that are out, and are or are to be among their homes.
+	Nodes  []int `json:"nodes,omitempty"`
+	NoNode bool  `json:"no_node,omitempty"`
+	NoRoom bool  `json:"no_room,omitempty"`
+}
+
+// waitsHere answers for this node's shares, as of the last tick.
+func (r *repairer) waitsHere(_ context.Context, node int) (w waits, _ error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	view, leaving := r.versions.View(r.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
+	for sh, state := range r.states {
+		if !leaving.covers(sh.group, state.place, r.site(sh.segment)) {
+			continue
+		}
+		for _, site := range state.place.Homes.And(state.place.Goal()).All() {
+			if view.Out(site) && !slices.Contains(w.Nodes, site.Node) {
+				w.Nodes = append(w.Nodes, site.Node)
+			}
+		}
+		w.NoNode, w.NoRoom = w.NoNode || errors.Is(state.failure, errNoNode), w.NoRoom || errors.Is(state.failure, errNoRoom)
+	}
+	return w, nil
+}
+
+// WhyUndrained returns a Conflict that names what a node's drain waits for, besides its copying.
+func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
+	d, err := k.doubts(ctx)
+	if err != nil {
+		return err
+	}
+	var all waits
+	replies, _ := askAll[waits](ctx, k, waitsPath, node)
+	for _, w := range replies {
+		all = waits{union(all.Nodes, w.Nodes), all.NoNode || w.NoNode, all.NoRoom || w.NoRoom}
+	}
+	if all.NoNode || all.NoRoom || d.unconverted != nil || d.blind() { // any of them might end the wait
+		all.Nodes = union(all.Nodes, d.out())
+	}
+	says := []string{fmt.Sprintf("node %d is draining, and some of its rows do not yet have two copies elsewhere", node)}
+	if d.unconverted != nil {
+		says = append(says, "Versions of an earlier release have yet to be converted, or dropped with --purge")
+	}
+	if all.NoNode {
+		says = append(says, "Some files have no node to go to that is up, has room and is in a rack that may take them")
+	} else if all.NoRoom {
+		says = append(says, "The disks that could take some files lack room: drop signals, or add disks")
+	}
+	for _, out := range without(all.Nodes, node) {
+		says = append(says, fmt.Sprintf("It waits for node %d, which is down or has a failed disk: bring that back, or remove it", out))
+	}
+	return errs.Conflict.Errorf("%s", strings.Join(says, ". "))
+}

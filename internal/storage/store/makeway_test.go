@@ -1,0 +1,66 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Node 0 has a large disk, and a copy of x, whose other is on node 1. Nodes 2 and 3 are all but filled by y.
+func TestOtherGroupsMakeWayWhenTheOnlyRoomIsBesideTheOtherCopy(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		pieces int64 // that a small disk holds
+		leave  func(*cluster)
+	}{
+		"in a rebuild":  {10, func(c *cluster) { c.loseTogether(1) }},
+		"in a drain":    {10, func(c *cluster) { c.drain(1) }},
+		"on full disks": {8, func(c *cluster) { c.loseTogether(1) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			var filled atomic.Bool
+			c.open = func(id int) segment.Disk {
+				return cramped{Disk: c.disks[id], holds: func() int64 {
+					switch {
+					case id == 0 || !filled.Load():
+						return 40 << 20
+					case id%perNode != 0:
+						return -1
+					}
+					return test.pieces * smallBatch
+				}}
+			}
+			c.withTwoCopies().useLeaf(0)
+			x, y := c.ingestSmall("x", 6, onePair), c.ingestSmall("y", 8, api.Distribution{OnSegments: []int{4}, Mirrors: api.Paired})
+			c.collect()
+			c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 0, 2)
+			c.sendGroup(placement.FirstGroup(c.pieces("y")[0]), 4, 6)
+			c.tryRepairs()
+			filled.Store(true)
+			test.leave(c)
+			c.soon(func() error { c.tryRepairs(); return second(c.safe(1)) })
+			c.must(errors.Join(c.reads("x", x), c.reads("y", y)))
+		})
+	}
+}
+
+func TestAGroupIsSplitThoughItsOwnHalfCopyHasTheRoom(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.35, ingestX)
+	c.roomy.Store(4)
+	c.takeOnly(4, 4)
+	c.drain(1)
+	c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 0, 4)
+	_ = c.stores[0].Repair(c.ctx) // which copies a few pieces
+	c.must(errIf(c.status(4).Bytes < smallBatch))
+	c.disks[4].Intercept(nil)
+	c.roomy.Store(0)
+	c.boot(2) // which forgets its booking
+	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1)), c.reads("x", c.src)) })
+}

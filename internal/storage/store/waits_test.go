@@ -1,0 +1,97 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// withoutPages returns the homes of a stripe of x, but for node 0 and the homes of the manifest's one page.
+func (c *cluster) withoutPages() (nodes []int) {
+	for _, m := range c.fullStripe().Members {
+		if m.Node != 0 && !replica.OnNode(c.top("x").Copies, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+// withOneStripe is withSealed for a recording of one stripe and one page.
+func withOneStripe(t *testing.T) (*cluster, *source) {
+	t.Parallel()
+	c := newCluster(t, 9).sealsUnasked(false)
+	c.useLeaf(0)
+	src := c.ingestSmall("x", 4, api.Distribution{})
+	c.must(c.sealing("x", true)(c.ctx))
+	c.chores()
+	return c, src
+}
+
+// rest stops a node under maintenance, and waits until the others have heard.
+func (c *cluster) rest(node int) {
+	c.maintain(node, time.Hour)
+	c.stop(node)
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return s.Files.Roster().IsLive(node) }))
+	})
+}
+
+func TestAStripeLeavesANodeWhileAnotherHomeIsUnderMaintenance(t *testing.T) {
+	c, src := withOneStripe(t)
+	homes := c.withoutPages()
+	c.rest(homes[0])
+	c.drain(homes[1])
+	c.soon(func() error {
+		c.tryRepairs()
+		drained, err := c.stores[0].Drained(c.ctx, homes[1])
+		return errors.Join(err, errIf(!drained))
+	})
+	c.retire(homes[1])
+	c.must(errors.Join(c.survives("x", 1), c.reads("x", src)))
+}
+
+//proves:handover-own-home
+func TestAFileOfAStripeIsKeptWhileItsOwnNewHomeIsAway(t *testing.T) {
+	c, _ := withOneStripe(t)
+	stripe, g := c.fullStripe(), placement.FirstGroup(c.pieces("x")[0])
+	left := someMembers(stripe, 1)[0]
+	sites := c.stores[0].Files.Roster().Sites
+	heir := sites[slices.IndexFunc(sites, func(site replica.Site) bool { return site.Node != 0 && !g.First.HasNode(site.Node) })]
+	c.must(c.stores[0].SetPlace(c.ctx, g, c.placeOf(g).MovedTo(g.First.With(slices.Index(stripe.Sites(), left.Site), heir))))
+	c.rest(heir.Node)
+	if c.tryRepairs(); !c.onDisk()[left.Copy] {
+		t.Error("the file was deleted, though its home has not said that it has it")
+	}
+}
+
+func TestADrainNamesTheNodeThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withGroup()
+	c.rest(3)
+	c.drain(1)
+	c.run(0, 1, 2).soon(func() error {
+		if why := c.stores[0].WhyUndrained(c.ctx, 1); !strings.Contains(why.Error(), "waits for node 3") {
+			return why
+		}
+		return nil
+	})
+}
+
+func TestStatusAndCheckNameTheNodesThatAStripeHasLeftItsFilesOn(t *testing.T) {
+	c, _ := withOneStripe(t)
+	down := slices.Sorted(slices.Values(c.withoutPages()[:3]))
+	c.loseTogether(down...)
+	c.tryRepairs()
+	if risk := c.riskOf("x"); risk.UnavailableRows == 0 || !slices.Equal(risk.Nodes, down) {
+		t.Errorf("with nodes %v down, the risk is %+v", down, risk)
+	}
+	c.refusedFor(errs.Unavailable, fmt.Sprint(down), second(c.stores[0].Check(c.ctx, "x")))
+}
