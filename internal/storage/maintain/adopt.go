@@ -275,15 +275,12 @@ func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece
 // isBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
 // One of lost+found would then be marked as hurt until a purge, as after the restore of a backup from before one.
 func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
-	roster := k.files.Roster()
 	err := k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.listed {
 			if replica.ReadableCopies(chunk.found[i]) > 0 {
 				continue
 			}
-			// Its group may have left a dead node that has the last sound copy.
-			found, err := k.files.Survey(ctx, []replica.Piece{v.Groups.Everywhere(roster, p)}, replica.ByName, replica.EveryNode)
-			if lost = err == nil && replica.LostForGood(found[0]); !lost {
+			if lost = k.isLostForGood(ctx, v.Groups, p); !lost {
 				return errEnough
 			}
 		}

@@ -23,11 +23,12 @@ func (k *Keeper) handOver(ctx context.Context, sh share) error {
 		if place.Next != nil {
 			return version.ErrRaced
 		}
-		if view := k.versions.View(k.files.Roster()); place.Homes.Any(view.Out) && (placement.Housed{Group: sh.group, Place: place}).MayDoWithout(view.Out) {
-			return k.handOverInReach(ctx, sh, place, place.Homes.Where(func(home replica.Site) bool { return !view.Out(home) }), discard)
-		}
 		var unplaced error
-		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(anySite), func(files []held) error {
+		view, asked := k.versions.View(k.files.Roster()), anySite
+		if place.Homes.Any(view.Out) && (placement.Housed{Group: sh.group, Place: place}).MayDoWithout(view.Out) {
+			unplaced, asked = errWaiting, func(home replica.Site) bool { return !view.Out(home) }
+		}
+		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(asked), func(files []held) error {
 			//guard:handover-further-filled k.passOn(ctx, sh, place, files) => error(nil)
 			if err := k.passOn(ctx, sh, place, files); err != nil {
 				unplaced, files = fmt.Errorf("%w, though %w", err, errHomesHaveAll), slices.DeleteFunc(files, needsFurther)
@@ -37,22 +38,6 @@ func (k *Keeper) handOver(ctx context.Context, sh share) error {
 		})
 		return cmp.Or(err, result.err(), unplaced)
 	})
-}
-
-// handOverInReach is handOver for stripes, among the homes in some slots. It keeps the files of the other slots.
-func (k *Keeper) handOverInReach(ctx context.Context, sh share, place placement.Place, slots []int, discard func([]held) error) error {
-	var kept error
-	result, err := k.spread(ctx, sh, place, place.Homes, slots, func(files []held) error {
-		return discard(slices.DeleteFunc(files, func(f held) bool {
-			//guard:handover-own-home !slices.Contains(slots, roleOf(f.Entry))
-			stays := !slices.Contains(slots, roleOf(f.Entry))
-			if stays {
-				kept = errWaiting
-			}
-			return stays
-		}))
-	})
-	return cmp.Or(err, result.err(), kept)
 }
 
 // isStray reports whether a site neither is one of a group's homes nor is to be.

@@ -203,6 +203,7 @@ type outcome struct {
 }
 
 // spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
+// A file of a stripe belongs in one slot, so it counts if that one has it, whatever the others lack.
 func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to placement.Slots, slots []int, done func([]held) error) (result outcome, _ error) {
 	seg := k.files.Local()[sh.segment]
 	for entries := range k.batchesOf(sh) {
@@ -233,12 +234,18 @@ func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to 
 		var hurt []*version.Holding
 		var missed []replica.Piece
 		for i, f := range files {
+			for _, slot := range unreadable[i] {
+				hurt, missed = append(hurt, holdings[i]), append(missed, offers[i].fileIn(slot, offers[i].Sources))
+			}
 			//guard:handover-unreadable len(unreadable[i]) > 0
-			if len(unreadable[i]) > 0 {
-				for _, slot := range unreadable[i] {
-					hurt, missed = append(hurt, holdings[i]), append(missed, offers[i].fileIn(slot, offers[i].Sources))
-				}
-			} else {
+			lacking := len(unreadable[i]) > 0
+			if sh.group.K > 0 {
+				own := roleOf(f.Entry)
+				//guard:handover-own-home !slices.Contains(slots, own)
+				//guard:handover-own-unreadable slices.Contains(unreadable[i], own)
+				lacking = !slices.Contains(slots, own) || slices.Contains(unreadable[i], own)
+			}
+			if !lacking {
 				safe = append(safe, f)
 			}
 		}

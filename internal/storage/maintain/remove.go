@@ -171,7 +171,7 @@ func (k *Keeper) findsMissing(ctx context.Context, v *version.Version, narrow fu
 	return k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
 		var missing []replica.Piece
 		for i, p := range chunk.listed {
-			if chunk.pieces[i].Margin(chunk.found[i]) < replica.LeastMargin || !chunk.found[i][0].Readable() {
+			if homes := len(chunk.pieces[i].Copies); replica.ReadableCopies(chunk.found[i][:homes]) < homes { // the other files of a stripe are listed too
 				missing = append(missing, narrow(v.Groups.Everywhere(roster, p)))
 			}
 		}

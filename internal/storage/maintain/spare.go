@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -190,11 +192,16 @@ func (k *Keeper) filesInReach(ctx context.Context, v *version.Version) iter.Seq2
 		if !errors.Is(err, replica.ErrNoCopy) {
 			return page, err
 		}
-		found, err := k.files.Survey(ctx, []replica.Piece{v.Groups.Everywhere(k.files.Roster(), file)}, replica.ByName, replica.EveryNode)
-		if err == nil && !replica.LostForGood(found[0]) {
-			err = errPageAway
+		if !k.isLostForGood(ctx, v.Groups, file) {
+			return nil, cmp.Or(ctx.Err(), errPageAway)
 		}
-		return &manifest.Page{}, err
+		return &manifest.Page{}, nil
 	}
 	return v.Files(openOrSkip)
+}
+
+// isLostForGood reports whether no disk can have a manifest's file. Its group may have left a dead node that has the last sound copy.
+func (k *Keeper) isLostForGood(ctx context.Context, groups *placement.Groups, listed replica.Piece) bool {
+	found, err := k.files.Survey(ctx, []replica.Piece{groups.Everywhere(k.files.Roster(), listed)}, replica.ByName, replica.EveryNode)
+	return err == nil && replica.LostForGood(found[0])
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // withoutPages returns the homes of a stripe of x, but for node 0 and the homes of the manifest's one page.
@@ -58,15 +59,19 @@ func TestAStripeLeavesANodeWhileAnotherHomeIsUnderMaintenance(t *testing.T) {
 	c.must(errors.Join(c.survives("x", 1), c.reads("x", src)))
 }
 
+// jumpFrom gives one slot of the stripe another home, with nothing copied, and returns that.
+func (c *cluster) jumpFrom(home replica.Site) replica.Site {
+	g, sites := placement.FirstGroup(c.pieces("x")[0]), c.stores[0].Files.Roster().Sites
+	heir := sites[slices.IndexFunc(sites, func(site replica.Site) bool { return site.Node != 0 && !g.First.HasNode(site.Node) })]
+	c.must(c.stores[0].SetPlace(c.ctx, g, c.placeOf(g).MovedTo(g.First.With(slices.Index(g.First.Sites(), home), heir))))
+	return heir
+}
+
 //proves:handover-own-home
 func TestAFileOfAStripeIsKeptWhileItsOwnNewHomeIsAway(t *testing.T) {
 	c, _ := withOneStripe(t)
-	stripe, g := c.fullStripe(), placement.FirstGroup(c.pieces("x")[0])
-	left := someMembers(stripe, 1)[0]
-	sites := c.stores[0].Files.Roster().Sites
-	heir := sites[slices.IndexFunc(sites, func(site replica.Site) bool { return site.Node != 0 && !g.First.HasNode(site.Node) })]
-	c.must(c.stores[0].SetPlace(c.ctx, g, c.placeOf(g).MovedTo(g.First.With(slices.Index(stripe.Sites(), left.Site), heir))))
-	c.rest(heir.Node)
+	left := someMembers(c.fullStripe(), 1)[0]
+	c.rest(c.jumpFrom(left.Site).Node)
 	if c.tryRepairs(); !c.onDisk()[left.Copy] {
 		t.Error("the file was deleted, though its home has not said that it has it")
 	}
@@ -94,4 +99,33 @@ func TestStatusAndCheckNameTheNodesThatAStripeHasLeftItsFilesOn(t *testing.T) {
 		t.Errorf("with nodes %v down, the risk is %+v", down, risk)
 	}
 	c.refusedFor(errs.Unavailable, fmt.Sprint(down), second(c.stores[0].Check(c.ctx, "x")))
+}
+
+func TestAStripeThatHasLostRowsForGoodHoldsUpNoRemoval(t *testing.T) {
+	c, _ := withOneStripe(t)
+	homes := c.withoutPages()
+	for _, m := range c.fullStripe().Members {
+		if slices.Contains(homes[:3], m.Node) {
+			c.lose(m)
+		}
+	}
+	c.commit(version.MarkHurt(c.record("x").Ref()))
+	left := slices.DeleteFunc(someMembers(c.fullStripe(), 5), func(m replica.Member) bool { return slices.Contains(homes[:3], m.Node) })[0]
+	c.run().drainAndRemove(left.Node)
+	now := c.fullStripe().Members
+	if heir := now[slices.IndexFunc(now, func(m replica.Member) bool { return m.File == left.File })]; !c.onDisk()[heir.Copy] {
+		t.Errorf("the file that node %d had is not on %v", left.Node, heir.Site)
+	}
+}
+
+//proves:handover-own-unreadable
+func TestAFileOfABrokenStripeIsKeptIfItsNewHomeCannotReadIt(t *testing.T) {
+	c, _ := withOneStripe(t)
+	members := someMembers(c.fullStripe(), 3)
+	c.lose(members[1:]...)
+	c.rot(members[0].Copy, 0) // its other pages may yet be salvaged
+	c.jumpFrom(members[0].Site)
+	if c.tryRepairs(); !c.onDisk()[members[0].Copy] {
+		t.Error("the file was deleted, though its home lacks it")
+	}
 }
