@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -15,9 +16,9 @@ import (
 
 type anchors = map[placement.Group]placement.Anchor
 
-// anchoredGroups returns what the versions that are distributed by scan or by stream, or have paired mirrors, ask of their groups.
-func (k *Keeper) anchoredGroups(ctx context.Context) (anchors, error) {
-	anchored := anchors{}
+// anchoredGroups adds to the links that were measured what the versions that are distributed by scan or by stream, or have paired mirrors, ask of their groups.
+func (k *Keeper) anchoredGroups(ctx context.Context, w measurement) (anchors, error) {
+	anchored := maps.Clone(w.linked)
 	for v, err := range k.versions.Records(ctx, "") {
 		if err != nil {
 			return nil, err

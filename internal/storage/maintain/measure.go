@@ -3,6 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -22,12 +24,14 @@ type contents struct {
 	Segments []api.SegmentStatus `json:"segments"`
 	// Groups has the bytes of each group, by name.
 	Groups map[string]int64 `json:"groups"`
+	// Linked has those of them that a spare shares with its stripes.
+	Linked map[string]int64 `json:"linked,omitempty"`
 	// Leaving says that some files have yet to be handed over to their groups' homes, not counting those that can't be read.
 	Leaving bool `json:"leaving,omitempty"`
 }
 
-// measureHere first deletes the files that are known to be unused, and labels the new ones.
-func (k *Keeper) measureHere(ctx context.Context, _ struct{}) (c contents, _ error) {
+// measureHere first deletes the files that are known to be unused, and labels the new ones. It is given the owners of spares, and of their stripes.
+func (k *Keeper) measureHere(ctx context.Context, sharing []uint64) (c contents, _ error) {
 	notices, _, err := k.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
 	if err != nil {
 		return c, err
@@ -51,8 +55,49 @@ func (k *Keeper) measureHere(ctx context.Context, _ struct{}) (c contents, _ err
 			c.Leaving = true
 		}
 	}
-	c.Segments = k.files.Segments()
+	c.Segments, c.Linked = k.files.Segments(), k.linkedHere(groups, sharing)
 	return c, nil
+}
+
+// linkedHere returns, by group, the bytes of some owners' files that are both in a stripe and a whole copy.
+func (k *Keeper) linkedHere(groups *placement.Groups, owners []uint64) map[string]int64 {
+	linked := map[string]int64{}
+	for _, seg := range k.files.Local() {
+		first := map[segment.Name]placement.Group{} // by the name that a file was written under
+		for _, owner := range owners {
+			for _, e := range seg.Entries(owner) {
+				whole, err := placement.ParseGroup(e.Label.Group)
+				if err != nil {
+					continue // it has no label yet
+				}
+				h := groups.Part(whole, e.Label.Piece())
+				if other, seen := first[e.Name.First()]; !h.Place.Homes.Has(k.site(seg.ID)) {
+					continue
+				} else if !seen {
+					first[e.Name.First()] = h.Group
+				} else if (other.K == 0) != (whole.K == 0) {
+					linked[other.String()] += e.Size
+					linked[h.Group.String()] += e.Size
+				}
+			}
+		}
+	}
+	return linked
+}
+
+// ownersOfSpares returns those of the spares of proven versions, and those of their stripes.
+func (k *Keeper) ownersOfSpares(ctx context.Context) (owners []uint64, _ error) {
+	for ref, err := range k.versions.RefsUnder(ctx, version.SparePrefix) {
+		if err != nil {
+			return nil, err
+		}
+		if v, err := k.versions.Load(ctx, ref); err == nil {
+			owners = append(owners, v.Holding.Owner, v.Spare.Owner)
+		} else if !errors.Is(err, errs.NotFound) {
+			return nil, err
+		}
+	}
+	return union(owners), nil
 }
 
 // measurement is what all the disks hold, or will once the moves under way have ended.
@@ -60,6 +105,8 @@ type measurement struct {
 	*placement.Usage
 	staying, moving []placement.Move
 	leaving         bool
+	// linked has the groups with much in common with others on some home.
+	linked anchors
 	// held counts only the files that each home has now. A group that has moved without its lost rows fills less than its size.
 	held *placement.Usage
 }
@@ -86,7 +133,11 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	if err := k.tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}
-	replies, silent := askAll[contents](ctx, k, measurePath, struct{}{})
+	sharing, err := k.ownersOfSpares(ctx)
+	if err != nil {
+		return w, err
+	}
+	replies, silent := askAll[contents](ctx, k, measurePath, sharing)
 	if i := slices.IndexFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }); i >= 0 {
 		return w, errs.Unavailable.Errorf("node %d does not say what it holds", silent[i])
 	}
@@ -107,7 +158,7 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	if err != nil || len(disks) == 0 {
 		return w, cmp.Or(err, errs.Unavailable.Errorf("no disk is working"))
 	}
-	w.Usage, w.held = placement.NewUsage(disks), placement.NewUsage(disks)
+	w.Usage, w.held, w.linked = placement.NewUsage(disks), placement.NewUsage(disks), anchors{}
 	for name, bytes := range sizes {
 		g, _ := placement.ParseGroup(name) // a node's shares are all of groups
 		place, ok := groups.Of(g)
@@ -121,6 +172,17 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 				return w, errs.Unavailable.Errorf("the copies on segment %d of node %d are being rebuilt", m.From.At(slot).Segment, m.From.At(slot).Node)
 			}
 			has := replies[m.From.At(slot).Node].Groups[name]
+			linked := replies[m.From.At(slot).Node].Linked[name]
+			if a := w.linked[g]; 4*linked > has {
+				a.Linked[slot] = true
+				w.linked[g] = a
+			}
+			if g.K > 0 { // they count as the spare's
+				w.held.Add(m.From.At(slot), float64(-linked))
+				if site == m.From.At(slot) {
+					w.Add(site, float64(-linked))
+				}
+			}
 			w.held.Add(m.From.At(slot), float64(has))
 			if inAll += has; g.K == 0 { // the files of one stripe differ in size
 				has = bytes

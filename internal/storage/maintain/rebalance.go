@@ -151,7 +151,7 @@ func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, e
 		total += m.Copied()
 	}
 	if !w.Even() {
-		anchored, err := r.anchoredGroups(ctx)
+		anchored, err := r.anchoredGroups(ctx, w)
 		if err != nil {
 			return w, err
 		}
@@ -315,7 +315,7 @@ func (r *repairer) prospectOf(sh share) prospect {
 
 // carve splits the groups of which only parts should move, and returns the moves.
 func (r *rebalancer) carve(ctx context.Context, w measurement) (planned []placement.Move, _ error) {
-	anchored, err := r.anchoredGroups(ctx)
+	anchored, err := r.anchoredGroups(ctx, w)
 	if err != nil {
 		return nil, err
 	}

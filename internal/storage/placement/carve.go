@@ -25,7 +25,7 @@ func (s *Usage) Grain() int64 {
 
 // Carve is Regroup for groups that are too few or too large: it moves slices. It returns the parts of each group of which any is to move.
 //
-// Confined first copies stay, and no segment gets a second mirror for paired groups. The first copies
+// Confined first copies and linked files stay, and no segment gets a second mirror for paired groups. The first copies
 // of a scan or a stream leave their segment only if nothing else will even the nodes.
 func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anchor) (split [][]Part) {
 	slices.SortFunc(groups, func(a, b Sliced) int {
@@ -38,7 +38,7 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 	// gather returns the goals and sizes of the slices of some groups, and those groups' indexes.
 	gather := func(want func(confined bool, a Anchor) bool) (homes []Slots, sizes []int64, at []int) {
 		for i, g := range groups {
-			if want(!g.Group.ConfinedTo(nil), anchors[g.Group]) {
+			if a := anchors[g.Group]; want(!g.Group.ConfinedTo(nil), a) && !slices.Contains(a.Linked[1:], true) {
 				homes, at = append(homes, goals[i]...), append(at, i)
 				for _, slice := range g.Slices {
 					sizes = append(sizes, slice.Bytes)
@@ -56,7 +56,7 @@ func (s *Usage) Carve(r *replica.Roster, groups []Sliced, anchors map[Group]Anch
 		}
 	}
 	pass := func(aim Aim, lastResort bool) {
-		firstStays := func(confined bool, a Anchor) bool { return confined || a.Together && !lastResort }
+		firstStays := func(confined bool, a Anchor) bool { return confined || a.Linked[0] || a.Together && !lastResort }
 		move(func(confined bool, a Anchor) bool { return !a.Paired && !firstStays(confined, a) },
 			func(homes []Slots, sizes []int64) { s.Shed(r, homes, sizes, aim, 0) })
 		move(func(confined bool, a Anchor) bool { return !a.Paired && firstStays(confined, a) },

@@ -221,8 +221,8 @@ func (gs *Groups) Parts(whole Group) []Housed {
 	return []Housed{{whole, Place{Homes: whole.First, Further: whole.Further}}}
 }
 
-// part returns the part of a whole group whose range has a name.
-func (gs *Groups) part(whole Group, name segment.Name) Housed {
+// Part returns the part of a whole group whose range has a name.
+func (gs *Groups) Part(whole Group, name segment.Name) Housed {
 	parts := gs.Parts(whole)
 	i, starts := slices.BinarySearchFunc(parts[1:], name, func(h Housed, name segment.Name) int { return h.Group.Range.From.Compare(name) })
 	if starts {
@@ -233,13 +233,13 @@ func (gs *Groups) part(whole Group, name segment.Name) Housed {
 
 // Find returns the present group of a manifest's piece, and its place.
 func (gs *Groups) Find(p replica.Piece) Housed {
-	return gs.part(FirstGroup(p), KeyOf(p).First())
+	return gs.Part(FirstGroup(p), KeyOf(p).First())
 }
 
 // Of returns a group's place, or false if there is no such group, as once it has split.
 func (gs *Groups) Of(g Group) (Place, bool) {
 	//guard:group-unsplit h.Group == g => true
-	if h := gs.part(g.Whole(), g.Range.From); h.Group == g {
+	if h := gs.Part(g.Whole(), g.Range.From); h.Group == g {
 		return h.Place, true
 	}
 	return Place{}, false

@@ -33,6 +33,8 @@ type Anchor struct {
 	Together, Paired bool
 	// Stay is set for the primary, and for the mirror, if they can't move without those of another group.
 	Stay [replica.Copies]bool
+	// Linked is set for each slot whose files are also another group's, so that its move would free no room.
+	Linked [widest]bool
 }
 
 // Regroup brings the disks nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
@@ -65,7 +67,8 @@ func (s *Usage) Regroup(r *replica.Roster, groups []Move, anchors map[Group]Anch
 			}
 			slot, size := int((g.bundle+pass)%uint64(g.To.Len())), float64(g.Bytes)
 			from, node := s.disks[g.To.At(slot)], s.byID[g.To.At(slot).Node]
-			if from == nil || from.fill(-size) < level || slot < replica.Copies && anchors[g.Group].Stay[slot] || slot == 0 && !g.Group.ConfinedTo(nil) {
+			if from == nil || from.fill(-size) < level || slot < replica.Copies && anchors[g.Group].Stay[slot] ||
+				slot < widest && anchors[g.Group].Linked[slot] || slot == 0 && !g.Group.ConfinedTo(nil) {
 				continue
 			}
 			fits := func(p *nodeUsage) bool {

@@ -591,3 +591,19 @@ func TestAnAppendThatIsOpenDuringAMoveTakesUpTheNewFilesWhenItCloses(t *testing.
 	})
 	c.must(errors.Join(c.reads("x", whole), c.reads("x@2", whole.part(0, 2*scan))))
 }
+
+func TestARebalanceCountsOnceWhatASpareSharesWithItsStripes(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 8, 10)
+	src := c.sealsUnasked(false).ingestSmall("x", 64, api.Distribution{})
+	c.must(c.sealing("x", false)(c.ctx))
+	_, before := c.stored()
+	grow()
+	c.run().rebalance()
+	c.soon(c.settled)
+	bytes, after := c.stored()
+	if len(after) > len(before) || slices.Max(bytes)-slices.Min(bytes) > 3*smallBatch {
+		t.Errorf("the nodes have %v bytes, in %d files where there were %d", bytes, len(after), len(before))
+	}
+	c.must(c.reads("x", src))
+}
