@@ -104,6 +104,13 @@ func (s *Store) Roster() *Roster {
 		for _, segment := range n.Draining {
 			r.Draining[segment] = true
 		}
+		if n.State == member.Removed { // so nobody withdraws its notices
+			for _, segment := range n.Segments {
+				delete(r.notices, segment)
+				delete(r.Full, segment)
+				delete(r.Tight, segment)
+			}
+		}
 	}
 	for slot := range most {
 		for id, n := range r.Nodes {

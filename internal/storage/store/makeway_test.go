@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -63,4 +64,17 @@ func TestAGroupIsSplitThoughItsOwnHalfCopyHasTheRoom(t *testing.T) {
 	c.roomy.Store(0)
 	c.boot(2) // which forgets its booking
 	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1)), c.reads("x", c.src)) })
+}
+
+func TestTheFullDisksOfARemovedNodeAreForgotten(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.2, ingestX)
+	isListed := func() bool {
+		health, err := c.stores[0].Health(c.ctx)
+		c.must(err)
+		return slices.Contains(health.FullSegments, 5*perNode+1)
+	}
+	c.must(errIf(!isListed()))
+	c.retire(5)
+	c.must(errIf(isListed()))
 }
