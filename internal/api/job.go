@@ -65,6 +65,8 @@ type Job struct {
 	Withheld  bool   `json:"withheld,omitempty"`
 	// Refs are the versions that it reads: the signal, then any stored response.
 	Refs []signal.Ref `json:"refs,omitempty"`
+	// Signals has the IDs of its inputs and their sources, and once it is done of its results. Their later terms bind it too. Replies leave it out.
+	Signals []string `json:"signals,omitempty"`
 
 	JobResult
 	Results         []JobResult `json:"results"`

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -10,8 +12,9 @@ import (
 )
 
 // The keys with which an exported file's header says that its samples are private.
+// Several projects are separated by commas, and so are their dates. Earlier releases gave one date for all.
 const (
-	ProjectKey    = "CHIRPDB_PROJECT" // several are separated by commas
+	ProjectKey    = "CHIRPDB_PROJECT"
 	PublicFromKey = "CHIRPDB_PUBLIC_FROM"
 )
 
@@ -20,41 +23,56 @@ func (s Signal) ExportedHeader() map[string]string {
 	if len(s.Embargoes) == 0 {
 		return s.Header
 	}
-	var projects []string
+	longest := map[string]Access{}
 	for _, e := range s.Embargoes {
-		projects = append(projects, e.Project)
+		if e.Outlasts(longest[e.Project]) {
+			longest[e.Project] = e.Access
+		}
 	}
-	slices.Sort(projects)
-	header := map[string]string{ProjectKey: strings.Join(slices.Compact(projects), ","), PublicFromKey: s.PublicFrom.String()}
+	projects, dates := slices.Sorted(maps.Keys(longest)), []string{}
+	for _, project := range projects {
+		dates = append(dates, longest[project].PublicFrom.String())
+	}
+	header := map[string]string{ProjectKey: strings.Join(projects, ","), PublicFromKey: strings.Join(dates, ",")}
 	maps.Copy(header, withoutAccess(s.Header))
 	return header
 }
 
+// accessKey matches any key that a file's writer or reader might turn into one of those.
+var accessKey = regexp.MustCompile(`^[^A-Z0-9]*CHIRPDB[^A-Z0-9]+(PROJECT|PUBLIC[^A-Z0-9]+FROM)($|[^A-Z0-9_])`)
+
 func withoutAccess(header map[string]string) map[string]string {
 	header = maps.Clone(header)
-	delete(header, ProjectKey)
-	delete(header, PublicFromKey)
+	maps.DeleteFunc(header, func(key, _ string) bool { return accessKey.MatchString(strings.ToUpper(key)) })
 	return header
 }
 
-// TakeAccess moves those keys from the header to the request, unless that names a project itself or their date is before now.
+// TakeAccess moves those keys from the header to the request, unless that names a project itself. It leaves out any embargo that has ended by now.
 func (r *IngestRequest) TakeAccess(now time.Time) error {
-	projects, date := r.Meta.Header[ProjectKey], Date{}
+	projects, dates := r.Meta.Header[ProjectKey], strings.Split(r.Meta.Header[PublicFromKey], ",")
 	if projects == "" {
 		return nil
 	}
-	err := date.Set(r.Meta.Header[PublicFromKey])
-	r.Meta.Header = withoutAccess(r.Meta.Header)
-	switch {
-	case r.Project != "":
+	if r.Meta.Header = withoutAccess(r.Meta.Header); r.Project != "" {
 		return nil
-	case err != nil, !date.IsZero() && date.Before(now):
-		return err
-	case strings.Contains(projects, ","):
-		return errs.Invalid.Errorf("the samples were exported from a signal that is private to %.200s: give the one project to keep them", projects)
 	}
-	if r.Project, r.Inherited = projects, true; r.PublicFrom == nil {
-		r.PublicFrom = &date
+	if len(dates) > 1 && len(dates) != strings.Count(projects, ",")+1 {
+		return errs.Invalid.Errorf("the header's %s and %s don't match: give the project to keep the samples", ProjectKey, PublicFromKey)
+	}
+	var binding Access
+	for i, project := range strings.Split(projects, ",") {
+		a := Access{Project: cmp.Or(project, OwnerOnly)}
+		if err := a.PublicFrom.Set(dates[i%len(dates)]); err != nil {
+			return err
+		} else if a.PublicAt(now) {
+			continue
+		} else if binding.Project != "" {
+			return errs.Invalid.Errorf("the samples were exported from a signal that is private to %.200s: give the one project to keep them", projects)
+		}
+		binding = a
+	}
+	if binding.Project != "" {
+		r.Project, r.Inherited, r.PublicFrom = binding.Project, true, cmp.Or(r.PublicFrom, &binding.PublicFrom)
 	}
 	return nil
 }

@@ -45,8 +45,10 @@ type Signal struct {
 	Created time.Time   `json:"created"`
 	Expires time.Time   `json:"expires,omitzero"`
 	Made    *Provenance `json:"made_by,omitempty"` // nil for an ingest
-	// Maker is the user whose job made this very version. A copy that was loaded or brought back has none.
+	// Maker is the user for whom a job made this very version. A copy that was loaded or brought back has none.
 	Maker string `json:"maker,omitempty"`
+	// RunBy is the administrator who made a result or a join under another user's name, if one did.
+	RunBy string `json:"run_by,omitempty"`
 	// Seal is nil unless its rows are in stripes.
 	Seal *Seal `json:"seal,omitempty"`
 	// Withheld marks the description of a private result that is ForOutsiders. It is never stored.

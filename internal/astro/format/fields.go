@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -26,9 +27,9 @@ func (f *fields) failf(format string, args ...any) {
 	}
 }
 
-// has reports whether key has a value. Recorders leave "unset" in templates.
+// has reports whether key has a value. Recorders leave "unset" in templates, but a project may have that name.
 func (f *fields) has(key string) bool {
-	return f.values[key] != "" && !strings.EqualFold(f.values[key], "unset")
+	return f.values[key] != "" && (key == api.ProjectKey || !strings.EqualFold(f.values[key], "unset"))
 }
 
 // number returns a finite value, or 0 if there is none.

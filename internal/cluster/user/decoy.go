@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -34,4 +36,15 @@ func (r *Registry) Decoy(name string) api.Verifier {
 	mac.Write([]byte(name))
 	salt, key := base32.StdEncoding.EncodeToString(mac.Sum(nil)), sha256.Sum256([]byte(rand.Text()))
 	return api.Verifier{Salt: []byte(salt[:len(rand.Text())]), Iterations: 4096, StoredKey: key[:], ServerKey: key[:]}
+}
+
+// Veil returns a function that gives each word a short code, from which nobody outside the cluster can tell the word.
+// The codes last, and differ with the subject, so that those of one's own subject show nothing of another's.
+func Veil(ctx context.Context, c *catalog.Catalog, subject []string) (func(word string) string, error) {
+	secret, err := decoySecret(ctx, c)
+	return func(word string) string {
+		mac := hmac.New(sha256.New, []byte("veil "+secret)) // Decoy answers strangers, so it must have another key
+		fmt.Fprintln(mac, subject, word)
+		return strings.ToLower(base32.StdEncoding.EncodeToString(mac.Sum(nil)[:5]))
+	}, err
 }

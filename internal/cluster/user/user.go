@@ -27,7 +27,7 @@ const (
 	prefix = "user/"
 	// withdrawnPrefix is followed by the serial number of a removed account, and is kept for ever.
 	withdrawnPrefix = "user-withdrawn/"
-	// decoyKey holds the secret from which every node makes the same salts for users who do not exist.
+	// decoyKey holds the secret from which every node makes the same salts for users who do not exist, and the same veils.
 	decoyKey = "user-decoy"
 )
 

@@ -69,7 +69,7 @@ func TestEachOfSeveralPulsarsGetsItsOwnJobsResult(t *testing.T) {
 				r, names := resolved(t, args, in.Meta, gaps...), map[string]bool{}
 				for i, made := range runAll(t, method, r, in, shape) {
 					own := resolved(t, r.ArgsOf(i), in.Meta, gaps...)
-					if names[r.Name(i, "{pulsar}", "x", "ann")] = true; len(own.Results) != 1 || !reflect.DeepEqual(own.Results[0].Meta, made.Meta) {
+					if names[r.Name(i, "{pulsar}", "x", "ann", nil)] = true; len(own.Results) != 1 || !reflect.DeepEqual(own.Results[0].Meta, made.Meta) {
 						t.Fatalf("result %d is %+v, and alone %+v", i, made.Meta, own.Results)
 					}
 					if report, err := reference.Verify(t.Context(), own, 0, in.Read, nil, made.Read); err != nil || report.Err() != nil {

@@ -143,10 +143,10 @@ func (a Args) referenceMHz(input signal.Meta) (float64, error) {
 
 // defaultTarget names result i of a job on the signal input (NAME or
 // NAME@VERSION), as in B1937+21.dm71.02.voltage.USER. The args are a Recipe's.
-func defaultTarget(input string, args Args, i int, user string) string {
+func defaultTarget(input string, args Args, i int, user string, veil Veil) string {
 	name, _, _ := strings.Cut(input, "@")
 	if len(args.DMs) > 0 {
-		name += dmSuffix(args.DMs[i])
+		name += dmSuffix(args.DMs[i], veil)
 	}
 	if args.Op == Filter {
 		name += ".filtered"
@@ -156,17 +156,29 @@ func defaultTarget(input string, args Args, i int, user string) string {
 
 // Target names result i of a job whose user may have chosen the name into.
 // With several DMs, that name gains each DM.
-func Target(into, input string, args Args, i int, user string) string {
+func Target(into, input string, args Args, i int, user string, veil Veil) string {
 	if args.Op == Search { // all its DMs make one result
 		args.DMs = nil
 	}
 	switch {
 	case into == "":
-		return defaultTarget(input, args, i, user)
+		return defaultTarget(input, args, i, user, veil)
 	case len(args.DMs) > 1:
-		return into + dmSuffix(args.DMs[i])
+		return into + dmSuffix(args.DMs[i], veil)
 	}
 	return into
 }
 
-func dmSuffix(dm float64) string { return ".dm" + strconv.FormatFloat(dm, 'g', -1, 64) }
+func dmSuffix(dm float64, veil Veil) string {
+	return "." + veil.cover("dm", "dm"+strconv.FormatFloat(dm, 'g', -1, 64))
+}
+
+// Veil gives the code that stands for a DM or a pulsar in the name of a private result. That of a public one is nil.
+type Veil func(string) string
+
+func (v Veil) cover(kind, word string) string {
+	if v == nil {
+		return word
+	}
+	return kind + "_" + v(word)
+}

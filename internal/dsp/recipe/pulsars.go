@@ -195,7 +195,7 @@ func (r *Recipe) Detections() int { return min(max(1, len(r.Args.DMs)), len(r.Re
 
 // Name names result i of a user's job on the signal input. into is the name that they chose, or is empty.
 // With several pulsars it gains each one's name, unless it has a place for that.
-func (r *Recipe) Name(i int, into, input, user string) string {
+func (r *Recipe) Name(i int, into, input, user string, veil Veil) string {
 	args, trial := r.asked(i)
 	if r.Realigned {
 		args.DMs = nil
@@ -210,11 +210,11 @@ func (r *Recipe) Name(i int, into, input, user string) string {
 			pulsar = cmp.Or(ephemeris["PSRJ"], ephemeris["PSR"], ephemeris["PSRB"], d.Fold.blocks[0].Pulsar)
 		}
 		if r.pulsars != nil && into != "" && !strings.Contains(into, PulsarName) {
-			into += "." + pulsar
+			into += "." + veil.cover("p", pulsar)
 		} else if r.pulsars != nil {
-			input += "." + pulsar
+			input += "." + veil.cover("p", pulsar)
 		}
 		into = strings.ReplaceAll(into, PulsarName, pulsar)
 	}
-	return Target(into, input, args, trial, user)
+	return Target(into, input, args, trial, user, veil)
 }

@@ -196,11 +196,11 @@ func TestTargets(t *testing.T) {
 	one := mustResolve(t, Args{Op: Dedisperse, DMs: []float64{71.02}}, in).Args
 	two := mustResolve(t, Args{Op: Dedisperse, DMs: []float64{1, -2.5}, Output: signal.Filterbank}, in).Args
 	for want, got := range map[string]string{
-		"B1937+21.dm71.02.voltage.ada": Target("", "B1937+21@3", one, 0, "ada"),
-		"x.dm-2.5.filterbank.ada":      Target("", "x", two, 1, "ada"),
-		"x.spectrum.ada":               Target("", "x", mustResolve(t, Args{Op: FFT}, in).Args, 0, "ada"),
-		"clean":                        Target("clean", "x", one, 0, "ada"),
-		"clean.dm1":                    Target("clean", "x", two, 0, "ada"),
+		"B1937+21.dm71.02.voltage.ada": Target("", "B1937+21@3", one, 0, "ada", nil),
+		"x.dm-2.5.filterbank.ada":      Target("", "x", two, 1, "ada", nil),
+		"x.spectrum.ada":               Target("", "x", mustResolve(t, Args{Op: FFT}, in).Args, 0, "ada", nil),
+		"clean":                        Target("clean", "x", one, 0, "ada", nil),
+		"clean.dm1":                    Target("clean", "x", two, 0, "ada", nil),
 	} {
 		if got != want {
 			t.Errorf("got %s, want %s", got, want)

@@ -26,5 +26,5 @@ func (s *Service) keysOfDraft(user string, request api.JobRequest) []string {
 }
 
 func resultName(into, input string, args recipe.Args, i int, user string) string {
-	return recipe.Target(strings.ReplaceAll(into, api.InputName, input), input, args, i, user)
+	return recipe.Target(strings.ReplaceAll(into, api.InputName, input), input, args, i, user, nil)
 }

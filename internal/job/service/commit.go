@@ -40,11 +40,18 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}
+	ids := make([]string, len(results))
+	for i := range results {
+		results[i].ID = &ids[i]
+	}
 	var hasTimeline bool
 	//guard:job-commit-record r.unchanged()
 	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
+		job.Signals = slices.Clip(r.Signals)
 		for listed, i := range order {
-			job.Results[listed].Version = versions[i]
+			if job.Results[listed].Version = versions[i]; len(r.Signals) > 0 { // or else its inputs' are unknown, and the list must say so
+				job.Signals = append(job.Signals, ids[i])
+			}
 		}
 		job.JobResult = job.Results[0]
 		stopClock()

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -100,11 +101,17 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	for _, input := range problem.Inputs {
 		d.Refs = append(d.Refs, signal.Ref{Name: input.Name, Version: input.Version})
 		d.Inputs = append(d.Inputs, input.Handle())
-		embargoes = append(embargoes, input.Embargoes...)
+		d.Signals, embargoes = append(d.Signals, input.IDs...), append(embargoes, input.Embargoes...)
 	}
 	d.PrivateTo = access.PrivateTo(embargoes, now)
 	d.InputSamples = d.Inputs[0].Samples
-	if err := d.nameResults(problem.Recipe); err != nil {
+	var veil recipe.Veil
+	if d.PrivateTo != "" { // names are public
+		if veil, err = user.Veil(ctx, s.Catalog, d.Signals); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.nameResults(problem.Recipe, veil); err != nil {
 		return nil, err
 	}
 	if err := d.checkDescriptions(problem); err != nil {
@@ -203,10 +210,10 @@ func takeSoFar(ctx context.Context, request api.JobRequest, inputs []*read.Snaps
 	return nil
 }
 
-func (r *record) nameResults(rec *recipe.Recipe) error {
+func (r *record) nameResults(rec *recipe.Recipe, veil recipe.Veil) error {
 	for _, i := range rec.OrderGiven() {
 		result := &rec.Results[i]
-		name := rec.Name(i, strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, r.User)
+		name := rec.Name(i, strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, r.User, veil)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
 		}

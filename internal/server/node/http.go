@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // maxRequest bounds a JSON request. The largest carry a polyco file.
@@ -190,6 +191,9 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	var reply any
 	if err == nil {
 		reply, err = h(c)
+	}
+	if err == nil {
+		reply, err = access.NewViewer(s.store, c.caller).Reply(c.ctx, reply)
 	}
 	if err != nil && c.ctx.Err() != nil {
 		err = context.Cause(c.ctx)

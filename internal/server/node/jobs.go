@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
 // maxWait bounds one wait for a job; the client then asks again.
@@ -16,10 +15,6 @@ func (s *services) listJobs(c *call) (any, error) {
 		return nil, c.bad
 	}
 	jobs, err := s.jobs.ListWithProgress(c.ctx, filter)
-	viewer := access.NewViewer(s.store, c.caller)
-	for i, job := range jobs {
-		jobs[i] = viewer.Job(c.ctx, job)
-	}
 	return api.JobList{Jobs: append([]api.Job{}, jobs...)}, err
 }
 
@@ -28,13 +23,11 @@ func (s *services) getJob(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	job, err := s.jobs.Wait(c.ctx, c.r.PathValue("id"), max(0, min(wait, maxWait)))
-	return access.NewViewer(s.store, c.caller).Job(c.ctx, job), err
+	return s.jobs.Wait(c.ctx, c.r.PathValue("id"), max(0, min(wait, maxWait)))
 }
 
 func (s *services) cancelJob(c *call) (any, error) {
-	job, err := s.jobs.Cancel(c.ctx, c.caller, c.r.PathValue("id"))
-	return access.NewViewer(s.store, c.caller).Job(c.ctx, job), err
+	return s.jobs.Cancel(c.ctx, c.caller, c.r.PathValue("id"))
 }
 
 func (s *services) jobTimeline(c *call) (any, error) {

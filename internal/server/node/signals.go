@@ -45,14 +45,6 @@ func (s *services) listSignals(c *call) (any, error) {
 }
 
 func (s *services) signalInfo(c *call) (any, error) {
-	info, err := s.wholeInfo(c)
-	if err != nil {
-		return nil, err
-	}
-	return access.NewViewer(s.store, c.caller).Info(c.ctx, info)
-}
-
-func (s *services) wholeInfo(c *call) (api.SignalInfo, error) {
 	inspect := c.flag("survives")
 	info, err := s.store.Info(c.ctx, c.query.Get("name"))
 	for ; cmp.Or(c.bad, err) == nil && inspect; info, err = s.store.Info(c.ctx, c.query.Get("name")) {
@@ -165,7 +157,9 @@ func (s *services) putBatch(c *call) (any, error) {
 func (s *services) peek(c *call) (*read.Snapshot, error) {
 	peek := s.store.Peek
 	if c.flag("held") {
-		peek = s.store.PeekHeld
+		peek = func(ctx context.Context, name string) (*read.Snapshot, error) {
+			return s.store.PeekHeld(ctx, c.caller.Name, name)
+		}
 	}
 	snapshot, err := inUsersTurn(c.ctx, priority.Read, func() (*read.Snapshot, error) { return peek(c.ctx, c.query.Get("name")) })
 	if err != nil {

@@ -24,13 +24,15 @@ type Changes struct {
 		// records is the log as it was when last was its highest number.
 		records records
 		last    int64
+		// named has its IDs by the names under which they began.
+		named map[string][]string
 	}
 }
 
 // NewChanges returns an empty copy, without a call.
 func NewChanges(c *catalog.Catalog) *Changes {
 	log := &Changes{catalog: c, loading: make(chan struct{}, 1)}
-	log.mu.records = records{}
+	log.mu.records, log.mu.named = records{}, map[string][]string{}
 	return log
 }
 
@@ -66,6 +68,9 @@ func (log *Changes) reach(ctx context.Context, number int64) error {
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	for _, r := range later {
+		if name := NameOf(r.Signal); !log.mu.records[r.Signal].Known() {
+			log.mu.named[name] = append(log.mu.named[name], r.Signal)
+		}
 		log.mu.records[r.Signal], log.mu.last = r, r.Change
 	}
 	return nil
@@ -88,6 +93,15 @@ func (log *Changes) Apply(ids []string, repeated []api.Embargo) (embargoes []api
 		}
 	}
 	return embargoes, latest
+}
+
+// Named returns the embargoes that the copy has for any signal that has had a name.
+func (log *Changes) Named(name string) []api.Embargo {
+	log.mu.RLock()
+	ids := log.mu.named[name]
+	log.mu.RUnlock()
+	embargoes, _ := log.Apply(ids, nil)
+	return embargoes
 }
 
 // View is the log at one revision. It is for one goroutine.

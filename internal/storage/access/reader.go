@@ -35,3 +35,18 @@ func Longest(embargoes []api.Embargo) (longest api.Access) {
 	}
 	return longest
 }
+
+// Closure is the time, in microseconds, of a restore with loss after which the cluster has not been reopened, or else 0.
+// That may have forgotten that a signal was made private, or that a user left a project, and nothing shows which.
+type Closure int64
+
+// Spares reports whether embargoes alone decide if a caller may read a version. In a closed cluster that is so only
+// for their own recordings, and for the results and joins that they have made since.
+func (c Closure) Spares(caller api.Caller, sig api.Signal) bool {
+	if c == 0 || caller.Admin {
+		return true
+	}
+	recording := sig.Made == nil && sig.IsJoin() == sig.IsAmendment()
+	madeSince := sig.Created.UnixMicro() > int64(c) && sig.RunBy == "" && (sig.Made == nil || sig.Maker == caller.Name)
+	return caller.Name == sig.Owner && (recording || madeSince)
+}

@@ -205,7 +205,11 @@ func (in *Ingester) FinishLoad(ctx context.Context, caller api.Caller, id string
 		return api.SignalInfo{}, unread
 	}
 	in.loads.Remove(writer)
-	return in.reader.Info(ctx, held.Ref.String())
+	info, err := in.reader.Info(ctx, held.Ref.String())
+	if err := cmp.Or(err, version.MustOwn(caller, info.Owner, "the load")); err != nil {
+		return api.SignalInfo{}, err
+	}
+	return info, nil
 }
 
 // AbandonLoad ends a load that has not been finished, and so deletes its files.

@@ -39,8 +39,8 @@ func together(n int, do func(i int) error) error {
 	return group.Wait()
 }
 
-// withMembers is Of, with any members open. One that has been dropped is left out, unless held is set and somebody has it open.
-func (r *Reader) withMembers(ctx context.Context, v *version.Version, held bool) (*Snapshot, error) {
+// withMembers is Of, with any members open. One that has been dropped is left out, unless holder names a user who has it open.
+func (r *Reader) withMembers(ctx context.Context, v *version.Version, holder string) (*Snapshot, error) {
 	snap, opened, lacking := r.Of(v, segment.Interactive), make([]*Snapshot, len(v.Members)), make([]error, len(v.Members))
 	err := together(len(v.Members), func(i int) error {
 		m := v.Members[i]
@@ -52,13 +52,13 @@ func (r *Reader) withMembers(ctx context.Context, v *version.Version, held bool)
 			return err
 		}
 		if lacking[i] = version.CheckMember(&v.Signal, m, &now.Record); lacking[i] != nil {
-			if !held || !now.Dropped {
+			if holder == "" || !now.Dropped {
 				return nil
-			} else if pinned, err := r.versions.Pinned(ctx, m.Ref); err != nil || !pinned {
+			} else if pinned, err := r.versions.PinnedFor(ctx, holder, m.Ref); err != nil || !pinned {
 				return err
 			}
 		}
-		if opened[i], err = r.withMembers(ctx, now, held); err == nil {
+		if opened[i], err = r.withMembers(ctx, now, holder); err == nil {
 			lacking[i] = opened[i].lacking
 		}
 		return err
@@ -122,7 +122,7 @@ func VersionsOf(handles ...Handle) (refs []signal.Ref) {
 }
 
 // pin pins all the versions that a snapshot reads, or none.
-func (r *Reader) pin(ctx context.Context, snap *Snapshot) (unpin func(), err error) {
+func (r *Reader) pin(ctx context.Context, user string, snap *Snapshot) (unpin func(), err error) {
 	refs := VersionsOf(snap.handle)
 	unpins := slices.Repeat([]func(){func() {}}, len(refs))
 	unpin = func() {
@@ -134,7 +134,7 @@ func (r *Reader) pin(ctx context.Context, snap *Snapshot) (unpin func(), err err
 		return unpin, snap.lacking
 	}
 	err = together(len(refs), func(i int) error {
-		one, err := r.versions.Pin(ctx, refs[i])
+		one, err := r.versions.PinFor(ctx, user, refs[i])
 		if err == nil {
 			unpins[i] = one
 		}

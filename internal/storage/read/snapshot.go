@@ -93,7 +93,7 @@ func (r *Reader) OpenFor(ctx context.Context, caller api.Caller, ref string) (sn
 		if err := r.versions.MayRead(ctx, caller, snap.Signal); err != nil {
 			return err
 		}
-		unpin, err := r.pin(ctx, snap)
+		unpin, err := r.pin(ctx, caller.Name, snap)
 		snap.unpin = sync.OnceFunc(unpin)
 		return err
 	})
@@ -110,7 +110,7 @@ func (r *Reader) Peek(ctx context.Context, ref string) (snap *Snapshot, _ error)
 		if err != nil {
 			return err
 		}
-		if snap, err = r.withMembers(ctx, v, false); err != nil || snap.lacking == nil {
+		if snap, err = r.withMembers(ctx, v, ""); err != nil || snap.lacking == nil {
 			return err
 		}
 		// Members are read after their join, so it lacks one only if it has outlived that.
@@ -125,8 +125,8 @@ func (r *Reader) Peek(ctx context.Context, ref string) (snap *Snapshot, _ error)
 	return snap, nil
 }
 
-// PeekHeld is Peek for a reader that has the version open on some node, and so may go on after a drop.
-func (r *Reader) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
+// PeekHeld is Peek for a user who has the version open on some node, and so may go on after a drop.
+func (r *Reader) PeekHeld(ctx context.Context, user, text string) (*Snapshot, error) {
 	snap, gone := r.Peek(ctx, text)
 	ref, err := signal.ParseRef(text)
 	if gone == nil && snap.lacking != nil {
@@ -134,14 +134,14 @@ func (r *Reader) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
 	} else if err != nil || !errors.Is(gone, errs.NotFound) {
 		return snap, gone
 	}
-	if pinned, err := r.versions.Pinned(ctx, ref); err != nil || !pinned {
+	if pinned, err := r.versions.PinnedFor(ctx, user, ref); err != nil || !pinned {
 		return nil, cmp.Or(err, gone)
 	}
 	v, err := r.versions.Load(ctx, ref)
 	if err != nil {
 		return nil, err
 	}
-	if snap, err = r.withMembers(ctx, v, true); err == nil && v.Dropped && snap.lacking != nil { // nobody has the whole of it open
+	if snap, err = r.withMembers(ctx, v, user); err == nil && v.Dropped && snap.lacking != nil { // nobody has the whole of it open
 		return nil, version.NotFound(ref)
 	}
 	return snap, err

@@ -342,12 +342,12 @@ func TestAnAmendmentThatIsPurgedWhileItIsOpenedIsNotFound(t *testing.T) {
 	c := newCluster(t, 2).withBands()
 	s, member := c.stores[0], version.RefKey(version.RecordPrefix, signal.Ref{Name: "a", Version: 1})
 	c.must(second(s.Amend(c.ctx, ann, api.AmendRequest{Signal: "a", FreqMHz: 999})))
-	unpin, err := s.Pin(c.ctx, signal.Ref{Name: "a", Version: 2}) // as a reader that has yet to pin the member
+	unpin, err := s.PinFor(c.ctx, ann.Name, signal.Ref{Name: "a", Version: 2}) // as a reader that has yet to pin the member
 	c.must(err)
 	defer unpin()
 	var readers []*paused
 	for _, ref := range []string{"a", "a@2"} {
-		for _, open := range []func(context.Context, string) (*read.Snapshot, error){s.Open, s.Peek, s.PeekHeld} {
+		for _, open := range []func(context.Context, string) (*read.Snapshot, error){s.Open, s.Peek, c.peekingHeld(ann)} {
 			atMember := &paused{atGet: func(keys []string) bool { return keys[0] == member }}
 			readers = append(readers, c.runUntil(atMember, func(ctx context.Context) error { return second(open(ctx, ref)) }))
 		}

@@ -48,6 +48,7 @@ var table = []Migration{
 	// An earlier build would forget the proofs of holdings, and could again list part of a stripe.
 	{Name: "whole-stripes", Catalog: (*Upgrader).doubtStripes},
 	{Name: "archived-terms", Catalog: (*Upgrader).restoreArchivedTerms},
+	{Name: "charges", Catalog: (*Upgrader).chargeOwners},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -150,6 +150,15 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 	return nil
 }
 
+// Admits is that of access.Gate.
+func (s *Store) Admits(ctx context.Context, caller api.Caller, e api.Embargo) (bool, error) {
+	reader := access.Reader{Caller: caller}
+	if err := s.learn(ctx, &reader, e); !reader.MayRead(e) {
+		return false, err
+	}
+	return true, nil
+}
+
 // learn finds out whether an embargo's date has come, and if not, whether a reader is in its project.
 func (s *Store) learn(ctx context.Context, reader *access.Reader, e api.Embargo) (err error) {
 	if !e.PublicFrom.IsZero() {

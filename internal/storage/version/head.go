@@ -79,6 +79,14 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	return h, nil
 }
 
+// runBy returns the RunBy of a version that a caller adds.
+func runBy(caller api.Caller, h Head) string {
+	if caller.Name == h.Owner {
+		return ""
+	}
+	return caller.Name
+}
+
 // MustOwn refuses a caller who may not change a signal.
 func MustOwn(caller api.Caller, owner, name string) error {
 	if !caller.Owns(owner) {

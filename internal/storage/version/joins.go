@@ -114,6 +114,7 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 	}
 	v.Name, v.Version, v.Owner, v.ID, v.Created, v.Ingest = h.name, h.Latest, h.Owner, h.ID, s.Clock.Now(), &Ingest{}
 	v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
+	v.RunBy = runBy(caller, h)
 	v.CountMembers()
 	var ops []catalog.Op
 	if latest == nil {

@@ -35,7 +35,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 	if r.Trash {
 		index = trashedPrefix
 	}
-	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1, Beside: []string{decidedKey, access.LastChangeKey}}
+	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1, Beside: []string{decidedKey, access.LastChangeKey, catalog.ClosedKey}}
 	if r.Name != "" {
 		prefix = index + r.Name + " "
 	}
@@ -58,7 +58,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			ctx = catalog.ReadingAt(ctx, got.Rev)
 		}
 		entries, decided := got.Entries, got.Beside[0]
-		changes, err := s.changes.At(ctx, got.Beside[1])
+		changes, err := s.changesAt(ctx, got.Beside[1], got.Beside[2])
 		if err != nil {
 			return list, err
 		}

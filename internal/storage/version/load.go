@@ -34,9 +34,6 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	if entries[3].Rev != 0 {
-		s.mayBeClosed.Store(true)
-	}
 	if entries[0].Rev == 0 {
 		return nil, NotFound(ref)
 	}
@@ -47,7 +44,7 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes, err := s.changes.At(ctx, entries[2])
+	changes, err := s.changesAt(ctx, entries[2], entries[3])
 	if err == nil {
 		err = r.refresh(ctx, changes)
 	}

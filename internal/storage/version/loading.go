@@ -166,7 +166,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
 		return nil, nil, nil, err
 	}
-	v.Version, v.Holding, v.Maker = h.Latest, HoldingID{Owner: l.Writer}, ""
+	v.Version, v.Holding, v.Maker, v.RunBy = h.Latest, HoldingID{Owner: l.Writer}, "", ""
 	conds, ops, err := s.bindDumped(ctx, &v, h.ID)
 	if err != nil {
 		return nil, nil, nil, err
@@ -179,7 +179,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		//guard:load-extent same
 		return &v, append(conds, same...), append(ops, grown...), err
 	}
-	v.Charge = Charge{User: v.Owner, Bytes: ResultBytes(v.Meta, v.Form())}
+	v.Charge = v.Due()
 	fits, err := s.affordNow(ctx, v.Owner, v.Charge.Bytes)
 	//guard:load-quota fits
 	return &v, append(conds, fits...), append(ops, v.Charge.enter(v.Charge.Bytes)), err

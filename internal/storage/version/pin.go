@@ -11,13 +11,19 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// pins are the versions that this node's readers have open. Readers of one
+// pins are the versions that this node's readers have open. One user's readers of a
 // version share a key in the catalog, which lingers a tick after the last of
 // them, so a client that reads range after range costs the catalog no writes.
 type pins struct {
 	mu    sync.Mutex
-	held  map[signal.Ref]*pin
+	held  map[pinned]*pin
 	ended []catalog.Op // keys yet to be deleted
+}
+
+// pinned is a version, and the user who has it open, or "" for the cluster itself.
+type pinned struct {
+	signal.Ref
+	user string
 }
 
 type pin struct {
@@ -28,14 +34,19 @@ type pin struct {
 
 // Pin keeps a version readable until unpin. It returns ErrRaced if the version has been dropped.
 func (s *Store) Pin(ctx context.Context, ref signal.Ref) (unpin func(), err error) {
+	return s.PinFor(ctx, "", ref)
+}
+
+// PinFor is Pin on a user's behalf.
+func (s *Store) PinFor(ctx context.Context, user string, ref signal.Ref) (unpin func(), err error) {
 	s.pins.mu.Lock()
 	if s.pins.held == nil {
-		s.pins.held = map[signal.Ref]*pin{}
+		s.pins.held = map[pinned]*pin{}
 	}
-	p := s.pins.held[ref]
+	p := s.pins.held[pinned{ref, user}]
 	if p == nil {
-		p = &pin{holder: rand.Text()}
-		s.pins.held[ref] = p
+		p = &pin{holder: user + " " + rand.Text()}
+		s.pins.held[pinned{ref, user}] = p
 	}
 	p.readers++
 	s.pins.mu.Unlock()
@@ -58,7 +69,16 @@ func (s *Store) Pin(ctx context.Context, ref signal.Ref) (unpin func(), err erro
 
 // Pinned reports whether any node or job has a version open.
 func (s *Store) Pinned(ctx context.Context, ref signal.Ref) (bool, error) {
-	pins, _, err := s.Catalog.List(ctx, pinsOf(ref), catalog.ListOptions{Limit: 1, KeysOnly: true})
+	return s.anyPin(ctx, pinsOf(ref))
+}
+
+// PinnedFor reports whether any node has a version open for a user.
+func (s *Store) PinnedFor(ctx context.Context, user string, ref signal.Ref) (bool, error) {
+	return s.anyPin(ctx, pinsOf(ref)+user+" ")
+}
+
+func (s *Store) anyPin(ctx context.Context, prefix string) (bool, error) {
+	pins, _, err := s.Catalog.List(ctx, prefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
 	return len(pins) > 0, err
 }
 
@@ -72,10 +92,10 @@ func (s *Store) deleteSoon(op catalog.Op) {
 // ReleasePins deletes the session keys that this node has done with. Call it at each tick.
 func (s *Store) ReleasePins(ctx context.Context) error {
 	s.pins.mu.Lock()
-	for ref, p := range s.pins.held {
+	for open, p := range s.pins.held {
 		if p.readers == 0 && time.Since(p.lastUsed) > s.Pace {
-			delete(s.pins.held, ref)
-			s.pins.ended = append(s.pins.ended, Unhold(p.holder, ref))
+			delete(s.pins.held, open)
+			s.pins.ended = append(s.pins.ended, Unhold(p.holder, open.Ref))
 		}
 	}
 	due := s.pins.ended[:min(len(s.pins.ended), catalog.MaxOps)]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,11 +34,13 @@ type Result struct {
 	// Sources and Embargoes are set by Inherit.
 	Sources   []string
 	Embargoes []api.Embargo
+	// ID, unless it is nil, is given that of the result's signal before each try of the commit.
+	ID *string
 
 	trimmed bool // some saved pieces have been written anew
 }
 
-// ResultBytes returns what a result counts against a quota: one copy of its samples.
+// ResultBytes returns the size of one copy of a result's samples. It counts against a quota, as do any weights that it turns out to have.
 func ResultBytes(m signal.Meta, form packed.Form) int64 {
 	return form.StoredBytes(m, m.Range(0, m.Samples))
 }
@@ -90,11 +93,11 @@ func (s *Store) takesResult(ctx context.Context, caller api.Caller, h Head) erro
 // were made. After errs.Unavailable the outcome is unknown.
 func (s *Store) Publish(ctx context.Context, owner string, results []Result, conds []catalog.Cond, ops func(versions []int64) []catalog.Op) ([]int64, error) {
 	id := replica.OwnerID(owner)
-	var charge Charge
+	var caller string
 	for _, r := range results {
-		charge = Charge{User: r.Caller.Name, Bytes: charge.Bytes + ResultBytes(r.Meta, r.Made.Request.Form())}
+		caller = r.Caller.Name
 	}
-	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + charge.User, HoldingID{id, progressIndex}.key(holdingPrefix)}
+	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + caller, HoldingID{id, progressIndex}.key(holdingPrefix)}
 	results = slices.Clone(results)
 	for _, r := range results {
 		if err := r.check(id); err != nil {
@@ -110,7 +113,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	var versions []int64
 	var refused []catalog.Cond // our own conditions in the last try
 	var verified int64         // the epoch in which the copies were last known good
-	turn := s.turnOf(charge.User)
+	turn := s.turnOf(caller)
 	err := s.UntilCommitted(ctx, func() error {
 		if refused != nil {
 			if err := turn.await(ctx); err != nil {
@@ -127,7 +130,11 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if live.Rev == 0 {
 			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
 		}
-		ours, err := s.afford(ctx, charge.User, limit, charge.Bytes)
+		charges, err := chargesOf(results, heads, restored)
+		if err != nil {
+			return err
+		}
+		ours, err := s.afford(ctx, caller, limit, charges[caller]) // as in a gift, an administrator may take others past theirs
 		if err != nil {
 			return err
 		}
@@ -184,7 +191,10 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 			return err
 		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(append(changes, sharing, ended, turn.ending())...), Release(owner), charge.enter(charge.Bytes))
+		all := append(slices.Concat(append(changes, sharing, ended, turn.ending())...), Release(owner))
+		for _, user := range slices.Sorted(maps.Keys(charges)) {
+			all = append(all, Charge{User: user}.enter(charges[user]))
+		}
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
@@ -199,6 +209,29 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		s.noteLatest(r.Name, versions[i])
 	}
 	return versions, nil
+}
+
+// chargesOf returns the bytes that some results add to each owner's, given the heads of their names.
+func chargesOf(results []Result, heads []catalog.Entry, restored catalog.Entry) (map[string]int64, error) {
+	charges := map[string]int64{}
+	for i, r := range results {
+		h, err := decodeHead(heads[i], restored)
+		if err == nil {
+			h, err = h.Next(r.Caller)
+		}
+		if err != nil {
+			return nil, err
+		}
+		charges[h.Owner] += r.chargedBytes()
+	}
+	return charges, nil
+}
+
+func (r Result) chargedBytes() (stored int64) {
+	for _, p := range r.Pieces {
+		stored += p.Size
+	}
+	return chargedBytes(r.Meta, r.Made.Request.Form(), stored)
 }
 
 // check makes sure that the pieces are exactly the result.
@@ -238,10 +271,13 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if err := s.secure(ctx, id.Owner, r, groups, audited); err != nil {
 		return nil, nil, err
 	}
-	v := &Record{Holding: id, ID: h.ID, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta, r.Made.Request.Form())}, Signal: api.Signal{
-		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: r.Caller.Name, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
+	v := &Record{Holding: id, ID: h.ID, Sources: r.Sources, Charge: Charge{User: h.Owner, Bytes: r.chargedBytes()}, Signal: api.Signal{
+		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: h.Owner, RunBy: runBy(r.Caller, h), Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}}
+	if r.ID != nil {
+		*r.ID = h.ID
+	}
 	changes := []catalog.Op{h.Put()}
 	if first {
 		changes = append(changes, v.Begin(h, api.Access{})...)

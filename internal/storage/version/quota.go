@@ -8,18 +8,40 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 // What a user's results take is kept in a ledger, with an entry for each result that is committed or dropped.
 
-// Charge is what a result counts against the quota of the user who made it.
+// Charge is what a result counts against its owner's quota.
 type Charge struct {
 	User  string `json:"user"`
 	Bytes int64  `json:"bytes"`
-	// Exempt marks a result of format 1 or from lost+found, which counts in usage but against no quota.
+	// Exempt marks a result of format 1, which counts in usage but against no quota.
 	Exempt bool `json:"exempt,omitempty"`
+}
+
+// chargedBytes returns what a result counts for, given the size of one copy of its rows.
+func chargedBytes(m signal.Meta, form packed.Form, stored int64) int64 {
+	if m.Kind != signal.Voltage { // so it may have rows of weights
+		return max(stored, ResultBytes(m, form))
+	}
+	return ResultBytes(m, form)
+}
+
+// Due returns the charge that a finished result should have.
+func (r *Record) Due() Charge {
+	return Charge{User: r.Owner, Bytes: chargedBytes(r.Meta, r.Form(), r.Bytes)}
+}
+
+// Recharge gives a result another charge, and returns the changes to the ledgers. Save the record with them.
+func (r *Record) Recharge(c Charge) []catalog.Op {
+	refund := r.Charge.enter(-r.Charge.Bytes)
+	r.Charge = c
+	return []catalog.Op{refund, c.enter(c.Bytes)}
 }
 
 // enter returns the change that adds some bytes, or takes them away, where the charge counts.

@@ -231,9 +231,10 @@ func (t *setting) changeTerms(ctx context.Context, owner string) (after api.Acce
 		if !terms.Changed.After(was.Changed) { // the times put dumps and records in order, whatever the clocks say
 			terms.Changed = was.Changed.Add(time.Microsecond)
 		}
-		if asked.Project != nil && *asked.Project == "" {
+		if asked.Project != nil && (*asked.Project == "" || was.PublicAt(t.Clock.Now())) { // a date that has passed would keep it public
 			terms.Access = api.Access{}
-		} else if asked.Project != nil {
+		}
+		if asked.Project != nil {
 			terms.Project = *asked.Project
 		}
 		if terms.PublicFrom = *cmp.Or(asked.PublicFrom, &terms.PublicFrom); terms.Check() != nil {
@@ -286,9 +287,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 			break
 		}
 		if v.Owner = owner; v.Charge.Bytes > 0 {
-			refund := v.Charge.enter(-v.Charge.Bytes)
-			v.Charge.User = owner
-			t.ops = append(t.ops, refund, v.Charge.enter(v.Charge.Bytes))
+			t.ops = append(t.ops, v.Recharge(Charge{owner, v.Charge.Bytes, v.Charge.Exempt})...)
 		}
 		text, err := json.Marshal(&v.Record)
 		if err != nil {
