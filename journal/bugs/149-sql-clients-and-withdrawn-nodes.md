@@ -34,3 +34,17 @@ Model testers that had written none of the code found the first two. The third w
 - **Fix.** In doubt the name is excluded for Go.
 - **Cost.** Go's clients pass over a node that those releases replaced, if their file came from a copy that has never seen it up.
 - **Test.** `TestAnOldCopyOfTheDirectoryExcludesAReplacedNodeThatIsDown`.
+
+## Why what remains can't be fixed
+
+This is bug 149: asyncpg, with a string that has the password and a `ca.pem` from before the withdrawal.
+
+Take the moment before the withdrawal. The string and the file must then let asyncpg log in to that machine. A withdrawal changes neither of them, nor the machine's key and address, and no sound node takes part in the connection.
+So asyncpg sees the same bytes afterwards, and does the same. It sends the password if it is asked in clear, and the installed asyncpg still has no `require_auth` or channel binding.
+
+Two ways round that were weighed, and neither keeps the promise:
+
+- **Make the password worthless, by changing every user's at a withdrawal.** The machine still gets it and the statements, and every program with a password would stop whenever a dead node was replaced.
+- **Short-lived certificates for nodes.** That leaves the time until the expiry, and puts the authority's key on the nodes.
+
+The default string has no password. `TestAsyncpgKeepsAPasswordInItsStringFromAWithdrawnNode` stays as an expected failure.

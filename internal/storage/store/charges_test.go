@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -30,7 +31,7 @@ func TestAQuotaCountsAllOfItsUsersResults(t *testing.T) {
 	r.Pieces = append(r.Pieces, weights)
 	c.must(second(c.publish("4", r)))
 
-	want := c.peek("found").Bytes + c.peek("remade").Bytes + 800
+	want := 2*version.ResultBytes(tiny(1).meta, packed.Default) + 800
 	expect := func(when string) {
 		q, err := c.stores[1].Quota(c.ctx, "ann")
 		c.must(err)

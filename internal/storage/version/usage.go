@@ -117,8 +117,10 @@ func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Con
 		if r.Dropped || r.Charge.Bytes > 0 {
 			return nil, nil, nil
 		}
-		r.Charge = Charge{User: r.Owner, Bytes: bytes, Exempt: r.Original == ""} // all but a copy from lost+found are of format 1
-		return nil, []catalog.Op{r.Charge.enter(bytes)}, nil
+		if r.Charge = r.Due(); r.Original == "" { // so it is of format 1, and no copy from lost+found
+			r.Charge = Charge{User: r.Owner, Bytes: bytes, Exempt: true}
+		}
+		return nil, []catalog.Op{r.Charge.enter(r.Charge.Bytes)}, nil
 	}
 	return s.resize(ctx, r.Name, r.ID, func(was extent) (extent, error) {
 		now := extent{r.Owner, maps.Clone(was.Branches)}
