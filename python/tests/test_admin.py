@@ -5,6 +5,18 @@ import pytest
 import chirpdb
 
 
+@pytest.fixture(scope="module")
+def cluster(new_cluster):
+    """One of this module's own, since private data changes what its administrator stores."""
+    yield from new_cluster()
+
+
+@pytest.fixture(scope="module")
+def db(cluster):
+    with chirpdb.connect(cluster.directory) as client:
+        yield client
+
+
 def test_a_quota_bounds_results(db, name, noise):
     signal = db.ingest(name, noise(4096), freq_mhz=1400, bw_mhz=16)
     try:
