@@ -108,12 +108,16 @@ func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
 // rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
 func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 	old, base, err := m.movedBase(ctx, ref)
-	if base == nil || base.Code().M < old.Code().M { // it is safer in the stripes that it has. If those must go, the sealer sees to it
+	if base == nil {
 		return err
 	}
 	rows := rowMover{chainMove: m, place: inPlace(old.OnSegments), sameMirrors: true, keepsOldNames: true}
-	if old.Seal != nil {
+	has, err := m.versions.CodeAfter(ctx, &old.Record, base.Samples) // its own, or that of an append which has been purged
+	if !has.IsCopies() && old.Sealable() {
 		rows.code = base.Code()
+	}
+	if err != nil || rows.code.M < has.M { // it is safer in the stripes that it has. If those must go, the sealer sees to it
+		return err
 	}
 	next := old.Record
 	next.OnlyRebased()

@@ -138,18 +138,18 @@ func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to a
 	if err != nil {
 		return err
 	}
-	has, err := m.versions.StripesOf(ctx, &last.Record)
-	if err != nil {
-		return err
-	}
+	var has placement.Code
+	var from int64
 	for _, v := range chain {
-		if v.Code().M > has.M {
-			has.Code = v.Code()
+		if code, err := m.versions.CodeAfter(ctx, &v.Record, from); err != nil {
+			return err
+		} else if from = v.Samples; code.M > has.M {
+			has = code
 		}
 	}
 	placed := last.Signal
 	if placed.Distribution = to; !has.IsCopies() && placement.Sealable(&placed) { // never by way of two copies
-		m.code = m.versions.RoomForStripes().CodeFor(has.Code)
+		m.code = m.versions.RoomForStripes().CodeFor(has)
 	}
 	m.place, m.leavesSpare = place, true
 	return m.rewrite(ctx, chain, nil, func(next *version.Record) {
@@ -188,10 +188,15 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 }
 
 // publish is the work of replace.
+//
+// Invariant: no row loses parity, unless it is placed by hand or the nodes in use have no room for its code.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
 	w.ByHand, w.LeavesSpare = placement.ByHand(&next.Signal), m.leavesSpare
-	if m.code.M < old.Code().M && !w.ByHand && m.found == nil && !m.versions.RoomForStripes().Cramps(old.Code()) {
-		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), old.Code(), m.code)
+	from := cmp.Or(base, &version.Record{}).Samples
+	if has, err := m.versions.CodeAfter(ctx, &old.Record, from); err != nil {
+		return err
+	} else if m.code.M < has.M && !w.ByHand && m.found == nil && !m.versions.RoomForStripes().Cramps(has) {
+		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), has, m.code)
 	}
 	w.UseCode(ctx, m.code)
 	m.written[w.Owner] = true
@@ -200,7 +205,6 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		return err
 	}
 	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), showBase()) }
-	from := cmp.Or(base, &version.Record{}).Samples
 	if old.Open { // only the rows that it continues move
 		parent, err := m.versions.Holding(ctx, old.Held.Parent)
 		if err == nil {

@@ -166,6 +166,18 @@ func TestMovingAnAppendThatIsBehindLeavesItsBaseSealed(t *testing.T) {
 	c.must(c.outlives("x@1", 2, c.whole))
 }
 
+func TestARebaseLeavesTheRowsOfAPurgedAppendInStripes(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 1, 3*scanLength)
+	c.appendScans(whole, 0, 2)
+	c.must(c.sealing("x", true)(c.ctx))
+	c.appendScans(whole, 2, 3)
+	c.purge("x@2")
+	for _, to := range []api.Distribution{{}, {Key: api.ByScan}} {
+		c.must(errors.Join(c.moving("x@1", to)(c.ctx), errIf(c.pieces("x")[1].Stripe == nil), c.reads("x", whole)))
+	}
+}
+
 //proves:move-marks-behind
 func TestTheAppendsFollowASealThatWasInterruptedBetweenVersions(t *testing.T) {
 	c := newChain(t, 8)

@@ -129,6 +129,21 @@ func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (all Stripes, _ 
 	return all, nil
 }
 
+// CodeAfter returns that of the stripes which have any of a version's rows from some sample on.
+func (s *Store) CodeAfter(ctx context.Context, r *Record, from int64) (placement.Code, error) {
+	if r.Seal != nil || r.Ingest == nil || r.Ingest.Scan == 0 {
+		return r.Code(), nil
+	}
+	for held, err := range s.Chain(ctx, r.Holding) {
+		if err != nil || held.Totals().To <= from {
+			return placement.Code{}, err
+		} else if !held.Code.IsCopies() {
+			return held.Code, nil
+		}
+	}
+	return placement.Code{}, nil
+}
+
 // MustGo reports whether the stripes have to be replaced, whether or not anybody has asked.
 func (st Stripes) MustGo(room placement.Room) bool { return st.Partial || room.Cramps(st.Code) }
 
