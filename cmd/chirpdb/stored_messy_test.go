@@ -81,6 +81,9 @@ var corrections = map[string]map[string]string{
 // untraced has, by archive, the results of deleted inputs whose own origin that release did not record. They become private to their owners.
 var untraced = map[string][]string{"0.2.0-993240f.tar.zst": {"belated.f", "binned.f", "purged.f.i", "reused.first.f", "reused.second.f"}}
 
+// sealedAs gives, by archive, the amendments that that release listed without the seals of their recordings.
+var sealedAs = map[string]map[string]string{"0.4.0.dev0-7ae9a93a.tar.zst": {"low@2": "low@1", "low": "low@1"}}
+
 // expectNotices checks that the upgrade lists every stored version whose readers differ from the record's, and that the status says so.
 func (m messyCluster) expectNotices(got map[string]messyVersion) {
 	notices := execute(m.t, m.program, "sql", "SELECT name || '@' || version, detail FROM events WHERE action = 'restrict'", "--cluster", m.dir)
@@ -100,6 +103,9 @@ func (r *messyRecord) correct(archive string) {
 			v.Readers = cmp.Or(corrections[archive][key], v.Readers)
 			if slices.Contains(untraced[archive], strings.TrimSuffix(key, "@1")) {
 				v.Project, v.Readers = api.OwnerOnly, "admin "+v.Owner
+			}
+			if member, amended := sealedAs[archive][key]; amended {
+				v.Seal = r.Stored.Listed[member].Seal
 			}
 			versions[key] = v
 		}

@@ -73,10 +73,10 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 		return unread
 	}
 	// These stay in both places. An ingest, a load or a job may have ended in the lost history, as a version that shares its files.
-	// One that has changed since the restore may have been open then. And a page that is lost may or may not list the files that no other does.
+	// One that has changed since the restore may have been open then, unless it has stripes. And a page that is lost may or may not list the files that no other does.
 	own := o.Holdings[version.HoldingID{Owner: o.ID}]
 	//guard:sort-preserves-open own.Open
-	wasOpen := own != nil && (own.Open || own.Same.Rev > s.restored.Rev)
+	wasOpen := own != nil && (own.Open || own.Code.IsCopies() && own.Same.Rev > s.restored.Rev)
 	inBoth := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(name segment.Name) bool { return !wasOpen && (unread == nil || listed[name]) })
 	if len(inBoth) > 0 && seg.AwaitsSorting(o.ID, o.Restore) {
 		if err := seg.Preserve(ctx, inBoth...); err != nil {
