@@ -100,9 +100,9 @@ func TestANodeThatIsAwayDuringADrainNarrowsNoCode(t *testing.T) {
 	c.must(errors.Join(errIf(c.stores[0].RoomForStripes().Cramps(narrow)), c.isSealed("x", narrow, false)))
 }
 
-func TestTheFullDiskOfANodeThatHasGoneFreesNoSpare(t *testing.T) {
+func TestTheFullDiskOfANodeThatIsDownFreesNoSpare(t *testing.T) {
 	c := newChain(t, 9)
-	c.run().drainAndRemove(8)
+	c.run().stopUntilLost(8)
 	c.commit(catalog.Put(fmt.Sprint("table/full/", 8*perNode), nil))
 	c.soon(func() error { return errIf(!c.stores[0].Files.Roster().Full[8*perNode]) })
 	c.ingest("y", tiny(1), api.Distribution{})
