@@ -65,7 +65,7 @@ A model tester found these on real processes.
 - **Two lost disks could take proven stripes**, just after a redistribution or a drain had sealed them afresh. The new pages had two copies until the proof, and nothing reads the spare's manifest. They now get their further copies before the commit.
   No scenario wipes disks between a second seal's commit and its proof.
 - **A join's page could be lost for good**, as it keeps three copies when its members go to 9+3. The join was still read, but no dead node could be removed. The page only repeats the record, so the janitor now writes another.
-- **An append that is open in a restored backup can't close** if its base has been sealed and the spare freed. Closing needs the base's old page, and a rebase waits for the close. That is still a [known issue](../../docs/known-issues.md#after-a-restore-with-loss).
+- **An append that is open in a restored backup can't close** if its base has been sealed and the spare freed. Closing needs the base's old page, and a rebase waits for the close. That is still a [known issue](../../README.md#after-a-restore-with-loss).
 
 ## The next whole run
 

@@ -1,9 +1,9 @@
-// Package knownbug lets a test show a bug that is listed in docs/known-issues.md, without failing the build.
+// Package knownbug lets a test show a bug that is listed in the README's known issues, without failing the build.
 package knownbug
 
 import "testing"
 
-// Expect ends a test whose promise is known to be broken, as that page describes under the bug's name. The test passes
+// Expect ends a test whose promise is known to be broken, as that list describes under the bug's name. The test passes
 // what it found wrong, or nil if the promise was kept, which fails it: the bug is then fixed, and the call should become
 // an ordinary check. Whatever else goes wrong, as in setting up, must fail the test in the usual way.
 func Expect(t testing.TB, bug string, broken error) {
