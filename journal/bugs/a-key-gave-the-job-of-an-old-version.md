@@ -7,3 +7,4 @@
 - **Wrong guesses, and paths not taken.** Putting the version in the key fails when an amendment is dropped: the first job is found, while the latest result is the amendment's. Refusing would fail the crontab each hour. Any other key still gives its one job, whatever has become of the input, since a retry of a lost reply looks just the same.
 - **Cost.** One more read of the catalog for each job of a keyed set, and two for each earlier version's job.
 - **Test.** `TestAKeyOfASetStandsForItsInputAsItIsNow`.
+- **What a tester found in the fix.** A set whose results replace their inputs took its own result for a changed input, and filtered it again. Such a job now keeps its key. A `--so-far` job also stood for the finished scan, which has the same version; it no longer does. `TestWhichVersionsAJobStandsFor` has both.

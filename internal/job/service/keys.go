@@ -45,10 +45,15 @@ func (s *Service) presentKey(ctx context.Context, caller api.Caller, request api
 	return last.Request.Key, nil
 }
 
-// hasRead reports whether a version is among a job's inputs. A job from before 0.4.0.dev1 does not list those.
+// hasRead reports whether a job stands for an input that is now some version.
 func hasRead(job *api.Job, v api.Signal) bool {
-	if job.Refs == nil {
+	switch {
+	case slices.ContainsFunc(job.Results, func(r api.JobResult) bool { return r.Signal == v.Name }):
+		return true // it worked in place, and another job would work on its result
+	case job.Refs == nil: // it is from before 0.4.0.dev1
 		return !v.Created.After(job.Submitted)
+	case job.Request.SoFar && job.Request.InputSamples == 0 && job.Refs[0] == v.Ref():
+		return v.Open || v.Samples == job.InputSamples
 	}
 	return slices.Contains(job.Refs, v.Ref())
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 func TestAKeyOfASetStandsForItsInputAsItIsNow(t *testing.T) {
@@ -44,9 +45,24 @@ func TestAKeyOfASetStandsForItsInputAsItIsNow(t *testing.T) {
 	expectOneJob("raw@3")
 }
 
-func TestAnEarlierReleasesJobHasNotReadAVersionThatIsNewerThanIt(t *testing.T) {
-	job := &api.Job{Submitted: time.Unix(100, 0)}
-	if !hasRead(job, api.Signal{Created: time.Unix(99, 0)}) || hasRead(job, api.Signal{Created: time.Unix(101, 0)}) {
-		t.Error("it is not judged by the times")
+func TestWhichVersionsAJobStandsFor(t *testing.T) {
+	old := api.Job{Submitted: time.Unix(100, 0)}
+	inPlace := api.Job{Refs: []signal.Ref{{Name: "a", Version: 1}}, Results: []api.JobResult{{Signal: "a", Version: 2}}}
+	soFar := api.Job{Refs: inPlace.Refs, Request: api.JobRequest{SoFar: true}, InputSamples: 5}
+	for name, c := range map[string]struct {
+		job  api.Job
+		now  api.Signal
+		want bool
+	}{
+		"older than an earlier release's job": {old, api.Signal{Created: time.Unix(99, 0)}, true},
+		"newer than that":                     {old, api.Signal{Created: time.Unix(101, 0)}, false},
+		"its own result":                      {inPlace, api.Signal{Name: "a", Version: 2}, true},
+		"still growing":                       {soFar, api.Signal{Name: "a", Version: 1, Open: true, Meta: signal.Meta{Samples: 7}}, true},
+		"closed as it was":                    {soFar, api.Signal{Name: "a", Version: 1, Meta: signal.Meta{Samples: 5}}, true},
+		"closed longer":                       {soFar, api.Signal{Name: "a", Version: 1, Meta: signal.Meta{Samples: 7}}, false},
+	} {
+		if hasRead(&c.job, c.now) != c.want {
+			t.Errorf("for a version that is %s, want %t", name, c.want)
+		}
 	}
 }
