@@ -73,6 +73,8 @@ func (s *Signal) CheckDescription(input, response *Signal) error {
 	// A request that does not resolve is refused, with the cause, by whatever runs it.
 	if r, err := recipe.Resolve(made.Args().AsFolded(s.Meta), read, metaOf(response)); err == nil {
 		same = same && 0 <= made.Result && made.Result < len(r.Results) && sameDescription(r.Results[made.Result].Meta, s.Meta)
+		// Only this shows a profile's input's rate. Release 0.2.0 did not record it.
+		same = same && (made.Release == "" || s.Folded == 0 || sameNumber(r.Results[made.Result].Meta.Folded, s.Folded))
 	}
 	if !same {
 		return errs.Conflict.Errorf("%s was made from %s with another description (frequency, bandwidth, sample rate, start or header): run a new job on the signal as it is now", s.Ref(), made.Input)
@@ -92,7 +94,8 @@ var releasesWithoutDigest = []string{"", "0.3.0.dev0", "0.3.0", "0.4.0.dev0"}
 // HiddenDigest identifies the descriptions of a job's inputs. It is empty if the result's own shows them, so that earlier commands can load most dumps.
 func HiddenDigest(args recipe.Args, input, response *Signal) string {
 	joined := input.IsJoin() && !input.IsAmendment()
-	if args.Band == "" && args.Turns == 0 && input.Dedispersed == nil && !joined && response == nil {
+	hidesRate := args.Output == signal.Profile && (args.Turns != 0 || args.Duration != 0)
+	if args.Band == "" && !hidesRate && input.Dedispersed == nil && !joined && response == nil {
 		return ""
 	}
 	digest := xxh3.New()
@@ -118,8 +121,9 @@ func (p *Provenance) HasInputsRows(input *Signal) bool {
 
 // sameDescription compares all that can be amended, allowing for rounding.
 func sameDescription(a, b signal.Meta) bool {
-	same := func(a, b float64) bool { return math.Abs(a-b) <= 1e-14*math.Abs(a) }
-	return same(a.FreqMHz, b.FreqMHz) && same(a.BWMHz, b.BWMHz) && same(a.Rate, b.Rate) && sameTime(a.Start, b.Start) && maps.Equal(a.Header, b.Header)
+	return sameNumber(a.FreqMHz, b.FreqMHz) && sameNumber(a.BWMHz, b.BWMHz) && sameNumber(a.Rate, b.Rate) && sameTime(a.Start, b.Start) && maps.Equal(a.Header, b.Header)
 }
+
+func sameNumber(a, b float64) bool { return math.Abs(a-b) <= 1e-14*math.Abs(a) }
 
 func sameTime(a, b signal.Time) bool { return math.Abs(a.Sub(b)) < 1e-11 }

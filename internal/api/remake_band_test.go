@@ -41,18 +41,19 @@ func TestAResultKnowsWhatItsOwnDescriptionHidesOfItsInputs(t *testing.T) {
 	join.Members = []Member{{Checksum: "a", NChan: 2}, {Checksum: "b", Channel: 2, NChan: 2}}
 	for name, c := range map[string]struct {
 		input Signal
-		band  string
+		args  recipe.Args
 		amend func(*Signal)
 	}{
-		"a centre": {raw, "1400:1404", func(s *Signal) { s.FreqMHz += s.ChannelBW() }},
-		"a DM": {raw, "", func(s *Signal) {
+		"a centre": {raw, recipe.Args{Selection: recipe.Selection{Band: "1400:1404"}}, func(s *Signal) { s.FreqMHz += s.ChannelBW() }},
+		"a DM": {raw, recipe.Args{}, func(s *Signal) {
 			s.Dedispersed = &signal.Dedispersion{DM: 0.5, ReferenceMHz: 1400, Constant: recipe.DispersionConstant}
 		}},
-		"bands": {join, "", func(s *Signal) { s.Members[0].Checksum, s.Members[1].Checksum = "b", "a" }},
+		"a rate": {raw, recipe.Args{Output: signal.Profile, Period: 0.001, Bins: 8, Subint: 0.01}, func(s *Signal) { s.Rate *= 1.0001 }},
+		"bands":  {join, recipe.Args{}, func(s *Signal) { s.Members[0].Checksum, s.Members[1].Checksum = "b", "a" }},
 	} {
 		made := &Provenance{Release: Release}
-		made.Request.Args = recipe.Args{Op: recipe.Dedisperse, DMs: []float64{3}, Edges: recipe.Pad, Definition: recipe.Definition}
-		made.Request.Band = c.band
+		c.args.Op, c.args.DMs, c.args.Edges, c.args.Definition = recipe.Dedisperse, []float64{3}, recipe.Pad, recipe.Definition
+		made.Request.Args = c.args
 		made.InputDigest = HiddenDigest(made.Request.Args, &c.input, nil)
 		r, err := recipe.Resolve(made.Args(), c.input.Meta, nil)
 		if err != nil {

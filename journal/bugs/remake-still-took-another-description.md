@@ -7,3 +7,4 @@
 - **Wrong guesses, and paths not taken.** A digest in every result is simpler, but no earlier command could then load any result's dump.
 - **Cost.** An earlier command can't load the dump of a result that has a digest. Results of earlier releases have none, which stays a known issue.
 - **Test.** `TestAResultKnowsWhatItsOwnDescriptionHidesOfItsInputs`.
+- **What a tester found in the fix.** A plain fold's description hides its input's rate too, but for the seconds folded. Those are now compared, and a folded cut-out gets a digest.
