@@ -57,3 +57,10 @@ def test_an_amendment_is_tried_again_if_its_name_changes_meanwhile(db, name, noi
 
     monkeypatch.setattr(db._cluster, "send", overtaken)
     assert db.amend(name, freq_mhz=1500).freq_mhz == 1500
+
+
+def test_none_removes_a_copys_dedispersion(db, name, noise):
+    raw = db.ingest(name, noise(64), header={"DEDISPERSED_DM": 30}, **BAND)
+    copy = db.ingest(f"{name}.copy", raw[...], header={"DEDISPERSED_DM": None})
+    assert raw.info["dedispersed"]["dm"] == 30
+    assert (copy.header, copy.info.get("dedispersed")) == ({}, None)

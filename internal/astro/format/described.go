@@ -164,18 +164,19 @@ func needWeights(gaps []signal.Gap) bool {
 	return slices.ContainsFunc(gaps, func(g signal.Gap) bool { return g.Weighed })
 }
 
-// TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.
+// TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look. One with no value undoes its part.
 func TakeDedispersion(m *signal.Meta) error {
 	f := &fields{values: m.Header}
-	if !f.has(keyDM) && (m.Dedispersed == nil || !f.has(keyReference) && !f.has(keyConstant)) {
-		return nil
+	f.undoDedispersion(m)
+	taken := f.has(keyDM) || m.Dedispersed != nil
+	if taken {
+		m.Dedispersed = f.dedispersion(*m)
 	}
-	d := f.dedispersion(*m)
 	if f.err != nil {
 		return errs.Invalid.Errorf("%w", f.err)
 	}
-	m.Dedispersed, m.Header = d, maps.Clone(m.Header)
-	maps.DeleteFunc(m.Header, func(key, _ string) bool { return slices.Contains(dedispersionKeys, key) })
+	m.Header = maps.Clone(m.Header)
+	maps.DeleteFunc(m.Header, func(key, _ string) bool { return slices.Contains(dedispersionKeys, key) && (taken || !f.has(key)) })
 	return nil
 }
 

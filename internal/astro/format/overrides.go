@@ -107,8 +107,12 @@ func (o Overrides) applyHeader(m *signal.Meta) {
 		}
 	}
 	m.Header = header
+	given.undoDedispersion(m)
+}
 
-	removed := func(key string) bool { _, named := given.values[key]; return named && !given.has(key) }
+// undoDedispersion takes from m whatever of its dedispersion has a key with no value.
+func (f *fields) undoDedispersion(m *signal.Meta) {
+	removed := func(key string) bool { _, named := f.values[key]; return named && !f.has(key) }
 	if m.Dedispersed == nil || removed(keyDM) {
 		m.Dedispersed = nil
 		return

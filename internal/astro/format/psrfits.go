@@ -26,16 +26,16 @@ func psrfitsPrimary(m signal.Meta, mode, telescope string) []byte {
 		}
 		return fallback
 	}
-	basis, angle := "LIN", 45.0 // at which PSRCHIVE turns nothing
+	basis := "LIN"
 	if m.CircularFeeds() {
-		basis, angle = "CIRC", 0
+		basis = "CIRC"
 	}
 	ra, dec := pointing(m).Sexagesimal()
 	day, seconds := signal.Time{Unix: m.Start.Unix}.MJD()
 	return fitsHeader("SIMPLE", true, "BITPIX", 8, "NAXIS", 0, "EXTEND", true, "HDRVER", "6.1", "FITSTYPE", "PSRFITS",
 		"OBSERVER", text("unknown", "OBSERVER"), "PROJID", text("unknown", "PROJID", "PID", "PROJECT"),
 		"TELESCOP", telescope, "FRONTEND", text("unknown", "RECEIVER", "FRONTEND"),
-		"NRCVR", 2, "FD_POLN", basis, "FD_HAND", int(number("FD_HAND", 1)), "FD_SANG", number("FD_SANG", angle), "FD_XYPH", number("FD_XYPH", 0),
+		"NRCVR", 2, "FD_POLN", basis, "FD_HAND", int(number("FD_HAND", 1)), "FD_SANG", number("FD_SANG", m.PlainFeedAngle()), "FD_XYPH", number("FD_XYPH", 0),
 		"BACKEND", text("ChirpDB", "INSTRUMENT", "BACKEND"), "BE_PHASE", 1, "BE_DCC", int(number(signal.SkySignKey, 0)), "BE_DELAY", 0.0,
 		"OBS_MODE", mode, "DATE-OBS", m.Start.UTC().Format("2006-01-02T15:04:05"),
 		"OBSFREQ", m.FreqMHz, "OBSBW", m.BWMHz, "OBSNCHAN", m.NChan, "CHAN_DM", dmOf(m),

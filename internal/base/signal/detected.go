@@ -41,6 +41,14 @@ func (m Meta) CircularFeeds() bool { return strings.HasPrefix(m.feeds(), "CIRC")
 // LinearFeeds reports whether it says that they are linear ones. It may say neither.
 func (m Meta) LinearFeeds() bool { return strings.HasPrefix(m.feeds(), "LIN") }
 
+// PlainFeedAngle returns the FD_SANG of a header that has none: that at which PSRCHIVE turns nothing.
+func (m Meta) PlainFeedAngle() float64 {
+	if m.CircularFeeds() {
+		return 0
+	}
+	return 45
+}
+
 func (m Meta) feeds() string { return strings.ToUpper(cmp.Or(m.Header["FD_POLN"], m.Header["BASIS"])) }
 
 // These keys of a header record the differences between the feeds that jobs have undone.

@@ -305,7 +305,8 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
         changes = units.header_texts(given["header"])
         changed = {key.upper() for key in changes}
         kept = {key: value for key, value in meta.get("header", {}).items() if key.upper() not in changed}
-        given["header"] = kept | {key: value for key, value in changes.items() if value}
+        # The node takes a dedispersion's keys out of the header, and undoes those with no value.
+        given["header"] = kept | {k: v for k, v in changes.items() if v or k.upper().startswith("DEDISPERSED_")}
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
     is_power = meta["kind"] in ("filterbank", "profile") or "FROM_DETECTED" in meta.get("header", {})
     if source.npol > 2 and not (source.npol == 4 and is_power):
