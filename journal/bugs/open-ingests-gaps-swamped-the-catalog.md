@@ -7,3 +7,4 @@
 - **Wrong guesses, and paths not taken.** Giving a gappy batch a leaf of its own would bound that too. But lost+found takes a page's children for the folded prefix, so it would change what a restore depends on.
 - **Cost.** A new limit, which the clients' own order of sending does not meet. A tail with a missing batch can still hold 8 million gaps or more, which is 60 MB in the catalog and 330 MB in a node that reads or closes it.
 - **Test.** `TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog`.
+- **What a tester found in the fix.** It folded at every 16th batch if that one had the most gaps, so never if gaps came in every other batch. A batch's turn now goes by the golden ratio.

@@ -44,6 +44,21 @@ func resumableAs(v *version.Record, r api.IngestRequest) error {
 	return nil
 }
 
+// appendedBefore returns the version that added a source to a recording, if the latest still has those rows. Otherwise it returns nil.
+func (in *Ingester) appendedBefore(ctx context.Context, latest *version.Version, source string) (*version.Version, error) {
+	made, err := in.versions.WithSource(ctx, latest.Name, source)
+	for _, v := range made {
+		own, err1 := in.piecesAt(ctx, v, v.Ingest.Base)
+		kept, err2 := in.piecesAt(ctx, latest, v.Ingest.Base)
+		if err := cmp.Or(err1, err2); err != nil {
+			return nil, err
+		} else if len(kept) > 0 && (&manifest.Page{Pieces: own}).Totals().Sum == (&manifest.Page{Pieces: kept}).Totals().Sum {
+			return v, nil
+		}
+	}
+	return nil, err
+}
+
 // difference names a way in which two signals are not of one kind.
 func difference(a, b signal.Meta) string {
 	switch {

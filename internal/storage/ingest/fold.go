@@ -31,12 +31,12 @@ func (in *Ingester) checkLead(ctx context.Context, v *version.Version, b *saving
 
 // foldIfDue follows a batch's commit. A failure only leaves more for the next fold.
 func (in *Ingester) foldIfDue(ctx context.Context, b *saving) {
-	s, gaps := in.versions, version.GapsIn(b.pieces)
-	byCount := (b.Index+1)%s.FoldEvery(len(b.pieces), 0) == 0
-	if !byCount && (b.Index+1)%s.FoldEvery(len(b.pieces), gaps) != 0 {
+	s := in.versions
+	byCount, byGaps := s.FoldDue(b.Index, b.pieces)
+	if !byCount && !byGaps {
 		return
 	}
-	_, noted, err := in.fold(ctx, b.Ref, gaps)
+	_, noted, err := in.fold(ctx, b.Ref, version.GapsIn(b.pieces))
 	if err == nil && noted && byCount { // a full note has the whole tail, so it is written seldom
 		err = s.RenewNote(ctx, b.Ref) // so that the batches' notes leave the catalog too
 	}

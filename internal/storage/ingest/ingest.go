@@ -279,7 +279,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 			return nil, err
 		}
 		if isUndatedFile(r) {
-			if earlier, err := s.WithSource(ctx, r.Name, r.Source); err != nil {
+			if earlier, err := in.appendedBefore(ctx, base, r.Source); err != nil {
 				return nil, err
 			} else if earlier != nil {
 				return earlier, cmp.Or(resumableAs(&earlier.Record, r), in.sameTerms(earlier.Signal, r))

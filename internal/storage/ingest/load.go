@@ -174,7 +174,7 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	} else if err != nil {
 		return 0, err
 	}
-	if (index+1)%s.FoldEvery(len(parts), version.GapsIn(parts)) == 0 {
+	if byCount, byGaps := s.FoldDue(index, parts); byCount || byGaps {
 		if err := s.FoldLoaded(ctx, l); err != nil && !errors.Is(err, version.ErrRaced) && ctx.Err() == nil {
 			slog.Warn("a load's pieces could not be put in pages yet", "signal", l.Record.Name, "error", err)
 		}

@@ -31,7 +31,7 @@ func meaning(m signal.Meta, key string) (string, bool) {
 	case key == "FD_HAND":
 		return number("1"), true
 	case key == "FD_SANG":
-		return number(""), true
+		return number(fmt.Sprint(m.PlainFeedAngle())), true
 	case key == "FD_XYPH" || isRemovalKey(key):
 		return number("0"), true
 	}
@@ -44,7 +44,7 @@ func isFeedKey(key string) bool { return key == "FD_POLN" || key == "BASIS" }
 
 // statesFeeds reports whether a header says that its feeds are linear, or that they are circular.
 func statesFeeds(m signal.Meta) bool {
-	return m.CircularFeeds() || strings.HasPrefix(strings.ToUpper(cmp.Or(m.Header["FD_POLN"], m.Header["BASIS"])), "LIN")
+	return m.CircularFeeds() || m.LinearFeeds()
 }
 
 // sameName compares the values of the keys that name things.

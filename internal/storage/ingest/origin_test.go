@@ -27,6 +27,7 @@ func TestAJoinGoesByWhatKeysMeanAndLendsNone(t *testing.T) {
 		{"FD_HAND=-1", "", refused},
 		{"RM_REMOVED=100", "", refused},
 		{"FD_SANG=-45", "FD_SANG=45", refused},
+		{"FD_SANG=45", "", "FD_SANG=45"},
 		{"FD_POLN=LIN", "FD_POLN=RL", ""},
 		{"FD_POLN=LIN", "", ""},
 		{"FD_POLN=LIN", "FD_POLN=LINEAR", "FD_POLN=LIN"},

@@ -17,12 +17,18 @@ func TestAFileWithNoStartIsAppendedOnlyOnce(t *testing.T) {
 		r.Append, r.FromFile, r.Meta.Start = file > 1, true, signal.Time{}
 		return r
 	}
-	for file := range uint64(3) {
-		c.send(tiny(file+1), request(file+1))
+	for file := uint64(1); file <= 3; file++ {
+		r := request(file)
+		r.FromFile = file > 1 // the first is an earlier release's
+		c.send(tiny(file), r)
 	}
-	again, err := c.stores[1].BeginIngest(c.ctx, ann, request(2))
-	if c.must(err); !again.Closed || again.Version != 2 {
-		t.Fatalf("the second file, given again, has %+v", again)
+	for file := uint64(1); file <= 2; file++ {
+		r := request(file)
+		r.Append = true
+		again, err := c.stores[1].BeginIngest(c.ctx, ann, r)
+		if c.must(err); !again.Closed || again.Version != int64(file) {
+			t.Fatalf("file %d, given again, has %+v", file, again)
+		}
 	}
 
 	c.purge("x@3")

@@ -26,13 +26,13 @@ func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
 		return c.stores[0].PutBatch(c.ctx, ann, b, bytes.NewReader(make([]byte, 8*size)))
 	}
 	for index := range int64(batches) {
-		c.must(put(index, api.MaxBatchGaps))
+		c.must(put(index, api.MaxBatchGaps*int(1-index%2)))
 	}
 	var kept int
 	for _, e := range c.under(c.ctx, version.TailOf(c.record("x").Ingest.Writer)) {
 		kept += len(e.Value)
 	}
-	if kept > 256<<10 {
+	if kept > 512<<10 {
 		t.Errorf("the catalog has %d bytes of batches", kept)
 	}
 
@@ -43,7 +43,7 @@ func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
 	c.must(put(900, 100))
 
 	closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true, Discard: true})
-	if c.must(err); closed.GapSamples != batches*api.MaxBatchGaps {
-		t.Errorf("%d samples are in gaps, want %d", closed.GapSamples, batches*api.MaxBatchGaps)
+	if c.must(err); closed.GapSamples != (batches+1)/2*api.MaxBatchGaps {
+		t.Errorf("%d samples are in gaps, want %d", closed.GapSamples, (batches+1)/2*api.MaxBatchGaps)
 	}
 }

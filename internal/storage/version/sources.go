@@ -27,16 +27,33 @@ func (r *Record) IndexSource() catalog.Op {
 	return catalog.Put(r.sourceKey(), nil)
 }
 
-// WithSource returns a version of a name that an indexed source made, and that has not been dropped. It is nil if there is none.
-func (s *Store) WithSource(ctx context.Context, name, source string) (*Version, error) {
+// WithSource returns the versions of a name that a source made, and that have not been dropped.
+func (s *Store) WithSource(ctx context.Context, name, source string) (made []*Version, _ error) {
+	var numbers []int64
 	for e, err := range s.Walk(ctx, sourceKeys(name, source), maxPage, maxPage) {
 		if err != nil {
 			return nil, err
 		}
-		v, err := s.Load(ctx, signal.Ref{Name: name, Version: int64(NumberIn(e.Key))})
-		if err == nil && !v.Dropped || err != nil && !errors.Is(err, errs.NotFound) {
-			return v, err
+		numbers = append(numbers, int64(NumberIn(e.Key)))
+	}
+	for e, err := range s.Walk(ctx, versionsOf(name), 1, maxPage) { // an earlier release's come first, and are not indexed
+		if err != nil {
+			return nil, err
+		}
+		if r, err := decode(e); err != nil {
+			return nil, err
+		} else if r.Ingest != nil && r.Ingest.Indexed {
+			break
+		} else if r.Ingest != nil && r.Ingest.Source == source {
+			numbers = append(numbers, r.Version)
 		}
 	}
-	return nil, nil
+	for _, number := range numbers {
+		if v, err := s.Load(ctx, signal.Ref{Name: name, Version: number}); err == nil && !v.Dropped {
+			made = append(made, v)
+		} else if err != nil && !errors.Is(err, errs.NotFound) {
+			return nil, err
+		}
+	}
+	return made, nil
 }

@@ -12,8 +12,11 @@ import (
 // The tail of an open ingest or load is its batches that are in no page yet. Each has a record
 // in the catalog, and every reader takes them all. So they are folded by their gaps as well as by their number.
 
-// tailGaps is about how many gaps a tail gathers between folds.
-const tailGaps = 1 << 18
+// A tail gathers about tailGaps gaps between folds.
+const (
+	tailGapBits = 18
+	tailGaps    = 1 << tailGapBits
+)
 
 // GapsIn counts the gaps of some pieces.
 func GapsIn(pieces []replica.Piece) (gaps int) {
@@ -23,9 +26,12 @@ func GapsIn(pieces []replica.Piece) (gaps int) {
 	return gaps
 }
 
-// FoldEvery returns after how many batches, each of so many pieces and gaps, a tail is to be folded.
-func (s *Store) FoldEvery(pieces, gaps int) int64 {
-	return int64(max(1, min(s.Leaf/2/pieces, tailGaps/max(1, gaps))))
+// FoldDue reports whether a tail is to be folded after a batch, for the number of its batches or for their gaps.
+// No node knows the others' batches. So a batch's turn comes in proportion to its gaps, by multiples of the golden ratio, which keep step with no pattern.
+func (s *Store) FoldDue(index int64, batch []replica.Piece) (byCount, byGaps bool) {
+	const golden = 0x9e3779b97f4a7c15
+	turn := int(uint64(index+1) * golden >> (64 - tailGapBits))
+	return (index+1)%int64(max(1, s.Leaf/2/len(batch))) == 0, turn < GapsIn(batch)
 }
 
 // PutBatch saves the record of a batch. It is in the form of a page, since JSON would take ten times the room for gaps.
