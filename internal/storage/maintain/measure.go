@@ -19,6 +19,11 @@ import (
 
 const measurePath = "/node/maintain/measure"
 
+type measureRequest struct {
+	// Sharing is the owners of spares, and of their stripes.
+	Sharing []uint64 `json:"sharing,omitempty"`
+}
+
 // contents is what a node's disks hold.
 type contents struct {
 	Segments []api.SegmentStatus `json:"segments"`
@@ -30,8 +35,8 @@ type contents struct {
 	Leaving bool `json:"leaving,omitempty"`
 }
 
-// measureHere first deletes the files that are known to be unused, and labels the new ones. It is given the owners of spares, and of their stripes.
-func (k *Keeper) measureHere(ctx context.Context, sharing []uint64) (c contents, _ error) {
+// measureHere first deletes the files that are known to be unused, and labels the new ones.
+func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents, _ error) {
 	notices, _, err := k.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
 	if err != nil {
 		return c, err
@@ -55,7 +60,7 @@ func (k *Keeper) measureHere(ctx context.Context, sharing []uint64) (c contents,
 			c.Leaving = true
 		}
 	}
-	c.Segments, c.Linked = k.files.Segments(), k.linkedHere(groups, sharing)
+	c.Segments, c.Linked = k.files.Segments(), k.linkedHere(groups, r.Sharing)
 	return c, nil
 }
 
@@ -137,7 +142,7 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	if err != nil {
 		return w, err
 	}
-	replies, silent := askAll[contents](ctx, k, measurePath, sharing)
+	replies, silent := askAll[contents](ctx, k, measurePath, measureRequest{sharing})
 	if i := slices.IndexFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }); i >= 0 {
 		return w, errs.Unavailable.Errorf("node %d does not say what it holds", silent[i])
 	}
