@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -54,13 +56,17 @@ func exportSeries(ctx context.Context, s client.Signal, export format.Export, dm
 	bar := newProgress("writing " + path)
 	defer bar.Close()
 	paths, files := format.TrialPaths(path, searched.DMs), []string{}
+	var notes string // of the first file that has any, which stands for the rest
 	for _, trial := range trials {
-		if _, err := export.Trial(searched, trial).Write(ctx, paths[trial]); err != nil {
+		note, err := export.Trial(searched, trial).Write(ctx, paths[trial])
+		if err != nil {
 			return written{}, fmt.Errorf("stopped after %d of %d series: %w", len(files), len(trials), err)
 		}
-		files = append(files, paths[trial])
+		files, notes = append(files, paths[trial]), cmp.Or(notes, note)
 		bar.Set(int64(len(files)), int64(len(trials)))
 	}
-	bar.Close()
-	return written{Files: files}, nil
+	if bar.Close(); notes != "" {
+		fmt.Fprintln(os.Stderr, "note:", notes)
+	}
+	return written{Files: files, Note: notes}, nil
 }

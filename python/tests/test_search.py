@@ -15,7 +15,7 @@ def table(cluster, db, tmp_path_factory):
     path = tmp_path_factory.mktemp("search") / "raw.dada"
     options = ["--samples", 1 << 21, "--freq", 800, "--bw", 4, "--dm", 200, "--period", PERIOD, "--brightness", 0.03]
     cluster.run("generate", "-o", path, *options, "--carrier", 2, "--mains", 0.5)
-    cluster.run("ingest", "bursts", path)
+    cluster.run("ingest", "bursts", path, "--header", "TELESCOPE=DE601")
     return db.search("bursts", "0:400:1", max_width=0.002, into="bursts.pulses").result
 
 
@@ -56,16 +56,39 @@ def test_exports_and_dumps_hold_the_same_rows(cluster, db, table, name, tmp_path
 def test_singlepulse_points_into_the_dat_of_its_dm(cluster, db, table, name, tmp_path):
     series = db.search("bursts", "198:202:0.5", output="series", into=name).result
     assert list(series.dms) == [198 + i / 2 for i in range(9)]
-    assert len(cluster.run("export", name, "-o", tmp_path / "x.dat")["files"]) == 9
+    written = cluster.run("export", name, "-o", tmp_path / "x.dat")
+    assert len(written["files"]) == 9
+    assert written["note"] == cluster.run("export", name, "-o", tmp_path / "one.dat", "--dm", 200)["note"]
     cluster.run("export", table.ref, "-o", tmp_path / "x.singlepulse")
     rows = np.loadtxt(tmp_path / "x.singlepulse")
     assert len(rows) == 4
+    epochs = [
+        line for inf in ("x.inf", "one.inf") for line in (tmp_path / inf).read_text().splitlines() if "MJD" in line
+    ]
+    assert epochs[0] == epochs[1]
     for dm, _, _, sample, width in rows:
         dat = np.fromfile(tmp_path / f"x_DM{dm:.2f}.dat", np.float32)
         np.testing.assert_array_equal(dat, series[:, list(series.dms).index(dm), 0])
         assert abs(dat[int(sample) - 50 : int(sample) + 50].argmax() - 50) <= width // 2
         assert f"(cm-3 pc)           =  {dm:g}\n" in (tmp_path / f"x_DM{dm:.2f}.inf").read_text()
     cluster.run("verify", name)
+
+
+def test_a_table_says_at_which_frequency_it_times_its_pulses(cluster, db, table, name, tmp_path):
+    found = db.search("bursts", "200", band="800:802", into=name).result
+    cluster.run("export", name, "-o", tmp_path / "x.csv")
+    assert set(found.pulses().reference) == set(pandas.read_csv(tmp_path / "x.csv").reference) == {801}
+
+
+def test_exported_series_can_be_ingested(cluster, db, table, name, tmp_path):
+    series = db.search("bursts", "199:201:1", output="series", into=name).result
+    cluster.run("export", name, "-o", tmp_path / "x.npy")
+    cluster.run("ingest", f"{name}.back", tmp_path / "x.npy")
+    cluster.run("dump", f"{name}.back", "-o", tmp_path / "x.dump")
+    cluster.run("load", f"{name}.loaded", tmp_path / "x.dump")
+    np.testing.assert_array_equal(db[f"{name}.loaded"][:], series[:])
+    with pytest.raises(AssertionError, match="DMs are not known"):
+        cluster.run("export", f"{name}.back", "-o", tmp_path / "x.dat")
 
 
 def test_a_table_is_not_taken_for_samples(cluster, db, table, name, tmp_path):

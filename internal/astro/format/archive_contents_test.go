@@ -118,3 +118,20 @@ func TestEveryExportNamesATelescopeAsItsReadersDo(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveDescribesItsOwnPulsarAndFeeds(t *testing.T) {
+	for _, c := range []struct {
+		source, feeds, pulsar, name string
+		rm, angle                   float64
+	}{
+		{"J1939+2134", "LIN", "1937+21", "1937+21", 7, 45}, {"J1939+2449", "CIRC", "1937+21", "1937+21", 0, 0}, {"M71", "LIN", "", "1937+21", 7, 45},
+	} {
+		header := map[string]string{"SOURCE": c.source, "FD_POLN": c.feeds, "RM": "7"}
+		e, _ := folded(t, header, recipe.Args{Polyco: binaryPolyco("1", 427), Par: "F0 44\n", Pulsar: c.pulsar})
+		file, _ := written(t, e, "x.ar")
+		rm, _ := strconv.ParseFloat(card(file, "RM"), 64)
+		if angle, err := strconv.ParseFloat(card(file, "FD_SANG"), 64); err != nil || angle != c.angle || rm != c.rm || card(file, "SRC_NAME") != c.name {
+			t.Errorf("%+v has the name %s, the RM %g and the angle %g", c, card(file, "SRC_NAME"), rm, angle)
+		}
+	}
+}

@@ -71,6 +71,9 @@ func (e *exporting) completeHeader(timing *recipe.Timing) {
 	h, telescope := make(map[string]string), m.Stated("TELESCOPE")
 	maps.Copy(h, recipe.HeaderFor(args.Pulsar, m))
 	h["SOURCE"], h["TELESCOPE"] = cmp.Or(args.Pulsar, m.Stated("SOURCE"), block.Pulsar), cmp.Or(args.Site, telescope, block.Site)
+	if args.Par != "" && !polyco.NamesPulsar(h["SOURCE"]) && polyco.NamesPulsar(block.Pulsar) {
+		h["SOURCE"] = block.Pulsar
+	}
 	if telescope != "" && !polyco.SameSite(telescope, h["TELESCOPE"]) {
 		e.note("arrival times from this archive will be taken as those at %s, the job's --site, and not at %s, the recording's TELESCOPE", args.Site, telescope)
 	}

@@ -13,6 +13,7 @@ import (
 	"gonum.org/v1/gonum/dsp/fourier"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
@@ -288,4 +289,31 @@ func TestSamplesTooSmallForFloat32AreRefusedBehindABandOrANotch(t *testing.T) {
 			t.Errorf("%+v: got %v", args, err)
 		}
 	}
+}
+
+func TestValuesInAnInheritedGapDoNotOutliveADedispersion(t *testing.T) {
+	l := scan(1, 1<<15)
+	l.gaps = []signal.Gap{{Streams: 1, From: 10_000, To: 20_000, Inherited: true}}
+	l.then(t, dedisperse(30, recipe.Trim), detected).expectLevel(t)
+}
+
+func TestAStopBandThatComesAndGoesLeavesAWideChannelLevel(t *testing.T) {
+	const cell = 1 << 18
+	l := scan(1, 2*cell)
+	x := signal.As[complex64](l.Data)
+	for i := len(x) - 1; i > 0; i-- { // a bandpass that is highest at a quarter of a cycle a sample
+		x[i] += 0.9i * x[i-1]
+	}
+	for i := range x[:cell] {
+		for _, cycles := range []float64{0.2, 0.23, 0.26, 0.29} {
+			x[i] += complex64(cmplx.Rect(0.7, 2*math.Pi*cycles*float64(i)))
+		}
+	}
+	args := dedisperse(0, recipe.Trim)
+	args.Output, args.Average, args.SK = signal.Filterbank, cell, true
+	var broken error
+	if levels := l.then(t, args).values(); math.Abs(float64(levels[0]/levels[1])-1) > 0.015 {
+		broken = fmt.Errorf("the level is %g while carriers are left out, and then %g", levels[0], levels[1])
+	}
+	knownbug.Expect(t, "A stop band moves the level of a wide channel whose bandpass slopes", broken)
 }

@@ -75,10 +75,15 @@ func predicts(model, wanted string) bool {
 	return w.letters == "" || w.letters == m.letters || w.letters == "A" && m.letters == ""
 }
 
+// NamesPulsar reports whether a name is one that gives a place on the sky, as a pulsar's does and a cluster's does not.
+func NamesPulsar(name string) bool {
+	_, placed := parseName(name)
+	return placed
+}
+
 // IsAnother reports whether a recording's source is a pulsar, and not the one that was folded.
 func IsAnother(folded, source string) bool {
-	_, placed := parseName(source)
-	return placed && folded != "" && !predicts(folded, source) && !predicts(source, folded)
+	return NamesPulsar(source) && folded != "" && !predicts(folded, source) && !predicts(source, folded)
 }
 
 // SameSource reports whether two recordings' names for their source mean the same.

@@ -130,6 +130,12 @@ func TestGapsAreNotWeighedThroughAComplexResponse(t *testing.T) {
 		if refused(err, "real response") != c.refused || !c.refused && err != nil {
 			t.Errorf("%+v: %v", c, err)
 		}
+		if c.output == signal.Voltage {
+			next := mustResolve(t, Args{Op: Dedisperse, DMs: []float64{0}, Output: signal.Filterbank}, r.Results[0].Meta)
+			if err := next.SetGaps(noGaps); !refused(err, "real response") {
+				t.Errorf("in two jobs: %v", err)
+			}
+		}
 	}
 }
 
@@ -138,6 +144,14 @@ func TestTheSpectrumOfRealSamplesIsNoResponseForComplexOnes(t *testing.T) {
 	response := in
 	response.Kind, response.Coding, response.Rate = signal.Spectrum, signal.Complex64, 2*in.Rate
 	if _, err := Resolve(Args{Op: Filter}, in, &response); !refused(err, "sampled alike") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPartOfASpectrumsChannelIsRefused(t *testing.T) {
+	spectrum := mustResolve(t, Args{Op: FFT}, voltages(1400, 16, 2, 1024)).Results[0].Meta
+	mustResolve(t, Args{Op: IFFT, Selection: Selection{Band: "1392:1400"}}, spectrum)
+	if _, err := Resolve(Args{Op: IFFT, Selection: Selection{Band: "1393:1395"}}, spectrum, nil); !refused(err, "whole channels") {
 		t.Errorf("got %v", err)
 	}
 }

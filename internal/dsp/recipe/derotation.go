@@ -163,11 +163,11 @@ func (r *Recipe) unspoilt() Range[int64] {
 
 // loseSpoiltEnds gives no weight to the spoilt samples at the ends, if a job that detects keeps them.
 func (r *Recipe) loseSpoiltEnds() error {
-	if r.spoilt() == 0 || r.Args.Edges == Trim || !r.StoresWeights() || r.mayMoveGaps() {
+	if r.spoilt() == 0 || r.Args.Edges == Trim || !r.StoresWeights() || r.checkUnmoved() != nil {
 		return nil
 	}
 	r.Derotation.losesEnds = true
-	return r.SetGaps(noGaps)
+	return r.weigh(noGaps)
 }
 
 // withGaps returns the filter for a stored signal that has gaps, and a reader of the filtered signal's.

@@ -19,12 +19,25 @@ const maxLaps = 64
 func noGaps(context.Context, signal.Box) ([]signal.Gap, error) { return nil, nil }
 
 // SetGaps tells the recipe that the stored signal has gaps, and how to find them.
-func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
-	if r.Search != nil { // its result keeps no gaps
+func (r *Recipe) SetGaps(gaps signal.GapReader) error {
+	if r.Search != nil {
 		return r.Search.Filterbank.SetGaps(gaps)
 	}
+	if len(r.Args.DMs) > 0 && !r.StoresWeights() && r.Input.Dedispersed == nil && r.Args.Definition >= strictDefinition {
+		r.Emptied = gaps
+	}
+	return r.weigh(gaps)
+}
+
+// weigh lets the results have weights and gaps, from those of the stored signal and from what the job leaves out.
+func (r *Recipe) weigh(gaps signal.GapReader) (err error) {
 	if err := r.checkUnmoved(); err != nil {
 		return err
+	}
+	if r.mayMoveSamples() && r.Args.Definition >= strictDefinition {
+		for i := range r.Results {
+			r.Results[i].Meta.Header = withKey(r.Results[i].Meta.Header, movedKey, "1")
+		}
 	}
 	r.remembering() // afresh
 	if r.Derotation != nil {
@@ -65,15 +78,23 @@ func (r *Recipe) SetWeights() error {
 // CarriesWeights reports whether the result is to store the input's weights, unchanged.
 func (r *Recipe) CarriesWeights() bool { return r.InputWeights && r.Results[0].Meta.HoldsWeights() }
 
+// movedKey is in the header of voltages whose gaps a response may have moved from where they are listed.
+const movedKey = "GAPS_MOVED"
+
+func (r *Recipe) mayMoveSamples() bool { return r.Response != nil && r.Response.Coding.Complex }
+
 // mayMoveGaps reports whether the job weighs power through a response that may have delays of its own.
 func (r *Recipe) mayMoveGaps() bool {
-	return r.Response != nil && r.Response.Coding.Complex && r.Results[0].Meta.Kind.Detected() && r.Args.Definition > FirstDefinition
+	return r.mayMoveSamples() && r.Results[0].Meta.Kind.Detected() && r.Args.Definition > FirstDefinition
 }
 
-// checkUnmoved refuses that.
+// checkUnmoved refuses that, and to weigh what such a response has made.
 func (r *Recipe) checkUnmoved() error {
 	if kind := r.Results[0].Meta.Kind; r.mayMoveGaps() {
 		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", kind)
+	}
+	if r.StoresWeights() && r.Input.Header[movedKey] != "" {
+		return errs.Invalid.Errorf("the signal was made by a complex response, which can have moved its gaps in time, so the weights of a %s can't be known: filter a signal that has no gaps, or use a real response", r.Args.Output)
 	}
 	return nil
 }

@@ -88,6 +88,8 @@ type Recipe struct {
 	Realigned bool
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
 	Gaps signal.GapReader
+	// Emptied finds the stored signal's gaps, if the job must set them to zero. An inherited gap may hold values, and one that is swept must not.
+	Emptied signal.GapReader
 	// InputWeights says that the input may store weights: see SetWeights.
 	InputWeights bool
 	// Zap is nil unless interference or dropouts are to be left out. What those turn out to be is known only

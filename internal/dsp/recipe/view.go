@@ -118,10 +118,13 @@ func (s Selection) ViewOf(m signal.Meta) (*View, error) {
 	}
 	if channel := math.Floor(a + slack); b <= channel+1+slack {
 		v.takeChannels(int(channel), int(channel)+1)
-		if b-a < 1-2*slack && m.Kind == signal.Voltage && !m.FromDetected() {
-			return v, v.narrow((a+b)/2-channel-0.5, b-a)
+		switch {
+		case b-a >= 1-2*slack || m.FromDetected():
+			return v, nil
+		case m.Kind == signal.Spectrum:
+			return nil, errs.Invalid.Errorf("--band %s is a part of one channel, and a spectrum is taken in whole channels: give --band to the fft, or to a job on the voltages", s.Band)
 		}
-		return v, nil
+		return v, v.narrow((a+b)/2-channel-0.5, b-a)
 	}
 	first, end := int(math.Ceil(a-0.5-slack)), int(math.Floor(b+0.5+slack))
 	if first >= end {

@@ -197,7 +197,7 @@ func (r *Recipe) zap() (err error) {
 			d.Fold.LeastWeight = leastFolded * float64(frames) / float64(d.Fold.Bins)
 		}
 	}
-	return r.SetGaps(noGaps)
+	return r.weigh(noGaps)
 }
 
 func (r *Recipe) listTimes() error {

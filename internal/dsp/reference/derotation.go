@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/cmplx"
@@ -23,7 +24,7 @@ func (j *job) storedSource(stream int) source {
 					stretch{t.From, t.To}.clear(dst, from)
 				}
 			}
-			return err
+			return cmp.Or(err, clearLost(ctx, j.recipe.Emptied, streamBox(stream, from, dst), dst))
 		}
 	}
 	d := j.recipe.Derotation

@@ -8,18 +8,23 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// Silenced returns a program that reads the recipe's Zap.Silenced times as zeros.
+// Silenced returns a program that reads the recipe's Zap.Silenced times, and its Emptied gaps, as zeros.
 func Silenced(program flow.Program, r *recipe.Recipe) flow.Program {
-	if r.Zap == nil || len(r.Zap.Silenced) == 0 {
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	p := silenced{Program: program, gaps: r.Emptied, sampleBytes: stored.Coding.Plain().Bytes(1)}
+	if r.Zap != nil {
+		p.times = r.Zap.Silenced
+	}
+	if p.times == nil && p.gaps == nil {
 		return program
 	}
-	stored, _ := r.Stored(r.Input.Range(0, 1))
-	return silenced{program, r.Zap.Silenced, stored.Coding.Plain().Bytes(1)}
+	return p
 }
 
 type silenced struct {
 	flow.Program
 	times       []recipe.Range[int64]
+	gaps        signal.GapReader
 	sampleBytes int64
 }
 
@@ -40,5 +45,12 @@ func (e silencer) Read(ctx context.Context, read flow.Read, dst []byte) error {
 	for _, t := range recipe.Meeting(e.p.times, box.From, box.To) {
 		signal.Gap{Stream: box.Stream, Streams: box.Streams, From: max(t.From, box.From), To: min(t.To, box.To)}.Clear(dst, box, e.p.sampleBytes)
 	}
-	return nil
+	if e.p.gaps == nil {
+		return nil
+	}
+	gaps, err := e.p.gaps(ctx, box)
+	for _, g := range gaps {
+		g.Clear(dst, box, e.p.sampleBytes)
+	}
+	return err
 }
