@@ -10,7 +10,8 @@ import (
 
 // Interference is undispersed, or lies in few channels. So a candidate is summed again without:
 //
-//   - the times of any undispersed pulse that is about as bright, and narrow enough to explain it, which is called glare;
+//   - the times of any undispersed pulse that is about as bright, and narrow enough to explain it, which is called glare,
+//     unless the tracks beside it show that this does not lift it;
 //   - the channels that stand far above their neighbours;
 //   - the band in which it is brightest, if that is a small part of the whole, and shows no dispersion.
 //
@@ -127,6 +128,9 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 	}
 	var all int32
 	glares := j.glareFor(*h)
+	if len(glares) > 0 && j.standsAlone(*h) {
+		glares = nil
+	}
 	j.sums, j.starts = j.sums[:0], j.starts[:0]
 	for sample, levels := range j.track(int(h.Trial), h.Time) {
 		var sum int32
@@ -153,6 +157,25 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 		}
 		clear(sums[band.first:][:band.channels])
 	}
+}
+
+// standsAlone reports whether a candidate is far brighter than the tracks just before and after it. If its sweep is long, those
+// cross the same glare, which then does not explain it. A bright pulse is glare for the whole of its own sweep.
+func (j *judge) standsAlone(h Hit) bool {
+	const leastWidths = 16
+	width := int64(h.Width)
+	if !j.Strict || j.sweep(int(h.Trial)) < float64(leastWidths*width) {
+		return false
+	}
+	var beside int64
+	channel, apart := 0, min(2*width, int64(j.Widest))
+	for sample := range j.track(int(h.Trial), h.Time) {
+		beside += j.sum(channel, sample-apart, width) + j.sum(channel, sample+apart, width)
+		channel++
+	}
+	// The difference has nearly 5/4 of one track's noise.
+	excess := 4*int64(h.Sum) - 2*beside
+	return excess >= max(3*int64(h.Sum), 5*int64(j.least[slices.Index(j.widths, int(h.Width))]))
 }
 
 // withoutOutliers returns the channels' sums with 0 for those that stand out, given how far noise may lift one.

@@ -493,7 +493,6 @@ func TestWhatBrightNeighboursStillHide(t *testing.T) {
 				f.add(start+70, 0, 2, 400, 32, 64)
 			}
 		},
-		"a giant pulse hides faint ones during its sweep": func(f filterbank) { f.add(2600, 200, 16, 3000, 0, 64) },
 		"a step in gain hides faint pulses near it": func(f filterbank) {
 			f.scale(func(_, t int) float64 { return map[bool]float64{true: 1.7, false: 1}[t > 3100] })
 		},
@@ -540,6 +539,17 @@ func TestAGiantPulseHidesNoFaintOneInItsCell(t *testing.T) {
 	f.add(2500, 200, 8, 15, 0, 64)
 	if got, _ := search(t, f.PulseSearch, f.levels(t, 1000), 8, dirty); len(got) != 2 || got[0].DM != 200 || got[1].DM != 200 || got[1].SNR < 12 {
 		t.Errorf("found %+v, want both", got)
+	}
+}
+
+func TestAGiantPulseHidesNoFaintOneDuringItsSweep(t *testing.T) {
+	for _, start := range []int{2600, 2900, 3300} {
+		f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
+		f.add(start, 200, 16, 3000, 0, 64)
+		f.add(3000, 200, 8, 15, 0, 64)
+		if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 2 || got[0].DM != 200 || got[1].DM != 200 {
+			t.Errorf("with a giant at %d, found %+v", start, got)
+		}
 	}
 }
 

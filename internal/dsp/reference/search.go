@@ -219,11 +219,23 @@ func (b *block) isGiant(h boxcar) bool {
 	return false
 }
 
+// standsAlone reports whether a hit has a long sweep, and is far brighter than the tracks on either side.
+func (b *block) standsAlone(h boxcar) bool {
+	excess, apart := float64(h.sum), min(2*h.width, b.recipe.Widest)
+	for _, start := range []int{h.start - apart, h.start + apart} {
+		excess -= float64(runningTotals(b.Series(b.levels, h.trial, start, h.width))[h.width]) / 2
+	}
+	return b.recipe.Strict && b.sweep(h.trial) >= float64(16*h.width) && excess >= max(0.75*float64(h.sum), 1.25*float64(h.least))
+}
+
 // isInterference reports whether too little of a hit is left without glare, outlying channels and undispersed bands.
 func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 	rival := h.snr
 	if b.sweep(h.trial) <= float64(2*h.width+2) {
 		rival--
+	}
+	if b.standsAlone(h) {
+		glare = nil
 	}
 	sums := make([]int, b.meta.NChan)
 	for channel, delay := range b.delays(h.trial) {
