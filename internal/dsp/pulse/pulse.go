@@ -11,16 +11,18 @@
 // # The definition
 //
 // Step 1: Power. The range of trials is cut into equal parts no wider than --coherent-step. P is the filterbank at the
-// middle of a part's trials, with --reference channel --edges pad, and w is its weights. A batch is up to 512 of those
-// trials, whose sweeps differ by at most 8,192 samples.
+// middle of a part's trials, with --reference channel --edges pad, and w is its weights. Runs of zero voltages
+// count as gaps (recipe/dropouts.go). A batch is up to 512 of those trials, whose sweeps differ by at most 8,192 samples.
 //
 // Step 2: Cells. A channel's cells have 4,096 samples, or 16 widest boxcars if that is more. The last takes what is
-// left over. Each has a weighted mean, centre and deviation. It is dead if it is constant, its mean weight is under
-// 1/4, or its mean is under 0.001 of a count's square or, in floats, a millionth of another's within a transform's
-// reach. Each half's baseline runs through the cell's mean and its nearer live neighbour's, or else is flat. Channels
+// left over. Each has a weighted mean, centre and deviation. It is thin if its mean weight is under 1/4, and
+// flooded if it varies more than noise in a quarter of it would. It is dead if it is constant, if its weights add up to
+// under 32 or those over 0 average under 1/4, or if its mean is under 0.001 of a count's square or, in floats, a
+// millionth of that of an unflooded cell within a transform's reach. Each half's baseline runs through the cell's mean
+// and its nearer live neighbour's, if neither is thin, or else is flat. Channels
 // with 1.1 times the variance of noise are disturbed. If they are 8 or more, and an eighth of the live ones, they are
 // measured again, without:
-//   - dropouts, in which they have under 1% of their mean power;
+//   - dropouts, in which they have under 1% of their mean power, unless they are flooded;
 //   - a train of sparks, at which they are 2 deviations up, and half as far in each eighth of them. A train lies in
 //     over 8 of the cell's 32nds. This is only for a table whose highest trial sweeps over --max-width;
 //   - or else peaks that are no train, which fade out from 8 to 9 deviations of noise. Only these are still searched.

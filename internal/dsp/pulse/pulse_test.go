@@ -639,11 +639,11 @@ func TestASifterGivesWhatSiftingAllAtOnceDoes(t *testing.T) {
 
 func TestABurstThatOutshinesItsWholeCellIsListed(t *testing.T) {
 	f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
-	f.add(1000, 200, 16, 1e8, 0, 64)
+	f.add(1000, 60, 16, 1e8, 0, 64)
 	for width := 20; width < 100; width += 20 {
-		f.add(1008-width/2, 200, width, 1e8/float64(width*width), 0, 64)
+		f.add(1008-width/2, 60, width, 1e8/float64(width*width), 0, 64)
 	}
-	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || math.Abs(got[0].DM-200) > 10 {
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || math.Abs(got[0].DM-60) > 10 {
 		t.Errorf("found %+v", got)
 	}
 }
