@@ -58,7 +58,7 @@ func (s *stage) missed() bool {
 var needless = []string{
 	"job.active", "table.version", "table.holding", "table.common", "table.tail", "table.pin", "table.drop", "table.free", "table.freeing",
 	"table.expiry", "table.trash", "table.trashed", "table.live", "table.unused", "table.hurt", "table.waiting", "table.audit", "table.note", "table.nameless",
-	"table.unsealed", "table.spare", "table.sealing",
+	"table.unsealed", "table.spare", "table.sealing", "table.moving",
 }
 
 // leftovers names the files, keys and memory that nothing needs.

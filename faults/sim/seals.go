@@ -33,6 +33,16 @@ var sealScenarios = map[string]scenario{
 		s.Purge(first)
 		s.Seal(last, true)
 	},
+	"seal-move-chain": func(s *stage) { // whose holdings differ: sealed and kept, sealed and purged, and not sealed
+		first, second := s.Spread("a", 4), s.Spread("a", 2)
+		s.Seal(second, s.hash()%2 == 0)
+		last := s.Spread("a", 1)
+		s.Purge(second)
+		s.begin()
+		s.Move(first, client.Distribution{})
+		s.Seal(last, true)
+		s.wipe(s.homes(2)...)()
+	},
 	"seal-and-trash":  besideSeal(func(s *stage, a client.Ref) { s.TrashAndUndrop(a) }),
 	"seal-and-purge":  besideSeal(func(s *stage, a client.Ref) { s.Purge(a) }),
 	"seal-and-append": besideSeal(func(s *stage, _ client.Ref) { s.Seal(s.Spread("a", 2), true) }),
@@ -118,6 +128,18 @@ var sealScenarios = map[string]scenario{
 		for n := s.nodes() - 1; n >= 5; n-- {
 			s.remove(n)
 		}
+	},
+	"seal-narrow-open": func(s *stage) { // the same, under an append that has been broken off
+		a := s.sealed(4)
+		if s.BreakOff("a"); s.hash()%2 == 0 {
+			s.Purge(a)
+		}
+		for n := s.nodes() - 1; n > 5; n-- {
+			s.remove(n)
+		}
+		s.begin()
+		s.remove(5)
+		s.Ingest("a")
 	},
 	"seal-restore": func(s *stage) { // of a backup from before the seal, with or without the spare
 		a := s.Spread("a", 5)

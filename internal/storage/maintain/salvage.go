@@ -56,7 +56,11 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 			if err := s.ShareFiles(ctx, h, &v, &old.Record); err != nil {
 				return err
 			}
-			made = v.Ref()
+			had, err := s.CodeAfter(ctx, &old.Record, 0)
+			if err != nil {
+				return err
+			}
+			made, v.SealAsked = v.Ref(), old.SealAsked || !had.IsCopies()
 			//guard:salvage-record old.Same
 			//guard:salvage-head h.Same
 			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))

@@ -140,7 +140,7 @@ func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code
 	case has.MustGo(s.versions.RoomForStripes()) && (!v.Dropped || v.InTrash):
 	case v.Dropped || v.Open || v.Seal != nil || code.IsCopies():
 		return code, errEnough
-	case !s.SealsUnasked:
+	case !s.SealsUnasked && !v.SealAsked:
 		return code, errUnasked
 	}
 	return code, nil

@@ -177,6 +177,15 @@ func TestOldStripesStandInForNewOnesThatDieBeforeTheirProof(t *testing.T) {
 	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), c.reads("x", c.first)) })
 }
 
+func TestWhatIsLeftOfASealedRecordingIsSealedUnasked(t *testing.T) {
+	c := newChain(t, 8)
+	c.must(c.sealing("x", true)(c.ctx))
+	c.chores()
+	c.lose(c.firstStripe().Members[:3]...)
+	c.must(errors.Join(second(c.stores[0].AcceptLoss(c.ctx, ann, "x")), errIf(c.record("x").Version != 2)))
+	c.run().soon(func() error { return c.isSealed("x", narrow, true) })
+}
+
 func TestACheckHasWrongParityReplacedAfterTheProof(t *testing.T) {
 	c := newChain(t, 8)
 	c.must(c.sealing("x", true)(c.ctx))
