@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,9 @@ func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
 // rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
 func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 	old, base, err := m.movedBase(ctx, ref)
-	if base == nil {
+	if errors.Is(err, errOpen) {
+		return cmp.Or(m.markIfStripesMustGo(ctx, ref), err)
+	} else if base == nil {
 		return err
 	}
 	rows := rowMover{chainMove: m, place: inPlace(old.OnSegments), sameMirrors: true, keepsOldNames: true}
@@ -122,6 +125,15 @@ func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 	next := old.Record
 	next.OnlyRebased()
 	return rows.replace(ctx, old, &next, &base.Record)
+}
+
+// markIfStripesMustGo has the sealer rebase an open append whose stripes can't wait for its close. It may have begun since the sealer's last walk.
+func (k *Keeper) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error {
+	v, has, err := k.loadStripes(ctx, ref)
+	if err != nil || !has.MustGo(k.versions.RoomForStripes()) {
+		return k.unlessPurged(ctx, ref, err)
+	}
+	return k.versions.Commit(ctx, nil, k.versions.MarkUnsealed(&v.Record))
 }
 
 // movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.

@@ -205,12 +205,16 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		return err
 	}
 	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), showBase()) }
-	if old.Open { // only the rows that it continues move
+	if old.Open {
 		parent, err := m.versions.Holding(ctx, old.Held.Parent)
-		if err == nil {
-			err = m.move(ctx, w, old, from, parent.Totals())
-		}
 		if err != nil {
+			return err
+		}
+		moving := parent // its own rows stay, unless their pages are lost
+		if m.found != nil {
+			moving = old.Held
+		}
+		if err := m.move(ctx, w, old, from, moving.Totals()); err != nil {
 			return err
 		}
 		return w.Rebase(ctx, old, parent, m.eventOf(ctx, w, next))

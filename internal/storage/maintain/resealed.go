@@ -20,17 +20,16 @@ import (
 
 // takeUpStripes does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
 func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
-	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
+	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil || v.Open && v.Held.Parent == (version.HoldingID{}) {
 		return nil
 	}
 	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return err
 	}
-	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil || lost == nil && k.isInReach(ctx, v) {
+	paged := *v
+	paged.Tail = nil // those batches are mended from their links
+	if lost, err := k.versions.LostPage(ctx, paged.All(), v.Groups); err != nil || lost == nil && k.isInReach(ctx, &paged) {
 		return err
-	}
-	if v.Open {
-		return k.followSealedBase(ctx, v)
 	}
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {
 		if err != nil {
@@ -40,10 +39,13 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 			return k.replaceWith(ctx, v, src)
 		}
 	}
+	if v.Open {
+		return k.followSealedBase(ctx, v)
+	}
 	return nil
 }
 
-// followSealedBase rebases an open append, once the version that it continues has taken up its stripes.
+// followSealedBase rebases an open append that never closed, once the version that it continues has taken up its stripes.
 func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error {
 	for base, err := range k.ancestors(ctx, v) {
 		if err != nil || base.shared.ID != v.Held.Parent || base.Holding == base.shared.ID {
@@ -103,7 +105,7 @@ func (k *Keeper) surveyFound(ctx context.Context, groups *placement.Groups, list
 
 func hasNoCopy(p replica.Piece) bool { return len(p.Copies) == 0 }
 
-// lostFormsOf yields the manifests in lost+found that list a version's rows.
+// lostFormsOf yields the manifests in lost+found that list a version's rows. For an open ingest, they are those of what it closed as.
 func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*source, error] {
 	return func(yield func(*source, error) bool) {
 		files, _, err := k.lostEverywhere(ctx, nil)
@@ -111,9 +113,9 @@ func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*
 			yield(nil, err)
 			return
 		}
-		wanted := rowsOf{r.Name, r.Checksum}
+		wanted := func(rows rowsOf) bool { return rows.name == r.Name && (r.Open || rows.checksum == r.Checksum) }
 		for name, file := range files {
-			if known, ok := k.lostTops.Get(name); ok && known != wanted || version.IsNote(name) {
+			if known, ok := k.lostTops.Get(name); ok && !wanted(known) || version.IsNote(name) {
 				continue
 			}
 			src, err := k.readFound(ctx, file)
@@ -124,7 +126,8 @@ func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*
 			if src.IsJoin() { // an amendment has the name and checksum of its recording, and lists nothing
 				rows = rowsOf{}
 			}
-			if k.lostTops.Add(name, rows); rows == wanted && !yield(src, nil) {
+			another := r.Open && (src.Ref() != r.Ref() || !src.Created.Equal(r.Created))
+			if k.lostTops.Add(name, rows); wanted(rows) && !another && !yield(src, nil) {
 				return
 			}
 		}

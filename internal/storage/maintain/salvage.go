@@ -113,7 +113,7 @@ func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal,
 	if err != nil {
 		return made, false, err
 	}
-	p.Gaps = slices.Clone(p.Gaps)
+	p.Gaps, p.Spare = slices.Clone(p.Gaps), nil // its copies now include those
 	err = k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
 		holes, err := k.salvage(ctx, p, segment.Span{To: p.Size}, data)
 		if errors.Is(err, replica.ErrNoCopy) {
@@ -127,7 +127,7 @@ func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal,
 		for _, hole := range holes {
 			p.Gaps = append(p.Gaps, gapsOf(p, hole, sig.Coding.SampleBits())...)
 		}
-		p.Stripe, p.Role, p.Spare = nil, 0, nil
+		p.Stripe, p.Role = nil, 0
 		p.Gaps, lost = disjoint(p.Gaps), len(holes) > 0
 		made, err = k.files.Write(ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{Within: sig.OnSegments})
 		return err

@@ -79,6 +79,10 @@ func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Pi
 
 // restore writes a piece on its homes again from a stand-in, and reports whether it could on any.
 func (s *standIns) restore(ctx context.Context, listed replica.Piece) (restored bool) {
+	homes := slices.DeleteFunc(slices.Clone(s.of.Groups.Locate(listed).Copies), func(c replica.Copy) bool { return !s.files.Serves(c) })
+	if len(homes) == 0 {
+		return false
+	}
 	from, _ := s.find(ctx, listed) // the piece then stays lost, as a survey shows
 	if from == nil {
 		return false
@@ -88,8 +92,8 @@ func (s *standIns) restore(ctx context.Context, listed replica.Piece) (restored 
 		if err != nil || listed.SumOf(data) != listed.Sum {
 			return err
 		}
-		for _, home := range s.of.Groups.Locate(listed).Copies {
-			restored = s.files.Serves(home) && s.files.Overwrite(ctx, home, data) == nil || restored
+		for _, home := range homes {
+			restored = s.files.Overwrite(ctx, home, data) == nil || restored
 		}
 		return nil
 	})

@@ -59,6 +59,21 @@ func TestAnOpenAppendHoldsUpNoDrain(t *testing.T) {
 	}
 }
 
+func TestAnAppendThatBeginsDuringADrainHoldsItUpNoMore(t *testing.T) {
+	c := newChain(t, 8)
+	c.must(c.sealing("x", true)(c.ctx))
+	for node := 5; node < 8; node++ {
+		c.drain(node)
+	}
+	release, err := c.stores[0].AwaitSealing(c.ctx, "x")
+	c.must(err)
+	c.run().soon(func() error { return errIf(len(c.under(c.ctx, "table/sealed-for")) == 0) })
+	c.beginAppend()
+	release()
+	c.soon(func() error { return second(c.safe(5, 6, 7)) })
+	c.must(c.reads("x", c.whole))
+}
+
 //proves:rebase-append
 func TestTheRebaseOfAnOpenAppendKeepsTheBatchesThatOvertakeIt(t *testing.T) {
 	c, resume := withOpenAppend(t)
@@ -77,17 +92,19 @@ func TestTheRebaseOfAnOpenAppendKeepsTheBatchesThatOvertakeIt(t *testing.T) {
 	c.must(c.reads("x", c.whole))
 }
 
-func TestAnOpenAppendFollowsItsBaseIntoStripesAfterARestore(t *testing.T) {
-	c := newChain(t, 8)
-	c.beginAppend()
+func TestAnOpenAppendToStripesTakesUpItsOwnRowsAfterARestore(t *testing.T) {
+	c, resume := withOpenAppend(t)
 	backup := c.backup()
-	c.append()
+	resume()
 	c.must(c.sealing("x", true)(c.ctx))
 	c.chores()
 	c.acceptLoss(backup)
 	c.eventually(func() error { return c.reads("x", c.whole) })
-	c.append()
-	c.must(c.reads("x", c.whole))
+	resume()
+	c.eventually(func() error { return c.reads("x", c.whole) })
+	c.eventually(func() error { return c.stores[0].PurgeFound(c.ctx) })
+	c.purge("x")
+	c.soon(func() error { return errIf(len(c.under(c.ctx, "table/holding/")) > 0) })
 }
 
 func TestANodeThatIsAwayDuringADrainNarrowsNoCode(t *testing.T) {

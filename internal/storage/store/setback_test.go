@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -137,14 +136,16 @@ func TestAnAppendThatWasSealedAfterTheBackupCanBeResumed(t *testing.T) {
 	in := c.leaveOpen(scan, scan.appending(), 0, 1, 2, 3)
 	backup := c.backup()
 	c.must(errors.Join(c.closing(in)(c.ctx), c.sealing("x", true)(c.ctx)))
+	sealed := c.record("x")
 	c.chores()
 	c.chores()
 	c.acceptLoss(backup)
 	c.eventually(func() error { return errors.Join(c.reads("x@1", small(1)), errIf(c.record("x@1").Seal == nil)) })
-	resumed := c.closing(in)(c.ctx)
-	c.purge("x@2") // the way round it
-	c.must(second(c.stores[0].Check(c.ctx, c.send(scan, scan.appending()).Ref().String())))
-	knownbug.Expect(t, "An append that was open at the backup can't be resumed", resumed)
+	c.eventually(func() error { return second(c.stores[0].Check(c.ctx, "x")) })
+	c.must(c.closing(in)(c.ctx))
+	if check, err := c.stores[0].Check(c.ctx, "x"); err != nil || check.Checksum != sealed.Checksum {
+		t.Errorf("it closed as %+v, %v", check, err)
+	}
 }
 
 //proves:drain-mended

@@ -18,7 +18,7 @@ import (
 // rebaseTries is how many races an open append's rebase may lose to its writer, before the mover's work is wasted.
 const rebaseTries = 10
 
-// Rebase has an open append continue the mover's list, in place of a parent with the same rows. That may end the mover.
+// Rebase has an open append continue the mover's list, in place of its parent and of any of its own pages with the same rows. That may end the mover.
 // Any rows beyond its base get a holding that no version has, as if that of the parent had been purged.
 func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with catalog.Op) (err error) {
 	next, ops := w.base, []catalog.Op{with}
@@ -36,7 +36,13 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 	if err := w.BeforeCommit(page); err != nil {
 		return err
 	}
-	conds, shared := w.shareBase()
+	var conds []catalog.Cond
+	var shared []catalog.Op
+	if next.ID == parent.ID {
+		return errs.Unavailable.Errorf("%s has no other files to continue", open.Ref())
+	} else if next.Parent != parent.ID { // or the parent's reference only changes hands
+		conds, shared = w.shareBase()
+	}
 	for range rebaseTries {
 		var change part
 		if change, err = w.store.reparent(ctx, open, parent.ID, next); err == nil {
@@ -71,7 +77,9 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 		return change, errs.Corrupt.Errorf("the rows that %s continues changed as they were copied, so they stay where they were", v.Ref())
 	}
 	held.Parent, held.Trimmed = to.ID, true
-	change.add(append(v.Writing(), v.Same, parent.Same), append(parent.Release(), held.Put())...)
+	if change.add(append(v.Writing(), v.Same), held.Put()); to.Parent != from {
+		change.add([]catalog.Cond{parent.Same}, parent.Release()...)
+	}
 	if v.IsNoted() {
 		var noted []catalog.Op
 		noted, err = s.writeFullNote(ctx, v)
