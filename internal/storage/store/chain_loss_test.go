@@ -107,6 +107,18 @@ func TestAnOpenAppendToStripesTakesUpItsOwnRowsAfterARestore(t *testing.T) {
 	c.soon(func() error { return errIf(len(c.under(c.ctx, "table/holding/")) > 0) })
 }
 
+func TestARestoredRecordingTakesNoAmendmentForItsStripes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3).withBands()
+	backup := c.backup()
+	c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "a", FreqMHz: 999})))
+	c.acceptLoss(backup)
+	c.found()
+	if pieces, err := c.stores[0].ListedInLost(c.ctx, &c.record("a").Record); pieces != nil || err != nil {
+		t.Errorf("its rows are listed as %v, %v", pieces, err)
+	}
+}
+
 func TestANodeThatIsAwayDuringADrainNarrowsNoCode(t *testing.T) {
 	c := newChain(t, 8)
 	c.must(c.sealing("x", true)(c.ctx))

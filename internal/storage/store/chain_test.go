@@ -203,6 +203,22 @@ func TestAnAppendIsSealedOnABaseThatHasBeenSplit(t *testing.T) {
 	c.must(errors.Join(c.sealing("x@1", false)(c.ctx), c.reads("x@1", src)))
 }
 
+func TestAnAppendTakesUpNoBaseThatWouldMergeItsPieces(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withScans(2)
+	// An append that an upgrade has converted has files of its own, which no holding links to its base.
+	s, v := c.stores[0], c.record("x")
+	held, err := s.Holding(c.ctx, v.Holding)
+	c.must(err)
+	held.Parent = version.HoldingID{}
+	c.commit(held.Put())
+	c.must(errors.Join(c.moving("x", api.Distribution{Key: api.ByStream})(c.ctx), c.moving("x", api.Distribution{Key: api.ByBlock})(c.ctx)))
+	split := len(c.pieces("x"))
+	if c.must(c.moving("x@1", api.Distribution{})(c.ctx)); len(c.pieces("x")) != split {
+		t.Errorf("%d pieces became %d", split, len(c.pieces("x")))
+	}
+}
+
 //proves:salvage-awaits-spare
 func TestNoRowsOfAnAppendBecomeGapsWhileTheirSpareIsOutOfReach(t *testing.T) {
 	c := newChain(t, 8)
