@@ -44,7 +44,7 @@ type IngestRequest struct {
 	// Inherited says that Project is that of the signal which the samples came from. It may have been removed, and need not exist.
 	Inherited bool `json:"inherited,omitempty"`
 	// UnknownOrigin says that the samples may come from anything that the caller can read. Without a Project they
-	// are then OwnerOnly, if the caller has ever been able to read private samples, or if one of the versions in Like is private or has gone.
+	// are then OwnerOnly, if the caller has ever been able to read private samples, or if one of the versions in Like is private or unknown.
 	UnknownOrigin bool     `json:"unknown_origin,omitempty"`
 	Like          []string `json:"like,omitempty"`
 	// PrivateOrigin stands for a private version in Like, when that is another cluster's.

@@ -33,8 +33,8 @@ const (
 
 // Signals knows users and projects only by name, and outlasts them. A name is therefore added again only if it is said to mean the same one.
 type Signals interface {
-	// OneOwnedBy returns the ID of one of a user's signals, or "" if there is none.
-	OneOwnedBy(ctx context.Context, user string) (string, error)
+	// LeftBy says what the cluster has under a user's name, such as some signals. It returns "" for nothing.
+	LeftBy(ctx context.Context, user string) (string, error)
 	// EverPrivateTo reports whether any signal has had a project.
 	EverPrivateTo(ctx context.Context, project string) (bool, error)
 }
@@ -149,7 +149,7 @@ func (r *Registry) Add(ctx context.Context, a api.Account) error {
 	}
 }
 
-// checkNewcomer refuses a new account that would take over somebody else's signals.
+// checkNewcomer refuses a new account that would take over somebody else's signals or jobs.
 func (r *Registry) checkNewcomer(ctx context.Context, a api.Account) error {
 	if a.Same || r.Signals == nil {
 		return nil
@@ -157,11 +157,11 @@ func (r *Registry) checkNewcomer(ctx context.Context, a api.Account) error {
 	if _, err := r.Account(ctx, a.Name); !errors.Is(err, errs.NotFound) {
 		return err
 	}
-	id, err := r.Signals.OneOwnedBy(ctx, a.Name)
-	if err != nil || id == "" {
+	left, err := r.Signals.LeftBy(ctx, a.Name)
+	if err != nil || left == "" {
 		return err
 	}
-	return errs.Exists.Errorf("an earlier user named %s has left signals, such as %s, which this one could read, publish and drop: choose another name, or give --same if it is the same person", a.Name, id)
+	return errs.Exists.Errorf("an earlier user named %s has left %s, which would become this one's: choose another name, or give --same if it is the same person", a.Name, left)
 }
 
 // Remove deletes an account, and returns once no node accepts new requests

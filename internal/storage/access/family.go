@@ -99,7 +99,7 @@ func (e *Edit) CopyFound(ctx context.Context, id string, of Claim) error {
 	if err != nil {
 		return err
 	}
-	project := cmp.Or(source.Project, of.Project, foundProject)
+	project := cmp.Or(source.Project, foundProject)
 	if disputed := source.Owner != of.Owner || of.Project != "" && of.Project != project; disputed {
 		project = foundProject
 	}

@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -70,9 +71,23 @@ func Create(terms api.Embargo) []catalog.Op {
 	return append(Record{Embargo: terms}.Put(), history.Put()...)
 }
 
+// EverNamed returns the present embargoes of all the signals that have had a name.
+func EverNamed(ctx context.Context, c *catalog.Catalog, name string) ([]api.Embargo, error) {
+	numbered, err := idsWith(ctx, c, name+"@", 0)
+	others, unread := idsWith(ctx, c, name+":", 0)
+	if err := cmp.Or(err, unread); err != nil {
+		return nil, err
+	}
+	return NewEdit(c).Embargoes(ctx, append(numbered, others...))
+}
+
 // IDsWith returns the first few IDs that have a prefix.
-func IDsWith(ctx context.Context, c *catalog.Catalog, prefix string) (ids []string, _ error) {
-	entries, _, err := c.List(ctx, RecordPrefix+prefix, catalog.ListOptions{Limit: 5, KeysOnly: true})
+func IDsWith(ctx context.Context, c *catalog.Catalog, prefix string) ([]string, error) {
+	return idsWith(ctx, c, prefix, 5)
+}
+
+func idsWith(ctx context.Context, c *catalog.Catalog, prefix string, limit int) (ids []string, _ error) {
+	entries, _, err := c.List(ctx, RecordPrefix+prefix, catalog.ListOptions{Limit: limit, KeysOnly: true})
 	for _, e := range entries {
 		ids = append(ids, strings.TrimPrefix(e.Key, RecordPrefix))
 	}

@@ -95,9 +95,12 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	}
 	for i := range v.Embargoes {
 		e := &v.Embargoes[i]
-		// Whoever holds a dump can read it, so it makes no embargo that keeps them out. Another cluster's users are not this one's.
-		if holder != "" || v.ID == "" {
+		// Whoever holds a dump can read it, so it makes no embargo that keeps them out.
+		// Of another cluster's users, an administrator's load says only who the owner is here.
+		if holder != "" || v.ID == "" && e.Owner == h.Signal.Owner {
 			e.Owner = v.Owner
+		} else if v.ID == "" {
+			e.Owner = ""
 		}
 		if v.ID == "" && len(h.IDs) > 0 && e.Signal == h.IDs[0] {
 			e.Signal = v.ID

@@ -14,7 +14,7 @@ import (
 
 // origins is the private samples from which those of a request may have been made.
 type origins struct {
-	// projects are those that had them. OwnerOnly also stands for a signal that the caller can't read, or that isn't here.
+	// projects are those that had them. OwnerOnly also stands for a signal that the caller can't read, or that is unknown here.
 	projects []string
 	// forgotten is set after a restore with loss, which may have lost the note of some others.
 	forgotten bool
@@ -34,8 +34,10 @@ func (in *Ingester) originsOf(ctx context.Context, caller api.Caller, r api.Inge
 		like, err := in.reader.Peek(ctx, ref)
 		if err == nil {
 			err = in.versions.MayRead(ctx, caller, like.Signal)
+		} else if errors.Is(err, errs.NotFound) {
+			err = in.versions.MayHaveRead(ctx, caller, ref)
 		}
-		if errors.Is(err, errs.Denied) || errors.Is(err, errs.NotFound) {
+		if errors.Is(err, errs.Denied) {
 			r.PrivateOrigin = true
 		} else if err != nil {
 			return o, err

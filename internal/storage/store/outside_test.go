@@ -183,6 +183,11 @@ func TestAResultFromAnotherClusterIsItsOwnersInEveryVersion(t *testing.T) {
 	c.expectReaders(ann, map[string]bool{"loaded": false})
 	c.expectReaders(bob, map[string]bool{"loaded": true})
 
+	given := head
+	given.Signal.Owner = "eve" // whom the recording's embargo kept out
+	c.loadWith(root, api.LoadOptions{Name: "given"}, given, pieces)
+	c.expectReaders(eve, map[string]bool{"given": false})
+
 	c.loadWith(ann, api.LoadOptions{Name: "hers"}, head, pieces)
 	c.derive("hers", "shown")
 	c.expectReaders(eve, map[string]bool{"hers": false})
@@ -226,17 +231,22 @@ func TestAPageInLostAndFoundUndoesNoSet(t *testing.T) {
 
 func TestAnArrayOfUnknownOriginIsNeverTakenForPublic(t *testing.T) {
 	t.Parallel()
-	for _, doubt := range []string{"none", "its like is not here", "its like is private elsewhere", "a restore"} {
+	for _, doubt := range []string{"none", "its like is not here", "its like has become private", "its like is private elsewhere", "a restore"} {
 		t.Run(doubt, func(t *testing.T) {
 			t.Parallel()
-			c, whole := newCluster(t, 2), newSource(1, signal.Int8, 1, 20)
+			c, whole := newCluster(t, 2).withProjects(), newSource(1, signal.Int8, 1, 20)
+			c.commit(catalog.DeletePrefix("entrusted/"))
 			c.ingest("shown", whole.part(0, 10), api.Distribution{})
+			c.ingestTo("dropped", "")
+			c.erase("dropped")
 			part := whole.part(10, 20)
 			r := part.request("array", api.Distribution{})
-			r.UnknownOrigin, r.Like, r.PrivateOrigin = true, []string{"shown@1"}, doubt == "its like is private elsewhere"
+			r.UnknownOrigin, r.Like, r.PrivateOrigin = true, []string{"shown@1", "dropped@1"}, doubt == "its like is private elsewhere"
 			switch doubt {
 			case "its like is not here":
 				r.Like = []string{"raw@1"}
+			case "its like has become private":
+				c.must(c.set(ann, api.SetRequest{Signal: "dropped", Owner: "bob", Project: new(api.OwnerOnly)}))
 			case "a restore":
 				c.restoreWithLoss(c.backup())
 			}
@@ -262,4 +272,15 @@ func TestAnAppendMayNameItsSignalsProjectOnceThatIsRemoved(t *testing.T) {
 		r.Name, r.Append = "other", false
 		c.refused(errs.NotFound, second(c.stores[0].BeginIngest(c.ctx, ann, r)))
 	}
+}
+
+func TestAPageAloneGivesAFoundCopyNoProject(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingestTo("raw", "")
+	page, err := c.stores[0].Resolve(c.ctx, "raw")
+	c.must(err)
+	page.Bind([]api.Embargo{{Signal: page.ID, Owner: "ann", Access: api.Access{Project: "eve"}}})
+	c.copyFound(&page.Record, "found")
+	c.expectReaders(eve, map[string]bool{"found": false})
 }

@@ -103,3 +103,14 @@ func TestAProjectThatIsSetKeepsOnlyADateThatIsYetToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAUserWhoHasLeftOnlyJobsIsRemembered(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.commit(version.Tally("anne", api.Usage{Jobs: 1}))
+	for name, want := range map[string]string{"anne": "jobs", "ann": ""} {
+		if left, err := c.stores[0].LeftBy(c.ctx, name); err != nil || left != want {
+			t.Errorf("%s has left %q: %v", name, left, err)
+		}
+	}
+}
