@@ -35,7 +35,7 @@ func (snap *Snapshot) Check(ctx context.Context) (api.Check, error) {
 			return check, nil
 		}
 		if snap.follow(ctx, at, cmp.Or(err, replica.ErrNoCopy)) != nil { // they have not merely moved
-			return check, snap.advise(err)
+			return check, snap.withAwaited(ctx, at, snap.advise(err))
 		}
 	}
 }
@@ -52,7 +52,6 @@ func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) 
 	var unavailable int64
 	var lost replica.Piece // the first
 	var why []replica.Condition
-	var awaited []int
 	all := at.page.Search(snap.store.Opener(ctx, snap.class, at.groups), snap.within(func(manifest.Totals) bool { return true }))
 	for listed, err := range manifest.Chunks(all, version.Chunk) {
 		if err != nil {
@@ -70,13 +69,13 @@ func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) 
 				check.ShortRows += int64(p.Box.Streams)
 			}
 			if why == nil && replica.ReadableCopies(found[i]) == 0 {
-				lost, why, awaited = p, found[i], snap.store.AwaitedFor(at.groups, listed[i])
+				lost, why = p, found[i]
 			}
 		}
 	}
 	if why != nil {
 		return api.Check{}, replica.UnavailableRows(snap.Ref(), lost, errs.Unavailable.Errorf(
-			"%w: %s%s; %d of %d rows are unavailable in all", replica.ErrNoCopy, explainLoss(lost, why), nameAwaited(awaited), unavailable, snap.Rows))
+			"%w: %s; %d of %d rows are unavailable in all", replica.ErrNoCopy, explainLoss(lost, why), unavailable, snap.Rows))
 	}
 	check.Checksum = fmt.Sprintf("%016x", sum)
 	return check, nil
@@ -89,12 +88,4 @@ func explainLoss(p replica.Piece, found []replica.Condition) string {
 		return fmt.Sprintf("%s, and decoding it takes %d other files of its stripe, of which some are %s", first, p.Stripe.K, found[len(p.Copies)])
 	}
 	return fmt.Sprintf("%s, and that on segment %d of node %d is %s", first, p.Copies[1].Segment, p.Copies[1].Node, found[1])
-}
-
-// nameAwaited returns the clause that names any nodes which may have some unavailable rows.
-func nameAwaited(nodes []int) string {
-	if len(nodes) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("; nodes %v may have them, but are down or have a failed disk", nodes)
 }

@@ -222,7 +222,7 @@ func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) err
 	}
 	sameGroups := !v.Groups.AnyMoved() && !snap.mayHaveFurther() || at.doubted && v.Groups.Epoch == at.groups.Epoch
 	if v.FilesKey() == at.files && sameGroups {
-		return snap.advise(failure)
+		return snap.withAwaited(ctx, at, snap.advise(failure))
 	}
 	_, page := v.Visible()
 	snap.current.Store(&layout{page, v.Groups, v.FilesKey(), spareOf(v).Owner, v.FilesKey() == at.files})

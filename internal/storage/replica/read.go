@@ -97,6 +97,9 @@ func (e *RowsError) Error() string {
 		e.box.From, e.box.To, e.box.Stream, e.box.Stream+e.box.Streams-1, e.ref, e.Remedy, e.cause)
 }
 
+// Box returns that of the rows' piece.
+func (e *RowsError) Box() signal.Box { return e.box }
+
 func (e *RowsError) Unwrap() error { return e.cause }
 
 // readPiece fills the part of dst that p holds.

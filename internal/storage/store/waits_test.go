@@ -91,7 +91,7 @@ func TestADrainNamesTheNodeThatItWaitsFor(t *testing.T) {
 }
 
 func TestStatusAndCheckNameTheNodesThatAStripeHasLeftItsFilesOn(t *testing.T) {
-	c, _ := withOneStripe(t)
+	c, src := withOneStripe(t)
 	down := slices.Sorted(slices.Values(c.withoutPages()[:3]))
 	c.loseTogether(down...)
 	c.tryRepairs()
@@ -99,6 +99,7 @@ func TestStatusAndCheckNameTheNodesThatAStripeHasLeftItsFilesOn(t *testing.T) {
 		t.Errorf("with nodes %v down, the risk is %+v", down, risk)
 	}
 	c.refusedFor(errs.Unavailable, fmt.Sprint(down), second(c.stores[0].Check(c.ctx, "x")))
+	c.refusedFor(errs.Unavailable, fmt.Sprint(down), c.reads("x", src))
 }
 
 func TestAStripeThatHasLostRowsForGoodHoldsUpNoRemoval(t *testing.T) {
