@@ -38,24 +38,26 @@ type wayRequest struct {
 
 // makeWay is for a share whose group must move, and has found no room. It reports whether some is being made.
 func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place) bool {
-	roster, goal := k.files.Roster(), place.Goal()
+	roster := k.files.Roster()
 	view := k.versions.View(roster)
 	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
 	if slot < 0 {
 		return false
 	}
+	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
+	settled := k.settledSites(ctx, placement.Housed{Group: sh.group, Place: place}, size.Room)
 	var open, beside []replica.Site
 	for _, site := range roster.Sites {
 		switch f := view(site); {
 		case f.Out() || f.Maintained:
-		case !goal.Without(slot).HasNode(site.Node):
+		case !settled.HasNode(site.Node):
 			open = append(open, site)
 		case !f.Unfit && !f.Full:
 			beside = append(beside, site)
 		}
 	}
 	if sh.group.K > 0 && !view.Out(place.Homes.At(slot)) { // it would sooner wait than crowd a rack
-		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.group.Crowds(roster, goal.With(slot, site), slot) })
+		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.group.Crowds(roster, place.Homes.With(slot, site), slot) })
 	}
 	if len(open) == 0 || len(beside) == 0 {
 		return false
@@ -65,12 +67,14 @@ func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place) b
 	for _, disk := range from {
 		usable += disk.free
 	}
-	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 1+k.digestOf(sh).Bytes/mostSlices)
-	wanted := min(placement.Sum(size.Slices).Room, to.free)
-	if to.free <= usable || placement.Fit(size.Slices, []int64{usable + to.free}, short) == nil {
+	if to.free <= usable {
 		return false
 	}
-	var leaving int64
+	size, _ = k.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
+	if placement.Fit(size.Slices, []int64{usable + to.free}, short) == nil {
+		return false
+	}
+	wanted, leaving := min(placement.Sum(size.Slices).Room, to.free), int64(0)
 	for _, disk := range from {
 		var more int64
 		if leaving < wanted && k.peers.Call(ctx, disk.Node, makeWayPath, wayRequest{disk.Segment, wanted - leaving, to.Site, to.free - leaving}, &more) == nil {
@@ -78,6 +82,22 @@ func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place) b
 		}
 	}
 	return leaving > 0
+}
+
+// settledSites returns those that a group is sure to have: the homes that may stay, whatever its goal says of them,
+// and if several may not, the new ones that have room for it.
+func (k *Keeper) settledSites(ctx context.Context, h placement.Housed, room int64) placement.Slots {
+	homes := h.Place.Homes
+	sites := slices.DeleteFunc(homes.Sites(), k.versions.View(k.files.Roster()).Spent)
+	for _, site := range h.Place.Goal().All() {
+		if len(sites) == homes.Len()-1 || homes.Has(site) {
+			continue
+		}
+		if reply, _ := k.askRoom(ctx, site, roomRequest{Group: h.Group, Room: room}); reply.Granted { // one that does not answer has none
+			sites = append(sites, site)
+		}
+	}
+	return placement.SlotsOf(sites...)
 }
 
 // siteRoom is a site, and the room on its disk that no move has booked.
@@ -112,6 +132,7 @@ func (k *Keeper) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, 
 	for sh, now := range k.shares(groups) {
 		switch h := (placement.Housed{Group: sh.group, Place: now.place}); {
 		case sh.segment != r.Segment:
+		case h.Place.Next != nil && !h.Place.Homes.Has(here): // a half copy, whose own move may be stuck
 		case h.Place.Goal().Has(r.To) && !h.Place.Goal().And(h.Place.Further).Has(here) && !h.Place.Homes.Any(k.versions.View(roster).Out):
 			leaving += now.digest.Room
 		case h.MayMakeWay(roster, k.versions.View(roster), here, r.To):

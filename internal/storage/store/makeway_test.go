@@ -18,8 +18,20 @@ func TestOtherGroupsMakeWayWhenTheOnlyRoomIsBesideTheOtherCopy(t *testing.T) {
 		pieces int64 // that a small disk holds
 		leave  func(*cluster)
 	}{
-		"in a rebuild":  {10, func(c *cluster) { c.loseTogether(1) }},
-		"in a drain":    {10, func(c *cluster) { c.drain(1) }},
+		"in a rebuild": {10, func(c *cluster) { c.loseTogether(1) }},
+		"in a drain":   {10, func(c *cluster) { c.drain(1) }},
+		"after an outage that has sent the home that stays to the other slot": {10, func(c *cluster) {
+			c.drain(1)
+			c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 4, 0)
+		}},
+		"after one that has sent both copies to disks that are now full": {8, func(c *cluster) {
+			c.drain(1)
+			c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 4, 6)
+			c.eventually(func() error {
+				c.watchDisks()
+				return errIf(slices.ContainsFunc(c.stores, func(s *Store) bool { return !s.Files.Roster().Full[4] || !s.Files.Roster().Full[6] }))
+			})
+		}},
 		"on full disks": {8, func(c *cluster) { c.loseTogether(1) }},
 	} {
 		t.Run(name, func(t *testing.T) {
