@@ -3,7 +3,7 @@
 - **Found** by a model tester who wrote none of the code (bug 233).
 - **How it showed.** A sample of a million times the noise hid every burst within 4 s.
 - **Cause.** A cell with a millionth of a neighbour's mean was taken for rounding.
-- **Fix.** A [flooded](brightest-burst-was-not-listed.md) cell silences no other.
-- **Cost.** None.
-- **Not tried.** A burst in the spike's own cell, and spikes so large that their rounding outweighs the noise.
-- **Tests.** `TestAWildSampleHidesNoBurstInAnotherCell`.
+- **Fix.** A [flooded](brightest-burst-was-not-listed.md) cell silences no other. That still lost a burst 50 ms from the spike, so up to eight values that dwarf their neighbours now count as dropouts.
+- **Cost.** One more pass over floats.
+- **Left.** More wild values than that, or one under a `--band` within a channel, can still hide bursts in their own cell.
+- **Tests.** `TestWildSamplesHideNoBurst`.

@@ -5,4 +5,4 @@
 - **Cause.** The reference took any cell under 1e-9 of the loudest for zeros.
 - **Fix.** Zeros now have no weight, so that rule is gone.
 - **Cost.** None.
-- **Tests.** `TestAWildSampleHidesNoBurstInAnotherCell`.
+- **Tests.** `TestWildSamplesHideNoBurst`.

@@ -6,11 +6,16 @@ package recipe
 // values other than zero that a zero follows, counting the real and imaginary parts apart. A run of n zero values, in whole samples,
 // is a dropout if q^n is at most DropoutChance, if n is at least SureDropout, or if it is the whole part. A polarisation that is zero throughout a cell has
 // none, unless all are: it is dead, and the other is still searched.
+//
+// A value is wild if it is over WildRatio times the median size of those first values. If a part has at most MostWild, their
+// samples are dropouts too: nothing that is dispersed is so brief, and they would ring through a whole cell of the search.
 const (
 	DropoutPart   = 1 << 17
 	DropoutSample = 4096
 	DropoutChance = 1e-9
 	SureDropout   = 64
+	WildRatio     = 256
+	MostWild      = 8
 )
 
 // FindsDropouts reports whether the job takes dropouts for gaps. No 2-bit sample is zero.

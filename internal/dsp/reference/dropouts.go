@@ -51,7 +51,7 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 				return nil, err
 			}
 			stored, _ := r.Stored(box)
-			zeros = union(append(zeros, zeroRuns(samples, stored.Coding, from)...))
+			zeros = union(append(zeros, lostSamples(samples, stored.Coding, from)...))
 		}
 		if slices.Contains(zeros, stretch{whole.From, whole.To}) {
 			dead = append(dead, zeros...)
@@ -72,8 +72,8 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 	return gaps, nil
 }
 
-// zeroRuns returns the runs of zeros among some samples that are too long for chance, given the number of the first.
-func zeroRuns(samples []complex128, coding signal.Coding, first int64) (runs []stretch) {
+// lostSamples returns the runs of zeros among some samples that are too long for chance, and the wild ones, given the number of the first.
+func lostSamples(samples []complex128, coding signal.Coding, first int64) (runs []stretch) {
 	var values []float64
 	for i, v := range samples {
 		if values = append(values, []float64{real(v), imag(v)}[:coding.Values()]...); v == 0 {
@@ -88,8 +88,27 @@ func zeroRuns(samples []complex128, coding signal.Coding, first int64) (runs []s
 			}
 		}
 	}
-	return slices.DeleteFunc(union(runs), func(s stretch) bool {
+	runs = slices.DeleteFunc(union(runs), func(s stretch) bool {
 		n := float64((s.to - s.from) * coding.Values())
 		return n < float64(min(recipe.SureDropout, len(values))) && math.Pow(followed/max(seen, 1), n) > recipe.DropoutChance
 	})
+	return append(runs, wildSamples(values, coding, first)...)
+}
+
+// wildSamples returns the samples of any few values that dwarf the rest.
+func wildSamples(values []float64, coding signal.Coding, first int64) (wild []stretch) {
+	var squares []float64
+	for _, v := range within(slices.DeleteFunc(slices.Clone(values), func(v float64) bool { return v == 0 }), 0, recipe.DropoutSample) {
+		squares = append(squares, v*v)
+	}
+	slices.Sort(squares)
+	for i, v := range values {
+		if at := first + int64(i)/coding.Values(); v != 0 && v*v > recipe.WildRatio*recipe.WildRatio*squares[len(squares)/2] {
+			wild = append(wild, stretch{at, at + 1})
+		}
+	}
+	if len(wild) > recipe.MostWild {
+		return nil
+	}
+	return wild
 }

@@ -77,13 +77,16 @@ func TestDropoutsNeitherAddAPulseNorHideOne(t *testing.T) {
 	}
 }
 
-func TestAWildSampleHidesNoBurstInAnotherCell(t *testing.T) {
-	r := record(1, 2, bursts[2]).floats()
-	signal.As[float32](r.Data)[2000] = 3e4
-	job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange = "40:60:0.25" }))
-	table := r.run(t, job, usualShape).Results[0]
-	r.expect(t, table, bursts[2])
-	check(t, r.verify(t, job, table))
+func TestWildSamplesHideNoBurst(t *testing.T) {
+	// One is in the burst's own cell. Twenty, in the cell before, are too many to be taken for dropouts.
+	for at, n := range map[int]int{1_400_000: 1, 2000: 20} {
+		r := record(1, 2, bursts[2]).floats()
+		copy(signal.As[float32](r.Data)[at:], slices.Repeat([]float32{3e4}, n))
+		job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange = "40:60:0.25" }))
+		table := r.run(t, job, usualShape).Results[0]
+		r.expect(t, table, bursts[2])
+		check(t, r.verify(t, job, table))
+	}
 }
 
 func TestASeriesHasAGapWhereNoChannelHasData(t *testing.T) {

@@ -2,6 +2,7 @@ package zap
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -45,6 +46,7 @@ func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell sign
 				runs[i] = appendZeroRuns(runs[i], signal.As[int8](row), coding.Values(), from)
 			} else {
 				runs[i] = appendZeroRuns(runs[i], signal.As[float32](row), coding.Values(), from)
+				runs[i] = recipe.Joined(appendWild(runs[i], signal.As[float32](row), coding.Values(), from), 0)
 			}
 		}
 	}
@@ -100,4 +102,27 @@ func leastRun[T int8 | float32](values []T) int64 {
 		least++
 	}
 	return least
+}
+
+// appendWild is appendZeroRuns for wild values, which 8 bits can't hold.
+func appendWild(runs []span, values []float32, each, first int64) []span {
+	sizes := make([]float64, 0, recipe.DropoutSample)
+	for i := 0; i < len(values) && len(sizes) < cap(sizes); i++ {
+		if values[i] != 0 {
+			sizes = append(sizes, math.Abs(float64(values[i])))
+		}
+	}
+	if slices.Sort(sizes); len(sizes) == 0 {
+		return runs
+	}
+	limit, before := recipe.WildRatio*sizes[len(sizes)/2], len(runs)
+	for i, v := range values {
+		if math.Abs(float64(v)) > limit {
+			sample := first + int64(i)/each
+			if runs = append(runs, span{From: sample, To: sample + 1}); len(runs) > before+recipe.MostWild {
+				return runs[:before]
+			}
+		}
+	}
+	return runs
 }
