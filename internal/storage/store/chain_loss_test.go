@@ -111,11 +111,16 @@ func TestARestoredRecordingTakesNoAmendmentForItsStripes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3).withBands()
 	backup := c.backup()
-	c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "a", FreqMHz: 999})))
+	c.must(c.moving("a", api.Distribution{})(c.ctx))
+	for i := range 4 {
+		c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "a", FreqMHz: float64(990 + i)})))
+	}
 	c.acceptLoss(backup)
 	c.found()
-	if pieces, err := c.stores[0].ListedInLost(c.ctx, &c.record("a").Record); pieces != nil || err != nil {
-		t.Errorf("its rows are listed as %v, %v", pieces, err)
+	for range 10 { // the pages come in any order
+		if pieces, err := c.stores[0].ListedInLost(c.ctx, &c.record("a").Record); pieces == nil && err == nil {
+			t.Fatal("it was given a page that lists no rows")
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -194,10 +195,12 @@ func TestTheAppendsFollowASealThatWasInterruptedBetweenVersions(t *testing.T) {
 
 func TestAnAppendIsSealedOnABaseThatHasBeenSplit(t *testing.T) {
 	t.Parallel()
-	c, src := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 300, 8)
+	c, src := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 16, 18*8)
 	c.useLeaf(0)
-	c.ingest("x", src, api.Distribution{})
-	more := newSource(2, signal.Int8, 300, 8)
+	r := src.request("x", api.Distribution{})
+	r.MostBatchSamples = 8 // so that the base comes to have over a lap more pieces than the append
+	c.send(src, r)
+	more := newSource(2, signal.Int8, 16, 8)
 	c.send(more, more.appending())
 	c.must(errors.Join(c.sealing("x", true)(c.ctx), c.moving("x@1", api.Distribution{Key: api.ByStream})(c.ctx), c.moving("x@1", api.Distribution{Key: api.ByBlock})(c.ctx)))
 	c.must(errors.Join(c.sealing("x@1", false)(c.ctx), c.reads("x@1", src)))
@@ -279,7 +282,7 @@ func TestADrainNarrowsTheBaseOfAnAppendThatIsPlacedByHand(t *testing.T) {
 	c.inThreeRacks()
 	c.run().drainAndRemove(7)
 	c.soon(func() error {
-		return errors.Join(c.isSealed("x@1", placement.Code{K: 3, M: 2}, false), errIf(c.firstStripe().K != 3))
+		return errors.Join(c.isSealed("x@1", placement.Code{K: 3, M: 2}, false), errIf(cmp.Or(c.firstStripe(), &replica.Stripe{}).K != 3))
 	})
 	c.must(c.reads("x", c.whole))
 }
