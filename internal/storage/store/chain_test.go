@@ -125,7 +125,6 @@ func withAppendBehind(t *testing.T) chained {
 	return c
 }
 
-//proves:base-reread
 func TestAnAppendKeepsItsFilesUntilThoseOfItsBaseAreWhole(t *testing.T) {
 	for name, ruin := range map[string]func(chained, replica.Copy){
 		"lost":   func(c chained, file replica.Copy) { c.lose(replica.Member{Copy: file}) },
@@ -141,6 +140,16 @@ func TestAnAppendKeepsItsFilesUntilThoseOfItsBaseAreWhole(t *testing.T) {
 			c.must(errors.Join(c.reads("x", c.whole), c.reads("x@1", c.first)))
 		})
 	}
+}
+
+//proves:base-reread
+func TestAnAppendIsSealedOnAMovedBaseOnlyOnceThatHasBeenReadBack(t *testing.T) {
+	c := newChain(t, 8)
+	c.beginAppend()
+	c.must(c.sealing("x@1", true)(c.ctx))
+	c.append()
+	c.rot(c.pieces("x@1")[0].Stripe.Members[5].Copy, 100)
+	c.must(errors.Join(c.sealing("x", true)(c.ctx), second(c.safe())))
 }
 
 //proves:base-whole
@@ -228,7 +237,7 @@ func TestNoRowsOfAnAppendBecomeGapsWhileTheirSpareIsOutOfReach(t *testing.T) {
 	c.must(c.sealing("x", false)(c.ctx))
 	c.append()
 	c.widen()
-	p := c.pieces("x")[0]
+	p := c.pieces("x@1")[0]
 	// A repair has taken the spare to a node that the stripe leaves out.
 	away := 7
 	for slices.ContainsFunc(p.Stripe.Members, func(m replica.Member) bool { return m.Node == away }) {

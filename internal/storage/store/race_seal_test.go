@@ -94,6 +94,14 @@ func TestASpareStaysWhileAStripeLacksAFile(t *testing.T) {
 }
 
 //proves:reseal-keeps-spare
+func TestProvenStripesStayTheSpareUntilLaterOnesAreProven(t *testing.T) {
+	c, _ := withSealed(t, 8, 4)
+	proven := c.record("x").Holding
+	for range 2 {
+		c.must(errors.Join(c.moving("x", api.Distribution{})(c.ctx), errIf(c.record("x").Spare != proven)))
+	}
+}
+
 func TestUnprovenStripesAreNoSpareForOthers(t *testing.T) {
 	c, src := withUnproven(t)
 	spare := c.record("x").Spare

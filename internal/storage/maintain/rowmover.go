@@ -1,0 +1,210 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// This file gives versions new files for the same rows, for a move, a seal, a rebase or a restore.
+
+// chainMove is one pass over the versions of a name, which gives some of them new files.
+type chainMove struct {
+	*Keeper
+	class segment.Class
+	moved *atomic.Int64 // bytes copied
+	// written is the holdings that it has made, and shown is those that it has seen to be whole since they were committed.
+	written, shown owners
+}
+
+func (k *Keeper) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
+	return &rowMover{chainMove: &chainMove{k, class, moved, owners{}, owners{}}, sameMirrors: true}
+}
+
+// rowMover moves the pieces of a version, or of several that continue each other.
+type rowMover struct {
+	*chainMove
+	place       layout
+	sameMirrors bool
+	// leavesSpare is for the records' SpareIsLeft.
+	leavesSpare bool
+	// code is that of the stripes to move into, if any. Any base must have the same.
+	code placement.Code
+	// found, if it is set, is where the rows are read, in place of the version's own files.
+	found *source
+	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
+	keepsOldNames bool
+	ordinal       int // of the next piece
+}
+
+// rewrite gives new files to some versions that continue each other and any base. Each has its own transaction, and shares the files of the one before.
+// The later appends then follow. prepare is given each one's next record, and readies the mover for it.
+func (m *rowMover) rewrite(ctx context.Context, chain []*version.Version, base *version.Record, prepare func(next *version.Record)) error {
+	work := func() error {
+		for _, old := range chain {
+			next := old.Record
+			prepare(&next)
+			if err := m.replace(ctx, old, &next, base); err != nil {
+				return err
+			}
+			base = &next
+		}
+		return nil
+	}
+	if chain[0].Ingest == nil {
+		return work()
+	}
+	return m.versions.WhileMoving(ctx, chain[0].Ref(), func() error {
+		if err := work(); err != nil {
+			return err
+		}
+		return m.follow(ctx, chain)
+	})
+}
+
+// replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
+func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base *version.Record) error {
+	return m.rewriting(ctx, old, func(w *version.Mover) error { return m.publish(ctx, w, old, next, base) })
+}
+
+// publish is the work of replace.
+//
+// Invariant: no row loses parity, unless it is placed by hand or the nodes in use have no room for its code.
+func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
+	w.ByHand, w.LeavesSpare = placement.ByHand(&next.Signal), m.leavesSpare
+	from := cmp.Or(base, &version.Record{}).Samples
+	if has, err := m.versions.CodeAfter(ctx, &old.Record, from); err != nil {
+		return err
+	} else if m.code.M < has.M && !w.ByHand && m.found == nil && !m.versions.RoomForStripes().Cramps(has) {
+		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), has, m.code)
+	}
+	w.UseCode(ctx, m.code)
+	m.written[w.Owner] = true
+	showBase, err := m.extend(ctx, w, old, base)
+	if err != nil {
+		return err
+	}
+	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), showBase()) }
+	if old.Open {
+		parent, err := m.versions.Holding(ctx, old.Held.Parent)
+		if err != nil {
+			return err
+		}
+		moving := parent // its own rows stay, unless their pages are lost
+		if m.found != nil {
+			moving = old.Held
+		}
+		if err := m.move(ctx, w, old, from, moving.Totals()); err != nil {
+			return err
+		}
+		return w.Rebase(ctx, old, parent, m.eventOf(ctx, w, next))
+	}
+	if err := m.move(ctx, w, old, from, old.Root.Totals); err != nil {
+		return err
+	}
+	held, err := m.versions.Holding(ctx, old.Holding)
+	if err != nil {
+		return err
+	}
+	if m.keepsOldNames {
+		w.OldNames, held.OldNames = held.OldNames, ""
+	}
+	return w.Replace(ctx, old, held, next, m.eventOf(ctx, w, next))
+}
+
+func (m *rowMover) eventOf(ctx context.Context, w *version.Mover, next *version.Record) catalog.Op {
+	if m.code.IsCopies() {
+		return event.OfSignal(ctx, "move", next.Ref(), fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied))
+	}
+	return event.OfSignal(ctx, "seal", next.Ref(), fmt.Sprintf("%s, %d bytes written", m.code, w.Copied))
+}
+
+// showOwn looks at the files that w has made, just before their commit. Unless they are to have a spare, the old ones then go at once.
+// So it returns ErrRaced if any has been lost or found rotten meanwhile, and it reads such stripes back first.
+func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.Page, forOpen bool) error {
+	depth := replica.ByName
+	if !m.code.IsCopies() && !forOpen {
+		//guard:seal-pages-first return m.spreadPages(ctx, w, all) => return nil
+		return m.spreadPages(ctx, w, all)
+	} else if !m.code.IsCopies() {
+		if err := m.spreadPages(ctx, w, all); err != nil {
+			return err
+		}
+		depth = replica.ByReread
+	}
+	own := owners{w.Owner: true}
+	return m.survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.opener(ctx, m.class, w.Groups), own.wrote, own.wrote), depth, func(chunk surveyed) error {
+		//guard:move-own-files slices.Contains(slices.Concat(chunk.found...), replica.Gone)
+		if slices.Contains(slices.Concat(chunk.found...), replica.Gone) {
+			return version.ErrRaced
+		}
+		return nil
+	})
+}
+
+// move has w adopt a version's pieces from some sample on, until it has some totals. It must have been given those before.
+func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64, all manifest.Totals) (err error) {
+	wanted := func(t manifest.Totals) bool { return (from == 0 || t.To > from) && t.From < all.To }
+	pieces, look := old.All().Search(m.opener(ctx, m.class, w.Groups), wanted), surveyor(m.versions.SurveyCopies)
+	if m.found != nil {
+		pieces, look = m.found.page.Search(m.openAnywhere(ctx, w.Groups), wanted), m.surveyFound
+	}
+	if m.code.IsCopies() {
+		err = m.copy(ctx, w, pieces, look)
+	} else {
+		err = m.encode(ctx, w, pieces, all, look)
+	}
+	//guard:move-checksum t.Rows != all.Rows || t.Sum != all.Sum
+	if t := w.Totals(); err == nil && (t.Rows != all.Rows || t.Sum != all.Sum) {
+		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
+	}
+	return err
+}
+
+// copy has w list some pieces, each with two copies.
+func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], look surveyor) error {
+	return look.all(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
+		var orders []replica.Recopy
+		roster := m.files.Roster()
+		for i, p := range chunk.pieces {
+			for _, part := range m.place(p, m.ordinal) {
+				if part.Size == p.Size {
+					keep(roster, &part.Target, version.OnHomes(p), chunk.found[i], m.sameMirrors)
+				}
+				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
+			}
+			m.ordinal++
+		}
+		before := w.Copied
+		defer func() { m.moved.Add(w.Copied - before) }()
+		return w.AdoptAll(ctx, orders)
+	})
+}
+
+// keep keeps the sound copies that are already where the target wants them. A
+// scattered mirror may stay wherever it is apart from the first copy, if it was scattered before.
+func keep(roster *replica.Roster, t *replica.Target, held []replica.Copy, found []replica.Condition, sameMirrors bool) {
+	for role, c := range held {
+		switch {
+		case found[role] != replica.Sound:
+		case c.Site == *t.Want[0]:
+			t.Kept[0] = &c
+		case t.Want[1] != nil && c.Site == *t.Want[1]:
+			t.Kept[1] = &c
+		case t.Want[1] == nil && sameMirrors && role == 1 && roster.Apart(c.Node, t.Want[0].Node):
+			t.Kept[1] = &c
+		}
+	}
+}
