@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
@@ -54,10 +52,11 @@ func TestARestoreDoesNotWaitForANodeThatWasRemovedSinceTheBackup(t *testing.T) {
 	s.run(true, "cluster", "start")
 }
 
-// The catalog can't tell them from two nodes that died together, with the only copies of something in lost+found.
+// Only the cluster's directory tells them from two nodes that died together, with the only copies of something in lost+found.
 func TestTwoNodesThatWereRemovedSinceTheBackupAreRemovedAgain(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 5)
+	s.ingest("x", 1, client.IngestOptions{})
 	s.run(true, "catalog", "backup", "backup.gz")
 	s.run(true, "cluster", "remove", "4")
 	s.run(true, "cluster", "remove", "3")
@@ -67,16 +66,10 @@ func TestTwoNodesThatWereRemovedSinceTheBackupAreRemovedAgain(t *testing.T) {
 	}
 	s.run(true, "catalog", "restore", "backup.gz", "--dir", s.NodeDir(0), "--users", "*", "--accept-loss")
 	s.run(true, "cluster", "start")
-	var refusal error
-	s.eventually(func() error {
-		if _, refusal = s.admin.RemoveNode(t.Context(), 4); errors.Is(refusal, errs.Conflict) && strings.Contains(refusal.Error(), "--accept-loss") {
-			return nil
-		}
-		return refusal
-	})
-	s.run(true, "cluster", "remove", "4", "--accept-loss")
+	s.admin = s.Client()
+	s.run(true, "cluster", "remove", "4")
 	s.run(true, "cluster", "remove", "3")
-	knownbug.Expect(t, "nodes that were removed since the backup need --accept-loss to be removed again", refusal)
+	s.read("x")
 }
 
 // Node 7 is newer than the backup and than node 6's settings. Neither has a seat, so it never calls node 6.

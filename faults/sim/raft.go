@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -75,15 +76,25 @@ func (p *process) Start(spec etcd.Spec, _ *os.File, changed func()) (host.Proces
 	if !spec.Founder {
 		m.Open()
 	}
-	return m, os.Mkdir(spec.Dir, 0o700)
+	return m, errors.Join(os.MkdirAll(spec.Dir, 0o700), os.WriteFile(filepath.Join(spec.Dir, nameFile), []byte(spec.Dir), 0o600))
+}
+
+// nameFile has the directory in which a member ran, so that a copy of its files stands for the same log.
+const nameFile = "name"
+
+// logIn needs the lock.
+func (r *raft) logIn(dir string) (raftLog, bool) {
+	name, _ := os.ReadFile(filepath.Join(dir, nameFile)) // no log has the empty name
+	log, ok := r.logs[string(name)]
+	return log, ok
 }
 
 // ReadLog implements host.Members.
 func (p *process) ReadLog(dir string) (etcd.Log, error) {
 	p.raft.mu.Lock()
 	defer p.raft.mu.Unlock()
-	if log, ok := p.raft.logs[dir]; ok {
-		return etcd.Log{Term: 1, Index: uint64(log.rev)}, nil
+	if log, ok := p.raft.logIn(dir); ok {
+		return etcd.Log{Term: 1, Index: uint64(log.rev), StartTerm: 1, Start: uint64(log.rev)}, nil
 	}
 	return etcd.Log{}, fs.ErrNotExist
 }
@@ -94,7 +105,7 @@ func (m *member) Applied(ctx context.Context) (roster recovery.Roster, err error
 	m.raft.mu.Lock()
 	defer m.raft.mu.Unlock()
 	m.draft = catalogtest.NewMemory(1)
-	if log, ok := m.raft.logs[m.spec.Source]; ok {
+	if log, ok := m.raft.logIn(m.spec.Source); ok {
 		m.draft = log.store.At(log.rev)
 	}
 	if m.draft.Rev() < m.spec.Reached {

@@ -23,6 +23,9 @@ import (
 
 const clusterFile = "cluster.json"
 
+// nodesAuthority and the cluster's ID are the name of the authority that signs its nodes' certificates.
+const nodesAuthority = "ChirpDB nodes "
+
 // Limits on a cluster's shape.
 const (
 	MinNodes           = api.MinNodes
@@ -314,6 +317,7 @@ func (c *Cluster) NoteGivenUp(ctx context.Context, nodes []int) error {
 // remake writes a node's directory for a generation that the catalog has yet to hear of.
 func (c *Cluster) remake(node, generation int) error {
 	// The generation is saved before its certificate exists, so that no other is given it.
+	fresh := c.staysFresh(node)
 	c.Nodes[node].Remade = generation
 	if err := c.saveAheadOfUsers(); err != nil {
 		return err
@@ -321,7 +325,7 @@ func (c *Cluster) remake(node, generation int) error {
 	remade := *c
 	remade.Nodes = slices.Clone(c.Nodes)
 	remade.Nodes[node].Generation = generation
-	if err := remade.writeNode(node, false); err != nil {
+	if err := remade.writeNode(node, fresh); err != nil {
 		return err
 	}
 	return c.tellUsers()
@@ -382,7 +386,7 @@ func authorityFiles(nodes, users *trust.Authority) map[string]*[]byte {
 }
 
 func (c *Cluster) makeAuthorities() error {
-	nodes, err := trust.NewAuthority("ChirpDB nodes " + c.ID)
+	nodes, err := trust.NewAuthority(nodesAuthority + c.ID)
 	if err != nil {
 		return err
 	}

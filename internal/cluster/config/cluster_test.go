@@ -196,3 +196,25 @@ func TestUsersRefuseAReplacedNodesOldCertificate(t *testing.T) {
 		t.Error("a user must refuse the old certificate, and only that")
 	}
 }
+
+func TestANodeWhoseClusterIDHasRottedIsRefused(t *testing.T) {
+	c := must(config.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
+	path, rotten := filepath.Join(c.NodeDir(0), "node.json"), string(c.ID[0]^1)+c.ID[1:]
+	must(0, os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), c.ID, rotten, 1)), 0o600))
+	if _, err := config.OpenNode(c.NodeDir(0)); !errors.Is(err, errs.Corrupt) || !strings.Contains(err.Error(), c.ID) {
+		t.Errorf("got %v, and want a refusal that gives the true ID", err)
+	}
+}
+
+func TestOnlyOneNodeThatIsReplacedBeforeTheFirstStartStaysNew(t *testing.T) {
+	c := must(config.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
+	c.Dial = func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+	for node, want := range []bool{true, false} {
+		must(0, c.RemakeNode(t.Context(), node, ""))
+		fresh := false
+		must(0, must(config.OpenNode(c.NodeDir(node))).IfFresh(func() error { fresh = true; return nil }))
+		if fresh != want {
+			t.Errorf("node %d is new: %t", node, fresh)
+		}
+	}
+}

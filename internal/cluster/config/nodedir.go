@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -98,6 +99,10 @@ func OpenNode(dir string) (*NodeDir, error) {
 	}
 	if d.ID < 0 || d.ID >= len(d.Nodes) || d.Identity.Self().Name != trust.NodeName(d.ID) {
 		return nil, errs.Invalid.Errorf("the settings and the certificate in %s are not of one node: copy the directory again", dir)
+	}
+	// The ID labels backups, and names the node's directory on each disk.
+	if id := strings.TrimPrefix(d.Identity.Issuer(), nodesAuthority); id != d.Cluster {
+		return nil, errs.Corrupt.Errorf("%s names cluster %s, but the node's certificate is of cluster %s: correct the file, or use `chirpdb cluster replace`", filepath.Join(dir, nodeFile), d.Cluster, id)
 	}
 	return d, nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -41,6 +42,14 @@ func (c *Cluster) origin() (_ trust.Origin, known bool) {
 		return trust.Origin{}, false
 	}
 	return admin.Identity.Origin()
+}
+
+// staysFresh reports whether a node that is being replaced keeps its mark, as it must before the first start.
+// Only one may, so that replacing every node founds no second catalog, even from a directory that never saw the first.
+func (c *Cluster) staysFresh(node int) bool {
+	_, err := os.Stat(filepath.Join(c.NodeDir(node), freshFile))
+	_, founded := c.origin()
+	return err == nil && !founded && !slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.ID != node && n.lastIssued() > 0 })
 }
 
 // NoteFounded records that the catalog has answered, so that no later copy of a node's directory can found another.

@@ -26,11 +26,11 @@ const unprovenFile = "unproven"
 type Log struct {
 	// Term and Index are those of its last entry.
 	Term, Index uint64
+	// Start and StartTerm are those of the snapshot that the entries follow, which is in the file database.
+	Start, StartTerm uint64
 
-	// entries follow the snapshot at index start, which is in the file database.
-	start, startTerm uint64
-	entries          []*raftpb.Entry
-	database         string
+	entries  []*raftpb.Entry
+	database string
 }
 
 // ReadLog reads the log in dir. It returns fs.ErrNotExist if the files do not count as one.
@@ -55,7 +55,7 @@ func ReadLog(dir string) (Log, error) {
 		return Log{}, err
 	}
 	defer w.Close()
-	l := Log{Term: start.GetTerm(), Index: start.GetIndex(), start: start.GetIndex(), startTerm: start.GetTerm()}
+	l := Log{Term: start.GetTerm(), Index: start.GetIndex(), Start: start.GetIndex(), StartTerm: start.GetTerm()}
 	if _, _, l.entries, err = w.ReadAll(); err != nil {
 		return Log{}, err
 	}
@@ -66,7 +66,7 @@ func ReadLog(dir string) (Log, error) {
 		return Log{}, fs.ErrNotExist
 	}
 	// A member that stopped while taking in a snapshot has that beside its database.
-	l.database = filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", l.start))
+	l.database = filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", l.Start))
 	if _, err := os.Stat(l.database); err != nil {
 		l.database = datadir.ToBackendFileName(dir)
 	}

@@ -23,7 +23,7 @@ func (l Log) unapplied(db backend.Backend, latest bool) (requests [][]byte, err 
 		return nil, err
 	}
 	index, term := schema.ReadConsistentIndex(db.ReadTx())
-	if index < l.start || latest && (index > l.Index || l.termAt(index) != term) {
+	if index < l.Start || latest && (index > l.Index || l.termAt(index) != term) {
 		return nil, errs.Corrupt.Errorf("its log lacks entry %d of term %d, which it claims to have applied last", index, term)
 	}
 	granted := map[int64]bool{}
@@ -57,10 +57,10 @@ func (l Log) unapplied(db backend.Backend, latest bool) (requests [][]byte, err 
 }
 
 func (l Log) termAt(index uint64) uint64 {
-	if index == l.start {
-		return l.startTerm
+	if index == l.Start {
+		return l.StartTerm
 	}
-	return l.entries[index-l.start-1].GetTerm()
+	return l.entries[index-l.Start-1].GetTerm()
 }
 
 // wouldCommit reports whether a request would take effect now. Each commit is conditional

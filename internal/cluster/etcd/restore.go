@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -124,6 +125,10 @@ func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draf
 func (s Spec) Restored(from iter.Seq2[catalog.Entry, error]) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		for e, err := range member.Amend(user.Sift(user.WithAdmin(from, s.Restore.Admins), s.Restore.Users, s.Restore.Revision > 0), s.Known, recovery.Replica{ID: s.ID}.Node()) {
+			if n, ok := member.NodeIn(e); ok && err == nil {
+				n.Relisted = slices.Contains(s.Removed, n.ID)
+				e.Value, err = json.Marshal(n)
+			}
 			if !yield(e, err) {
 				return
 			}

@@ -116,6 +116,13 @@ func freeAddr() string {
 func freeAddrs() member.Addrs { return member.Addrs{Addr: freeAddr(), CatalogAddr: freeAddr()} }
 
 func newCluster(t testing.TB, nodes int) *cluster {
+	c := joinCluster(t, nodes, "")
+	c.awaitWhole()
+	return c
+}
+
+// joinCluster returns as soon as the test's own node has joined. racks has a letter for each node, or is empty.
+func joinCluster(t testing.TB, nodes int, racks string) *cluster {
 	c := &cluster{t: t, dir: t.TempDir(), authority: must(trust.NewAuthority("nodes")), processes: map[int]*exec.Cmd{}}
 	addrs := make([]member.Addrs, nodes)
 	for node := range addrs {
@@ -123,6 +130,9 @@ func newCluster(t testing.TB, nodes int) *cluster {
 		check(host.Init(c.catalogDir(node)))
 	}
 	c.nodes = member.Layout(addrs, 1)
+	for node, rack := range racks {
+		c.nodes[node].Rack = string(rack)
+	}
 	t.Cleanup(func() {
 		for node := range c.processes {
 			c.kill(node)
@@ -140,7 +150,6 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	c.Host, c.closePort = open(serving, c.config(nodes-1)), closePort
 	t.Cleanup(c.Close)
 	c.view = must(c.Join(t.Context()))
-	c.awaitWhole()
 	return c
 }
 

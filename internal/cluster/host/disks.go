@@ -139,9 +139,11 @@ func (d *disks) Load() (s recovery.Stored) {
 		}
 	}
 	// Members that keep failing must not fill the disk. The log from before the trouble is kept, and the latest two.
+	// If that has left the last member no room, only the latest is, which has every commit that the others have.
 	slices.SortFunc(sound, func(a, b storedLog) int { return a.end.Compare(b.end) })
 	for i, l := range sound {
-		if s.Log, d.latest, latestHome = &l.end, l.dir, l.home; i > 0 && i < len(sound)-2 {
+		s.Log, d.latest, latestHome = &l.end, l.dir, l.home
+		if i > 0 && i < len(sound)-2 || d.isFull(l.home) && sound[len(sound)-1].end.Continues(l.end) {
 			d.discard(l)
 		}
 	}
@@ -158,6 +160,12 @@ func (d *disks) Load() (s recovery.Stored) {
 	outranked := d.outranked(s.Log)
 	s.Outdated = s.Log != nil && (outranked || s.Log.Compare(floor) < 0)
 	return s
+}
+
+// isFull reports whether the last member ended for lack of room in a home.
+func (d *disks) isFull(h *home) bool {
+	last := d.process.Load()
+	return last != nil && last.home == h && last.State().Full
 }
 
 // read gives nothing of a rival's home.
@@ -202,7 +210,7 @@ func (d *disks) SavePromise(incarnation uint64) (err error) {
 		if d.promisedAt == h && d.promise == incarnation {
 			return nil
 		}
-		if err = d.use(h, func() error { return h.write(promiseFile, text) }); err == nil {
+		if err = d.use(h, func() error { return h.rewrite(promiseFile, text) }); err == nil {
 			d.promise, d.promisedAt = incarnation, h
 			return nil
 		}
@@ -211,7 +219,7 @@ func (d *disks) SavePromise(incarnation uint64) (err error) {
 	return err
 }
 
-func (d *disks) Found(f recovery.Founding) (recovery.Member, error) {
+func (d *disks) Found(ctx context.Context, f recovery.Founding) (recovery.Member, error) {
 	spec := etcd.Spec{Founding: f, Founder: true, Source: d.latest}
 	if f.Restore != nil {
 		spec.Backup, spec.Known = filepath.Join(d.host.cfg.Dir, backupFile), d.host.cfg.known()
@@ -221,6 +229,13 @@ func (d *disks) Found(f recovery.Founding) (recovery.Member, error) {
 			}
 		}
 	}
+	if f.Lender != nil {
+		spec.Source = filepath.Join(d.dirOf(f), borrowedDir)
+		if err := d.host.borrow(ctx, *f.Lender, spec.Source); err != nil {
+			d.discard(storedLog{home: d.promisedAt, dir: d.dirOf(f)})
+			return nil, fmt.Errorf("copying the log of node %d: %w", f.Lender.Node(), err)
+		}
+	}
 	return d.start(spec)
 }
 
@@ -228,10 +243,15 @@ func (d *disks) Join(c recovery.Cluster, id uint64) (recovery.Member, error) {
 	return d.start(etcd.Spec{Founding: recovery.Founding{Cluster: c, ID: id}})
 }
 
+// dirOf returns the directory of a member that is about to start, which is beside its promise.
+func (d *disks) dirOf(f recovery.Founding) string {
+	return filepath.Join(d.promisedAt.dir, fmt.Sprintf(logName, f.Incarnation, f.ID))
+}
+
 func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	cfg, h := d.host.cfg, d.promisedAt
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
-	spec.Dir, spec.Withdrawn = filepath.Join(h.dir, fmt.Sprintf(logName, spec.Incarnation, spec.ID)), d.host.Roster().Withdrawn
+	spec.Dir, spec.Withdrawn = d.dirOf(spec.Founding), d.host.Roster().Withdrawn
 	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {
 		return nil, err
@@ -273,6 +293,12 @@ type runningMember struct {
 	election time.Duration
 }
 
+// Open also frees the room of a borrowed log.
+func (m runningMember) Open() {
+	m.disks.discard(storedLog{home: m.home, dir: filepath.Join(m.dir, borrowedDir)})
+	m.Process.Open()
+}
+
 // Stop also gives up a home in which the member failed, as it does when the disk is full.
 func (m runningMember) Stop() {
 	m.Process.Stop()
@@ -299,12 +325,13 @@ func (d *disks) Prune(restored uint64) {
 	d.forgetLeftOut()
 }
 
+// raiseFloor goes by where the running log starts, which is past the end of any earlier one. Its last entries may not be synced yet.
 func (d *disks) raiseFloor(running string) error {
 	members := d.host.cfg.Members
 	floor, err := within(d.process.Load().home, d.limit(), func() (recovery.Position, error) {
 		incarnation, _ := parseLogName(filepath.Base(running))
 		log, err := members.ReadLog(running)
-		return recovery.Position{Incarnation: incarnation, Term: log.Term, Index: log.Index}, err
+		return recovery.Position{Incarnation: incarnation, Term: log.StartTerm, Index: log.Start}, err
 	})
 	if err != nil {
 		return err

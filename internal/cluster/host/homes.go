@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -19,7 +20,7 @@ import (
 const (
 	promiseFile = "promise"
 	probeFile   = "probe"
-	// floorFile has where the node's log ended when it last cleared away the others. It is in Config.Fixed, and beside any that were missed.
+	// floorFile has where the node's log started when it last cleared away the others. It is in Config.Fixed, and beside any that were missed.
 	floorFile = "floor"
 	asideDir  = "lost+found"
 	// logName takes the incarnation and the member's id.
@@ -83,6 +84,20 @@ func (h *home) write(name string, data []byte) error {
 	return errors.Join(disk.WriteFile(filepath.Join(h.dir, name), data), disk.SyncDir(filepath.Dir(h.dir)))
 }
 
+// rewrite is write for a small file whose size never changes. On a full disk it uses the old file's own block.
+func (h *home) rewrite(name string, data []byte) error {
+	err := h.write(name, data)
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	file, absent := os.OpenFile(filepath.Join(h.dir, name), os.O_WRONLY, 0)
+	if absent != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, disk.Sync(file), file.Close())
+}
+
 // sealed ends a small file's contents with their checksum.
 func sealed(body []byte) []byte {
 	return binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
@@ -104,7 +119,7 @@ func (h *home) readFloor() (floor recovery.Position) {
 
 func (h *home) writeFloor(floor recovery.Position) error {
 	text, _ := binary.Append(nil, binary.LittleEndian, floor) // its size is fixed
-	return h.write(floorFile, sealed(text))
+	return h.rewrite(floorFile, sealed(text))
 }
 
 // storedLog is a member's directory.

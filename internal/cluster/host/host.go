@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -105,6 +106,7 @@ type Host struct {
 	lags    atomic.Pointer[health.Lags]
 	joined  uint64 // Roster.Restored, as Join found it
 	now     atomic.Pointer[func() time.Time]
+	isNew   bool // it started with a founder's mark
 	refused chan error
 	told    atomic.Bool   // the first founder, of leave to found
 	unsaved chan struct{} // the roster has changed
@@ -131,6 +133,8 @@ func Open(cfg Config) (*Host, error) {
 	cfg.Members = cmp.Or[Members](cfg.Members, children{})
 	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
 	h.UseClock(time.Now)
+	_, err = os.Stat(filepath.Join(cfg.Dir, founderFile))
+	h.isNew = err == nil
 	copies, err := cfg.settleRivals()
 	if err != nil {
 		return nil, err
@@ -263,6 +267,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.tasks.Go(func() { h.compareLags(h.life) })
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.reconcileMembers) })
+	if h.isNew && h.cfg.Nodes[h.cfg.Node].Rack != "" {
+		h.awaitSpread(ctx, view)
+	}
 	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.
 	for began := monotonic.Now(); !h.node.Settled() && time.Since(began) < h.timing().Rejoin(); {
 		if !sleep.For(ctx, retryAfter/10) {

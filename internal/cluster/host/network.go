@@ -26,6 +26,7 @@ var (
 	promisePath = recoveryPrefix + "promise"
 	foundPath   = recoveryPrefix + "found"
 	startPath   = recoveryPrefix + "start"
+	logPath     = recoveryPrefix + "log"
 )
 
 // Routes adds the calls between hosts. They must be served before Join, which may depend on them.
@@ -35,6 +36,7 @@ func (h *Host) Routes(mux *http.ServeMux) {
 	handle(promisePath, rpc.JSON(h.node.Promise))
 	handle(relayPath, rpc.JSON(h.serveRelay))
 	handle(turnPath, rpc.JSON(h.serveTurn))
+	handle(logPath, http.HandlerFunc(h.serveLog))
 	handle(foundPath, rpc.JSON(h.node.Found))
 	handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
 		return struct{}{}, h.node.Start(ctx, c)

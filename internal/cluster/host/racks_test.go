@@ -127,3 +127,10 @@ func TestCrashesWhileSeatsSpreadLoseNoCommit(t *testing.T) {
 		t.Error("no step was caught under way")
 	}
 }
+
+func TestANewClusterServesOnlyOnceItsSeatsAreSpread(t *testing.T) {
+	t.Parallel()
+	if r := joinCluster(t, 7, "aaabbbc").Roster(); !r.Holds(6) || r.Next != nil || len(r.Seats) != 5 {
+		t.Errorf("it serves with seats on %v", r.Nodes())
+	}
+}

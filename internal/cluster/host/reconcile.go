@@ -27,7 +27,7 @@ const (
 func (h *Host) reconcileMembers(ctx context.Context, fence catalog.Cond) {
 	view := h.view.Load()
 	h.tasks.Go(func() { h.callBack(ctx, view) })
-	for joining := map[int]time.Time{}; ctx.Err() == nil; {
+	for joining := map[int]probation{}; ctx.Err() == nil; {
 		busy, err := h.tend(ctx, view, fence, joining)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("tending the catalog's roster", "error", err)
@@ -59,8 +59,8 @@ func (h *Host) callBack(ctx context.Context, view *member.View) {
 }
 
 // tend makes at most one change, and reports whether more may follow at once.
-// It keeps in joining when each node on the roster that has no vote was first seen without one.
-func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, joining map[int]time.Time) (busy bool, err error) {
+// It keeps joining up to date.
+func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, joining map[int]probation) (busy bool, err error) {
 	// The membership is read between two readings of the roster, and so belongs with it.
 	record, err := h.catalog.Get(ctx, catalog.RosterKey)
 	if err != nil {
@@ -79,7 +79,7 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		return false, err
 	}
 	records, sameRecords, touchRecords := view.Standing()
-	nodes := h.standings(records, r, c, joining)
+	nodes := h.standings(records, r, h.Voters(ctx, c), joining)
 	if slices.Max(r.Nodes()) >= len(nodes) {
 		return true, nil // this node's view is behind the roster
 	}
@@ -122,20 +122,27 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 	return true, nil
 }
 
-func (h *Host) standings(records []member.Node, r recovery.Roster, c recovery.Cluster, joining map[int]time.Time) (nodes []standing) {
+func (h *Host) standings(records []member.Node, r recovery.Roster, voters []int, joining map[int]probation) (nodes []standing) {
 	view := h.view.Load()
 	for _, n := range records {
-		// One that lost its seat for want of a vote is not offered another for as long again.
-		if !r.Holds(n.ID) && time.Since(joining[n.ID]) > 2*lostAfter || c.Votes(n.ID) {
-			delete(joining, n.ID)
-		} else if r.Holds(n.ID) && joining[n.ID].IsZero() {
-			joining[n.ID] = monotonic.Now()
-		}
-		// A node can be up and its member never get going, as with a full disk.
-		lost := overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])
-		nodes = append(nodes, standing{Node: n, live: view.Live(n.ID), lost: lost, maintained: n.Maintained(*h.now.Load()), joining: r.Holds(n.ID) && !c.Votes(n.ID)})
+		s := standing{Node: n, live: view.Live(n.ID), maintained: n.Maintained(*h.now.Load()), joining: r.Holds(n.ID) && !slices.Contains(voters, n.ID)}
+		joining[n.ID] = joining[n.ID].after(s, r.Holds(n.ID), monotonic.Now())
+		down := view.DownSince(n.ID)
+		s.lost = !down.IsZero() && time.Since(down) > lostAfter || joining[n.ID].failed()
+		nodes = append(nodes, s)
 	}
 	return nodes
 }
 
-func overdue(since time.Time) bool { return !since.IsZero() && time.Since(since) > lostAfter }
+// awaitSpread keeps a new cluster's node from serving while the seats are still the founders', since one rack may have most of those.
+// It gives the other nodes a little while to join and name their racks, and the seats longer to move.
+func (h *Host) awaitSpread(ctx context.Context, view *member.View) {
+	for began := monotonic.Now(); time.Since(began) < 10*h.timing().Rejoin(); {
+		r := h.Roster()
+		nodes := h.standings(view.Nodes(), r, r.Nodes(), map[int]probation{})
+		allKnown := time.Since(began) > h.timing().Rejoin() || !slices.ContainsFunc(nodes, func(n standing) bool { return !n.live })
+		if allKnown && r.Next == nil && slices.Max(r.Nodes()) < len(nodes) && reseat(r, nodes) == nil || !sleep.For(ctx, retryAfter) {
+			return
+		}
+	}
+}

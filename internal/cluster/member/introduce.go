@@ -57,10 +57,10 @@ func register(ctx context.Context, c *catalog.Catalog, own Node) error {
 			return nil
 		case own.Generation > n.Generation:
 			n.Generation, n.Addrs = own.Generation, own.Addrs
-		case own.Rack == n.Rack:
+		case own.Rack == n.Rack && !n.Relisted:
 			return nil
 		}
-		n.Rack = own.Rack
+		n.Rack, n.Relisted = own.Rack, false
 		if _, err := c.Commit(ctx, []catalog.Cond{entries[0].Same()}, catalog.PutJSON(entries[0].Key, n)); !errors.Is(err, errs.Conflict) {
 			return err
 		}

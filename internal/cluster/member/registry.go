@@ -64,6 +64,8 @@ type Node struct {
 	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
 	// MaintainedBoot is its process when it was last found safe to stop.
 	MaintainedBoot string `json:"maintained_boot,omitempty"`
+	// Relisted is set if it had been removed before a restore listed it again, and has not run since. It then has nothing that the catalog does not know of.
+	Relisted bool `json:"relisted,omitempty"`
 }
 
 // Maintained reports whether the node is under maintenance.

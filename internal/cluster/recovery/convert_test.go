@@ -77,3 +77,15 @@ func TestAConversionWithoutASeatKeepsTheLastCommit(t *testing.T) {
 		t.Error("no catalog was converted")
 	}
 }
+
+// Nodes 0 and 1 witnessed commit 8 as two of three, while node 3 was being seated. Node 1 then has an old disk.
+func TestAConversionKeepsACommitMadeAmidAChangeOfSeats(t *testing.T) {
+	got := answers{1: witnessOf(7, true), 2: witnessOf(7, true), 3: witnessOf(7, false)}
+	r := Roster{Format: WitnessFormat, Version: 2, Seats: seats(0, 1, 2, 3)}
+	if got.suffice(r) == nil {
+		t.Error("the catalog is converted without node 0, which alone has the commit")
+	}
+	if got[0] = witnessOf(8, true); got.suffice(r) != nil || got.founder(r) != 0 {
+		t.Errorf("with node 0: %v", got.suffice(r))
+	}
+}

@@ -17,7 +17,7 @@ type Disk interface {
 	// SavePromise returns once the promise is synced.
 	SavePromise(incarnation uint64) error
 	// Found starts a member on a copy of the latest log, or of the backup. Its port is shut and its files do not count until Open.
-	Found(Founding) (Member, error)
+	Found(context.Context, Founding) (Member, error)
 	// Join starts an empty member. Its files count once they hold a snapshot, and a learner's once that has been verified.
 	Join(Cluster, uint64) (Member, error)
 	// Prune clears away every log but that of the running member, if there is one.
@@ -130,8 +130,18 @@ type Founding struct {
 	Reached int64 `json:"reached,omitempty"`
 	// Restore is set if commits may be lost.
 	Restore *Restore `json:"restore,omitempty"`
+	// Removed lists the nodes that a restore knows to have been removed, and that do not answer.
+	Removed []int `json:"removed,omitempty"`
 	// FromBackup has a restore use the node's backup instead of its log.
 	FromBackup bool `json:"from_backup,omitempty"`
+	// Lender is set if the log to copy is another node's.
+	Lender *Lender `json:"lender,omitempty"`
+}
+
+// Lender names a promise, and the log that it reported.
+type Lender struct {
+	Replica
+	End Position `json:"end"`
 }
 
 // Restore is an administrator's leave to lose commits, if the catalog cannot recover otherwise.

@@ -12,6 +12,7 @@
 //  6. The roster changes by one node at a time, through a record that names both sets (change.go).
 //
 // A read quorum shares two nodes with every majority, so no commit is lost while one node has an old or empty disk.
+// A majority of nodes that have not restarted will do as well, since none of them can have one.
 package recovery
 
 import (
@@ -85,6 +86,10 @@ type Node struct {
 		leave    Leave
 		// retries is Status.Retries.
 		retries int
+		// failure is Status.Failure.
+		failure string
+		// steady is the incarnation of the last member that had a log, if one has settled and none has since ended by itself.
+		steady uint64
 
 		// These change only during a turn.
 		ready     bool
@@ -105,6 +110,7 @@ type running struct {
 	founded bool
 	// These are guarded by Node.mu. A member is settled once it is its node's only replica, and the old files are gone.
 	votes, settled bool
+	startup        time.Duration
 }
 
 // New returns a node that answers nothing until it is run.
@@ -323,9 +329,16 @@ func (n *Node) start(c Cluster, launch func(id uint64) (Member, error)) (*runnin
 // stop ends the member, if there is one, during a turn.
 func (n *Node) stop() {
 	if m := n.mu.member; m != nil {
+		failed := m.State().Ended
 		m.Stop()
+		hadLog := m.State().HasLog
 		n.load()
 		n.locked(func() {
+			if failed {
+				n.mu.steady = 0
+			} else if hadLog && n.mu.steady != 0 {
+				n.mu.steady = m.incarnation
+			}
 			// If nobody could copy its log, that is still the latest, and would found the next incarnation too.
 			if n.mu.member = nil; m.founded && !m.settled {
 				n.mu.failedAt = monotonic.Now()

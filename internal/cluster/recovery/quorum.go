@@ -23,6 +23,12 @@ func (p Position) Compare(o Position) int {
 	return cmp.Or(cmp.Compare(p.Incarnation, o.Incarnation), cmp.Compare(p.Term, o.Term), cmp.Compare(p.Index, o.Index))
 }
 
+// Continues reports whether a log is later than another, with no restore between them. That would have leapt to the time in microseconds.
+func (p Position) Continues(o Position) bool {
+	const leap = 1 << 16
+	return p.Compare(o) > 0 && p.Incarnation-o.Incarnation < leap
+}
+
 // Stored is what a node's disks hold.
 type Stored struct {
 	// Promise is the earliest incarnation that the node may join.
@@ -119,6 +125,25 @@ func (a answers) founder(r Roster) int {
 	return latest
 }
 
+// borrower returns a node that can found in the place of one that is unfit.
+func (a answers) borrower(r Roster) (node int, ok bool) {
+	fit, _ := a.split(r.founders(), func(s Status) bool { return !s.Unfit })
+	if fit == nil {
+		return 0, false
+	}
+	return fit[0], true
+}
+
+// failure returns why the catalog did not come back when that was last tried, if any node knows.
+func (a answers) failure() error {
+	for _, node := range slices.Sorted(maps.Keys(a)) {
+		if a[node].Failure != "" {
+			return errs.Unavailable.Errorf("%s", a[node].Failure)
+		}
+	}
+	return nil
+}
+
 const acceptLoss = "If they are gone for good, see `chirpdb catalog restore --help`"
 
 // suffice returns nil if the latest log among the answers must hold every commit made under a roster.
@@ -134,6 +159,9 @@ func (a answers) suffice(r Roster) error {
 		return errs.Unavailable.Errorf("nodes %v are not new, but no log of the catalog has been found: bring back the members' disks. %s", used, acceptLoss)
 	}
 	for _, seats := range r.sets() {
+		if steady, _ := a.split(seats, func(s Status) bool { return s.Steady }); len(steady) >= Majority(len(seats)) {
+			continue
+		}
 		if up, missing := a.split(seats, anyStatus); len(up) < readQuorum(len(seats)) {
 			return errs.Unavailable.Errorf("the catalog needs %d of nodes %v to recover, and nodes %v do not answer: start them with this release, even with empty disks. %s",
 				readQuorum(len(seats)), nodesOf(seats), missing, acceptLoss)
@@ -150,6 +178,7 @@ func (a answers) suffice(r Roster) error {
 //
 // Invariant: a seat may be missing only if a read quorum remembers a commit, so that one knows of the last even if another has an old disk.
 // At most one may be missing, since two could be a majority of the members, and still be serving under that release.
+// None of four may be, if the seats have ever changed: the last commit may have been witnessed by two of three, or three of five.
 func (a answers) sufficeToConvert(r Roster) error {
 	problem := ""
 	best, ok := a.latest(r)
@@ -157,7 +186,8 @@ func (a answers) sufficeToConvert(r Roster) error {
 		converted := s.Log != nil && s.Log.Incarnation > r.Restored // by an attempt that was cut short
 		return !s.Outdated && (converted || s.Witnessed != Position{})
 	})
-	if _, missing := a.split(r.Seats, anyStatus); len(missing) > 1 || missing != nil && len(remember) < readQuorum(len(r.Seats)) {
+	changed := len(r.Seats) == 4 && r.Version > 1
+	if _, missing := a.split(r.Seats, anyStatus); len(missing) > 1 || missing != nil && (changed || len(remember) < readQuorum(len(r.Seats))) {
 		problem = fmt.Sprintf("nodes %v do not answer: start them with this release", missing)
 	} else if ahead, _ := a.split(r.Seats, func(s Status) bool { return !ok || a[best].Log.Compare(s.Witnessed) < 0 }); ahead != nil {
 		problem = fmt.Sprintf("no log has all the commits that nodes %v witnessed: bring back the members' disks", ahead)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	}
 	if err != nil || !stuck || got.any(func(s Status) bool { return s.Coordinating }) {
 		l.due = time.Time{}
-		return errors.Join(err, l.inTurn(ctx, func() error { l.reload(); return nil }))
+		return errors.Join(cmp.Or(err, got.failure()), l.inTurn(ctx, func() error { l.reload(); return nil }))
 	}
 	if l.due.IsZero() {
 		l.due = monotonic.Now()
@@ -42,16 +43,17 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	lower, _ := got.split(r.All(), func(s Status) bool { return s.From.Node < self })
 	_, missing := got.split(r.All(), anyStatus)
 	if time.Since(l.due) < time.Duration(len(lower)+min(len(missing), 1))*t.stagger() || monotonic.Now().Before(l.resume) {
-		return l.Trouble()
+		return got.failure()
 	}
 	if len(missing) > 0 && l.overtaken(ctx, got, time.Duration(len(lower))*t.stagger()+rand.N(t.stagger()/2)) {
-		return l.Trouble()
+		return got.failure()
 	}
 	l.due = time.Time{}
 	l.locked(func() { l.mu.coordinating = true })
 	defer l.locked(func() { l.mu.coordinating = false })
 	if err = l.recover(ctx, r, got, restore); err != nil {
 		l.cfg.Log.Warn("a recovery of the catalog failed, and will be tried again", "error", err)
+		l.locked(func() { l.mu.failure = err.Error() })
 	}
 	l.backOff() // even after a success, since its members may all fail
 	return err
@@ -95,7 +97,8 @@ func (a answers) stuck(r Roster, promise uint64, t Timing) bool {
 	seats := r.founders()
 	absent, _ := a.split(seats, idle)
 	waiting, _ := a.split(seats, func(s Status) bool { return idle(s) || s.overdue(t) })
-	return len(absent) >= logQuorum(len(seats)) || len(waiting) >= readQuorum(len(seats))
+	steady, _ := a.split(seats, func(s Status) bool { return s.Steady && slices.Contains(waiting, s.From.Node) })
+	return len(absent) >= logQuorum(len(seats)) || len(waiting) >= readQuorum(len(seats)) || len(steady) >= Majority(len(seats))
 }
 
 // recover founds a new incarnation with the nodes that have just answered.
@@ -110,28 +113,31 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 		incarnation = max(incarnation, uint64(max(now.UnixMicro(), 0)), uint64(restore.Revision)+1)
 		maps.DeleteFunc(up, func(node int, _ Status) bool { return restore.givesUp(node) })
 	}
-	asking, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
-	defer cancel()
-	promises := gather(slices.Collect(maps.Keys(up)), func(Status) bool { return false }, func(node int) (Status, error) {
-		return l.cfg.Network.Promise(asking, node, incarnation)
-	})
+	promises, refused := l.gatherPromises(ctx, slices.Collect(maps.Keys(up)), incarnation)
 	f := Founding{Cluster: Cluster{Incarnation: incarnation}, Roster: r, Reached: promises.reached()}
 	switch err := l.suffice(promises, r); {
 	case err == nil:
 		founder := promises.founder(r)
 		if !promises[founder].hasEntries() {
 			f.Roster.Founding = promises[founder].ID
+		} else if borrower, ok := promises.borrower(r); ok && promises[founder].Unfit {
+			f.Lender, founder = &Lender{Replica{ID: promises[founder].ID}, *promises[founder].Log}, borrower
 		}
 		return l.found(ctx, f, founder, promises)
-	case restore == nil:
-		return err
+	case restore == nil || refused != nil && l.suffice(up, r) == nil:
+		return cmp.Or(refused, err)
 	}
 	if err := promises.sufficeToRestore(r, *restore); err != nil {
-		return err
+		return cmp.Or(refused, err)
 	}
 	f.Restore, f.Roster = restore, Roster{Format: Format, Founding: r.Founding, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
+	}
+	for _, node := range slices.Sorted(maps.Keys(restore.Removed)) {
+		if _, answers := up[node]; !answers && restore.stillRemoved(node, r) {
+			f.Removed = append(f.Removed, node)
+		}
 	}
 	if founder, hasLog := promises.latest(r); hasLog && promises[founder].hasEntries() && !l.provedOlder(promises, r) {
 		return l.found(ctx, f, founder, promises)

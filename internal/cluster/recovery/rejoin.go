@@ -60,6 +60,7 @@ func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
 			return true, err
 		}
 		l.locked(func() { m.settled, l.mu.damagedAt, l.mu.foundAt, l.mu.retries = true, time.Time{}, time.Time{}, 0 })
+		l.locked(func() { l.mu.steady = m.incarnation })
 		l.cfg.Log.Info("the catalog member on this node votes", "incarnation", m.incarnation)
 	}
 	l.checked, l.version, l.rest = monotonic.Now(), r.Version, 0
@@ -124,6 +125,6 @@ func (l *loop) dropRestore(ctx context.Context) error {
 		}
 	}
 	l.restoring, l.restore = false, nil
-	l.locked(func() { l.mu.backups = map[int]int64{l.cfg.Self.Node: 0} })
+	l.locked(func() { l.mu.backups, l.mu.failure = map[int]int64{l.cfg.Self.Node: 0}, "" })
 	return nil
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -95,6 +96,7 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 		why := errors.New("its process ended")
 		if m.State().Full {
 			why = ErrFull
+			l.locked(func() { l.mu.failure = fmt.Sprintf("the member on node %d ended: %v", l.cfg.Self.Node, why) })
 		}
 		return true, errors.Join(why, l.stopIfRunning(ctx, m))
 	}

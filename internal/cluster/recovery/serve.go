@@ -28,7 +28,7 @@ type Greeting struct {
 type Status struct {
 	Greeting
 	Stored
-	// ID is set in a promise. The node keeps it only in memory, so no later process can use it.
+	// ID is for its next member, and changes with each promise. The node keeps it only in memory, so no later process can use it.
 	ID uint64 `json:"id,omitempty"`
 	// Reached is the latest Backup that the node has heard of.
 	Reached int64     `json:"reached,omitempty"`
@@ -37,8 +37,14 @@ type Status struct {
 	Sought []Seat `json:"sought,omitempty"`
 	// Coordinating is set while the node leads a recovery.
 	Coordinating bool `json:"coordinating,omitempty"`
-	// Unfit is set if it has lately failed to found an incarnation.
+	// Unfit is set if it has lately failed to found an incarnation, or would be far slower at it than another.
 	Unfit bool `json:"unfit,omitempty"`
+	// Saving is set in a promise, and is how long its disk took over that.
+	Saving time.Duration `json:"saving,omitempty"`
+	// Steady is set if its log is that of a member of this very process, and so can't be from an old disk.
+	Steady bool `json:"steady,omitempty"`
+	// Failure says why its last recovery or member failed, until the catalog runs.
+	Failure string `json:"failure,omitempty"`
 
 	// The rest describes its member. Incarnation is 0 if it has none.
 	Incarnation uint64 `json:"incarnation,omitempty"`
@@ -49,12 +55,17 @@ type Status struct {
 	Lag        Lag           `json:"lag,omitzero"`
 	// TakesPart is set if it has a leader and a log that counts.
 	TakesPart bool `json:"takes_part,omitempty"`
+	// Startup is how long it took to make its files.
+	Startup time.Duration `json:"startup,omitempty"`
 	// Retries is how many of the node's members in a row a recovery has ended for taking too long.
 	Retries int `json:"retries,omitempty"`
 }
 
-// overdue reports whether the member has had its time to find a leader. That doubles with each try, so that slow disks get enough in the end.
-func (s Status) overdue(t Timing) bool { return s.Leaderless>>s.Retries >= t.leaderless() }
+// overdue reports whether the member has had its time to find a leader. That is no less than another would take to start,
+// and doubles with each try, so that slow disks get enough in the end.
+func (s Status) overdue(t Timing) bool {
+	return s.Leaderless>>s.Retries >= max(t.leaderless(), min(s.Startup, t.founding()))
+}
 
 // greeting is called with mu held.
 func (n *Node) greeting() Greeting {
@@ -72,6 +83,7 @@ func (n *Node) status() (Status, error) {
 		return Status{}, n.notReady()
 	}
 	s := Status{Greeting: n.greeting(), Stored: n.mu.stored, Coordinating: n.mu.coordinating, Retries: n.mu.retries, Clock: monotonic.Now()}
+	s.ID, s.Failure = n.mu.unused, n.mu.failure
 	s.Reached = slices.Max(slices.Collect(maps.Values(n.mu.backups)))
 	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
@@ -82,18 +94,21 @@ func (n *Node) status() (Status, error) {
 		state := m.State()
 		if state.HasLog {
 			s.Log, s.Outdated = &Position{Incarnation: m.incarnation}, false
+		} else {
+			m.startup = max(0, state.Copied.Sub(m.started))
 		}
 		if state.Learner {
 			state.Leaderless = m.started // the voters speak for their leader
 		}
 		if !state.Ended {
 			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
-			s.Lag, s.TakesPart = state.Lag, s.HasLeader && state.HasLog
+			s.Lag, s.Startup, s.TakesPart = state.Lag, m.startup, s.HasLeader && state.HasLog
 			if !s.HasLeader {
 				s.Leaderless = min(time.Since(state.Leaderless), time.Since(state.Copied))
 			}
 		}
 	}
+	s.Steady = n.mu.steady != 0 && s.Log != nil && s.Log.Incarnation >= n.mu.steady && !s.Outdated
 	return s, nil
 }
 
@@ -180,19 +195,32 @@ func (n *Node) Promise(ctx context.Context, incarnation uint64) (s Status, err e
 		if n.reload(); incarnation == n.mu.stored.Promise {
 			return errs.Conflict.Errorf("node %d has already promised incarnation %d", n.cfg.Self.Node, incarnation)
 		}
+		began := monotonic.Now()
 		if err := n.savePromise(incarnation); err != nil {
 			return err
 		}
+		saving := time.Since(began)
 		if own, _ := n.status(); own.overdue(n.cfg.Timing()) && !n.Settled() { // it is ready during a turn
 			n.locked(func() { n.mu.retries++ })
 		}
 		n.stop()
 		n.locked(func() { n.mu.unused = newID(n.cfg.Self.Node) })
 		s, err = n.status()
-		s.ID = n.mu.unused
+		s.Saving = saving
 		return err
 	})
 	return s, err
+}
+
+// WhilePromised runs f during a turn, if the promise with some id is the node's last, and its log is as that reported.
+func (n *Node) WhilePromised(ctx context.Context, id uint64, f func()) error {
+	return n.inTurn(ctx, func() error {
+		if n.mu.unused != id {
+			return errs.Conflict.Errorf("node %d has restarted, or promised a later incarnation", n.cfg.Self.Node)
+		}
+		f()
+		return nil
+	})
 }
 
 // Found founds an incarnation that this node has promised, and returns the roster that its log ends
@@ -200,7 +228,10 @@ func (n *Node) Promise(ctx context.Context, incarnation uint64) (s Status, err e
 func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 	var m *running
 	err := n.inTurn(ctx, func() (err error) {
-		m, err = n.start(f.Cluster, func(uint64) (Member, error) { return n.cfg.Disk.Found(f) })
+		m, err = n.start(f.Cluster, func(uint64) (Member, error) { return n.cfg.Disk.Found(ctx, f) })
+		if err != nil && !errors.Is(err, errs.Conflict) {
+			n.locked(func() { n.mu.failedAt = monotonic.Now() })
+		}
 		return err
 	})
 	if err != nil {
@@ -223,7 +254,7 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 			return result, nil
 		}
 	}
-	damaged := m.State().Damaged && !f.FromBackup
+	damaged := m.State().Damaged && !f.FromBackup && f.Lender == nil
 	n.locked(func() {
 		if damaged {
 			n.mu.damagedAt = monotonic.Now()

@@ -36,6 +36,8 @@ type world struct {
 	// clusters holds each incarnation's membership, and its committed log.
 	clusters map[uint64]*simCluster
 	used     map[uint64]bool
+	// lent has the log that each promise reported, by its id.
+	lent map[uint64]simLog
 	// acknowledged is every commit that a client has been told of.
 	acknowledged []int
 	serial       int
@@ -84,6 +86,8 @@ type machine struct {
 	cut     bool
 	// failing has every member that joins end at once.
 	failing bool
+	// full has it found nothing.
+	full bool
 	// stalling has every founder wait for ever.
 	stalling bool
 	// walled has its members reach no other, though its node does.
@@ -92,6 +96,8 @@ type machine struct {
 	skew time.Duration
 	// sync is how long its disk takes for each of a member's syncs.
 	sync time.Duration
+	// electing is how much longer still its members take to have a leader.
+	electing time.Duration
 }
 
 // process is one run of a node. Once it has crashed, nothing that it does has any effect.
@@ -133,7 +139,7 @@ func upTo(n int) (nodes []int) {
 
 // newWorld makes a new cluster of some nodes, and one more machine that is yet to join. It starts none.
 func newWorld(t *testing.T, nodes int) *world {
-	w := &world{t: t, leave: DespiteSilence, clusters: map[uint64]*simCluster{}, used: map[uint64]bool{}}
+	w := &world{t: t, leave: DespiteSilence, clusters: map[uint64]*simCluster{}, used: map[uint64]bool{}, lent: map[uint64]simLog{}}
 	first := Roster{Format: Format, Seats: seats(upTo(nodes)...)}
 	for node := range nodes + 1 {
 		m := &machine{files: files{kept: map[uint64]simLog{}, roster: first}}
@@ -333,6 +339,9 @@ func (d simDisk) Load() (s Stored) {
 }
 
 func (d simDisk) SavePromise(incarnation uint64) error {
+	var sync time.Duration
+	d.do(func() { sync = d.machines[d.number].sync })
+	time.Sleep(3 * sync)
 	return d.step(func() error { d.files().promise = incarnation; return nil })
 }
 
@@ -355,7 +364,7 @@ func (d simDisk) launch(c Cluster, id uint64, draft func() *simCluster) (Member,
 		}
 		d.used[id], m.draft = true, draft()
 		sync := d.machines[d.number].sync
-		m.made, m.ready = time.Now().Add(syncsToStart*sync), time.Now().Add((syncsToStart+syncsToElect)*sync)
+		m.made, m.ready = time.Now().Add(syncsToStart*sync), time.Now().Add((syncsToStart+syncsToElect)*sync+d.machines[d.number].electing)
 		if m.failed = m.draft == nil && d.machines[d.number].failing; !m.failed {
 			d.member = m
 		}
@@ -367,9 +376,16 @@ func (d simDisk) Join(c Cluster, id uint64) (Member, error) {
 	return d.launch(c, id, func() *simCluster { return nil })
 }
 
-func (d simDisk) Found(f Founding) (Member, error) {
+func (d simDisk) Found(_ context.Context, f Founding) (Member, error) {
+	var full bool
+	if d.do(func() { full = d.machines[d.number].full }); full {
+		return nil, ErrFull
+	}
 	return d.launch(f.Cluster, f.ID, func() *simCluster {
 		log, _ := d.files().latest()
+		if f.Lender != nil {
+			log = d.lent[f.Lender.ID]
+		}
 		if log.end = (Position{Incarnation: f.Incarnation, Term: 1, Index: 1}); log.roster.Format == 0 || f.Restore != nil {
 			log.roster = f.Roster
 		}
@@ -452,7 +468,11 @@ func (n simNetwork) Greet(ctx context.Context, node int, in Greeting) (Status, e
 }
 
 func (n simNetwork) Promise(ctx context.Context, node int, incarnation uint64) (Status, error) {
-	return send(n, node, func(to *Node) (Status, error) { return to.Promise(ctx, incarnation) })
+	return send(n, node, func(to *Node) (Status, error) {
+		s, err := to.Promise(ctx, incarnation)
+		n.do(func() { n.lent[s.ID], _ = n.machines[node].latest() })
+		return s, err
+	})
 }
 
 func (n simNetwork) Found(ctx context.Context, node int, f Founding) (Roster, error) {

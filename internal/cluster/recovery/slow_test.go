@@ -26,3 +26,31 @@ func TestARecoveryEndsHoweverSlowTheSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryDoesNotWaitForOneSlowNodeToFoundIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 3)
+		w.do(func() {
+			w.crash(0, 1, 2)
+			w.machines[0].sync = time.Second
+			w.start(0, 1, 2)
+		})
+		if began := time.Now(); !w.serves(seats(0, 1, 2)) || time.Since(began) > syncsToStart*time.Second {
+			t.Errorf("it took %s", time.Since(began))
+		}
+	})
+}
+
+func TestEachRecoveryGivesItsElectionLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 3)
+		w.do(func() {
+			w.crash(0, 1, 2)
+			for _, m := range w.machines {
+				m.electing = 3 * Timing(election).leaderless()
+			}
+			w.start(0, 1, 2)
+		})
+		w.await(seats(0, 1, 2))
+	})
+}

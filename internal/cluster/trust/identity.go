@@ -45,6 +45,9 @@ func NewIdentity(own Pair, nodesCert, usersCert []byte) (*Identity, error) {
 // Self returns who this identity is.
 func (id *Identity) Self() Peer { return peerOf(id.own.Leaf) }
 
+// Issuer returns the name of the authority that signed its certificate.
+func (id *Identity) Issuer() string { return id.own.Leaf.Issuer.CommonName }
+
 // Server returns the settings of a port for nodes and users.
 func (id *Identity) Server() *tls.Config {
 	c := id.config()

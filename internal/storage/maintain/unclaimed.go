@@ -219,6 +219,7 @@ func (k *Keeper) unclaimedOn(ctx context.Context, node int) (bool, error) {
 		return true, err
 	}
 	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
+	s.out = slices.DeleteFunc(s.out, func(out int) bool { return k.files.Roster().Nodes[out].Relisted })
 	unsearched := (state.pending() || !s.settled()) && slices.Contains(s.out, node)
 	if unsearched && len(s.out) > replica.LeastMargin {
 		return true, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
