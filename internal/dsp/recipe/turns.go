@@ -36,6 +36,18 @@ func (f *Fold) FirstFrame(subint int64) int64 {
 	return f.edges[subint]
 }
 
+// MostTurnSubints bounds the sub-integrations of whole turns that a request makes, before it is checked. A period that has yet to be predicted may be one sample.
+func (a Args) MostTurnSubints(input signal.Meta) float64 {
+	if a.Turns <= 0 {
+		return 0
+	}
+	samples := 1.0 // in a turn
+	if len(a.OtherPulsars) == 0 && a.Period*input.Rate > samples {
+		samples = a.Period * input.Rate
+	}
+	return float64(input.Samples) / samples / float64(a.Turns) * float64(max(1, len(a.Canonical().DMs))*(1+len(a.OtherPulsars)))
+}
+
 // checkTurns refuses a --turns that can't be met, given the frames in a turn.
 func (r *Recipe) checkTurns(frames float64) error {
 	a := r.Args
@@ -68,6 +80,7 @@ func (f *Fold) cutByTurns(turns int64) (last float64, _ error) {
 		}
 		end = min(end, f.frames)
 		wraps, final := Advance(phase, step, end-1-frame)
+		f.edges = slices.Grow(f.edges, max(0, int(min((turn+wraps)/turns+1, 2*MaxTurnSubints))-len(f.edges)))
 		for next := int64(len(f.edges)) * turns; next <= turn+wraps; next += turns {
 			if len(f.edges) > 2*MaxTurnSubints {
 				return 0, errs.Invalid.Errorf("the predictions give far more turns than their own frequency does: check them")

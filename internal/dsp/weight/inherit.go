@@ -11,7 +11,31 @@ import (
 
 // Inherited returns the gaps to keep with one stored box of a result. Over all
 // its boxes, each stream gets each of the input's gaps once.
+//
+// Stripes share their range. Each takes the gaps of as many consecutive samples as it has, so that it need not look at the others'.
 func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) ([]signal.Gap, error) {
+	if box.Stride == 0 {
+		return inheritedIn(ctx, r, result, box)
+	}
+	length, first := box.To-box.From, ((box.Offset-box.From)%box.Stride+box.Stride)%box.Stride
+	start := func(phase int64) int64 { return box.From + length/box.Stride*phase + min(length%box.Stride, phase) }
+	var all []signal.Gap
+	for _, phases := range [][2]int64{{0, max(0, first+box.Run-box.Stride)}, {first, min(first+box.Run, box.Stride)}} {
+		share := signal.Box{Stream: box.Stream, Streams: box.Streams, From: start(phases[0]), To: start(phases[1])}
+		if share.Len() == 0 {
+			continue
+		}
+		gaps, err := inheritedIn(ctx, r, result, share)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, gaps...)
+	}
+	return all, nil
+}
+
+// inheritedIn is Inherited for a box with no stride.
+func inheritedIn(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) ([]signal.Gap, error) {
 	res := &r.Results[result]
 	m := res.Meta
 	if m.Kind == signal.Series {
@@ -42,7 +66,7 @@ func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box
 	}
 	own := m.GapBounds(box.From, box.To)
 	own.Stream, own.Streams = box.Stream, box.Streams
-	var kept []signal.Gap
+	kept := gaps[:0]
 	for _, g := range gaps {
 		switch {
 		case g.Swept || res.Chirps == nil:
@@ -61,11 +85,7 @@ func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box
 			kept = signal.ClipGaps(kept, []signal.Gap{g}, own)
 		}
 	}
-	// Stripes share their range, so a gap goes to the one that holds its start.
-	return slices.DeleteFunc(signal.MergeGaps(kept), func(g signal.Gap) bool {
-		start := max(box.From, min(g.From, box.To-1))
-		return box.Clip(start, start+1).Len() == 0
-	}), nil
+	return signal.MergeGaps(kept), nil
 }
 
 // inputGaps returns the input's gaps within a box of the transform's samples. If the job takes

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// Planning is outside the budget for tasks, and that of many DMs or channels takes seconds and up to a few hundred MiB.
+// Planning is outside the budget for tasks, and that of many DMs, channels or sub-integrations takes seconds and up to a few hundred MiB.
 // So a node has planningTurns for such requests, and the largest take them all. Small searches
 // are planned in milliseconds, and have as many turns of their own. Other requests never wait.
 const (
@@ -16,6 +16,8 @@ const (
 	fewDMs, fewChirps = 16, 1 << 16
 	// It needs another for so many channels, or so many channels times DMs.
 	channelsPerTurn, chirpsPerTurn = 1 << 17, 1 << 20
+	// The same holds for the sub-integrations of --turns, whose edges are listed.
+	fewSubints, subintsPerTurn = 1 << 16, 1 << 20
 	// A search is small with fewChirps, and up to so many samples times DMs.
 	smallSearch = 1 << 36
 )
@@ -24,13 +26,14 @@ const (
 func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input signal.Meta) (done func(), _ error) {
 	dms := len(args.Canonical().DMs)
 	chirps := max(1, dms) * input.NChan
-	if dms <= fewDMs && chirps <= fewChirps || chirps > recipe.MaxChirps { // the last is refused at once
+	subints := min(args.MostTurnSubints(input), recipe.MaxTurnSubints)
+	if dms <= fewDMs && chirps <= fewChirps && subints <= fewSubints || chirps > recipe.MaxChirps { // the last is refused at once
 		return func() {}, nil
 	}
 	line := s.planning
-	if 0 < chirps && chirps <= fewChirps && input.Samples <= smallSearch/int64(chirps) {
+	if 0 < chirps && chirps <= fewChirps && subints <= fewSubints && input.Samples <= smallSearch/int64(chirps) {
 		line = s.planningSmall
 	}
-	turns := int64(min(1+max(input.NChan/channelsPerTurn, chirps/chirpsPerTurn), planningTurns))
+	turns := int64(min(1+max(input.NChan/channelsPerTurn, chirps/chirpsPerTurn, int(subints)/subintsPerTurn), planningTurns))
 	return func() { line.Release(turns) }, line.Acquire(ctx, turns)
 }

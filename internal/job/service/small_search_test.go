@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -23,4 +25,19 @@ func TestASmallSearchDoesNotWaitWhileALargeOneIsPlanned(t *testing.T) {
 	defer cancel()
 	_, err = s.Explain(ctx, alice, request)
 	c.must(err)
+}
+
+func TestFoldsOfMillionsOfTurnsArePlannedOneAtATime(t *testing.T) {
+	s := &Service{planning: semaphore.NewWeighted(planningTurns), planningSmall: semaphore.NewWeighted(planningTurns)}
+	hours := signal.Meta{NChan: 1, Rate: 1e6, Samples: 8e9}
+	for _, args := range []recipe.Args{{Period: 1e-3, Turns: 1}, {Polyco: "any", Turns: 1}, {Period: 1e-3, Turns: 1000}} {
+		done, err := s.awaitPlanning(t.Context(), args, hours)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if alone := !s.planning.TryAcquire(1); alone != (args.Turns == 1) {
+			t.Errorf("with --turns %d and a period of %g, it is planned alone: %v", args.Turns, args.Period, alone)
+		}
+		done()
+	}
 }

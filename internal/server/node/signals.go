@@ -177,17 +177,20 @@ func (s *services) listGaps(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	list := snapshot.Gaps
-	if c.flag("apart") {
-		list = snapshot.GapsApart
+	page, unwanted := api.GapList{Gaps: []signal.Gap{}}, max(0, skip)
+	for gaps, err := range snapshot.ListGaps(c.ctx, box, c.flag("apart")) {
+		if err != nil {
+			return nil, err
+		}
+		passed := min(unwanted, int64(len(gaps)))
+		gaps, unwanted = gaps[passed:], unwanted-passed
+		room := api.GapsInPage - len(page.Gaps)
+		if page.Gaps = append(page.Gaps, gaps[:min(len(gaps), room)]...); len(gaps) > room {
+			page.Next = int(max(0, skip)) + api.GapsInPage
+			break
+		}
 	}
-	gaps, err := list(c.ctx, box)
-	gaps = gaps[max(0, min(skip, int64(len(gaps)))):]
-	page := api.GapList{Gaps: append([]signal.Gap{}, gaps[:min(len(gaps), api.GapsInPage)]...)}
-	if len(gaps) > api.GapsInPage {
-		page.Next = int(max(0, skip)) + api.GapsInPage
-	}
-	return page, err
+	return page, nil
 }
 
 // boxIn returns the box that a call names, which by default is the whole version.

@@ -24,15 +24,19 @@ func gapsFunction() *view {
 		float("seconds", func(g gap) float64 { return g.snap.SecondsBefore(g.To) - g.snap.SecondsBefore(g.From) }),
 		boolean("swept", func(g gap) bool { return g.Swept }),
 	).and(clockColumns("", func(g gap) (*timed, float64) { return g.snap, g.snap.SecondsBefore(g.From) })...), func(r *reader, e extent, _ []any, each func(gap) bool) error {
-		gaps, err := e.GapsApart(r.live, e.Range(e.from, e.to))
-		for _, g := range gaps {
-			for i := range g.Streams {
-				if !each(gap{g, e.timed, g.Stream + i}) {
-					return nil
+		for gaps, err := range e.ListGaps(r.live, e.Range(e.from, e.to), true) {
+			if err != nil {
+				return err
+			}
+			for _, g := range gaps {
+				for i := range g.Streams {
+					if !each(gap{g, e.timed, g.Stream + i}) {
+						return nil
+					}
 				}
 			}
 		}
-		return err
+		return nil
 	})
 }
 

@@ -31,6 +31,9 @@ type Share struct {
 	Role        int
 }
 
+// mergedAtOnce is about how many gaps a Tally works on together.
+const mergedAtOnce = 1 << 16
+
 // Tally adds up pieces and summaries, which must come in order of time.
 type Tally struct {
 	// Within is the part of the signal whose gaps count.
@@ -100,7 +103,6 @@ func (t *Tally) addSummary(s *Summary) {
 }
 
 func (t *Tally) addPiece(p *replica.Piece) {
-	const mergedAtOnce = 1 << 16
 	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
 		t.settle(p.Box.From)
 	}
@@ -112,18 +114,22 @@ func (t *Tally) addPiece(p *replica.Piece) {
 
 // settle counts the gaps that end before a sample, which no later piece can lengthen.
 func (t *Tally) settle(before int64) {
-	var ended []signal.Gap
-	t.sum.Edges = slices.DeleteFunc(signal.JoinInTime(t.sum.Edges), func(g signal.Gap) bool {
-		final := g.To < before && (!t.hasPast || g.From > t.earlier)
-		if final {
-			ended = append(ended, g)
+	all := signal.JoinInTime(t.sum.Edges)
+	t.left = 0
+	for i, g := range all { // in place, since none of a result's can end before all its stripes have been added
+		if g.To >= before || t.hasPast && g.From <= t.earlier {
+			all[i], all[t.left] = all[t.left], g
+			t.left++
 		}
-		return final
-	})
-	t.left, ended = len(t.sum.Edges), signal.MergeGaps(ended)
-	if len(ended) > 0 {
-		t.sum.GapCount += int64(len(ended))
-		t.sum.GapSamples += signal.Covered(slices.Concat(ended, t.sum.Edges)) - signal.Covered(t.sum.Edges)
+	}
+	ended := signal.MergeGaps(all[t.left:])
+	t.sum.Edges, t.sum.GapCount = all[:t.left], t.sum.GapCount+int64(len(ended))
+	first, reach := 0, int64(0)
+	for i, g := range ended { // in parts that share no time
+		if reach = max(reach, g.To); i+1 == len(ended) || i-first >= max(mergedAtOnce, t.left) && reach <= ended[i+1].From {
+			t.sum.GapSamples += signal.Covered(slices.Concat(ended[first:i+1], t.sum.Edges)) - signal.Covered(t.sum.Edges)
+			first = i + 1
+		}
 	}
 	t.Listed = append(t.Listed, ended[:min(len(ended), t.List)]...)
 	slices.SortStableFunc(t.Listed, func(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) })

@@ -14,7 +14,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
+
+// smallInfo is the bytes of pages beyond which Info waits for a turn. It holds all the gaps of a transpose's result at once.
+const smallInfo = 2 << 20
 
 // Info describes a version and its placement.
 func (r *Reader) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
@@ -37,10 +41,18 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 	}
 	want := snap.within(func(manifest.Totals) bool { return true })
 	whole := func(t manifest.Totals) bool { return t.To <= snap.totals.To }
+	allowance := snap.store.Large.Allow(smallInfo)
+	defer allowance.End()
 	for {
 		at := snap.current.Load()
 		tally := manifest.Tally{Within: snap.Range(0, snap.Samples), Groups: *at.groups, List: api.GapsInInfo}
-		failure := tally.AddPage(at.page, snap.store.Opener(ctx, snap.class, at.groups), want, whole)
+		open := func(file replica.Piece) (*manifest.Page, error) {
+			if err := allowance.Spend(ctx, int(file.Size)); err != nil {
+				return nil, err
+			}
+			return snap.store.Opener(ctx, snap.class, at.groups)(file)
+		}
+		failure := tally.AddPage(at.page, open, want, whole)
 		if failure == nil {
 			return snap.describe(&tally)
 		}

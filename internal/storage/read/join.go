@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -41,10 +42,20 @@ func together(n int, do func(i int) error) error {
 
 // withMembers is Of, with any members open. One that has been dropped is left out, unless holder names a user who has it open.
 func (r *Reader) withMembers(ctx context.Context, v *version.Version, holder string) (*Snapshot, error) {
+	allowance := r.versions.Large.Allow(membersAtOnce)
+	defer allowance.End()
+	return r.openMembers(ctx, v, holder, allowance)
+}
+
+func (r *Reader) openMembers(ctx context.Context, v *version.Version, holder string, allowance *priority.Allowance) (*Snapshot, error) {
 	snap, opened, lacking := r.Of(v, segment.Interactive), make([]*Snapshot, len(v.Members)), make([]error, len(v.Members))
-	err := together(len(v.Members), func(i int) error {
+	load, err := r.loaderOf(ctx, v.Members, allowance)
+	if err != nil {
+		return nil, err
+	}
+	err = together(len(v.Members), func(i int) error {
 		m := v.Members[i]
-		now, err := r.versions.Load(ctx, m.Ref)
+		now, err := load(i)
 		if errors.Is(err, errs.NotFound) {
 			lacking[i] = version.CheckMember(&v.Signal, m, nil)
 			return nil
@@ -58,7 +69,10 @@ func (r *Reader) withMembers(ctx context.Context, v *version.Version, holder str
 				return err
 			}
 		}
-		if opened[i], err = r.withMembers(ctx, now, holder); err == nil {
+		if len(v.Members) > 1 {
+			now.Header = nil // which is most of a member's memory, and the join has its own
+		}
+		if opened[i], err = r.openMembers(ctx, now, holder, allowance); err == nil {
 			lacking[i] = opened[i].lacking
 		}
 		return err
@@ -69,6 +83,26 @@ func (r *Reader) withMembers(ctx context.Context, v *version.Version, holder str
 	snap.adopt(opened)
 	snap.lacking = cmp.Or(lacking...)
 	return snap, nil
+}
+
+// loaderOf is version.Store.Loader for any number of members.
+func (r *Reader) loaderOf(ctx context.Context, members []api.Member, allowance *priority.Allowance) (func(i int) (*version.Version, error), error) {
+	if err := allowance.Spend(ctx, len(members)); err != nil {
+		return nil, err
+	}
+	var loaders []func(int) (*version.Version, error)
+	for some := range slices.Chunk(members, membersAtOnce) {
+		refs := make([]signal.Ref, len(some))
+		for i, m := range some {
+			refs[i] = m.Ref
+		}
+		load, err := r.versions.Loader(ctx, refs)
+		if err != nil {
+			return nil, err
+		}
+		loaders = append(loaders, load)
+	}
+	return func(i int) (*version.Version, error) { return loaders[i/membersAtOnce](i % membersAtOnce) }, nil
 }
 
 // attachMembers is the part of Attach that opens any members. Their handles may be missing.

@@ -50,8 +50,7 @@ func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.G
 	if snap.IsJoin() {
 		return snap.joinedGaps(ctx, box)
 	}
-	from, to := min(box.From, snap.Samples-1), max(box.To, 1)
-	for p, err := range snap.search(ctx, func(t manifest.Totals) bool { return t.Gapped && t.From < to && t.To > from }) {
+	for p, err := range snap.gappedPieces(ctx, box.From, box.To) {
 		if err != nil {
 			return nil, err
 		}
@@ -65,11 +64,8 @@ func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.G
 	return signal.MergeGaps(gaps), nil
 }
 
-// GapsApart is Gaps for a listing, which has each sample once.
-func (snap *Snapshot) GapsApart(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
-	gaps, err := snap.Gaps(ctx, box)
-	if err != nil {
-		return nil, err
-	}
-	return signal.Apart(gaps)
+// gappedPieces yields those that may hold gaps of [from, to).
+func (snap *Snapshot) gappedPieces(ctx context.Context, from, to int64) pieces {
+	from, to = min(from, snap.Samples-1), max(to, 1)
+	return snap.search(ctx, func(t manifest.Totals) bool { return t.Gapped && t.From < to && t.To > from })
 }

@@ -135,6 +135,11 @@ func (r *reading) selection(p *Piece, from, to int64) selection {
 }
 
 func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection) error {
+	release, err := reserveRuns(ctx, r.askedRuns, r.class, sel.mostRuns())
+	if err != nil {
+		return err
+	}
+	defer release()
 	in := r.newArrival(sel)
 	defer in.stored.Release()
 	if len(in.runs) == 0 {
@@ -205,6 +210,26 @@ type sliver struct {
 // readSlivers reads gapless slivers from one node in one request. If that
 // fails or is slow, each is read on its own, with its other copy to turn to.
 func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
+	if r.readTogether(ctx, slivers) == nil {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range slivers {
+		group.Go(func() error { return r.readPiece(ctx, p.Piece) })
+	}
+	return group.Wait()
+}
+
+func (r *reading) readTogether(ctx context.Context, slivers []sliver) error {
+	var runs int64
+	for _, p := range slivers {
+		runs += r.selection(p.Piece, r.box.From, r.box.To).mostRuns()
+	}
+	release, err := reserveRuns(ctx, r.askedRuns, r.class, runs)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var requests []getRequest
 	var parts [][]byte
 	arrivals := make([]arrival, len(slivers))
@@ -216,15 +241,11 @@ func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
 	}
 	attempt, cancel := context.WithTimeout(ctx, r.reads.timeout(totalLen(parts), leastReadTimeout))
 	defer cancel()
-	if _, err := r.get(attempt, parts, requests...); err == nil {
-		for _, in := range arrivals {
-			r.decode(in)
-		}
-		return nil
+	if _, err := r.get(attempt, parts, requests...); err != nil {
+		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, p := range slivers {
-		group.Go(func() error { return r.readPiece(ctx, p.Piece) })
+	for _, in := range arrivals {
+		r.decode(in)
 	}
-	return group.Wait()
+	return nil
 }

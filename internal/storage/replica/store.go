@@ -27,6 +27,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -103,6 +104,8 @@ type Store struct {
 	batchRoom, copyRoom, decodeRoom, windowRoom *spool.Budget
 	detours                                     detours
 	decoded                                     atomic.Int64 // bytes
+	// askedRuns and servedRuns each hold listedRuns, of this node's own reads and of those that it serves.
+	askedRuns, servedRuns *priority.Room
 
 	cache   cache
 	scratch disk.Scratch
@@ -128,6 +131,7 @@ func New(c Config) *Store {
 		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
 	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch
+	s.askedRuns, s.servedRuns = priority.NewRoom(listedRuns), priority.NewRoom(listedRuns)
 	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
 		s.turns.next[role] = rand.IntN(1 << 20)

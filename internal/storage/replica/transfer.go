@@ -270,16 +270,23 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_, _ = io.Copy(io.Discard, r.Body) // only then does net/http notice a caller that leaves
-	var size int64
+	var size, runs int64
+	var class segment.Class
 	for _, request := range requests {
-		size += request.Left
+		size, runs, class = size+request.Left, max(runs, request.mostRuns()), request.Class
 	}
+	release, err := reserveRuns(r.Context(), s.servedRuns, class, runs)
+	if err != nil {
+		httperr.Write(w, err)
+		return
+	}
+	defer release()
 	sent := &noting{w: priority.Sender(r.Context(), w)}
 	out := gatherers.Get().(*bufio.Writer) // joins short runs into one TLS record
 	defer gatherers.Put(out)
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	out.Reset(sent)
-	err := s.getLocal(r.Context(), requests, out)
+	err = s.getLocal(r.Context(), requests, out)
 	if err == nil {
 		err = out.Flush()
 	}

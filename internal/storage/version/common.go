@@ -59,6 +59,20 @@ func commonOf(results []Result) *common {
 	return c
 }
 
+// sharedBytes returns about how many bytes complete has added to a record.
+func (r *Record) sharedBytes() (n int) {
+	if r.Common == nil {
+		return 0
+	}
+	for key, value := range r.Common.parts.Header {
+		n += len(key) + len(value) + len(`"":"",`)
+	}
+	for _, text := range r.Common.parts.Phases[r.Common.Phase] {
+		n += len(text)
+	}
+	return n
+}
+
 // put returns the changes that keep c for the results of an owner, and its holding.
 func (c *common) put(owner uint64, results int) (HoldingID, []catalog.Op) {
 	if c == nil {

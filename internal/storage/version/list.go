@@ -19,6 +19,10 @@ import (
 const (
 	// maxPage is the most signals in a page of a list.
 	maxPage = 1000
+	// A page also ends once its records have pageBytes. Beyond smallPage it waits for a turn.
+	pageBytes, smallPage = 4 << 20, 512 << 10
+	// firstRecords is how many a list reads before it knows how large they are.
+	firstRecords = 64
 	// openAtOnce is how many open ingests a list reads in one call. Each may have hundreds of batches.
 	openAtOnce = 100
 )
@@ -35,7 +39,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 	if r.Trash {
 		index = trashedPrefix
 	}
-	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1, Beside: []string{decidedKey, access.LastChangeKey, catalog.ClosedKey}}
+	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: min(r.Limit+1, firstRecords), Beside: []string{decidedKey, access.LastChangeKey, catalog.ClosedKey}}
 	if r.Name != "" {
 		prefix = index + r.Name + " "
 	}
@@ -49,7 +53,9 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		}
 	}
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
-	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
+	allowance, size := s.Large.Allow(smallPage), 0
+	defer allowance.End()
+	for more := true; more && len(list.Signals) <= r.Limit; {
 		got, err := s.Catalog.Page(ctx, prefix, page)
 		if err != nil {
 			return list, err
@@ -76,7 +82,11 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		if err != nil {
 			return list, err
 		}
+		largest := 1
 		for i, e := range entries {
+			if largest = max(largest, len(e.Value)); len(list.Signals) > r.Limit {
+				break
+			}
 			if !r.Versions && i+1 < len(entries) && supersedes(entries[i+1], e) {
 				continue
 			}
@@ -86,6 +96,9 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			}
 			if err == nil {
 				err = v.refresh(ctx, changes)
+			}
+			if err == nil {
+				err = allowance.Spend(ctx, len(e.Value)+v.sharedBytes())
 			}
 			if err != nil {
 				return list, err
@@ -98,9 +111,12 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			case !r.Versions && last >= 0 && list.Signals[last].Name == v.Name:
 				list.Signals[last] = v.Signal
 			default:
-				list.Signals = append(list.Signals, v.Signal)
+				if list.Signals, size = append(list.Signals, v.Signal), size+len(e.Value)+v.sharedBytes(); size > pageBytes {
+					r.Limit = min(r.Limit, len(list.Signals))
+				}
 			}
 		}
+		page.Limit = min(max(4*page.Limit, r.Limit+1-len(list.Signals)), maxPage+1, pageBytes/largest+1)
 	}
 	if len(list.Signals) > r.Limit {
 		list.Signals = list.Signals[:r.Limit]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -34,6 +35,11 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.recordIn(ctx, ref, entries)
+}
+
+// recordIn is record, given the entries of its recordKeys.
+func (s *Store) recordIn(ctx context.Context, ref signal.Ref, entries []catalog.Entry) (*Version, error) {
 	if entries[0].Rev == 0 {
 		return nil, NotFound(ref)
 	}
@@ -58,6 +64,23 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 // Load reads a numbered version, dropped or not. It reads none of its pages.
 func (s *Store) Load(ctx context.Context, ref signal.Ref) (*Version, error) {
 	return s.load(ctx, ref, s.loadOpen)
+}
+
+// Loader reads the records of up to a few dozen versions in one call. It returns Load for each of them, by its index.
+func (s *Store) Loader(ctx context.Context, refs []signal.Ref) (func(i int) (*Version, error), error) {
+	keys := recordKeys(signal.Ref{})[1:]
+	shared := len(keys)
+	for _, ref := range refs {
+		keys = append(keys, RefKey(RecordPrefix, ref))
+	}
+	entries, err := s.getMany(ctx, keys...)
+	return func(i int) (*Version, error) {
+		v, err := s.recordIn(ctx, refs[i], slices.Concat(entries[shared+i:][:1], entries[:shared]))
+		if err != nil || v.Open || v.Format != Format {
+			return s.Load(ctx, refs[i])
+		}
+		return v, nil
+	}, err
 }
 
 // LoadWithoutTail is Load for a writer of batches, which need not know of the others.

@@ -26,6 +26,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -54,9 +55,14 @@ type Config struct {
 	Leaf int
 }
 
+// largeAtOnce is the size of Store.Large.
+const largeAtOnce = 3
+
 // Store is one node's access to the versions. Any node can do anything.
 type Store struct {
 	Config
+	// Large has the turns of requests that read many megabytes of records or gaps.
+	Large *priority.Room
 
 	groups  atomic.Pointer[placement.Groups]
 	pages   pageCache
@@ -78,5 +84,5 @@ type Store struct {
 func New(c Config) *Store {
 	c.Leaf = cmp.Or(c.Leaf, defaultLeaf)
 	lastSeen, _ := lru.New[string, int64](namesRemembered) // only a size below 1 is refused
-	return &Store{Config: c, lastSeen: lastSeen, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1)}
+	return &Store{Config: c, Large: priority.NewRoom(largeAtOnce), lastSeen: lastSeen, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1)}
 }
