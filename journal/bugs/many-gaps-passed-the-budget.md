@@ -2,8 +2,8 @@
 
 - **Found by.** A model tester who wrote none of the code (bug 318).
 - **How it showed.** With 2 million gaps, one `fft` took every node to about 1,000 MiB, and four first pages of the gaps took one to 1,550.
-- **Cause.** Each stripe of a transpose spans the whole signal, and read all its gaps to keep those that began in it. Each page of the list sorted them all.
-- **Fix.** A stripe keeps the gaps of as many consecutive samples as it has, and reads only those. Readers never depended on which stripe has a gap. The list is made about 32,000 gaps at a time, cut where no gap touches. If one gap spans over 131,072 others, it waits for a turn to hold them.
-- **Wrong guesses, and paths not taken.** Cutting a stripe's range into windows by the number of gaps would let two stripes cut differently, after a move, and lose a gap between them.
-- **Cost.** A long gap of a result is stored in up to one part for each stripe. A late page still goes through the gaps before it. The slow `export` and `plot` that the tester saw once were not tried.
-- **Test.** `TestStripesShareOutTheGapsAndEachReadsOnlyItsOwn`, `TestGapsAreListedAFewAtATime`.
+- **Cause.** Each stripe of a transpose spans the whole signal, and read all its gaps to keep those that began in it. Each page of the list sorted them all. Every node of a job also kept them all in its list of the input's pieces, and tasks reported theirs as JSON.
+- **Fix.** A stripe keeps the gaps of as many consecutive samples as it has, and reads only those. Readers never depended on which stripe has a gap. The list is made about 32,000 gaps at a time, cut where no gap touches. If one gap spans over 131,072 others, it waits for a turn to hold them. Jobs list pieces without their gaps, and report them packed. The `fft` now peaks at 462 MiB, and the pages at 231.
+- **Wrong guesses, and paths not taken.** Mending the stripes alone left the driver at 976 MiB. Cutting a stripe's range into windows by the number of gaps would let two stripes cut differently, after a move, and lose a gap between them.
+- **Cost.** A long gap of a result is stored in up to one part for each stripe. A commit, and `info` of a transpose's result, still hold all of that result's gaps, at up to 150 bytes each; `info` takes a turn for that. A late page still goes through the gaps before it. The slow `export` and `plot` that the tester saw once were not tried.
+- **Test.** `TestStripesShareOutTheGapsAndEachReadsOnlyItsOwn`, `TestGapsAreListedAFewAtATime`, `TestTheGapsOfAResultsStripesAreCountedInParts`.

@@ -50,6 +50,8 @@ type Stage struct {
 	Twins bool `json:"twins,omitempty"`
 	// Broadcast says that many tasks fetch the same small parts of the stage's tiles, so a node should keep those that it has fetched.
 	Broadcast bool `json:"broadcast,omitempty"`
+	// Backed says that the stage's tiles are small, and that to make one again would repeat many tasks of other nodes. So a second node keeps a copy.
+	Backed bool `json:"-"`
 
 	// Along says that the tasks lie in order along the signal, evenly spaced on an
 	// axis from 0 to 1 that all such stages share. Each node gets one unbroken

@@ -9,6 +9,7 @@
 //	sift    Sift the pulses of all blocks, and store the table (sift.go).
 //
 // All but the last lie along the signal, so their tiles are freed as the job goes, and a section saves only pulses.
+// Marks and pulses each depend on seconds of the signal around them, so a second node keeps those.
 // Every tile is sealed, so the table can't miss a task's pulses.
 package search
 
@@ -58,6 +59,7 @@ func New(r *recipe.Recipe, shape flow.Shape, filterbank flow.Program, regions de
 	for stage := p.powerStage - 1; stage <= p.levelStage; stage++ { // the sums, the power, the marks and the levels
 		p.stages[stage].Transient = true
 	}
+	p.stages[p.markStage].Backed, p.stages[p.searchStage].Backed = true, !p.storesSeries
 	if !p.storesSeries {
 		p.stages = append(p.stages, p.describeSift())
 	}

@@ -86,13 +86,20 @@ func (s *Schedule) Accuse(accuser, holder int) bool {
 	return accusers >= 2 || others == 0
 }
 
-// StandDown gives a worker no more tasks until the next Choose. It still serves
+// StandDown gives a worker no more tasks until it is recalled, or the next Choose. It still serves
 // its tiles.
 func (s *Schedule) StandDown(node int) {
 	if w := s.workers[node]; w != nil {
 		w.accuses = node
 	}
 	s.stale = true
+}
+
+// Recall gives tasks again to a worker that StandDown stopped.
+func (s *Schedule) Recall(node int) {
+	if w := s.workers[node]; w != nil && w.accuses == node {
+		w.accuses, s.stale = Nobody, true
+	}
 }
 
 // Stuck reports whether no worker will take a task.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,9 +38,12 @@ type testCluster struct {
 	links   []*rpctest.Node
 	nodes   []*Service
 	stops   []context.CancelFunc
+	dirs    []string
 	input   flowtest.Signal
 	// diskDelays slow each node's disk.
 	diskDelays []atomic.Int64
+	// disksFailed has each node's disk count as failed.
+	disksFailed []atomic.Bool
 	// disksFull has every disk refuse new files.
 	disksFull atomic.Bool
 	// intercept, if set, stands between the wire and a node's job and storage handlers.
@@ -61,7 +66,7 @@ func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...t
 func newClusterUnder(ctx context.Context, t *testing.T, machines []load.Config, memory int64, skews ...time.Duration) *testCluster {
 	nodes := len(machines)
 	skews = append(skews, make([]time.Duration, nodes)...)
-	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes), diskDelays: make([]atomic.Int64, nodes)}
+	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes), diskDelays: make([]atomic.Int64, nodes), disksFailed: make([]atomic.Bool, nodes)}
 	var running sync.WaitGroup
 	for id, link := range c.links {
 		dir := t.TempDir()
@@ -71,7 +76,7 @@ func newClusterUnder(ctx context.Context, t *testing.T, machines []load.Config, 
 		store := store.New(store.Config{Clock: agreed, Config: replica.Config{
 			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers,
 			Disk: func(dir string) segment.Disk {
-				return fillingDisk{slowDisk{segment.Dir(dir), &c.diskDelays[id]}, &c.disksFull}
+				return fillingDisk{slowDisk{failingDisk{segment.Dir(dir), &c.disksFailed[id]}, &c.diskDelays[id]}, &c.disksFull}
 			},
 		}})
 		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, Cores: machines[id].Cores, Machine: machines[id].Machine, DisksBusy: store.Files.Busy})
@@ -96,7 +101,7 @@ func newClusterUnder(ctx context.Context, t *testing.T, machines []load.Config, 
 		for _, run := range []func(context.Context) error{store.Run, monitor.Run, s.Run} {
 			running.Go(func() { _ = run(ctx) })
 		}
-		c.nodes, c.stops = append(c.nodes, s), append(c.stops, stop)
+		c.nodes, c.stops, c.dirs = append(c.nodes, s), append(c.stops, stop), append(c.dirs, dir)
 	}
 	t.Cleanup(running.Wait)
 	c.ingest()
@@ -150,6 +155,18 @@ func (c *testCluster) on(suffix string, f interceptor) {
 		}
 	}
 	c.intercept.Store(&intercept)
+}
+
+// driving waits for a job to have a driver.
+func (c *testCluster) driving(id string) (d *driver) {
+	c.await("the job has a driver", func() bool {
+		return slices.ContainsFunc(c.nodes, func(s *Service) bool { d = s.driverOf(id); return d != nil })
+	})
+	return d
+}
+
+func (c *testCluster) pathOf(file replica.Copy) string {
+	return filepath.Join(c.dirs[file.Node], file.File.String())
 }
 
 func (c *testCluster) kill(node int) {

@@ -2,16 +2,13 @@ package service
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 const (
@@ -63,7 +60,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 		return r.ending(job)
 	})
 	if err != nil {
-		return corruptIfLost(err)
+		return d.noteLost(err)
 	}
 	stopClock()
 	d.conclude(job)
@@ -71,14 +68,6 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 		d.completeRecord(job)
 	}
 	return nil
-}
-
-// corruptIfLost makes rows that were lost before their commit a reason for a new run, since nothing else makes them again.
-func corruptIfLost(err error) error {
-	if _, lost := errors.AsType[*replica.LostError](err); lost {
-		return errs.Corrupt.Errorf("%w", err)
-	}
-	return err
 }
 
 // conclude does what is left once a job is committed.

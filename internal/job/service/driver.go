@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -78,6 +79,8 @@ type driver struct {
 	littered bool
 	// lastJoined has the run that each worker last joined. One that no longer knows that run has restarted.
 	lastJoined map[int]worker.Run
+	// gone has the copies of uncommitted rows that have been found missing.
+	gone map[replica.Copy]bool
 	// spills has the bytes of tiles that each worker had on disk when it joined the last try.
 	spills map[int]int64
 	// offered is the job's seconds in its last transaction, by which that is recognised.
@@ -88,7 +91,7 @@ type driver struct {
 	submitted time.Time
 	enlist    sync.Map // the nodes that were asked to work
 	// tried has the nodes with which a try could run no task. This node may reach
-	// them although they can't reach the rows, so later tries look for others.
+	// them although they can't reach the rows, so later tries prefer others.
 	tried []int
 }
 
@@ -128,7 +131,7 @@ func (s *Service) driverFor(r *record) *driver {
 	d := &driver{
 		Service: s, id: r.ID, epoch: r.Epoch, record: r, serial: int64(r.Epoch) << 40,
 		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), published: make(chan struct{}),
-		calls: make(chan func(*run), 1024), lastJoined: map[int]worker.Run{},
+		calls: make(chan func(*run), 1024), lastJoined: map[int]worker.Run{}, gone: map[replica.Copy]bool{},
 	}
 	switch {
 	case r.needsPlan():
@@ -143,6 +146,7 @@ func (s *Service) driverFor(r *record) *driver {
 	d.tracker.open(r.Job)
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
+	go d.watchCheckpoints(ctx)
 	go d.watchStrain(ctx, s.Clock.Local(r.Started), r.Length)
 	go func() {
 		d.finish(ctx)
@@ -269,7 +273,8 @@ func (r *record) mayStartAfresh() bool { return r.Run > 0 && r.Run-r.Repeats < m
 // freshStartMayHelp reports whether a job that would otherwise fail with an error may succeed from its beginning.
 func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {
 	kind := errs.From(err).Kind
-	return d.crowdedByItself(err) || kind == errs.Corrupt || kind == errs.Unavailable && d.record.Checkpoint != nil && d.Store.ProgressOutOfReach(ctx, d.id, d.record.writer())
+	_, lost := errors.AsType[*replica.LostError](err)
+	return d.crowdedByItself(err) || lost || kind == errs.Corrupt || kind == errs.Unavailable && d.record.Checkpoint != nil && d.Store.ProgressOutOfReach(ctx, d.id, d.record.writer())
 }
 
 // crowdedByItself reports whether an error may be for lack of the room that the job's own lost rows take.
@@ -344,7 +349,13 @@ func (d *driver) runWhole(ctx context.Context, program flow.Program) (gatherer, 
 		return nil, err
 	}
 	reports, err := d.runTasks(ctx, w)
-	return func(results []version.Result) error { return d.check(w.Program, reports.gather(results), results) }, err
+	return func(results []version.Result) error {
+		proofs, err := reports.gather(results)
+		if err != nil {
+			return err
+		}
+		return d.check(w.Program, proofs, results)
+	}, err
 }
 
 // dismiss lets the workers free the present run's tiles.

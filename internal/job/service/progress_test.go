@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -87,6 +88,25 @@ func TestSavedProgressIsMendedThoughNoNodesStateChanges(t *testing.T) {
 		}
 		c.awaitSavedTwice(r)
 	}
+}
+
+func TestSavedProgressIsMendedThoughNothingReadsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, smallMemory)
+	r, release, _ := c.holdLastSection(c.longRequest())
+	defer release()
+	var paths []string
+	for _, p := range c.savedFiles(r) {
+		if lost := p.Copies[0]; lost.Node == r.Checkpoint.Copies[0].Node {
+			paths = append(paths, c.pathOf(lost))
+		}
+	}
+	for _, path := range paths {
+		c.must(os.RemoveAll(path))
+	}
+	c.await("the files are back", func() bool { // a survey would itself find them missing
+		return !slices.ContainsFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
+	})
 }
 
 func TestSavedProgressOutlastsOneLossAfterAnother(t *testing.T) {

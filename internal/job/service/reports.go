@@ -13,10 +13,10 @@ import (
 // reports has the proof and stored pieces of each of a run's finished tasks, and knows
 // which pieces lack a second copy. It does no I/O.
 type reports struct {
-	stages []flow.Stage
-	tasks  [][]*worker.Report
-	nodes  map[int]bool       // that have copies
-	lone   map[flow.Task]bool // tasks that may have pieces with one copy
+	stages          []flow.Stage
+	tasks           [][]*worker.Report
+	nodes, segments map[int]bool       // that have copies
+	lone            map[flow.Task]bool // tasks that may have pieces with one copy
 	// apart reports whether two nodes will do for a piece's copies.
 	apart func(a, b int) bool
 }
@@ -29,7 +29,7 @@ type lonePiece struct {
 }
 
 func newReports(stages []flow.Stage, apart func(a, b int) bool) *reports {
-	r := &reports{stages: stages, apart: apart, nodes: map[int]bool{}, lone: map[flow.Task]bool{}}
+	r := &reports{stages: stages, apart: apart, nodes: map[int]bool{}, segments: map[int]bool{}, lone: map[flow.Task]bool{}}
 	for _, stage := range stages {
 		r.tasks = append(r.tasks, make([]*worker.Report, stage.Tasks))
 	}
@@ -66,13 +66,15 @@ func (r *reports) count(report *worker.Report) {
 	t := report.Task
 	for k, stored := range report.Stored {
 		for _, c := range stored.Piece.Copies {
-			r.nodes[c.Node] = true
+			r.note(c)
 		}
 		if r.lacksCopy(t, k) {
 			r.lone[t] = true
 		}
 	}
 }
+
+func (r *reports) note(c replica.Copy) { r.nodes[c.Node], r.segments[c.Segment] = true, true }
 
 // lacksCopy reports whether a task's piece number k has one copy, and no twin to wait for.
 func (r *reports) lacksCopy(t flow.Task, k int) bool {
@@ -92,27 +94,25 @@ func (r *reports) piece(t flow.Task, k int) replica.Piece {
 	return piece
 }
 
-// lose forgets the copies on some nodes, and returns the tasks that must run again.
-func (r *reports) lose(nodes []int) (redo []flow.Task) {
-	if len(nodes) == 0 {
-		return nil
-	}
-	for _, node := range nodes {
-		delete(r.nodes, node)
-	}
-	isLost := func(c replica.Copy) bool { return slices.Contains(nodes, c.Node) }
+// lose forgets some copies, and returns the tasks that must run again.
+func (r *reports) lose(isLost func(replica.Copy) bool) (redo []flow.Task) {
+	clear(r.nodes)
+	clear(r.segments)
 	for _, stage := range r.tasks {
 		for i, report := range stage {
 			for k := 0; report != nil && k < len(report.Stored); k++ {
 				piece := &report.Stored[k].Piece
-				if !slices.ContainsFunc(piece.Copies, isLost) {
-					continue
+				if slices.ContainsFunc(piece.Copies, isLost) {
+					piece.Copies, r.lone[report.Task] = slices.DeleteFunc(slices.Clone(piece.Copies), isLost), true
 				}
-				if piece.Copies = slices.DeleteFunc(slices.Clone(piece.Copies), isLost); len(piece.Copies) == 0 {
+				if len(piece.Copies) == 0 {
 					stage[i], redo = nil, append(redo, report.Task)
+					delete(r.lone, report.Task)
 					break
 				}
-				r.lone[report.Task] = true
+				for _, c := range piece.Copies {
+					r.note(c)
+				}
 			}
 		}
 	}
@@ -153,7 +153,7 @@ func (r *reports) stored(yield func(worker.Stored) bool) {
 	for s, stage := range r.stages {
 		for _, report := range r.tasks[s][:stage.Tasks/stage.Copies()] {
 			for k, stored := range report.Stored {
-				if !yield(worker.Stored{Result: stored.Result, Piece: r.piece(report.Task, k)}) {
+				if stored.Piece = r.piece(report.Task, k); !yield(stored) {
 					return
 				}
 			}
@@ -162,9 +162,11 @@ func (r *reports) stored(yield func(worker.Stored) bool) {
 }
 
 // gather gives each result its pieces, and returns the proofs.
-func (r *reports) gather(results []version.Result) [][]flow.Proof {
+func (r *reports) gather(results []version.Result) ([][]flow.Proof, error) {
 	for stored := range r.stored {
-		results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+		if err := stored.AddTo(results); err != nil {
+			return nil, err
+		}
 	}
 	proofs := make([][]flow.Proof, len(r.tasks))
 	for s, stage := range r.tasks {
@@ -172,5 +174,5 @@ func (r *reports) gather(results []version.Result) [][]flow.Proof {
 			proofs[s] = append(proofs[s], report.Proof)
 		}
 	}
-	return proofs
+	return proofs, nil
 }

@@ -22,6 +22,10 @@ func storedOn(index int, at int64, sum uint64, nodes ...int) *worker.Report {
 	return &worker.Report{Task: flow.Task{Index: index}, Stored: []worker.Stored{{Piece: piece}}}
 }
 
+func onNodes(nodes ...int) func(replica.Copy) bool {
+	return func(c replica.Copy) bool { return slices.Contains(nodes, c.Node) }
+}
+
 func reportsOf(t *testing.T, stage flow.Stage, all ...*worker.Report) *reports {
 	r := newReports([]flow.Stage{stage}, func(a, b int) bool { return a%100 != b%100 }) // nodes 1 and 101 share a rack
 	for _, report := range all {
@@ -41,7 +45,7 @@ func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
 	}
 	lone[0].Stored = storedOn(1, 1, 8, 2, 3).Stored[0]
 	r.mended(lone)
-	if redo := r.lose([]int{1}); !slices.Equal(redo, []flow.Task{{Index: 2}}) || len(r.takeLone()) > 0 {
+	if redo := r.lose(onNodes(1)); !slices.Equal(redo, []flow.Task{{Index: 2}}) || len(r.takeLone()) > 0 {
 		t.Fatalf("it would redo %v", redo)
 	}
 	if err := r.add(storedOn(2, 0, 9, 3)); !errors.Is(err, errs.Corrupt) {
@@ -51,7 +55,9 @@ func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
 		t.Fatal(err)
 	}
 	results := make([]version.Result, 1)
-	r.gather(results)
+	if _, err := r.gather(results); err != nil {
+		t.Fatal(err)
+	}
 	for i, want := range []*worker.Report{storedOn(0, 0, 7, 0, 3), storedOn(1, 1, 8, 2, 3)} {
 		if got := results[0].Pieces; len(got) != 2 || !slices.Equal(got[i].Copies, want.Stored[0].Piece.Copies) {
 			t.Errorf("the pieces are %+v", got)
@@ -68,7 +74,7 @@ func TestTwinsInOneRackAreCopied(t *testing.T) {
 
 func TestALostSentCopyIsCopiedUnlessBothAreLost(t *testing.T) {
 	r := reportsOf(t, flow.Stage{Tasks: 3}, storedOn(0, 0, 7, 0, 1), storedOn(1, 1, 8, 1, 2), storedOn(2, 2, 9, 0, 3))
-	redo := r.lose([]int{1, 2})
+	redo := r.lose(onNodes(1, 2))
 	if lone := r.takeLone(); !slices.Equal(redo, []flow.Task{{Index: 1}}) || len(lone) != 1 || lone[0].Piece.Copies[0].Node != 0 {
 		t.Errorf("it would redo %v, and copy %+v", redo, lone)
 	}

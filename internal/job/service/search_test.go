@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -76,4 +77,50 @@ func TestASearchFindsAgainThePulsesThatALostNodeHeld(t *testing.T) {
 	c.kill(victim)
 	close(killed)
 	c.verifySearch((victim+1)%4, job.ID)
+}
+
+// Every pulse here depends on all of the recording.
+func TestALateLossCostsASearchOnlyTheLostNodesShare(t *testing.T) {
+	t.Parallel()
+	const nodes = 4
+	c := newCluster(t, nodes, searchMemory)
+	var siftStage int
+	submitted, sifting, killed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(sifting) })
+	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if <-submitted; orderIn(r).Task.Stage == siftStage {
+			arrive()
+			select {
+			case <-killed:
+			case <-r.Context().Done():
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+	request := c.searchRequest()
+	request.MaxWidth, request.DMRange = 2e-3, "0:10:0.5"
+	job := c.submit(request)
+	siftStage = len(job.Stages) - 1
+	close(submitted)
+	<-sifting
+	driver, victim := c.driving(job.ID), 0
+	c.await("the copies are made", func() bool {
+		made := make(chan bool)
+		driver.calls <- func(r *run) {
+			for i := range r.stages[siftStage-1].Tasks {
+				if holder := r.schedule.Holder(flow.Task{Stage: siftStage - 1, Index: i}); holder != r.Peers.Self() {
+					victim = holder
+				}
+			}
+			made <- len(r.backups.waiting)+len(r.backups.underWay) == 0
+		}
+		return <-made
+	})
+	before := driver.tracker.status().TasksRedone
+	c.kill(victim)
+	close(killed)
+	job = c.wait((victim+1)%nodes, job.ID)
+	if c.verify((victim+1)%nodes, job); job.TasksRedone-before > job.Tasks/nodes {
+		t.Errorf("%d of %d tasks were done again", job.TasksRedone-before, job.Tasks)
+	}
 }

@@ -5,12 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -30,8 +34,11 @@ import (
 // mostSections bounds the checkpoints that are asked for, since a new driver reads them all.
 const mostSections = 1 << 12
 
+// A driver surveys its checkpoints every surveyEvery, or less often if that takes more than one part in surveyShare of the time.
+const surveyEvery, surveyShare = 5 * time.Second, 20
+
 // checkpointFormat is raised when checkpoints change within a release.
-const checkpointFormat = 2
+const checkpointFormat = 3
 
 // checkpoint is what one section leaves.
 type checkpoint struct {
@@ -215,12 +222,25 @@ func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
 		progress.Pieces = append(progress.Pieces, stored.Piece)
 	}
 	if err := d.Store.SaveProgress(ctx, progress); err != nil {
-		return corruptIfLost(err)
+		return d.noteLost(err)
 	}
 	*d.record = r
 	d.tracker.update(func(job *api.Job) { job.TasksSaved = r.TasksSaved })
 	d.enter(planned)
 	return nil
+}
+
+// watchCheckpoints looks now and then for the files that the job has saved, which nothing
+// else reads until they are needed. A node that finds one missing has it made again.
+func (d *driver) watchCheckpoints(ctx context.Context) {
+	var took time.Duration
+	for sleep.For(ctx, max(surveyEvery, surveyShare*took)) {
+		began := monotonic.Now()
+		if r, err := d.own(ctx); err == nil && r.Checkpoint != nil && d.Store.ProgressOutOfReach(ctx, d.id, r.writer()) {
+			slog.Warn("some of a job's saved progress is out of reach", "job", d.id)
+		}
+		took = min(time.Since(began), surveyEvery)
+	}
 }
 
 // mayRepeatSection reports whether a failed self-check need cost only the present section.
@@ -262,6 +282,7 @@ func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit f
 func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results []version.Result) error {
 	stages := whole.Stages()
 	proofs := make([][]flow.Proof, len(stages))
+	var damaged error
 	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint) {
 		for _, share := range c.Shares {
 			if proofs[share.Stage] == nil {
@@ -271,12 +292,12 @@ func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results
 		}
 		for _, stored := range c.Stored {
 			if stored.Result != flow.Saved {
-				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+				damaged = cmp.Or(damaged, stored.AddTo(results))
 				results[stored.Result].Saved++
 			}
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, damaged); err != nil {
 		return err
 	}
 	return d.check(whole, proofs, results)

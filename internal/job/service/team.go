@@ -23,6 +23,12 @@ func (r *run) tend() {
 	if slow := r.slowDisks.Swap(nil); slow != nil {
 		r.choice.SlowDisks = *slow
 	}
+	for node, until := range r.resting {
+		if r.clock() > until && r.reachable(node) {
+			delete(r.resting, node)
+			r.schedule.Recall(node)
+		}
+	}
 	stretches := slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.Along })
 	if stage := r.schedule.Stage(); stage > r.reviewed && stage < len(r.stages) && (r.reviewed < 0 || !stretches) {
 		r.reviewed = stage
@@ -30,9 +36,11 @@ func (r *run) tend() {
 	}
 }
 
-// reviewNodes gives the nodes that were dropped another chance, and has the admitter replace those that are down or were tried in vain.
+// reviewNodes gives the nodes that were dropped another chance, and has the admitter replace those that are down.
+// Those that were tried in vain are replaced only as far as there are others.
 func (r *run) reviewNodes() {
-	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) || slices.Contains(r.tried, node) }
+	down := func(node int) bool { return r.shunned[node] || !r.reachable(node) }
+	unfit := func(node int) bool { return down(node) || slices.Contains(r.tried, node) }
 	nodes := slices.DeleteFunc(slices.Clone(r.choice.Nodes), unfit)
 	if lost := len(r.choice.Nodes) - len(nodes); lost > 0 {
 		spare, spared := r.up(), r.Spared()
@@ -43,7 +51,12 @@ func (r *run) reviewNodes() {
 			return unfit(node) || slices.Contains(nodes, node) || slices.Contains(spared, node)
 		})
 		rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
-		if len(spare) > 0 {
+		for _, node := range r.choice.Nodes {
+			if unfit(node) && !down(node) && len(nodes)+len(spare) > 0 && lost > len(spare) {
+				nodes, lost = append(nodes, node), lost-1
+			}
+		}
+		if slices.Sort(nodes); len(spare) > 0 {
 			nodes = r.replace(r.life, vacancy{r.id, admit.Vacancy{Kept: nodes, Lost: lost, Candidates: spare}})
 			slog.Info("a job replaced some nodes", "job", r.id, "lost", lost)
 			r.choice.Nodes = nodes

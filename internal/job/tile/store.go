@@ -68,6 +68,9 @@ func NewSet(sizes []int) (*Set, [][]byte) {
 	return s, tiles
 }
 
+// Len returns the number of tiles.
+func (s *Set) Len() int { return len(s.ends) }
+
 // Discard frees a set that was never given to a store.
 func (s *Set) Discard() { s.buffer.Release() }
 

@@ -14,7 +14,7 @@ const mostListed = 1 << 17
 // Listing has the pieces of an input that are to be read, in order of time. It only
 // tells where tasks are best run, so it may end early.
 type Listing struct {
-	Pieces []replica.Piece
+	Pieces []replica.Piece // without their gaps
 	// Scale is how many pieces each of those stands for. It is 1 if all are listed.
 	Scale float64
 	// reach has, for each piece, the latest end of any piece up to it.
@@ -37,7 +37,7 @@ func (l *Listing) extend(ctx context.Context, input *read.Snapshot, from, to int
 			l.Scale = max(1, float64(to-from)/float64(reach-from)) + 1.0/mostListed
 			return nil
 		case piece.Box.From > listed:
-			reach = max(reach, piece.Box.To)
+			reach, piece.Gaps = max(reach, piece.Box.To), nil
 			l.Pieces, l.reach = append(l.Pieces, piece), append(l.reach, reach)
 		}
 	}

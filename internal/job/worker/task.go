@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -161,8 +162,7 @@ func (t *task) store(ctx context.Context, result int, box signal.Box, size int64
 			defer t.worker.Monitor.Begin(load.Store)(size)
 		}
 		piece, err := write()
-		piece.Gaps = gaps
-		t.report.Stored = append(t.report.Stored, Stored{result, piece})
+		t.report.Stored = append(t.report.Stored, Stored{result, piece, manifest.PackGaps(gaps)})
 		return err
 	})
 }

@@ -117,6 +117,7 @@ func (w *Worker) Routes(mux *http.ServeMux) {
 	w.tiles.Routes(mux)
 	mux.Handle("POST "+JoinPath, rpc.JSON(w.join))
 	mux.Handle("POST "+RunPath, rpc.JSON(w.runTask))
+	mux.Handle("POST "+BackupPath, rpc.JSON(w.backUp))
 	mux.Handle("POST "+ForgetPath, rpc.JSON(func(_ context.Context, id Run) (any, error) {
 		w.forget(id)
 		return nil, nil
@@ -272,6 +273,9 @@ func (w *Worker) do(ctx context.Context, r *run, order Order) (outcome Outcome, 
 	w.Monitor.Observe(stage.Name, stage.Seconds/float64(stage.Tasks), t.computed)
 	if t.kept == nil {
 		t.Keep(nil) // so that the store knows which tasks have been freed
+	}
+	if stage.Backed {
+		t.report.Tiles = t.kept.Len()
 	}
 	w.tiles.Put(r.String(), order.Task, order.Serial, t.kept)
 	w.mu.Lock()

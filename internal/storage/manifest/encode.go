@@ -216,6 +216,30 @@ func (c *codec) members(st *replica.Stripe) {
 	c.failed = c.failed || c.reading && !st.Valid()
 }
 
+// PackedGaps is some gaps as a page stores them, in a quarter of their memory and an eighth of their JSON.
+type PackedGaps []byte
+
+// PackGaps returns nil if there are none.
+func PackGaps(gaps []signal.Gap) PackedGaps {
+	var c codec
+	if len(gaps) > 0 {
+		c.gaps(&gaps)
+	}
+	return c.data
+}
+
+// Unpack is the inverse of PackGaps.
+func (p PackedGaps) Unpack() (gaps []signal.Gap, _ error) {
+	c := codec{data: p, reading: true}
+	if len(p) > 0 {
+		c.gaps(&gaps)
+	}
+	if c.failed || len(c.data) > 0 {
+		return nil, errs.Corrupt.Errorf("a list of gaps is damaged")
+	}
+	return gaps, nil
+}
+
 func (c *codec) gaps(gaps *[]signal.Gap) {
 	for i := range list(c, gaps, 5) {
 		g := &(*gaps)[i]

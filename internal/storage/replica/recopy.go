@@ -16,10 +16,15 @@ import (
 
 const recopyPath = "/node/replica/recopy"
 
-// LostError says that some pieces of a result are LostForGood, before they were committed.
+// LostError says that some pieces of a result lost every copy before they were committed.
 type LostError struct {
 	Result int
 	Boxes  []signal.Box
+	Copies []Copy
+}
+
+func (e *LostError) add(p Piece) {
+	e.Boxes, e.Copies = append(e.Boxes, p.Box), append(e.Copies, p.Copies...)
 }
 
 func (e *LostError) Error() string {
@@ -157,7 +162,7 @@ func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, p
 		case failures[k] == nil:
 			pieces[i] = made[k]
 		case ctx.Err() == nil && LostForGood(found[i]):
-			lost.Boxes = append(lost.Boxes, pieces[i].Box)
+			lost.add(pieces[i])
 		default:
 			return nil, failures[k]
 		}

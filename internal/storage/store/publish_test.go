@@ -224,7 +224,7 @@ func TestOneWrongClockDropsNothingEarly(t *testing.T) {
 	}
 }
 
-func TestALonePieceThatIsLostCallsForANewRun(t *testing.T) {
+func TestALonePieceThatIsLostIsNamed(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), tiny(1)
 	c.commit(version.Register("job"))
@@ -233,7 +233,9 @@ func TestALonePieceThatIsLostCallsForANewRun(t *testing.T) {
 	c.must(err)
 	c.must(c.disks[p.Copies[0].Segment].Remove(p.Copies[0].File.String()))
 	_, _, err = c.stores[0].Files.AddSecondCopies(c.ctx, "job", []replica.Piece{p})
-	c.refused(errs.Corrupt, err)
+	if lost, ok := errors.AsType[*replica.LostError](err); !ok || len(lost.Copies) != 1 || lost.Copies[0] != p.Copies[0] {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestALonePieceIsCopiedAndPublished(t *testing.T) {

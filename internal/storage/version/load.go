@@ -68,14 +68,13 @@ func (s *Store) Load(ctx context.Context, ref signal.Ref) (*Version, error) {
 
 // Loader reads the records of up to a few dozen versions in one call. It returns Load for each of them, by its index.
 func (s *Store) Loader(ctx context.Context, refs []signal.Ref) (func(i int) (*Version, error), error) {
-	keys := recordKeys(signal.Ref{})[1:]
-	shared := len(keys)
+	var keys []string
 	for _, ref := range refs {
 		keys = append(keys, RefKey(RecordPrefix, ref))
 	}
-	entries, err := s.getMany(ctx, keys...)
+	entries, err := s.getMany(ctx, append(keys, recordKeys(signal.Ref{})[1:]...)...) // all but the first are the same for every version
 	return func(i int) (*Version, error) {
-		v, err := s.recordIn(ctx, refs[i], slices.Concat(entries[shared+i:][:1], entries[:shared]))
+		v, err := s.recordIn(ctx, refs[i], slices.Concat(entries[i:i+1], entries[len(refs):]))
 		if err != nil || v.Open || v.Format != Format {
 			return s.Load(ctx, refs[i])
 		}
