@@ -48,6 +48,9 @@ func describeUnlisted(w io.Writer, u *recipe.Unlisted, between string) {
 	if u != nil && u.Rejected > 0 {
 		fmt.Fprintf(w, "rejected%s%d candidates, as interference. --keep-interference lists them; if they are many, --sk or --zap-band may uncover fainter pulses\n", between, u.Rejected)
 	}
+	if u != nil && u.Unseen != "" {
+		fmt.Fprintf(w, "unseen%sno channel could be searched at %s s\n", between, u.Unseen)
+	}
 	if u != nil && u.Warning != "" {
 		fmt.Fprintf(w, "warning%s%s\n", between, u.Warning)
 	}

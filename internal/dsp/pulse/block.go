@@ -115,6 +115,17 @@ func (s *Searcher) NoiseHash(block int64) uint64 {
 	return xxh3.Hash(signal.As[byte](s.undispersed[block-first : min(block+recipe.SearchBlock, s.Samples)-first]))
 }
 
+// Unseen returns a bit for each whole slot of a block in which the undispersed series is empty.
+func (s *Searcher) Unseen(block int64) (slots uint64) {
+	first, _ := s.NeedsUndispersed()
+	for at := block; at >= 0 && at+recipe.SearchSlot <= min(block+recipe.SearchBlock, s.Samples); at += recipe.SearchSlot {
+		if !slices.ContainsFunc(s.undispersed[at-first:][:recipe.SearchSlot], func(sum int32) bool { return sum != 0 }) {
+			slots |= 1 << ((at - block) / recipe.SearchSlot)
+		}
+	}
+	return slots
+}
+
 // liveChannels counts those that have any level but 0 within the reach of one block.
 func (s *Searcher) liveChannels(block Work) (live int) {
 	for i := range s.groups {

@@ -1,13 +1,17 @@
 package search_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"gonum.org/v1/gonum/floats"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/search"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
@@ -86,6 +90,19 @@ func TestWildSamplesHideNoBurst(t *testing.T) {
 		table := r.run(t, job, usualShape).Results[0]
 		r.expect(t, table, bursts[2])
 		check(t, r.verify(t, job, table))
+	}
+}
+
+func TestATableSaysWhereItsSearchSawNothing(t *testing.T) {
+	r := record(4, 2).drop(0.35, 0.4, 0, 4).drop(0.45, 0.5, 0, 2)
+	r.lose(0.2, 0.3)
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.From, a.DMRange = "0.1", "0:100:10" }))
+	unlisted, err := search.Report(job, r.run(t, job, usualShape).Proofs)
+	check(t, err)
+	got := make([]float64, 4)
+	_, err = fmt.Sscanf(unlisted.Unseen+"\n", "%f:%f,%f:%f\n", &got[0], &got[1], &got[2], &got[3])
+	if err != nil || !floats.EqualApprox(got, []float64{0.1, 0.2, 0.25, 0.3}, 0.003) {
+		t.Errorf("the search did not see %q: %v", unlisted.Unseen, err)
 	}
 }
 

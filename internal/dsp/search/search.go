@@ -17,7 +17,7 @@ import (
 // It has up to usualBatches, which would otherwise each fetch the same levels.
 const usualBlocks, usualLevels, usualBatches = 8, 1 << 24, 16
 
-// tally begins the tile of such a task, and its pulses follow.
+// tally begins the tile of such a task, and its pulses follow. A word of unseen slots for each block ends it.
 type tally struct {
 	Blocks, Pulses, Rejected, Crowded int64
 	NoiseHash                         uint64 // the sum of its blocks'
@@ -97,7 +97,7 @@ func (p *program) describeSearch() flow.Stage {
 		s.Name, s.StoreBytes = "series", 4*int64(len(p.DMs))*(p.Stored.To-p.Stored.From)
 		s.Seconds += secondsPerByte * float64(s.StoreBytes)
 	} else { // most blocks have no pulse
-		s.KeepBytes = int64(s.Tasks)*(proof.SealBytes+tallyBytes) + p.blocks()*int64(len(p.Batches))*hitBytes
+		s.KeepBytes = int64(s.Tasks)*(proof.SealBytes+tallyBytes) + p.blocks()*int64(len(p.Batches))*(hitBytes+8)
 	}
 	return p.along(s, reach)
 }
@@ -107,7 +107,7 @@ func (p *program) slabBytes() int { return 2 * slabSamples * pulse.GroupSize(p.P
 
 // mostFoundBytes bounds a task's tile.
 func (p *program) mostFoundBytes() int64 {
-	return proof.SealBytes + tallyBytes + p.taskSamples/recipe.SearchBlock*recipe.MostInBlock*hitBytes
+	return proof.SealBytes + tallyBytes + p.taskSamples/recipe.SearchBlock*(recipe.MostInBlock*hitBytes+8)
 }
 
 func (p *program) searchNeeds(task int) []flow.Need {
@@ -126,10 +126,12 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 	}
 	var all tally
 	var pulses []pulse.Hit
+	var slots []byte
 	for block := searcher.From; block < searcher.To; block += recipe.SearchBlock {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		slots = binary.LittleEndian.AppendUint64(slots, searcher.Unseen(block))
 		for _, batch := range p.bundleOf(t.Index) {
 			found, err := searcher.Search(batch, block)
 			if err != nil {
@@ -145,8 +147,9 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 		}
 	}
 	all.Pulses = int64(len(pulses))
-	tiles, seal := p.keep(t, env, int(tallyBytes+all.Pulses*hitBytes))
+	tiles, seal := p.keep(t, env, int(tallyBytes+all.Pulses*hitBytes)+len(slots))
 	defer seal()
+	copy(tiles[0][len(tiles[0])-len(slots):], slots)
 	if _, err := binary.Encode(tiles[0], binary.LittleEndian, all); err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 	var unlisted recipe.Unlisted
 	var blocks int64
 	var noiseHash uint64
+	var blind unseen
 	sifter, tasks, together := pulse.NewSifter(p.PulseSearch), p.stages[p.searchStage].Tasks, int(max(1, siftedAtOnce/p.mostFoundBytes()))
 	for first := 0; first < tasks; first += together {
 		var parts []flow.Part
@@ -44,12 +45,17 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 			return nil, err
 		}
 		var pulses []pulse.Hit
-		for _, tile := range tiles {
+		for i, tile := range tiles {
 			t, some, err := decodeFindings(tile)
 			if err != nil {
 				return nil, err
 			}
 			pulses = append(pulses, some...)
+			if slots := tile[tallyBytes+t.Pulses*hitBytes:]; (first+i)%len(p.bundles) == 0 { // the lowest DMs stand for all
+				for block := p.work(first + i).From; len(slots) > 0; block, slots = block+recipe.SearchBlock, slots[8:] {
+					blind.add(p.PulseSearch, block, binary.LittleEndian.Uint64(slots))
+				}
+			}
 			blocks += t.Blocks
 			noiseHash += t.NoiseHash
 			unlisted.Rejected += t.Rejected
@@ -62,7 +68,7 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 		return nil, proof.Failed("%d blocks were searched, of %d", blocks, want)
 	}
 	rows, full := sifter.Table()
-	unlisted.Full = full
+	unlisted.Full, unlisted.Unseen = full, blind.text(p.PulseSearch)
 	unlisted.Warn(p.Most)
 	table := env.Scratch(p.tableBytes())
 	signal.EncodePulses(signal.As[float32](table), rows)
