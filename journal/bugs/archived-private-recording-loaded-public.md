@@ -9,5 +9,6 @@
   One that came back and has no event goes to `@owner`.
 - **Cost.** A migration, which reads the events, records and versions once, and only on clusters that began before 0.4. Records gain a `gift`.
 - **Tried or left.** The first design compared the times of change alone. But a gift changes that time too, and would have made an unknown "public" look chosen, so a record now says when it was given and when its terms had last been chosen.
-  The migration does not follow an exposed signal that was dumped again and loaded under another name, or exported: those are public signals of their own. Reads are not recorded, so it can't say who read anything.
+  A run on the three real builds showed that the first migration took every archived result for a signal whose event had gone, and restricted public ones: results have no events.
+  It also missed a second dump that was loaded under another name, which it now knows by its checksum. It can't follow samples that were exported or fetched. Reads are not recorded, so it can't say who read anything.
 - **Test.** `TestASignalThatWasArchivedBeforeTheUpgradeLoadsAsPrivateAsItWas`, `TestTheUpgradeRestrictsAndListsWhatAnEarlierOneExposed`, `TestAnExposedSignalWithNoEventIsKeptToItsOwnerUnlessShePublishedIt`.

@@ -41,14 +41,16 @@ func (c *cluster) awaitPurges() {
 	})
 }
 
-// withArchives has only the dumps of raw, which is private to project ann, of its result, and of shown, which is public.
+// withArchives has only the dumps of raw, which is private to project ann, of shown, which is public, and of a result of each.
 // It has been upgraded as by the release that did not look for their terms in the events. mend finishes the upgrade.
 func withArchives(t *testing.T) (c *cluster, loads map[string]func(api.Caller) error, mend func()) {
 	c, loads = newCluster(t, 2).withProjects(), map[string]func(api.Caller) error{}
 	c.ingestTo("raw", "ann")
-	c.ingestTo("shown", "")
+	c.ingest("shown", tiny(2), api.Distribution{})
 	c.derive("result", "raw")
-	for _, name := range []string{"result", "raw", "shown"} {
+	c.derive("between", "shown")
+	c.derive("of-shown", "between")
+	for _, name := range []string{"of-shown", "between", "result", "raw", "shown"} {
 		head, pieces := c.dumpHere(name)
 		for i, id := range head.IDs {
 			head.IDs[i] = idDigits.ReplaceAllString(id, "")
@@ -104,8 +106,10 @@ func TestTheUpgradeRestrictsAndListsWhatAnEarlierOneExposed(t *testing.T) {
 			t.Parallel()
 			c, load, mend := withArchives(t)
 			s := c.stores[0]
-			c.must(errors.Join(load["result, unheeded"](ann), load["raw, unheeded"](ann), load["shown"](ann)))
+			c.must(errors.Join(load["result, unheeded"](ann), load["raw, unheeded"](ann), load["shown"](ann), load["of-shown"](ann)))
 			c.derive("later", "raw")
+			head, pieces := c.dumpHere("raw")
+			c.loadWith(ann, api.LoadOptions{Name: "proof"}, head, pieces)
 			c.must(errors.Join(second(s.Drop(c.ctx, ann, "raw", 0)), second(s.Undrop(c.ctx, ann, "raw", "copy")), second(s.Undrop(c.ctx, ann, "raw", ""))))
 			c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
 			c.expectReaders(eve, map[string]bool{"raw": true, "result": true, "later": true, "copy": true})
@@ -113,8 +117,8 @@ func TestTheUpgradeRestrictsAndListsWhatAnEarlierOneExposed(t *testing.T) {
 			first := c.pause(changing(cutAt), s.upgrader.Step)
 			mend()
 			c.refused(errs.Conflict, first.finish())
-			c.expectListed("copy", "later", "raw", "result")
-			c.expectReaders(eve, map[string]bool{"raw": false, "result": false, "later": false, "copy": false, "shown": true})
+			c.expectListed("copy", "later", "proof", "raw", "result")
+			c.expectReaders(eve, map[string]bool{"raw": false, "result": false, "later": false, "copy": false, "proof": false, "shown": true, "of-shown": true})
 			if got := c.peek("raw").Access; got != (api.Access{Project: "ann"}) {
 				t.Errorf("raw is %s", got)
 			}

@@ -106,29 +106,37 @@ type archives struct {
 	began map[string]api.Access
 	// published has the names that a set has made public since, and returned the versions that have been loaded or copied since.
 	published map[string]bool
-	returned  map[signal.Ref]bool
+	returned  map[signal.Ref]dumpOf
+	// undocumented has the IDs that those versions list, and that may be of recordings whose events have gone.
+	undocumented map[string]bool
 	// witnessed has the IDs that a version from before then lists, and so gave the terms of. later has the other versions, unchanged.
 	witnessed map[string]bool
 	later     map[signal.Ref]amendment
-	upgraded  time.Time
+
+	upgraded, oldestEvent time.Time
 }
 
-// The details of the events that give a signal its first terms, and of a set that makes one public.
+// dumpOf is the version, as NAME@NUMBER, from whose dump another was loaded. It is zero for a copy.
+type dumpOf struct{ ref, checksum string }
+
+// The details of the events that give a signal its first terms, of a load, and of a set that makes one public.
 var (
 	firstTerms  = regexp.MustCompile(`^owner [^,]+, (public|private to its owner|private to project ([^ ;]+))(?: until ([^ ;]+))?`)
+	loadedFrom  = regexp.MustCompile(`; from a dump of (\S+), checksum (\S+)$`)
 	publication = regexp.MustCompile(`^owner [^,]+, public; was owner [^,]*, private`)
 )
 
 func (u *Upgrader) readArchives(ctx context.Context, upgraded time.Time) (*archives, error) {
 	a := &archives{
 		public: map[string]access.Record{}, shared: map[string]bool{}, began: map[string]api.Access{}, published: map[string]bool{},
-		returned: map[signal.Ref]bool{}, witnessed: map[string]bool{}, later: map[signal.Ref]amendment{}, upgraded: upgraded,
+		returned: map[signal.Ref]dumpOf{}, undocumented: map[string]bool{},
+		witnessed: map[string]bool{}, later: map[signal.Ref]amendment{}, upgraded: upgraded,
 	}
 	for e, err := range (event.Log{Catalog: u.versions.Catalog}).Latest(ctx, "") {
 		if err != nil {
 			return nil, err
-		} else if e.Kind == event.Signal {
-			a.note(e)
+		} else if a.oldestEvent = e.Time; e.Kind == event.Signal {
+			a.noteEvent(e)
 		}
 		u.advance(ctx)
 	}
@@ -140,22 +148,39 @@ func (u *Upgrader) readArchives(ctx context.Context, upgraded time.Time) (*archi
 				a.public[id] = *r
 			}
 		}),
-		decodeEach(ctx, u, version.RecordPrefix, func(_ string, r *version.Record) {
-			if !r.Created.After(upgraded) && !a.returned[r.Ref()] {
-				for _, id := range r.IDs() {
-					a.witnessed[id] = true
-				}
-			} else if !r.Dropped || r.InTrash {
-				a.later[r.Ref()] = amendment{ID: r.ID, Original: r.Original, Sources: r.Sources, Embargoes: r.Embargoes}
-			}
-		}))
+		decodeEach(ctx, u, version.RecordPrefix, a.noteVersion))
 }
 
-func (a *archives) note(e api.Event) {
+func (a *archives) noteVersion(_ string, r *version.Record) {
+	_, returned := a.returned[r.Ref()]
+	if !returned && !r.Created.After(a.upgraded) {
+		for _, id := range r.IDs() {
+			a.witnessed[id] = true
+		}
+		return
+	}
+	if !r.Dropped || r.InTrash {
+		a.later[r.Ref()] = amendment{ID: r.ID, Original: r.Original, Sources: r.Sources, Embargoes: r.Embargoes}
+	}
+	// Results have no events, and no terms until they are set. So a source with no event was a result, unless the events don't reach back so far.
+	if returned && r.Made == nil {
+		a.undocumented[r.ID] = true
+	} else if returned && r.Created.Before(a.oldestEvent) {
+		for _, id := range r.Sources {
+			a.undocumented[id] = true
+		}
+	}
+}
+
+func (a *archives) noteEvent(e api.Event) {
 	ref, since := signal.Ref{Name: e.Name, Version: e.Version}, e.Time.After(a.upgraded)
 	switch {
-	case since && (e.Action == "load" || e.Action == "undrop" && copyDetail.MatchString(e.Detail)):
-		a.returned[ref] = true
+	case since && e.Action == "undrop" && copyDetail.MatchString(e.Detail):
+		a.returned[ref] = dumpOf{}
+	case since && e.Action == "load":
+		if from := loadedFrom.FindStringSubmatch(e.Detail); from != nil {
+			a.returned[ref] = dumpOf{from[1], from[2]}
+		}
 	case since && e.Action == "set" && publication.MatchString(e.Detail):
 		a.published[e.Name] = true
 	case !since && (e.Action == "load" || e.Action == "ingest"):
@@ -178,13 +203,6 @@ func (a *archives) unchosen(r access.Record) bool {
 
 // lostTerms returns the embargoes that records lack, by ID.
 func (a *archives) lostTerms() map[string]api.Embargo {
-	// A signal whose first event has gone may have been private. If it has not come back, its dump will say.
-	back := map[string]bool{}
-	for ref := range a.returned {
-		for _, id := range append([]string{a.later[ref].ID}, a.later[ref].Sources...) {
-			back[id] = true
-		}
-	}
 	lost, families := map[string]api.Embargo{}, map[string]api.Access{}
 	restore := func(r access.Record, terms api.Access) bool {
 		if r.Access = terms; !r.Known() || r.Project == "" || !a.unchosen(r) {
@@ -195,7 +213,7 @@ func (a *archives) lostTerms() map[string]api.Embargo {
 	}
 	for id, r := range a.public {
 		first, known := a.began[id]
-		if !known && back[id] && !strings.Contains(id, ":") {
+		if !known && a.undocumented[id] && !strings.Contains(id, ":") {
 			first.Project = api.OwnerOnly
 		}
 		if restore(r, first) && r.Family != "" {
@@ -206,8 +224,15 @@ func (a *archives) lostTerms() map[string]api.Embargo {
 	for _, r := range a.public {
 		restore(r, families[r.Family])
 	}
-	for _, v := range a.later {
-		restore(a.public[v.ID], lost[v.Original].Access)
+	// A dump of an exposed recording said that it was public, so a load of that is known by its checksum.
+	exposed := map[string]api.Access{}
+	for ref, from := range a.returned {
+		if e, has := lost[from.ref]; has && access.NameOf(from.ref) == ref.Name {
+			exposed[from.checksum] = e.Access
+		}
+	}
+	for ref, v := range a.later {
+		restore(a.public[v.ID], cmp.Or(lost[v.Original].Access, exposed[a.returned[ref].checksum]))
 	}
 	return lost
 }
