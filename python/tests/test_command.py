@@ -50,12 +50,12 @@ def test_none_removes_a_files_key(db, cluster, name, tmp_path):
 
 
 def test_a_pulse_that_was_found_so_far_is_drawn_though_the_recording_is_longer(db, cluster, name, tmp_path):
-    options = "--samples", 200_000, "--bw", 1, "--dm", 100, "--period", 0.012, "--width", 0.000015
+    options = "--samples", 1_500_000, "--bw", 16, "--dm", 100, "--period", 0.03, "--width", 0.0002
     cluster.run("generate", "-o", tmp_path / "a.dada", *options)
     db.ingest_files(name, tmp_path / "a.dada")
     db.search(name, "50:150:50", so_far=True, max_width=0.001, into=f"{name}.whole")
     request = db.info(f"{name}.whole")["made_by"]["request"]
-    db._submit(request | {"input_samples": 1 << 17, "into": f"{name}.found", "key": None}).wait()
+    db._submit(request | {"input_samples": 1 << 20, "into": f"{name}.found", "key": None}).wait()
     db.plot(f"{name}.found", tmp_path / "pulse.png", pulse=0)
     assert (tmp_path / "pulse.png").read_bytes()[1:4] == b"PNG"
 
