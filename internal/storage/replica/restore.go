@@ -47,12 +47,12 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 
 // Overwrite makes a copy on any node, in place of any file of its name.
 func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
-	return s.putWhole(ctx, segment.Interactive, to, true, data)
+	return s.putWhole(ctx, segment.Interactive, to, data)
 }
 
-// putWhole is put for a copy that can go nowhere else.
-func (s *Store) putWhole(ctx context.Context, class segment.Class, to Copy, replace bool, data []byte) error {
+// putWhole is put for a copy that can go nowhere else. It replaces any file of that name, since a call that loses its reply is sent again.
+func (s *Store) putWhole(ctx context.Context, class segment.Class, to Copy, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, s.writes.timeout(int64(len(data)), leastWriteTimeout)+hung)
 	defer cancel()
-	return s.put(ctx, class, to, replace, &source{feed: ready(data)})
+	return s.put(ctx, class, to, true, &source{feed: ready(data)})
 }

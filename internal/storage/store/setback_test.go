@@ -78,7 +78,9 @@ func TestASealIsOnlyPutOffByNodesThatAreLostDuringADrain(t *testing.T) {
 	c.drain(8)
 	c.stopUntilLost(5, 6, 7)
 	c.refused(errs.Unavailable, c.sealing("x", false)(c.ctx))
-	c.start(7)
+	for node := 5; node < 8; node++ {
+		c.start(node)
+	}
 	c.soon(func() error { return errors.Join(c.sealing("x", false)(c.ctx), c.isSealed("x", narrow, true)) })
 }
 

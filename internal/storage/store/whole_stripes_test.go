@@ -1,9 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -39,6 +43,26 @@ func TestAStripeThatIsDealtAgainKeepsNoneOfItsPieces(t *testing.T) {
 	c.must(c.sealing("x", true)(c.ctx))
 	c.expectConsistent()
 	c.must(errors.Join(c.survives("x", 2), c.outlives("x", 2, src)))
+}
+
+func TestASealGoesOnThoughItsParityArrivesTwice(t *testing.T) {
+	c := newChain(t, 8)
+	for node := range c.stores {
+		usual, mux := c.routes[node].Load(), http.NewServeMux()
+		mux.Handle("/", usual)
+		mux.HandleFunc("PUT /node/replica/put", func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if len(body) == 1024 { // parity, whose first reply is lost
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				usual.ServeHTTP(httptest.NewRecorder(), r)
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			usual.ServeHTTP(w, r)
+		})
+		c.routes[node].Store(mux)
+	}
+	c.must(c.sealing("x", true)(c.ctx))
+	c.expectConsistent()
 }
 
 //proves:stripe-whole
