@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -32,7 +33,7 @@ func (e Explanation) Text() string {
 		if p.Chosen {
 			mark = "*"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.Price, costs(p.Cost)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.ifPriced(fmt.Sprintf("%.3f", p.Price)), costs(p.Cost)))
 	}
 	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
 	for _, st := range e.Stages {
@@ -75,13 +76,24 @@ func (e Explanation) Motions() []string {
 	for _, p := range e.Plans {
 		if !p.Chosen {
 			lines = append(lines, fmt.Sprintf("Rejected: %s  (time=%s price=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
-				p.name(), seconds(p.Seconds), seconds(p.Price), p.CPU, p.Disk, p.Network, p.Queue))
+				p.name(), seconds(p.Seconds), p.ifPriced(seconds(p.Price)), p.CPU, p.Disk, p.Network, p.Queue))
 		}
 	}
 	for _, r := range e.Refused {
 		lines = append(lines, fmt.Sprintf("Refused: %s: %s", r.Method, r.Reason))
 	}
 	return lines
+}
+
+// Unplaceable is the price of a plan whose nodes are all down, or that cannot fit the disks. JSON has no infinity.
+const Unplaceable = math.MaxFloat64
+
+// ifPriced returns the text of a plan's price, or a dash if it is Unplaceable.
+func (p Plan) ifPriced(text string) string {
+	if p.Price == Unplaceable {
+		return "-"
+	}
+	return text
 }
 
 // Why sets the winner against the best plan that differs by more than width.
@@ -92,6 +104,8 @@ func Why(plans []Plan, uses int) string {
 	}
 	rival := plans[max(1, slices.IndexFunc(plans, func(p Plan) bool { return p.Placement != won.Placement }))]
 	switch {
+	case rival.Price == Unplaceable:
+		return fmt.Sprintf("There is too little disk, or no node up, for %s.", rival.name())
 	case won.Placement == Rebalance && rival.Placement != Rebalance:
 		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
 			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())

@@ -3,9 +3,9 @@ package admit
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -16,8 +16,6 @@ const (
 	// mostMemory is the largest part of a node's memory that one job reserves. A job that
 	// needs more uses what is free, and spills the rest.
 	mostMemory = 0.45
-	// unplaceable is the price of a plan whose nodes are all down, or that cannot fit the disks. JSON has no infinity.
-	unplaceable = math.MaxFloat64
 )
 
 // node is one node as one job finds it.
@@ -160,7 +158,7 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 		}
 	}
 	if speed == 0 {
-		return plan.Price{Total: unplaceable}
+		return plan.Price{Total: api.Unplaceable}
 	}
 	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first take tasks from the rest
 		wait = longest
@@ -186,7 +184,7 @@ type posting struct {
 // post returns the cheapest nodes for a plan. One that reads through caches takes a set of its width
 // that has the input, or fills another. Those sets never overlap, so a hot input gains only as many as fit the cluster.
 func (v *view) post(b *plan.Alternative) posting {
-	best, width := posting{Price: plan.Price{Total: unplaceable}}, b.Width()
+	best, width := posting{Price: plan.Price{Total: api.Unplaceable}}, b.Width()
 	var taken map[int]bool
 	for _, set := range v.caches {
 		if b.Placement != plan.Cache {
@@ -237,7 +235,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	for k := range prices {
 		p := v.post(&v.alternatives.Plans[k])
 		if v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking {
-			p.Total = unplaceable
+			p.Total = api.Unplaceable
 		}
 		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
 			g.Plan, g.Cached, best = k, p.cached, p
