@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
@@ -119,12 +121,17 @@ func TestAnUnusedSecondCatalogGivesWayToTheFirst(t *testing.T) {
 	for node := range 3 {
 		o.await("", "chirpdb list --cluster image --via %d", node)
 	}
+	var second error
+	if !strings.Contains(o.run("chirpdb project list --cluster image"), "first") {
+		second = errors.New("an unused copy of the administrator's directory is shown an empty catalog")
+	}
 	mount()
 	for node := range 3 {
 		o.start(node)
 	}
 	o.await("first", "chirpdb project list")
 	o.run("ls m0/node/catalog/lost+found/log-*")
+	knownbug.Expect(t, "Reinstalled nodes can still start a second catalog", second)
 }
 
 func TestANodeWithTwoUsedCatalogsKeepsBothAndRefusesToStart(t *testing.T) {
