@@ -26,10 +26,10 @@ const lockFile = "member.lock"
 
 // disks is the node's recovery.Disk.
 type disks struct {
-	host  *Host
-	homes []*home
-	// all has the former homes too.
-	all []*home
+	host *Host
+	// layout grows when a new disk gets its segment.
+	layout atomic.Pointer[layout]
+	former []*home
 	// leftOut has the former homes that are only read.
 	leftOut, doubtful []*home
 	// fixed has floorFile.
@@ -53,13 +53,11 @@ type disks struct {
 
 func newDisks(h *Host) (*disks, error) {
 	lock, err := os.OpenFile(filepath.Join(h.cfg.Dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
-	d := &disks{host: h, lock: lock}
-	for _, dir := range h.cfg.homes() {
-		d.homes = append(d.homes, &home{dir: dir})
-	}
-	d.all, d.fixed = slices.Clone(d.homes), &home{dir: h.cfg.fixed()}
+	d := &disks{host: h, lock: lock, fixed: &home{dir: h.cfg.fixed()}}
+	d.layout.Store(&layout{})
+	d.add(h.cfg.homes(), h.cfg.Segments)
 	for _, dir := range h.cfg.formerHomes() {
-		d.all = append(d.all, &home{dir: dir})
+		d.former = append(d.former, &home{dir: dir})
 	}
 	for _, dir := range h.cfg.LeftOut {
 		d.leftOut = append(d.leftOut, &home{dir: dir, readOnly: true})
@@ -69,6 +67,28 @@ func newDisks(h *Host) (*disks, error) {
 	}
 	return d, err
 }
+
+// layout is Config's Homes and Segments.
+type layout struct {
+	homes    []*home
+	segments map[int]string
+}
+
+// add takes in the homes that are new. The others keep their indexes.
+func (d *disks) add(dirs []string, segments map[int]string) {
+	homes := slices.Clone(d.homes())
+	for _, dir := range dirs {
+		if !slices.ContainsFunc(homes, func(h *home) bool { return h.dir == dir }) {
+			homes = append(homes, &home{dir: dir})
+		}
+	}
+	d.layout.Store(&layout{homes, segments})
+}
+
+func (d *disks) homes() []*home { return d.layout.Load().homes }
+
+// all has the former homes too.
+func (d *disks) all() []*home { return slices.Concat(d.homes(), d.former) }
 
 // awaitLock returns true once no member of an earlier process of this node can be running.
 func (d *disks) awaitLock(ctx context.Context) bool {
@@ -89,13 +109,13 @@ func (d *disks) awaitLock(ctx context.Context) bool {
 
 func (d *disks) limit() time.Duration { return d.host.timing().Hung() }
 
-func (d *disks) home() *home { return d.homes[d.current.Load()] }
+func (d *disks) home() *home { return d.homes()[d.current.Load()] }
 
 // leave moves on from a home, if it is still the one in use.
 func (d *disks) leave(h *home, why error) {
-	i := int32(slices.Index(d.homes, h)) // -1 for a former one
-	if next := (i + 1) % int32(len(d.homes)); next != i && d.current.CompareAndSwap(i, next) {
-		slog.Warn("the catalog member on this node is moving to another directory", "from", h.dir, "to", d.homes[next].dir, "cause", why)
+	i := int32(slices.Index(d.homes(), h)) // -1 for a former one
+	if next := (i + 1) % int32(len(d.homes())); next != i && d.current.CompareAndSwap(i, next) {
+		slog.Warn("the catalog member on this node is moving to another directory", "from", h.dir, "to", d.homes()[next].dir, "cause", why)
 	}
 }
 
@@ -106,7 +126,7 @@ func (d *disks) Load() (s recovery.Stored) {
 	floor, _ := within(d.fixed, d.limit(), func() (recovery.Position, error) { return d.fixed.readFloor(), nil }) // it is zero if it can't be read
 	var latestHome *home
 	var sound, leftOut []storedLog
-	for _, h := range slices.Concat(d.all, d.leftOut) {
+	for _, h := range slices.Concat(d.all(), d.leftOut) {
 		c, err := d.read(h)
 		if err != nil {
 			slog.Warn("reading the catalog's files", "error", err)
@@ -153,7 +173,7 @@ func (d *disks) Load() (s recovery.Stored) {
 		}
 	}
 	// A node's first member starts where its last ran, which may have left a draining segment.
-	if i := slices.Index(d.homes, latestHome); i >= 0 && d.process.Load() == nil && d.promisedAt == nil && d.rank(latestHome) == properHome {
+	if i := slices.Index(d.homes(), latestHome); i >= 0 && d.process.Load() == nil && d.promisedAt == nil && d.rank(latestHome) == properHome {
 		d.current.Store(int32(i))
 	}
 	d.latestHome.Store(latestHome)
@@ -205,7 +225,7 @@ func (d *disks) discard(l storedLog) {
 // SavePromise moves to another home if the one in use cannot take it.
 func (d *disks) SavePromise(incarnation uint64) (err error) {
 	text := sealed(binary.LittleEndian.AppendUint64(nil, incarnation))
-	for range d.homes {
+	for range d.homes() {
 		h := d.home()
 		if d.promisedAt == h && d.promise == incarnation {
 			return nil
@@ -275,7 +295,7 @@ func (d *disks) watch(p Process, h *home) {
 			return
 		case <-time.After(d.limit() / 4):
 		}
-		if err := d.use(h, func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes) > 1 {
+		if err := d.use(h, func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes()) > 1 {
 			d.failedIn(h, err)
 			p.Stop()
 			return
@@ -310,7 +330,7 @@ func (m runningMember) Stop() {
 // Prune only logs a failure. What stays is an old log, which a later one outranks.
 func (d *disks) Prune(restored uint64) {
 	keep := d.running
-	for _, h := range d.all {
+	for _, h := range d.all() {
 		if err := d.use(h, func() error { return h.prune(keep, restored) }); err != nil {
 			slog.Warn("clearing away the catalog's old logs", "error", err)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
@@ -89,6 +90,22 @@ func TestANewNodeKeepsItsMarkUnderOtherOptions(t *testing.T) {
 	for _, cfg := range []Config{{Former: []string{former}}, {LeftOut: []string{former}}} {
 		if d, _ := disksWith(t, cfg); d.Load().Log == nil {
 			t.Errorf("with the mark in %v%v, the node is not new", cfg.Former, cfg.LeftOut)
+		}
+	}
+}
+
+func TestADataDirectoryIsLeftOnceEverySegmentOfItsDiskDrains(t *testing.T) {
+	d, _ := disksWith(t, Config{Fixed: t.TempDir()})
+	view := membertest.New(t, 4, 3).Views[0]
+	d.host.view.Store(view)
+	d.host.cfg.Dir = "/a/node/catalog"
+	d.add(nil, map[int]string{0: "/a/node/segment-0", 1: "/a/node/segment-1", 2: "/b/node/segment-2"})
+	for segment, want := range []bool{false, true} {
+		if err := view.DrainSegment(t.Context(), 0, segment, true); err != nil {
+			t.Fatal(err)
+		}
+		if got := d.rank(&home{dir: d.host.cfg.Dir}) == drainingHome; got != want {
+			t.Errorf("with segments up to %d draining, the data directory is too: %t", segment, got)
 		}
 	}
 }

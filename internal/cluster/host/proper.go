@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -24,17 +25,36 @@ const (
 )
 
 func (d *disks) rank(h *home) int {
-	cfg := d.host.cfg
-	if view := d.host.view.Load(); view != nil && slices.ContainsFunc(view.Node(cfg.Node).Draining, func(id int) bool { return h.isOn(cfg.Segments[id]) }) {
+	if slices.ContainsFunc(d.draining(), func(segment int) bool { return d.isOn(h, segment) }) {
 		return drainingHome
 	}
-	if slices.Contains(cfg.Homes, cfg.Dir) != (h.dir == cfg.Dir) {
+	if cfg := d.host.cfg; slices.Contains(cfg.Homes, cfg.Dir) != (h.dir == cfg.Dir) {
 		return refugeHome
 	}
 	return properHome
 }
 
-func (h *home) isOn(segmentDir string) bool { return filepath.Dir(h.dir) == segmentDir }
+func (d *disks) draining() (segments []int) {
+	if view := d.host.view.Load(); view != nil {
+		segments = view.Node(d.host.cfg.Node).Draining
+	}
+	return segments
+}
+
+// isOn reports whether a home would go with a segment: it is inside that, or is a data directory on a disk whose segments are all draining.
+func (d *disks) isOn(h *home, segment int) bool {
+	dirs := d.layout.Load().segments
+	// A segment is in the node's own directory on its disk.
+	shares := func(id int) bool { return dirs[id] != "" && disk.Within(h.dir, filepath.Dir(filepath.Dir(dirs[id]))) }
+	stays := func(id int) bool { return shares(id) && !slices.Contains(d.draining(), id) }
+	if h.dir == d.host.cfg.Dir && h.dir != d.fixed.dir {
+		return shares(segment) && !slices.ContainsFunc(slices.Collect(maps.Keys(dirs)), stays)
+	}
+	return filepath.Dir(h.dir) == dirs[segment]
+}
+
+// AddHomes takes the Homes and Segments of settings that were made after the node's new disks got their segments.
+func (h *Host) AddHomes(later Config) { h.disks.add(later.Homes, later.Segments) }
 
 // A rest is a time for which no member goes back to a home in which one has failed.
 type rest struct {
@@ -54,9 +74,12 @@ func (d *disks) failedIn(h *home, why error) {
 
 // tendHomes keeps looking at the homes, since a disk may be mounted, mended or drained at any time.
 func (d *disks) tendHomes(ctx context.Context) {
-	for len(d.all) > 1 && sleep.For(ctx, reconcileTick) {
+	for sleep.For(ctx, reconcileTick) {
+		if len(d.all()) == 1 {
+			continue
+		}
 		d.chooseHome()
-		for _, h := range d.all {
+		for _, h := range d.all() {
 			d.markOutdated(h)
 		}
 	}
@@ -65,17 +88,17 @@ func (d *disks) tendHomes(ctx context.Context) {
 // chooseHome has the next member start in the best home that works.
 func (d *disks) chooseHome() {
 	was := d.current.Load()
-	best, log := d.homes[was], ""
+	best, log := d.homes()[was], ""
 	if m := d.member(); m != nil {
 		best, log = m.home, m.dir
 	}
 	from := best
-	for _, h := range d.homes {
+	for _, h := range d.homes() {
 		if d.rank(h) < d.rank(best) && d.canTake(h, log) {
 			best = h
 		}
 	}
-	if (best != from || !from.resting()) && d.current.CompareAndSwap(was, int32(slices.Index(d.homes, best))) && best != d.homes[was] {
+	if (best != from || !from.resting()) && d.current.CompareAndSwap(was, int32(slices.Index(d.homes(), best))) && best != d.homes()[was] {
 		d.host.saveRosterSoon()
 	}
 }
@@ -145,8 +168,8 @@ func (h *Host) Member() (s api.CatalogMember) {
 			s.Refuge = m.home.dir
 		}
 	}
-	for id, dir := range h.cfg.Segments {
-		if slices.ContainsFunc(needed, func(h *home) bool { return h != nil && h.isOn(dir) }) {
+	for id := range d.layout.Load().segments {
+		if slices.ContainsFunc(needed, func(h *home) bool { return h != nil && d.isOn(h, id) }) {
 			s.Segments = append(s.Segments, id)
 		}
 	}

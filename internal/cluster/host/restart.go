@@ -25,7 +25,9 @@ func (h *Host) restartWhenDue(ctx context.Context, view *member.View) {
 				return
 			}
 			slog.Info("restarting the catalog member, since " + why)
-			old.Process.Stop()
+			if h.node.Restart(ctx) != nil {
+				return
+			}
 			for (h.disks.process.Load() == old || !h.node.Settled()) && h.Home() != "" && ctx.Err() == nil {
 				sleep.For(ctx, retryAfter)
 			}

@@ -140,7 +140,7 @@ func (h *Host) saveRosters(ctx context.Context) {
 		if r.Format != recovery.Format { // until it is converted, release 0.2.0 can still use its files
 			continue
 		}
-		for _, home := range h.disks.homes {
+		for _, home := range h.disks.homes() {
 			if m := h.disks.member(); home.dir == h.cfg.Dir || home == h.disks.home() || m != nil && home == m.home {
 				if err := h.disks.use(home, func() error { return home.writeRoster(r) }); err != nil {
 					slog.Error("saving the catalog's roster", "error", err)

@@ -356,3 +356,9 @@ func (n *Node) stopIfRunning(ctx context.Context, m *running) error {
 		return nil
 	})
 }
+
+// Restart ends a sound member, so that another rejoins. The node stays steady, and so the catalog outlives the loss of one more meanwhile.
+func (n *Node) Restart(ctx context.Context) error {
+	defer n.Wake()
+	return n.stopIfRunning(ctx, n.member())
+}

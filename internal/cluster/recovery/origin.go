@@ -83,7 +83,7 @@ func (r Roster) Origin() trust.Origin {
 
 // rejects reports whether another roster is of a catalog that was founded separately, and has not been restored since.
 func (r Roster) rejects(o Roster) bool {
-	return r.IsFounded() && o.IsFounded() && !o.Origin().Serves(r.Origin())
+	return r.IsFounded() && o.IsFounded() && !o.Origin().Serves(trust.Origin{Founding: r.Founding, Restored: max(r.Restored, r.Founded)})
 }
 
 // Rivals reports whether two rosters are of separate foundings, and no restore has put one in the other's place.

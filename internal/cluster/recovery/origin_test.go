@@ -151,3 +151,12 @@ func TestMarksAloneFoundNoCatalog(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreDisplacesOnlyACatalogThatWasFoundedBeforeIt(t *testing.T) {
+	restored := Roster{Restored: 200}
+	for founded, rivals := range map[uint64]bool{0: false, 100: false, 300: true} {
+		if other := (Roster{Founding: 7, Founded: founded}); restored.Rivals(other) != rivals || other.rejects(restored) != rivals {
+			t.Errorf("a catalog founded at %d is a rival: %t", founded, !rivals)
+		}
+	}
+}

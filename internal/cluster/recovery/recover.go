@@ -119,7 +119,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	case err == nil:
 		founder := promises.founder(r)
 		if !promises[founder].hasEntries() {
-			f.Roster.Founding = promises[founder].ID
+			f.Roster.Founding, f.Roster.Founded = promises[founder].ID, uint64(max(now.UnixMicro(), 0))
 		} else if borrower, ok := promises.borrower(r); ok && promises[founder].Unfit {
 			f.Lender, founder = &Lender{Replica{ID: promises[founder].ID}, *promises[founder].Log}, borrower
 		}
@@ -130,7 +130,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	if err := promises.sufficeToRestore(r, *restore); err != nil {
 		return cmp.Or(refused, err)
 	}
-	f.Restore, f.Roster = restore, Roster{Format: Format, Founding: r.Founding, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
+	f.Restore, f.Roster = restore, Roster{Format: Format, Founding: r.Founding, Founded: r.Founded, Restored: incarnation, Withdrawn: restore.withdrawals(r.Withdrawn, now)}
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}

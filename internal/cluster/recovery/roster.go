@@ -37,6 +37,8 @@ type Roster struct {
 	Format int `json:"format"`
 	// Founding is a random number from the catalog's first founding, or 0 if an earlier release did that.
 	Founding uint64 `json:"origin,omitempty"`
+	// Founded is the time of that in microseconds, or 0 if an earlier release did it.
+	Founded uint64 `json:"founded,omitempty"`
 	// Restored is the incarnation that the last restore with loss founded, or 0.
 	Restored uint64 `json:"incarnation"`
 	// Version is 0 until a majority of the founders have the catalog.

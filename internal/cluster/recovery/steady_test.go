@@ -111,3 +111,23 @@ func TestAVoterThatNeverGetsTheLogIsIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatIsMovingOutlivesTheLossOfAnother(t *testing.T) {
+	for at, struck := 1, true; struck; at++ {
+		synctest.Test(t, func(t *testing.T) {
+			w, _ := whole(t, 3)
+			w.do(func() {
+				struck = false
+				w.faultAt, w.fault = w.steps+at, func(int) { struck = true; w.crash(2) }
+			})
+			if err := w.machines[0].process.node.Restart(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(4 * election)
+			w.do(func() { w.faultAt = 0 })
+			if !w.serves(seats(0, 1, 2)) {
+				t.Errorf("after a crash at step %d, node 0 waits for: %v", at, w.machines[0].process.node.Trouble())
+			}
+		})
+	}
+}

@@ -111,7 +111,7 @@ func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int
 			case seat.Node == id:
 			case slices.Contains(maintained, seat.Node) || !files.Reachable(files.Roster(), seat.Node):
 				away = append(away, seat.Node)
-			case !raft.Votes(seat.Node) || !s.isSteady(ctx, seat.Node):
+			case !raft.Votes(seat.Node) || !s.isSettled(ctx, seat.Node, id):
 				joining = append(joining, seat.Node)
 			}
 		}
@@ -127,8 +127,8 @@ func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int
 	return nil
 }
 
-// isSteady reports whether a node says that its member has the catalog, and is not about to rejoin.
-func (s *services) isSteady(ctx context.Context, node int) bool {
+// isSettled reports whether a node says that its member has the catalog. One that is due to move goes first, unless it already waits for the node that is to stop.
+func (s *services) isSettled(ctx context.Context, node, toStop int) bool {
 	m, known := s.memberOn(ctx, node)
-	return known && !m.Joining && !m.Moving
+	return known && !m.Joining && (!m.Moving || s.members.Node(toStop).Maintained(s.clock.Now) || !s.members.Live(toStop))
 }

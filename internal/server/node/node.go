@@ -200,6 +200,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	if err := s.registerDisks(ctx); err != nil {
 		return err
 	}
+	n.host.AddHomes(n.hostConfig())
 	jobs := func(ctx context.Context) iter.Seq2[api.Job, error] { return s.jobs.All(ctx) }
 	s.store = store.New(store.Config{Clock: s.clock, Jobs: jobs, Config: replica.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Missing: n.disks.Missing, CatalogHome: n.host.Home, Disk: n.Env.Disk, Scratch: n.Env.Scratch,
