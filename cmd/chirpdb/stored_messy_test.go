@@ -84,6 +84,9 @@ var untraced = map[string][]string{"0.2.0-993240f.tar.zst": {"belated.f", "binne
 // sealedAs gives, by archive, the amendments that that release listed without the seals of their recordings.
 var sealedAs = map[string]map[string]string{"0.4.0.dev0-7ae9a93a.tar.zst": {"low@2": "low@1", "low": "low@1"}}
 
+// unconfirmed has, by archive, a copy from lost+found whose project only its page gives. It comes back private to its owner.
+var unconfirmed = map[string]string{"0.3.0-c9599387.tar.zst": "recovered.lost.private.1"}
+
 // expectNotices checks that the upgrade lists every stored version whose readers differ from the record's, and that the status says so.
 func (m messyCluster) expectNotices(got map[string]messyVersion) {
 	notices := execute(m.t, m.program, "sql", "SELECT name || '@' || version, detail FROM events WHERE action = 'restrict'", "--cluster", m.dir)
@@ -103,6 +106,9 @@ func (r *messyRecord) correct(archive string) {
 			v.Readers = cmp.Or(corrections[archive][key], v.Readers)
 			if slices.Contains(untraced[archive], strings.TrimSuffix(key, "@1")) {
 				v.Project, v.Readers = api.OwnerOnly, "admin "+v.Owner
+			}
+			if key == unconfirmed[archive] {
+				v.Project, v.Readers = "lost+found", "admin "+v.Owner
 			}
 			if member, amended := sealedAs[archive][key]; amended {
 				v.Seal = r.Stored.Listed[member].Seal
