@@ -6,7 +6,7 @@
 // Invariants:
 //
 //  1. A reader of a version is let in by the record of every ID that it lists (reader.go).
-//  2. A record's terms change only at the request of its owner or an administrator.
+//  2. A record's terms change only at the request of its owner or an administrator. Their load of a dump can only tighten them (outside.go).
 //  3. The signals of a family have one owner (family.go).
 //  4. A record that is not as it was created is in the log of changes, which each node keeps in memory. A version repeats the
 //     terms of its time. So the present terms are the log's, or else the version's, and a read fetches no record (changes.go).
