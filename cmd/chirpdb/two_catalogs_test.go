@@ -139,6 +139,7 @@ func TestANodeWithTwoUsedCatalogsKeepsBothAndRefusesToStart(t *testing.T) {
 	o := newObservatory(t, 3)
 	o.found(3)
 	o.run("chirpdb project add first")
+	o.await("", "grep -rq event/new m0/data0")
 	mount := o.reinstall()
 	o.await("", "chirpdb list --cluster image --via 0")
 	o.run("chirpdb project add second --cluster image")

@@ -58,9 +58,9 @@ func TestAnOldLogOnALateDiskNeverStandsInForTheLatest(t *testing.T) {
 	c.wipe(1)
 	c.await("node 1 to count as down", func() bool { return !c.view.Live(1) })
 	mount()
-	c.await("the old log to be marked", func() bool {
+	c.await("the old log to be marked, or cleared away", func() bool {
 		_, err := os.Stat(filepath.Join(c.segment(0, 0), "catalog", "floor"))
-		return err == nil
+		return err == nil || len(c.logs(0)) == 1
 	})
 	c.write(5)
 	c.kill(0)

@@ -141,7 +141,9 @@ func (h *Host) awaitSpread(ctx context.Context, view *member.View) {
 		r := h.Roster()
 		nodes := h.standings(view.Nodes(), r, r.Nodes(), map[int]probation{})
 		allKnown := time.Since(began) > h.timing().Rejoin() || !slices.ContainsFunc(nodes, func(n standing) bool { return !n.live })
-		if allKnown && r.Next == nil && slices.Max(r.Nodes()) < len(nodes) && reseat(r, nodes) == nil || !sleep.For(ctx, retryAfter) {
+		chosen := chooseSeats(candidates(r, nodes))
+		spread := len(chosen) == len(r.Seats) && !slices.ContainsFunc(chosen, func(n member.Node) bool { return !r.Holds(n.ID) })
+		if allKnown && r.Next == nil && spread || !sleep.For(ctx, retryAfter) {
 			return
 		}
 	}
