@@ -51,7 +51,10 @@ func newObservatory(t *testing.T, machines int) *observatory {
 	})
 	program, err := os.ReadFile(clustertest.Binary(t))
 	o.check(err)
-	o.check(os.WriteFile(filepath.Join(home, "chirpdb"), program, 0o755))
+	syscall.ForkLock.RLock() // or a process being started would keep the file open for writing, and it could not be run
+	err = os.WriteFile(filepath.Join(home, "chirpdb"), program, 0o755)
+	syscall.ForkLock.RUnlock()
+	o.check(err)
 	if os.Geteuid() == 0 {
 		const nobody = 65534
 		o.user = &syscall.Credential{Uid: nobody, Gid: nobody}
