@@ -262,7 +262,13 @@ func setAside(ctx context.Context, files []held, o *version.Owner) (err error) {
 // findLabels fills in the labels of those of an owner's files that its holdings list.
 func (k *Keeper) findLabels(ctx context.Context, o *version.Owner, labels map[segment.Name]segment.Label) (unread error) {
 	return k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
-		for _, c := range p.Copies {
+		files := p.Copies
+		for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
+			if m := p.Stripe.Members[role]; !m.Rows { // a Partial stripe may lack the piece that has these as its companions
+				files = append(slices.Clip(files), m.Copy)
+			}
+		}
+		for _, c := range files {
 			if _, here := labels[c.File]; here {
 				labels[c.File] = labelOf(p, id).in(placement.FirstGroup(p)).With(need)
 			}

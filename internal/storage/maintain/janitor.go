@@ -187,7 +187,15 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	if purpose, _ := version.PurposeOf(ref); purpose == version.ForFound && cmp.Or(unread, err) != nil && k.isBeyondMending(ctx, v) {
 		return cmp.Or(k.versions.Dissolve(ctx, v.Held), version.ErrRaced)
 	}
-	return cmp.Or(unread, err, unnoted)
+	if err := cmp.Or(unread, err, unnoted); err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
+		return err
+	}
+	has, err := k.versions.StripesOf(ctx, &v.Record)
+	//guard:mend-whole-stripes has.Partial
+	if has.Partial { // they do not list the files that they lack
+		return errs.Unavailable.Errorf("some of its stripes have yet to be sealed afresh")
+	}
+	return err
 }
 
 // lacksNote reports whether a version is an open ingest that needs a new note, given the conditions of those that it has.

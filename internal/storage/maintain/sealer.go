@@ -112,7 +112,11 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 	}
 	unproven := false // as may be the stripes that an unsealed append continues
 	err = s.recode(ctx, ref, &written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
-		unproven = has.Unproven != nil
+		if unproven = has.Unproven != nil; v.Dropped && !v.InTrash && !has.IsCopies() {
+			if err := s.leaveToAppends(ctx, v.Name); err != nil {
+				return has.Code, err
+			}
+		}
 		return s.choose(v, has)
 	})
 	if err == nil || errors.Is(err, errEnough) {
@@ -121,6 +125,15 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 		err = cmp.Or(s.prove(ctx, ref), err)
 	}
 	return s.unlessPurged(ctx, ref, err)
+}
+
+// leaveToAppends has the janitor look at the versions that may keep the stripes of one that is about to be purged.
+func (s *sealer) leaveToAppends(ctx context.Context, name string) error {
+	marks, err := s.versions.MarkNewest(ctx, name)
+	if err != nil || len(marks) == 0 {
+		return err
+	}
+	return s.versions.Commit(ctx, nil, marks...)
 }
 
 // unlessPurged returns the error of some work on a version, or nil if that has gone.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const waitsPath = "/node/maintain/waits"
@@ -57,6 +59,9 @@ func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
 	if d.unconverted != nil {
 		says = append(says, "Versions of an earlier release have yet to be converted, or dropped with --purge")
 	}
+	if ref, found := k.hurtAndCramped(ctx); found {
+		says = append(says, fmt.Sprintf("%s needs narrower stripes, and lacks files. If rows of it are lost for good, ingest its original again, or run `chirpdb accept-loss` and drop that version with --purge", ref))
+	}
 	if all.NoNode {
 		says = append(says, "Some files have no node to go to that is up, has room and is in a rack that may take them")
 	} else if all.NoRoom {
@@ -66,4 +71,17 @@ func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
 		says = append(says, fmt.Sprintf("It waits for node %d, which is down or has a failed disk: bring that back, or remove it", out))
 	}
 	return errs.Conflict.Errorf("%s", strings.Join(says, ". "))
+}
+
+// hurtAndCramped returns a version that lacks files, and whose stripes must go. They can't while any of its rows is lost.
+func (k *Keeper) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
+	for ref, err := range k.versions.RefsUnder(ctx, version.HurtPrefix) {
+		if err != nil {
+			break
+		}
+		if _, has, err := k.loadStripes(ctx, ref); err == nil && k.versions.RoomForStripes().Cramps(has.Code) {
+			return ref, true
+		}
+	}
+	return signal.Ref{}, false
 }

@@ -60,18 +60,40 @@ func TestAnOpenAppendHoldsUpNoDrain(t *testing.T) {
 }
 
 func TestAnAppendThatBeginsDuringADrainHoldsItUpNoMore(t *testing.T) {
+	for _, purged := range []bool{false, true} {
+		t.Run(fmt.Sprint("purged=", purged), func(t *testing.T) {
+			c := newChain(t, 8)
+			c.must(c.sealing("x", true)(c.ctx))
+			for node := 5; node < 8; node++ {
+				c.drain(node)
+			}
+			release, err := c.stores[0].AwaitSealing(c.ctx, "x")
+			c.must(err)
+			c.run().soon(func() error { return errIf(len(c.under(c.ctx, "table/sealed-for")) == 0) })
+			if c.beginAppend(); purged {
+				c.purge("x@1")
+			}
+			release()
+			c.soon(func() error { return second(c.safe(5, 6, 7)) })
+			c.must(c.reads("x", c.whole))
+		})
+	}
+}
+
+func TestADrainNamesTheVersionThatLostRowsKeepFromBeingNarrowed(t *testing.T) {
 	c := newChain(t, 8)
 	c.must(c.sealing("x", true)(c.ctx))
+	c.chores()
+	c.lose(c.firstStripe().Members[:3]...)
 	for node := 5; node < 8; node++ {
 		c.drain(node)
 	}
-	release, err := c.stores[0].AwaitSealing(c.ctx, "x")
-	c.must(err)
-	c.run().soon(func() error { return errIf(len(c.under(c.ctx, "table/sealed-for")) == 0) })
-	c.beginAppend()
-	release()
-	c.soon(func() error { return second(c.safe(5, 6, 7)) })
-	c.must(c.reads("x", c.whole))
+	c.run().soon(func() error {
+		if why := c.stores[0].WhyUndrained(c.ctx, 7); !strings.Contains(why.Error(), "x@1 needs narrower stripes") {
+			return why
+		}
+		return nil
+	})
 }
 
 //proves:rebase-append

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -105,6 +106,11 @@ func (c *cluster) sealPartly(spare bool) {
 	}
 	c.must(s.Tidy(c.ctx))
 	c.collect()
+	parity := c.pieces("x")[1].Stripe.Members[4:]
+	if held := c.onDisk(); !held[parity[0].Copy] || !held[parity[1].Copy] {
+		c.t.Fatal("the collector has deleted the parity of listed pieces")
+	}
+	c.lose(parity...) // as that release's did
 	c.must(c.survives("x", 0))
 }
 
@@ -133,6 +139,39 @@ func TestPartialStripesThatOnlyAnAppendHasAreSealedAfresh(t *testing.T) {
 	c.upgrade()
 	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), c.settled()) })
 	c.must(errors.Join(c.survives("x", 2), c.reads("x", c.whole)))
+}
+
+//proves:mend-whole-stripes
+func TestPartialStripesStayAtRiskWhileTheyCannotBeSealedAfresh(t *testing.T) {
+	c := newChain(t, 8)
+	c.sealPartly(false)
+	c.ingest("y", tiny(1), api.Distribution{})
+	for node := range c.stores {
+		c.refuse(node, "/node/replica/seal", func() bool { return true })
+	}
+	c.upgrade()
+	c.run().soon(func() error {
+		has, err := c.stores[0].StripesOf(c.ctx, &c.record("x").Record)
+		return errors.Join(err, errIf(!has.Partial))
+	})
+	c.awaitAudits()
+	for range 20 { // rounds of mending, which are more than the janitor lets pass between tries
+		c.commit(version.MarkHurt(c.record("y").Ref()))
+		c.soon(func() error { return errIf(len(c.under(c.ctx, version.HurtPrefix+"y ")) > 0) })
+	}
+	c.expectSome(version.HurtPrefix + "x ")
+}
+
+func TestALostPieceKeepsNoOtherFromBeingSealedAfresh(t *testing.T) {
+	c := newChain(t, 8)
+	c.sealPartly(false)
+	c.upgrade()
+	c.lose(replica.Member{Copy: c.pieces("x")[1].Copies[0]})
+	c.refused(errs.Unavailable, c.sealing("x", false)(c.ctx)) // it can never be proven
+	other := c.pieces("x")[2:3]
+	found, err := c.stores[0].Files.Survey(c.ctx, other, replica.ByName, replica.EveryNode)
+	c.must(err)
+	knownbug.Expect(t, "A recording that has lost rows can't be sealed afresh", errIf(other[0].Margin(found[0]) < 1))
 }
 
 func TestWholeStripesOfAnEarlierReleaseAreProvenAgainWhereTheyAre(t *testing.T) {

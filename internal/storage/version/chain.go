@@ -162,7 +162,7 @@ func (s *Store) NamesWithUnprovenStripes(ctx context.Context) (map[string]bool, 
 	return names, nil
 }
 
-// SetProof records what has been found of a holding's stripes.
+// SetProof records what has been found of a holding's stripes. The users of a Partial one are marked as hurt, so that status and maintenance go by their files.
 func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
 	return UntilSettled(ctx, func() error { // an append that begins must not waste the reading
 		found, err := s.Holdings(ctx, []HoldingID{id})
@@ -171,8 +171,18 @@ func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
 			return err
 		}
 		held.Proof = proof
+		ops := []catalog.Op{held.Put()}
+		if proof == Partial {
+			users, err := s.Users(ctx, held, catalog.MaxOps/2)
+			if err != nil {
+				return err
+			}
+			for _, ref := range users {
+				ops = append(ops, MarkHurt(ref))
+			}
+		}
 		//guard:proof-holding held.Same
-		return s.Commit(ctx, []catalog.Cond{held.Same}, held.Put())
+		return s.Commit(ctx, []catalog.Cond{held.Same}, ops...)
 	})
 }
 

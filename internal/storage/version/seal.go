@@ -70,6 +70,32 @@ func (s *Store) MarkUnsealed(r *Record) catalog.Op {
 	return catalog.PutJSON(RefKey(UnsealedPrefix, r.Ref()), u)
 }
 
+// MarkNewest returns the changes that have the janitor look at the newest versions of a name, in place of a marked one that is to be purged.
+// They may have taken its stripes since the janitor's last walk. Those that are Sealable have marks of their own.
+func (s *Store) MarkNewest(ctx context.Context, name string) (marks []catalog.Op, _ error) {
+	const newest = 32
+	entries, _, err := s.Catalog.List(ctx, versionsOf(name), catalog.ListOptions{Limit: newest, Descending: true})
+	for _, e := range entries {
+		if r, err := decode(e); err == nil && r.Ingest != nil && r.Ingest.Scan > 0 && !r.Sealable() && (!r.Dropped || r.InTrash) {
+			marks = append(marks, s.MarkUnsealed(r))
+		}
+	}
+	return marks, err
+}
+
+// passOnMark returns the changes by which a purge deletes a version's mark under UnsealedPrefix, and leaves its work to the appends.
+func (s *Store) passOnMark(ctx context.Context, r *Record) ([]catalog.Op, error) {
+	if r.Ingest == nil || len(s.Files.Roster().Nodes) < placement.LeastNodes {
+		return nil, nil
+	}
+	mark, err := s.Catalog.Get(ctx, RefKey(UnsealedPrefix, r.Ref()))
+	if err != nil || mark.Rev == 0 {
+		return nil, err
+	}
+	marks, err := s.MarkNewest(ctx, r.Name)
+	return append(marks, catalog.Delete(mark.Key)), err
+}
+
 // NoteSealTried records the time of the first try at sealing a marked version, so that monitoring shows a seal that never finishes.
 func (s *Store) NoteSealTried(ctx context.Context, ref signal.Ref) error {
 	var u Unsealed

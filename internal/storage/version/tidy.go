@@ -50,9 +50,11 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
 	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
-	if s.AskSeal(&v.Record) != nil {
-		ops = append(ops, catalog.Delete(RefKey(UnsealedPrefix, ref)))
+	passed, err := s.passOnMark(ctx, &v.Record)
+	if err != nil {
+		return err
 	}
+	ops = append(ops, passed...)
 	if v.Ingest != nil && v.Ingest.Indexed {
 		ops = append(ops, catalog.Delete(v.sourceKey()))
 	}
