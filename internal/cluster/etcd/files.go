@@ -57,7 +57,11 @@ func newDraft(dir, database string) (*draft, error) {
 	}
 	path := datadir.ToBackendFileName(dir)
 	if database != "" {
-		if err := copyDatabase(database, path); err != nil {
+		take := copyDatabase
+		if disk.Within(database, dir) {
+			take = moveDatabase
+		}
+		if err := take(database, path); err != nil {
 			return nil, err
 		}
 	}
@@ -83,6 +87,27 @@ func copyDatabase(from, to string) error {
 		return err
 	}
 	return errors.Join(bbolt.Compact(out, in, bytesPerCommit), out.Close())
+}
+
+// moveDatabase takes over one that is already a copy, since a node need not have room for another. So its structure must be sound.
+func moveDatabase(from, to string) error {
+	db, err := bbolt.Open(from, 0, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		if err := checkTree(tx); err != nil {
+			return err
+		}
+		for flaw := range tx.Check() {
+			err = errs.Corrupt.Errorf("the catalog's database is corrupt: %w", flaw)
+		}
+		if err != nil {
+			return err
+		}
+		return os.Rename(from, to)
+	})
 }
 
 // checkTree fails if rot has made a loop of the pages, in which a cursor would take all the memory. It may do so by overflowing the stack.
