@@ -97,6 +97,7 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		return err
 	}
 	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), showBase()) }
+	w.InNewEpoch = showBase
 	if old.Open {
 		parent, err := m.versions.Holding(ctx, old.Held.Parent)
 		if err != nil {

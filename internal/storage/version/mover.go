@@ -35,8 +35,10 @@ type Mover struct {
 	Code placement.Code
 	// LeavesSpare is for the record's SpareIsLeft.
 	LeavesSpare bool
-	// BeforeCommit, if it is set, is given the whole manifest that Publish has written, and again in any new epoch. Its error stops the commit.
+	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
 	BeforeCommit func(*manifest.Page) error
+	// InNewEpoch, if it is set, looks again at any files of others that the commit depends on. Its error stops that too.
+	InNewEpoch func() error
 
 	store *Store
 	// These are set by Replace, for the record that Publish saves.
@@ -202,11 +204,11 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			}
 		}
 	}
-	if w.BeforeCommit == nil {
+	if w.InNewEpoch == nil {
 		return nil
 	}
-	//guard:mover-looks-again w.BeforeCommit(page) => nil
-	return w.BeforeCommit(page)
+	//guard:mover-looks-again w.InNewEpoch() => nil
+	return w.InNewEpoch()
 }
 
 // fit reports whether a piece of the mover's may be committed, given the condition of its copies.
