@@ -16,23 +16,23 @@ func TestOtherGroupsMakeWayWhenTheOnlyRoomIsBesideTheOtherCopy(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		pieces int64 // that a small disk holds
-		leave  func(*cluster)
+		leave  func(c *cluster, x placement.Group)
 	}{
-		"in a rebuild": {10, func(c *cluster) { c.loseTogether(1) }},
-		"in a drain":   {10, func(c *cluster) { c.drain(1) }},
-		"after an outage that has sent the home that stays to the other slot": {10, func(c *cluster) {
+		"in a rebuild": {10, func(c *cluster, _ placement.Group) { c.loseTogether(1) }},
+		"in a drain":   {10, func(c *cluster, _ placement.Group) { c.drain(1) }},
+		"after an outage that has sent the home that stays to the other slot": {10, func(c *cluster, x placement.Group) {
 			c.drain(1)
-			c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 4, 0)
+			c.sendGroup(x, 4, 0)
 		}},
-		"after one that has sent both copies to disks that are now full": {8, func(c *cluster) {
+		"after one that has sent both copies to disks that are now full": {8, func(c *cluster, x placement.Group) {
 			c.drain(1)
-			c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 4, 6)
+			c.sendGroup(x, 4, 6)
 			c.eventually(func() error {
 				c.watchDisks()
 				return errIf(slices.ContainsFunc(c.stores, func(s *Store) bool { return !s.Files.Roster().Full[4] || !s.Files.Roster().Full[6] }))
 			})
 		}},
-		"on full disks": {8, func(c *cluster) { c.loseTogether(1) }},
+		"on full disks": {8, func(c *cluster, _ placement.Group) { c.loseTogether(1) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,11 +52,12 @@ func TestOtherGroupsMakeWayWhenTheOnlyRoomIsBesideTheOtherCopy(t *testing.T) {
 			c.withTwoCopies().useLeaf(0)
 			x, y := c.ingestSmall("x", 6, onePair), c.ingestSmall("y", 8, api.Distribution{OnSegments: []int{4}, Mirrors: api.Paired})
 			c.collect()
-			c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 0, 2)
+			g := placement.FirstGroup(c.pieces("x")[0])
+			c.sendGroup(g, 0, 2)
 			c.sendGroup(placement.FirstGroup(c.pieces("y")[0]), 4, 6)
 			c.tryRepairs()
 			filled.Store(true)
-			test.leave(c)
+			test.leave(c, g)
 			c.soon(func() error { c.tryRepairs(); return second(c.safe(1)) })
 			c.must(errors.Join(c.reads("x", x), c.reads("y", y)))
 		})
@@ -67,14 +68,17 @@ func TestAGroupIsSplitThoughItsOwnHalfCopyHasTheRoom(t *testing.T) {
 	t.Parallel()
 	c := newTooLarge(t, 0.35, ingestX)
 	c.roomy.Store(4)
-	c.takeOnly(4, 4)
 	c.drain(1)
 	c.sendGroup(placement.FirstGroup(c.pieces("x")[0]), 0, 4)
-	_ = c.stores[0].Repair(c.ctx) // which copies a few pieces
-	c.must(errIf(c.status(4).Bytes < smallBatch))
+	c.eventually(func() error { // each disk is to have room for five of the 16 pieces
+		c.takeOnly(4, 1)
+		_ = c.stores[0].Repair(c.ctx) // a move that has not ended fails
+		return errIf(c.status(4).Bytes < 5*smallBatch)
+	})
 	c.disks[4].Intercept(nil)
 	c.roomy.Store(0)
 	c.boot(2) // which forgets its booking
+	c.eventually(func() error { c.collect(); return errIf(len(c.stores[2].Files.Local()[4].Groups()) == 0) })
 	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1)), c.reads("x", c.src)) })
 }
 
