@@ -80,7 +80,7 @@ func TestASearchFindsAgainThePulsesThatALostNodeHeld(t *testing.T) {
 }
 
 // Every pulse here depends on all of the recording.
-func TestALateLossCostsASearchOnlyTheLostNodesShare(t *testing.T) {
+func TestALateLossRepeatsNoneOfASearchWhosePulsesAreFound(t *testing.T) {
 	t.Parallel()
 	const nodes = 4
 	c := newCluster(t, nodes, searchMemory)
@@ -98,12 +98,13 @@ func TestALateLossCostsASearchOnlyTheLostNodesShare(t *testing.T) {
 		next.ServeHTTP(w, r)
 	})
 	request := c.searchRequest()
-	request.MaxWidth, request.DMRange = 2e-3, "0:10:0.5"
+	request.MaxWidth, request.Average, request.DMRange, request.CoherentStep = 2e-3, 16, "0:2:1", 100
 	job := c.submit(request)
 	siftStage = len(job.Stages) - 1
 	close(submitted)
 	<-sifting
-	driver, victim := c.driving(job.ID), 0
+	driver := c.driving(job.ID)
+	victim := (driver.Peers.Self() + 1) % nodes
 	c.await("the copies are made", func() bool {
 		made := make(chan bool)
 		driver.calls <- func(r *run) {
@@ -120,7 +121,7 @@ func TestALateLossCostsASearchOnlyTheLostNodesShare(t *testing.T) {
 	c.kill(victim)
 	close(killed)
 	job = c.wait((victim+1)%nodes, job.ID)
-	if c.verify((victim+1)%nodes, job); job.TasksRedone-before > job.Tasks/nodes {
+	if c.verify((victim+1)%nodes, job); job.TasksRedone > before {
 		t.Errorf("%d of %d tasks were done again", job.TasksRedone-before, job.Tasks)
 	}
 }

@@ -26,7 +26,7 @@ func TestAJobIsAsWideAfterAStallAsBefore(t *testing.T) {
 	released := make(chan struct{})
 	c.on("", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
 		switch {
-		case r.URL.Path == worker.JoinPath && c.driving(orderIn(r).Run.Job).tracker.status().Error != nil:
+		case r.URL.Path == worker.JoinPath && !stalled.Load() && c.driving(orderIn(r).Run.Job).tracker.status().Error != nil:
 			stalled.Store(true)
 		case r.URL.Path != worker.RunPath || orderIn(r).Task.Stage == 0: // which runs at the rows
 		case !stalled.Load():
@@ -72,5 +72,5 @@ func TestANodeThatLackedRoomGetsTasksAgain(t *testing.T) {
 	})
 	request := c.request()
 	request.Method, request.DMs = method.Subbands, []float64{1}
-	c.awaitAndVerify(0, c.submit(request))
+	c.verify(0, c.wait(0, c.submit(request).ID))
 }
