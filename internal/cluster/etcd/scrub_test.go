@@ -12,8 +12,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
@@ -135,5 +137,22 @@ func TestALeaderNoticesRotInItsStoredMembership(t *testing.T) {
 				t.Error("it finds its database sound")
 			}
 		})
+	}
+}
+
+func TestALeaderThatIsStillTakingInItsSnapshotIsNotCorrupt(t *testing.T) {
+	s, _ := runAlone(t)
+	empty := must(newDraft(t.TempDir(), ""))
+	defer empty.db.Close()
+	before := schema.NewMembershipBackend(serverLog(), empty.db)
+	before.MustCreateBackendBuckets()
+	empty.db.ForceCommit()
+	cluster := s.Cluster().(*membership.RaftCluster)
+	cluster.Lock()
+	cluster.SetBackend(before)
+	cluster.UnsafeLoad()
+	cluster.Unlock()
+	if err := verifyMembership(s, s.Backend()); err != nil {
+		t.Error(err)
 	}
 }

@@ -130,6 +130,9 @@ func (c *contents) apply(rev int64, change []byte, deletes, whole bool) error {
 // verifyMembership checks the members and the version in a leader's database against those in its memory. It goes
 // by its memory, but a member that is sent a copy goes by that.
 func verifyMembership(s *etcdserver.EtcdServer, db backend.Backend) error {
+	if s.ClusterVersion() == nil { // Raft may elect a slow member before its memory has taken in its first snapshot
+		return nil
+	}
 	describe := func(members []*membership.Member, version fmt.Stringer) string {
 		slices.SortFunc(members, func(a, b *membership.Member) int { return cmp.Compare(a.ID, b.ID) })
 		text := fmt.Sprint(version)
