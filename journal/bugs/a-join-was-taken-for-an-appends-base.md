@@ -4,4 +4,4 @@
 - **How it showed.** It was not shown on a real cluster.
 - **Cause.** `formerBase` matched by length, placement and checksum alone. It could also choose a base with fewer pieces, though readers count on moves never merging them.
 - **Fix.** It passes over joins, and over a base with fewer pieces for the same rows.
-- **Test.** `TestAnAppendTakesUpNoBaseThatWouldMergeItsPieces`.
+- **Test.** `TestAnAppendTakesUpNoBaseThatWouldMergeItsPieces`. The join has no test.
