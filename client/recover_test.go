@@ -172,13 +172,9 @@ func aLateAppend(t *testing.T, c *client.Client) {
 	expect(t, second(c.Check(t.Context(), "feed")), nil)
 }
 
-// copiesOf returns the two files that start with some bytes. A batch that was written twice has more, until they are collected.
+// copiesOf returns the two files that start with some bytes.
 func copiesOf(t *testing.T, cluster *clustertest.Cluster, start []byte) []string {
 	paths := filesStarting(t, cluster, start)
-	for deadline := time.Now().Add(time.Minute); len(paths) > 2 && time.Now().Before(deadline); {
-		time.Sleep(50 * time.Millisecond)
-		paths = filesStarting(t, cluster, start)
-	}
 	if len(paths) != 2 {
 		t.Fatalf("the copies are %v", paths)
 	}

@@ -4,6 +4,6 @@
 A trace of three failures showed the same cause. The append's writer began a new term between the batch's write and its commit, so the batch was rightly
 written again under a new name, and the first files had yet to be collected. Why the writer is released so soon was not traced.
 
-The test now waits for the surplus to go, and still wants exactly two. It does not wait for missing copies.
+For a time the test waited for the surplus to go. That wait has gone, since d556e6e3 keeps the writer: 42 runs passed without it.
 
 One of 194 further runs failed in another way, for no known cause: the ingest after the loss of the gap's files was refused as "exists", though `check` passed.

@@ -23,3 +23,14 @@ func TestAMemberLagsOnlyBesideTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeLagsFromJustOverTheLimit(t *testing.T) {
+	for wake, slow := range map[time.Duration]bool{leastWake: false, leastWake + ms: true} {
+		lags := Lags{Lag{Wake: wake}, slices.Repeat([]Lag{{Wake: ms}}, 5)}
+		busy := Report{Lags: lags, Load: Load{Computing: true}}
+		_, verdicts := Judge(History{}, Evidence{At: time.Now(), Standing: Standing{Live: true}, Reports: Neighbourhood{0: busy}})
+		if marked := len(verdicts) > 0; marked != slow {
+			t.Errorf("waking %v late gave %v", wake, verdicts)
+		}
+	}
+}

@@ -160,6 +160,21 @@ func TestRowsBehindAnEmptyDiskAreShownHoweverLongTheMaintenanceLasts(t *testing.
 	}
 }
 
+func TestAThirdCopyServesRowsBehindAnEmptyDiskDuringMaintenance(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.run().awaitAudits()
+	c.eventually(c.thrice)
+	c.maintain(1, time.Hour)
+	c.stop(1)
+	c.stop(3)
+	c.start(3)
+	c.wipe(3)
+	c.run(3).awaitAudits()
+	c.eventually(func() error { return errors.Join(c.reads("x", small(1)), errIf(c.riskOf("x").UnavailableRows > 0)) })
+}
+
 func TestRowsWhoseHomesWereBothRemovedAreShown(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -299,15 +300,24 @@ func TestDisksThatLostAndFoundDoesWithoutStaySoAfterARestart(t *testing.T) {
 //proves:collect-linked
 //proves:linked-sees-all+linked-enough
 func TestNothingIsDeletedAfterARestoreWhileDisksOfTwoNodesAreOut(t *testing.T) {
-	keepsAllWithout(t, []int{2, 6})
+	keepsAllWithout(t, true, []int{2, 6})
 }
 
 func TestNothingIsDeletedAfterARestoreThoughOneOfTwoNodesIsLateToReportItsDisks(t *testing.T) {
-	keepsAllWithout(t, []int{2, 6, 7}, 3)
+	keepsAllWithout(t, true, []int{2, 6, 7}, 3)
+}
+
+func TestAPurgeJustAfterARestoreLeavesTwoCopiesWhileDisksOfTwoNodesAreOut(t *testing.T) {
+	keepsAllWithout(t, false, []int{2, 6})
+}
+
+func TestAPurgeJustAfterARestoreLeavesTwoCopiesThoughANodeIsLate(t *testing.T) {
+	keepsAllWithout(t, false, []int{2, 6, 7}, 3)
 }
 
 // keepsAllWithout restores a cluster while some segments have failed. Any late nodes answer, but do no background work until those are back.
-func keepsAllWithout(t *testing.T, failed []int, late ...int) {
+// Its recording is purged once the other disks are sorted, or else at once.
+func keepsAllWithout(t *testing.T, sorted bool, failed []int, late ...int) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.ingest("x", small(1), api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired})
@@ -326,14 +336,31 @@ func keepsAllWithout(t *testing.T, failed []int, late ...int) {
 	c.run(slices.DeleteFunc(c.restoreAs(restore, c.backup()), func(node int) bool { return slices.Contains(late, node) })...)
 	for _, s := range c.stores { // files that are freed before their disk is sorted go to lost+found
 		for _, seg := range s.Files.Local() {
-			c.eventually(func() error { return errIf(!slices.Contains(failed, seg.ID) && !seg.Sorted(restore)) })
+			c.eventually(func() error { return errIf(sorted && !slices.Contains(failed, seg.ID) && !seg.Sorted(restore)) })
 		}
 	}
 	c.purge("x")
 	time.Sleep(100 * testPace)
+	original := func(n segment.Name) segment.Name {
+		return segment.Name{Owner: cmp.Or(n.Origin, n.Owner), Serial: n.Serial}
+	}
+	left, holders := c.onDisk(), map[segment.Name][]int{}
 	for file := range files {
-		if _, err := c.disks[file.Segment].Size(file.File.String()); errors.Is(err, fs.ErrNotExist) {
+		if slices.Contains(failed, file.Segment) { // which can't be listed
+			left[file] = true
+		}
+	}
+	for file := range left {
+		if name := original(file.File); !slices.Contains(holders[name], file.Node) {
+			holders[name] = append(holders[name], file.Node)
+		}
+	}
+	for file := range files {
+		if _, err := c.disks[file.Segment].Size(file.File.String()); sorted && errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("%v has been deleted", file)
+		}
+		if nodes := holders[original(file.File)]; len(nodes) < replica.Copies {
+			t.Fatalf("with its links, %v is only on nodes %v", file, nodes)
 		}
 	}
 	out.Store(false)

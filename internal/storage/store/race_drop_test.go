@@ -184,7 +184,9 @@ func TestTwoJanitorsAddUpALedgerOnce(t *testing.T) {
 	c := newCluster(t, 2).withScans(2)
 	late := c.pause(changing("usage/"), c.stores[0].Tidy)
 	c.must(c.stores[1].Tidy(c.ctx))
-	_ = late.finish() // a lost race is left for the next round
+	if err := late.finish(); err != nil {
+		c.refused(errs.Conflict, err) // a lost race is left for the next round
+	}
 	if sums := c.under(c.ctx, "usage/"); len(sums) != 1 {
 		t.Errorf("the ledger has %d sums", len(sums))
 	}

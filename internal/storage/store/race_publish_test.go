@@ -31,6 +31,18 @@ func TestAJobThatIsReleasedAsItCommitsMakesNoVersion(t *testing.T) {
 	c.expectNone(version.RecordPrefix)
 }
 
+func TestAResultIsNotCommittedToANodeThatHasBeenDrained(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	job := c.pausePublish("job", "x")
+	c.drain(1)
+	if drained, err := c.stores[0].Drained(c.ctx, 1); !drained {
+		t.Fatalf("a node with no committed rows is not drained: %v", err)
+	}
+	c.must(job.finish())
+	c.must(second(c.safe(1)))
+}
+
 //proves:publish-looks-again
 func TestAJobCommitsNoCopyThatARestartHasLost(t *testing.T) {
 	t.Parallel()

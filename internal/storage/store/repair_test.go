@@ -143,7 +143,11 @@ func TestFailedAndFullDisksAreSteppedAround(t *testing.T) {
 	}
 	c.soon(func() error { // once the third copies have given back their room
 		begun, put := second(c.stores[0].BeginIngest(c.ctx, ann, src.request("later", api.Distribution{}))), src.put(c.ctx, c.stores[0], in, 0)
-		c.must(errIf(begun == nil || put == nil))
+		for _, err := range []error{begun, put} {
+			if err == nil || !strings.Contains(err.Error(), "being deleted to make room") {
+				c.refused(errs.Overloaded, err)
+			}
+		}
 		return errIf(!errors.Is(begun, errs.Overloaded) || !errors.Is(put, errs.Overloaded))
 	})
 	for _, disk := range c.disks {
