@@ -4,19 +4,26 @@ package recipe
 //
 // Each cell's stored samples are cut into parts of DropoutPart. In one stream of a part, let q be the share of the first DropoutSample
 // values other than zero that a zero follows, counting the real and imaginary parts apart. A run of n zero values, in whole samples,
-// is a dropout if q^n is at most DropoutChance, if n is at least SureDropout, or if it is the whole part. A polarisation that is zero throughout a cell has
-// none, unless all are: it is dead, and the other is still searched.
+// counts if q^n is at most DropoutChance, if n is at least SureDropout, or if it is the whole part.
 //
-// A value is wild if it is over WildRatio times the median size of those first values. If a part has at most MostWild, their
-// samples are dropouts too: nothing that is dispersed is so brief, and they would ring through a whole cell of the search.
+// A dropout is where every polarisation has such a run. So is a run of one alone, such as a lost packet, if it lasts at most
+// LongestLoneDropout seconds, and all that one's lone runs fill at most one of LoneDropoutParts of the cell. Otherwise
+// that polarisation is off or weak, and the other is still searched.
 const (
-	DropoutPart   = 1 << 17
-	DropoutSample = 4096
-	DropoutChance = 1e-9
-	SureDropout   = 64
-	WildRatio     = 256
-	MostWild      = 8
+	DropoutPart        = 1 << 17
+	DropoutSample      = 4096
+	DropoutChance      = 1e-9
+	SureDropout        = 64
+	LongestLoneDropout = 2e-3
+	LoneDropoutParts   = 8
 )
+
+// WildRules say which samples are dropouts too, since they are not the sky's and would ring through whole cells of the search. They are those
+// with a value over Ratio times the median size of those first values, by the first rule for which a part has no more than Most.
+var WildRules = [...]struct {
+	Ratio float64
+	Most  int
+}{{256, 8}, {1 << 16, 4096}}
 
 // FindsDropouts reports whether the job takes dropouts for gaps. No 2-bit sample is zero.
 func (r *Recipe) FindsDropouts() bool {

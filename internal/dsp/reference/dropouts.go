@@ -42,25 +42,31 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 	if r.Narrows() {
 		whole = r.View.Widened(whole)
 	}
-	var lost, dead []stretch
+	var lost []stretch
+	pols := make([][]stretch, npol)
+	stored, _ := r.Stored(box)
 	for pol := range npol {
-		var zeros []stretch
 		for from := whole.From; from < whole.To; from += recipe.DropoutPart {
 			samples := make([]complex128, min(recipe.DropoutPart, whole.To-from))
 			if err := j.storedSource(skipped+box.Stream+pol)(ctx, from, samples); err != nil {
 				return nil, err
 			}
-			stored, _ := r.Stored(box)
-			zeros = union(append(zeros, lostSamples(samples, stored.Coding, from)...))
-		}
-		if slices.Contains(zeros, stretch{whole.From, whole.To}) {
-			dead = append(dead, zeros...)
-		} else {
-			lost = append(lost, zeros...)
+			zeros, wild := lostSamples(samples, stored.Coding, from)
+			pols[pol], lost = union(append(pols[pol], zeros...)), append(lost, wild...)
 		}
 	}
-	if len(dead) == npol {
-		lost = dead
+	// With one polarisation, its runs are shared with themselves.
+	var shared []stretch
+	for _, a := range pols[0] {
+		for _, b := range touching(pols[npol-1], a.from, a.to) {
+			shared = append(shared, stretch{max(a.from, b.from), min(a.to, b.to)})
+		}
+	}
+	lost = append(lost, shared...)
+	for _, zeros := range pols {
+		if brief, all := loneRuns(zeros, shared, stored.Rate); all <= (whole.To-whole.From)/recipe.LoneDropoutParts {
+			lost = append(lost, brief...)
+		}
 	}
 	for _, s := range union(lost) {
 		samples := recipe.Range[int64]{From: s.from, To: s.to}
@@ -72,8 +78,22 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 	return gaps, nil
 }
 
+// loneRuns returns the brief ones among a polarisation's runs of zeros that are not shared, and the length of them all.
+func loneRuns(zeros, shared []stretch, rate float64) (brief []stretch, all int64) {
+	for _, run := range zeros {
+		for _, next := range slices.Concat(touching(shared, run.from, run.to), []stretch{{run.to, run.to}}) {
+			n := next.from - run.from
+			if n > 0 && float64(n) <= recipe.LongestLoneDropout*rate {
+				brief = append(brief, stretch{run.from, next.from})
+			}
+			all, run.from = all+n, next.to
+		}
+	}
+	return brief, all
+}
+
 // lostSamples returns the runs of zeros among some samples that are too long for chance, and the wild ones, given the number of the first.
-func lostSamples(samples []complex128, coding signal.Coding, first int64) (runs []stretch) {
+func lostSamples(samples []complex128, coding signal.Coding, first int64) (runs, wild []stretch) {
 	var values []float64
 	for i, v := range samples {
 		if values = append(values, []float64{real(v), imag(v)}[:coding.Values()]...); v == 0 {
@@ -92,23 +112,26 @@ func lostSamples(samples []complex128, coding signal.Coding, first int64) (runs 
 		n := float64((s.to - s.from) * coding.Values())
 		return n < float64(min(recipe.SureDropout, len(values))) && math.Pow(followed/max(seen, 1), n) > recipe.DropoutChance
 	})
-	return append(runs, wildSamples(values, coding, first)...)
+	return runs, wildSamples(values, coding, first)
 }
 
 // wildSamples returns the samples of any few values that dwarf the rest.
-func wildSamples(values []float64, coding signal.Coding, first int64) (wild []stretch) {
+func wildSamples(values []float64, coding signal.Coding, first int64) []stretch {
 	var squares []float64
 	for _, v := range within(slices.DeleteFunc(slices.Clone(values), func(v float64) bool { return v == 0 }), 0, recipe.DropoutSample) {
 		squares = append(squares, v*v)
 	}
 	slices.Sort(squares)
-	for i, v := range values {
-		if at := first + int64(i)/coding.Values(); v != 0 && v*v > recipe.WildRatio*recipe.WildRatio*squares[len(squares)/2] {
-			wild = append(wild, stretch{at, at + 1})
+	for _, rule := range recipe.WildRules {
+		var wild []stretch
+		for i, v := range values {
+			if at := first + int64(i)/coding.Values(); v != 0 && v*v > rule.Ratio*rule.Ratio*squares[len(squares)/2] {
+				wild = append(wild, stretch{at, at + 1})
+			}
+		}
+		if len(wild) <= rule.Most {
+			return wild
 		}
 	}
-	if len(wild) > recipe.MostWild {
-		return nil
-	}
-	return wild
+	return nil
 }

@@ -59,6 +59,22 @@ func TestDropoutsNeitherAddAPulseNorHideOne(t *testing.T) {
 		"one polarisation": func(*recipe.Args) *recording {
 			return record(4, 2, bright).withSecondPol(10).drop(0.05, 0.09, 1, 2).drop(0.1, 0.13, 5, 6).drop(0.2, 0.25, 3, 4)
 		},
+		"packets of one polarisation": func(*recipe.Args) *recording {
+			r, random := record(4, 2, bright).withSecondPol(10), rand.New(rand.NewPCG(2, 23))
+			for range 200 {
+				at, stream := seconds*random.Float64(), random.IntN(8)
+				r.drop(at, at+1e-3, stream, stream+1)
+			}
+			return r
+		},
+		"a polarisation that is off": func(*recipe.Args) *recording {
+			r := record(4, 2, bright).withSecondPol(10)
+			for stream := 1; stream < 8; stream += 2 {
+				r.drop(0.001, 1, stream, stream+1)
+			}
+			return r
+		},
+		"a weak polarisation": func(*recipe.Args) *recording { return record(4, 2, bright).withSecondPol(0.15) },
 		"a dead polarisation": func(*recipe.Args) *recording { return record(4, 2, bright).withSecondPol(0) },
 		"dropped frames": func(a *recipe.Args) *recording {
 			a.SK, a.ZapBy = true, recipe.ByFrames
@@ -82,8 +98,8 @@ func TestDropoutsNeitherAddAPulseNorHideOne(t *testing.T) {
 }
 
 func TestWildSamplesHideNoBurst(t *testing.T) {
-	// One is in the burst's own cell. Twenty, in the cell before, are too many to be taken for dropouts.
-	for at, n := range map[int]int{1_400_000: 1, 2000: 20} {
+	// The first two are in the burst's own cell. The last, in the cell before, are too many to be taken for dropouts.
+	for at, n := range map[int]int{1_400_000: 1, 1_450_000: 128, 20_000: 5000} {
 		r := record(1, 2, bursts[2]).floats()
 		copy(signal.As[float32](r.Data)[at:], slices.Repeat([]float32{3e4}, n))
 		job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange = "40:60:0.25" }))

@@ -34,7 +34,7 @@ func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell sign
 	if r.Narrows() { // its own samples are never quite zero
 		read, whole = env.(Narrowed).ReadChannel, r.View.Widened(whole)
 	}
-	runs := make([][]span, cell.Streams)
+	runs, wild := make([][]span, cell.Streams), make([][]span, cell.Streams/stored.NPol)
 	for from := whole.From; from < whole.To; from += recipe.DropoutPart {
 		part := signal.Box{Stream: cell.Stream, Streams: cell.Streams, From: from, To: min(from+recipe.DropoutPart, whole.To)}
 		size := int(coding.Bytes(part.Len()))
@@ -46,16 +46,13 @@ func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell sign
 				runs[i] = appendZeroRuns(runs[i], signal.As[int8](row), coding.Values(), from)
 			} else {
 				runs[i] = appendZeroRuns(runs[i], signal.As[float32](row), coding.Values(), from)
-				runs[i] = recipe.Joined(appendWild(runs[i], signal.As[float32](row), coding.Values(), from), 0)
+				wild[i/stored.NPol] = append(wild[i/stored.NPol], wildSamples(signal.As[float32](row), coding.Values(), from)...)
 			}
 		}
 	}
 	var channels [][]span
 	for pols := range slices.Chunk(runs, stored.NPol) {
-		lost := []span{whole}
-		if live := slices.DeleteFunc(pols, func(zeros []span) bool { return without(lost, zeros) == nil }); len(live) > 0 {
-			lost = slices.Concat(live...)
-		}
+		lost := append(lostToChannel(pols, whole, int64(recipe.LongestLoneDropout*stored.Rate)), wild[len(channels)]...)
 		for i := 0; i < len(lost) && r.Narrows(); i++ {
 			s := r.View.Narrowed(lost[i])
 			lost[i] = span{From: max(s.From, cell.From), To: min(s.To, cell.To)}
@@ -65,7 +62,26 @@ func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell sign
 	return channels, nil
 }
 
-// appendZeroRuns adds the dropouts among one stream's values, of which a sample has so many, given the number of the first sample.
+// lostToChannel returns a cell's dropouts, given each polarisation's runs of zeros and the longest that counts by itself.
+func lostToChannel(pols [][]span, cell span, longest int64) []span {
+	var valid, lone []span
+	for _, zeros := range pols {
+		valid = append(valid, without([]span{cell}, zeros)...)
+	}
+	shared := without([]span{cell}, recipe.Joined(valid, 0))
+	for _, zeros := range pols {
+		own, samples := without(recipe.Joined(zeros, 0), shared), int64(0)
+		for _, s := range own {
+			samples += s.To - s.From
+		}
+		if recipe.LoneDropoutParts*samples <= cell.To-cell.From {
+			lone = append(lone, slices.DeleteFunc(own, func(s span) bool { return s.To-s.From > longest })...)
+		}
+	}
+	return append(shared, lone...)
+}
+
+// appendZeroRuns adds the runs among one stream's values, of which a sample has so many, given the number of the first sample.
 func appendZeroRuns[T int8 | float32](runs []span, values []T, each, first int64) []span {
 	n := int64(len(values))
 	least := min(leastRun(values), n)
@@ -104,8 +120,8 @@ func leastRun[T int8 | float32](values []T) int64 {
 	return least
 }
 
-// appendWild is appendZeroRuns for wild values, which 8 bits can't hold.
-func appendWild(runs []span, values []float32, each, first int64) []span {
+// wildSamples returns the samples that have wild values, which 8 bits can't hold.
+func wildSamples(values []float32, each, first int64) []span {
 	sizes := make([]float64, 0, recipe.DropoutSample)
 	for i := 0; i < len(values) && len(sizes) < cap(sizes); i++ {
 		if values[i] != 0 {
@@ -113,16 +129,20 @@ func appendWild(runs []span, values []float32, each, first int64) []span {
 		}
 	}
 	if slices.Sort(sizes); len(sizes) == 0 {
-		return runs
+		return nil
 	}
-	limit, before := recipe.WildRatio*sizes[len(sizes)/2], len(runs)
-	for i, v := range values {
-		if math.Abs(float64(v)) > limit {
-			sample := first + int64(i)/each
-			if runs = append(runs, span{From: sample, To: sample + 1}); len(runs) > before+recipe.MostWild {
-				return runs[:before]
+	for _, rule := range recipe.WildRules {
+		var wild []span
+		limit := rule.Ratio * sizes[len(sizes)/2]
+		for i := 0; i < len(values) && len(wild) <= rule.Most; i++ {
+			if math.Abs(float64(values[i])) > limit {
+				sample := first + int64(i)/each
+				wild = append(wild, span{From: sample, To: sample + 1})
 			}
 		}
+		if len(wild) <= rule.Most {
+			return wild
+		}
 	}
-	return runs
+	return nil
 }
