@@ -302,3 +302,61 @@ All nine archives passed at 200 hours and at 400 days. Once its trash has expire
 `make test` on two cores, from a lone clone, failed two tests. Both were the system's fault, and neither test was changed: [surplus copies went to lost+found](bugs/surplus-copies-went-to-lost-and-found.md), and [a listing raced with adoption](bugs/found-listing-raced-with-adoption.md).
 With both fixed it took 33 minutes, on a busy machine and with 22 packages' results cached, and failed only the case `flap,9,0`. That failed 2 of 27 runs by itself, and none of 71 without 844b120a's wait for a ping. Counting a rejoin as a restart was a wrong guess: 13 of 80 failed.
 Neither run reached `faults/nemesis`.
+
+## Twenty-four tests that were eased before 7ae9a93a
+
+A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825: one is as strict, nine are restored, and fourteen are still weaker.
+**It did not itself read the 264 commits of de4f56ff..7ae9a93a**, but for these changes; the section above is another model's. Verdicts come from reading, unless a run is named. Nobody else has checked its own changes, in 29d82bf5.
+
+| # | Test | Verdict |
+|---|---|---|
+| 1 | A grown cluster's wiped founders | **Restored.** They must wait, in the simulation and as processes. What remains, through an unused copy of the administrator's directory, is an expected failure. Those tests don't try SQL. |
+| 2 | A job with two homes away | **Restored**, as `seal-rebuild-job`. Any fault still excuses a hold-up. |
+| 3 | A purge just after a restore | **Restored**, as two `TestAPurgeJustAfterARestore…` that count links. 25 runs passed, and both fail without `collect-linked`. |
+| 4 | A checkpoint that vanishes | **Restored** with its fix, as `TestSavedProgressIsMendedThoughNothingReadsIt`. |
+| 5 | `filesLeftBy` collects three times | Weaker. With one collection 34 runs passed, none under the race detector. The retry stays, since the late copies are untraced. Trace them, and count once. |
+| 6 | A refusal by full disks | **Restored** in kind: only "being deleted to make room" may precede `Overloaded`. 25 runs passed. The immediate check met that error in 2 of 17 runs even `withTwoCopies`, where pages still have third copies. |
+| 7 | Claims after a leader's pause | Weaker. With one try, no claim failed in 20 runs. But one run, badly starved, kept only 33 of 40 leases, so that was not landed. Trace that, and then allow one try. |
+| 8 | Simulated nodes start at once | Weaker. Add a late start as a fault. |
+| 9 | A crash's cost | Weak. `overOneNode` allows twice the time, and is the only limit on time behind a slow link. Bound those cases by the lost share and its bytes. |
+| 10 | Seats in uneven racks | Weaker, by a trade that the manual states. Have the status name such a layout, and test that. |
+| 11 | The simulation's sample | **Restored.** Every scenario runs, with an enumerated case. |
+| 12 | A result's commit beside a drain; the second janitor's error | **Restored**, on four nodes. 25 runs passed. The first also passes without `publish-looks-again`, so it is no proof of that guard. |
+| 13 | Shared bytes count once; a replacement before a start by hand | Weaker. Both are still expected failures, and need fixes. |
+| 14 | Third copies after a restore; a read after a second one | Weaker. Keep the margin in lost+found, and read at once. |
+| 15 | `crowdOut` | Weaker in part. The worker really forgets its run, so the fault can't go unheard. It still needs a deadline, and the restart before a task. |
+| 16 | A slow node's tasks | **Restored.** All are counted, and the strays are bounded. |
+| 17 | Limits of flapping and lag | **Restored.** Both sides of each are tested: returns of 2 and 12 s, and waking 75 and 76 ms late. So are a drain and a rebuild that need a marked node. |
+| 18 | The simulation's check for leaks | Weaker. Check lost+found before its purge, and excuse a load's keys by kind. |
+| 19 | Health under faults | Weaker. Aim faults at its calls, and require the verdict on real processes. |
+| 20 | Two tests that don't always fail without their fixes | Weaker, and not measured again. Trace the first, and make the second's step exact. |
+| 21 | Three tests with two copies only | Weaker. One has gained a form with three, `TestAThirdCopyServesRowsBehindAnEmptyDiskDuringMaintenance`, which passed 25 runs. The others need one. |
+| 22 | 300 calls with a tick of a minute | As strict. Its subject is one connection whose calls end apart, and both checks stand. Resending has its own tests. |
+| 23 | A wait for surplus copies | **Restored.** The wait has gone. 42 runs passed, 22 of them on crowded cores. |
+| 24 | Acknowledged batches at a kill | Weaker. It needs a test that records the command's acknowledgements, kills it, closes and reads each. |
+
+## Changes since 7ae9a93a
+
+The same checker read every hunk that alters a test or harness of 7ae9a93a, and the later changes to test files that were added since, **as far as 3914f825**. It did not read new tests as such. No fault case's seed or time limit was changed.
+
+| Tests | Verdict |
+|---|---|
+| `TestEveryStepKeepsItsInvariant` | **Weaker** than the new rule. It allows a handover at any margin over 0. With the other half of `MayDoWithout` deleted, all of `placement`'s tests pass; `store`'s were not tried. |
+| `TestARebuildInAnOutageLeavesRoomToWork` | **Narrower.** It asserted a bug, and still fails if no room is spared. But it now rebuilds none of its 16 rows, where it had rebuilt 12 or more. |
+| `TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn` | **Weaker.** It no longer checks a copy from lost+found. Put back, that copy was not listed, for a cause not traced. |
+| `TestARestoredRecordingTakesNoAmendmentForItsStripes` | Its case is harder, but it is **weaker** in taking any error. |
+| `TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog` | **Looser.** Its pattern is harder, but has half the gaps and twice the limit. The dense case has gone. |
+| `TestTheStepsBringAnyGroupToFitHomes`, `TestFurtherHomesAreFitApartAndStay` | Sound. Only a flapping site excuses a second move, and it is appointed only if no fit one can be. |
+| `TestASealIsOnlyPutOff…`, `TestALonePieceThatIsLost…`, `TestNoNodeIsGivenUpWhileAVersionIsUnconverted` | Sound. Each asserted a bug, and checks the new outcome as closely or more so. |
+| The harnesses of `host` and `recovery` give leave to found | Sound. That keeps their old meaning, and other tests withhold it. |
+| `TestNeitherAPausedNodeNorAUser…` | Stricter. The nodes must wait, and the later checks stand. |
+| The messy stored clusters | Sound. One found copy has fewer readers, one amendment has its recording's seal, and proofs are awaited. The rest must equal the record. |
+| A removed project is added with `--same`; `M2` with `SINI` in BT | Another promise each, and the refusals are tested. |
+| Python's derotation has `edges = pad` | Sound. Its bound stands, and a test in Go runs all three kinds of edge. |
+| `TestAnOldLogOnALateDiskNeverStandsInForTheLatest` | Sound. Only its wait changed. |
+| Expected failures that became checks; a search's stages; new signatures | As strict or stricter. |
+
+| Script of | Verdict |
+|---|---|
+| Bugs 220 and 225 | Sound. They state no feeds, which is now rightly refused. Copies that differ only by `FD_POLN=LIN` were run, and both were `kept`. |
+| Bug 192 | Sound. It was run, and stops at "nothing was lost", which means that the version read back right unaided. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` covers the ingest, but neither reads the join. |
