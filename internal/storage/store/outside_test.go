@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
@@ -165,12 +166,13 @@ func TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn(t *testing.T) {
 	backup := c.backup()
 	c.ingestTo("raw", "bob")
 	head, pieces := c.dumpHere("raw")
-	c.restoreWithLoss(backup)
+	c.run(c.restoreAs(time.Now().UnixMicro(), backup)...) // a real time, so that the load does not get the lost version's number
 	for _, name := range []string{"raw", "demo"} {
 		c.loadWith(ann, api.LoadOptions{Name: name}, head, pieces)
 	}
+	c.bringBack("raw", "found")
 	c.must(c.setProject(ann, "demo", api.NoProject))
-	c.expectReaders(eve, map[string]bool{"demo": true, "raw": false})
+	c.expectReaders(eve, map[string]bool{"demo": true, "raw": false, "found": false})
 	c.expectReaders(bob, map[string]bool{"raw": true})
 }
 
