@@ -140,8 +140,8 @@ func TestARestoredRecordingTakesNoAmendmentForItsStripes(t *testing.T) {
 	c.acceptLoss(backup)
 	c.found()
 	for range 10 { // the pages come in any order
-		if pieces, err := c.stores[0].ListedInLost(c.ctx, &c.record("a").Record); pieces == nil && err == nil {
-			t.Fatal("it was given a page that lists no rows")
+		if pieces, err := c.stores[0].ListedInLost(c.ctx, &c.record("a").Record); len(pieces) == 0 || err != nil {
+			t.Fatalf("its rows are listed as %v, %v", pieces, err)
 		}
 	}
 }
