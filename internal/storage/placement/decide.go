@@ -101,6 +101,8 @@ func (h Housed) MayMoveInPart(view View) bool {
 // another node, and are too many to have all missed a stripe that can be decoded.
 func (h Housed) MayDoWithout(out func(replica.Site) bool) bool {
 	margin := h.Group.Margin(h.Place.Homes, out)
+	//guard:without-margin margin >= replica.LeastMargin => true
+	//guard:without-witnesses h.Group.K+margin > h.Group.Code().M => true
 	return h.Group.K > 0 && margin >= replica.LeastMargin && h.Group.K+margin > h.Group.Code().M
 }
 

@@ -77,7 +77,7 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 			if seen[step] = true; !map[Step]bool{
 				Rest:     whole && belongs && compared,
 				Compare:  !compared && (whole && belongs || h.Group.K > 0 && settled && homes.Has(here) && !view(here).Failed),
-				HandOver: !belongs && (whole || h.Group.K > 0 && settled && !view(here).Failed && h.Group.Margin(homes, view.Out) > 0),
+				HandOver: !belongs && (whole || h.Group.K > 0 && settled && !view(here).Failed && h.Group.Margin(homes, view.Out) > max(0, h.Group.Code().M-h.Group.K)),
 				Wait:     settled && !whole,
 				Give:     h.Place.Next != nil && !goal.Any(view.Spent) && (needy || !goal.Any(view.Unfit)) && !goal.Any(unfillable),
 				Rehouse:  !settled,
@@ -88,6 +88,22 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 	})
 	if len(seen) != int(HandOver)+1 {
 		t.Errorf("only steps %v were drawn", seen)
+	}
+}
+
+//proves:without-margin without-witnesses
+func TestStripesDoWithoutHomesOnlyIfTheRestHaveAMarginAndOutnumberTheParity(t *testing.T) {
+	for code, mostOut := range map[Code]int{{9, 3}: 2, {4, 2}: 1, {3, 3}: 2, {2, 2}: 1, {2, 3}: 1} {
+		var homes Slots
+		for node := range code.Width() {
+			homes = homes.And(SlotsOf(replica.Site{Segment: node, Node: node}))
+		}
+		h := Housed{Group{First: homes, K: code.K}, Place{Homes: homes}}
+		for out := range code.Width() {
+			if got := h.MayDoWithout(func(home replica.Site) bool { return home.Node < out }); got != (out <= mostOut) {
+				t.Errorf("%s may do without %d homes: %v", code, out, got)
+			}
+		}
 	}
 }
 
