@@ -3,14 +3,23 @@ package service
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
+
+// newClusterOfOneCore has nodes that take few tasks at once, whatever the machine. So some are left for a node that comes later.
+func newClusterOfOneCore(t *testing.T, nodes int) *testCluster {
+	return newClusterOn(t, slices.Repeat([]load.Config{{Cores: 1, Machine: load.Idle{Cores: 1, Free: 1 << 40}}}, nodes), smallMemory)
+}
 
 func refuseForRoom(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Overloaded.Errorf("the disks are full"))})
@@ -19,7 +28,7 @@ func refuseForRoom(w http.ResponseWriter) {
 func TestAJobIsAsWideAfterAStallAsBefore(t *testing.T) {
 	t.Parallel()
 	const width = 3
-	c := newCluster(t, width+1, smallMemory)
+	c := newClusterOfOneCore(t, width+1)
 	var stalled atomic.Bool
 	var ordered sync.Map // the nodes, since then
 	var working atomic.Int32
@@ -53,11 +62,16 @@ func TestAJobIsAsWideAfterAStallAsBefore(t *testing.T) {
 
 func TestANodeThatLackedRoomGetsTasksAgain(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, smallMemory)
+	c := newClusterOfOneCore(t, 3)
 	var refused atomic.Int64 // the version of node 0's first orders
-	back := make(chan struct{})
+	var job api.Job
+	submitted, back := make(chan struct{}), make(chan struct{})
 	comeBack := sync.OnceFunc(func() { close(back) })
 	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if <-submitted; orderIn(r).Task.Stage < len(job.Stages)-1 { // only the last has more tasks than the others can hold
+			next.ServeHTTP(w, r)
+			return
+		}
 		if version := orderIn(r).Version; node == 0 && (refused.CompareAndSwap(0, version) || version <= refused.Load()) {
 			refuseForRoom(w)
 			return
@@ -72,5 +86,10 @@ func TestANodeThatLackedRoomGetsTasksAgain(t *testing.T) {
 	})
 	request := c.request()
 	request.Method, request.DMs = method.Subbands, []float64{1}
-	c.verify(0, c.wait(0, c.submit(request).ID))
+	job = c.submit(request)
+	close(submitted)
+	if tasks := job.Stages[len(job.Stages)-1].Tasks; tasks < 4*schedule.Slots(1) {
+		t.Fatalf("the last stage has only %d tasks", tasks)
+	}
+	c.verify(0, c.wait(0, job.ID))
 }
