@@ -33,3 +33,13 @@ No tester tried the fixes of bugs 167-169, 171, 172, 177-197, 200, 206, 208-210,
 | 0.47 (0.45-0.61) | 0.46 (0.42-0.56) |
 
 No cost shows above that noise. Processor time, with a fold's benchmark and the checks, was 357 s against 352.
+
+With nearly all the fixes, `--pin` and `--repeats 15`, five more pairs gave these medians. The host took processor time from the last three pairs, and from the second of the new build's.
+
+| | 0.4.0.dev0 | Now |
+|---|---|---|
+| Voltages | 0.44, 0.47, 0.87, 0.86, 0.84 | 0.50, 0.55, 0.84, 1.03, 0.83 |
+| A profile in 512 channels | 0.26, 0.28, 0.36, 0.42, 0.45 | 0.27, 0.26, 0.40, 0.46, 0.40 |
+| Processor seconds in all | 574, 587, 691, 707, 690 | 593, 582, 708, 694, 698 |
+
+So processor time is within 1%. A cost of a tenth in wall time can't be ruled out, since the new build was slower in both quiet pairs.
