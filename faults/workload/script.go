@@ -249,9 +249,15 @@ func (s *Script) ExpectTwoCopies() {
 	for _, family := range families {
 		seen, _ := s.a.list(family, s.a.settle) // the record has the errors
 		for _, v := range seen {
-			if c, err := s.a.check(v.Ref, s.a.settle); err == nil && c.SingleRows > 0 {
-				s.a.log.Miss(history.Repaired, "%s has %d rows with one copy, and the cluster showed none at risk", v.Ref, c.SingleRows)
-			}
+			s.a.Await(history.Repaired, func() error { // a lost manifest is unavailable for ever
+				c, err := s.a.check(v.Ref, s.a.once)
+				if passing(err) {
+					return err
+				} else if err == nil && c.SingleRows > 0 {
+					s.a.log.Miss(history.Repaired, "%s has %d rows with one copy, and the cluster showed none at risk", v.Ref, c.SingleRows)
+				}
+				return nil
+			})
 		}
 	}
 }

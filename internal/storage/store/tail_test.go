@@ -12,6 +12,12 @@ import (
 
 func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
 	t.Parallel()
+	t.Run("in every batch", func(t *testing.T) { keepsFewGaps(t, 1) })
+	t.Run("in every other", func(t *testing.T) { keepsFewGaps(t, 2) })
+}
+
+// keepsFewGaps gives one batch in every few the most gaps. Each of those takes about 140 KiB.
+func keepsFewGaps(t *testing.T, every int64) {
 	const size, batches = 2 * api.MaxBatchGaps, 17
 	c := newCluster(t, 2)
 	c.useLeaf(1024)
@@ -26,13 +32,13 @@ func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
 		return c.stores[0].PutBatch(c.ctx, ann, b, bytes.NewReader(make([]byte, 8*size)))
 	}
 	for index := range int64(batches) {
-		c.must(put(index, api.MaxBatchGaps*int(1-index%2)))
+		c.must(put(index, api.MaxBatchGaps*int(1-index%every)))
 	}
 	var kept int
 	for _, e := range c.under(c.ctx, version.TailOf(c.record("x").Ingest.Writer)) {
 		kept += len(e.Value)
 	}
-	if kept > 512<<10 {
+	if kept > 600<<10/int(every) {
 		t.Errorf("the catalog has %d bytes of batches", kept)
 	}
 
@@ -43,7 +49,7 @@ func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
 	c.must(put(900, 100))
 
 	closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true, Discard: true})
-	if c.must(err); closed.GapSamples != (batches+1)/2*api.MaxBatchGaps {
-		t.Errorf("%d samples are in gaps, want %d", closed.GapSamples, (batches+1)/2*api.MaxBatchGaps)
+	if c.must(err); closed.GapSamples != (batches+every-1)/every*api.MaxBatchGaps {
+		t.Errorf("%d samples are in gaps, want %d", closed.GapSamples, (batches+every-1)/every*api.MaxBatchGaps)
 	}
 }
