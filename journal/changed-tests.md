@@ -305,7 +305,7 @@ Neither run reached `faults/nemesis`.
 
 ## Twenty-four tests that were eased before 7ae9a93a
 
-A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825: one is as strict, nine are restored, and fourteen are still weaker.
+A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825: one is as strict, ten are restored, and thirteen are still weaker.
 **It did not itself read the 264 commits of de4f56ff..7ae9a93a**, but for these changes; the section above is another model's. Verdicts come from reading, unless a run is named. Nobody else has checked its own changes, in 29d82bf5.
 
 | # | Test | Verdict |
@@ -337,15 +337,15 @@ A model tester listed these from reading c9599387..7ae9a93a. A model checker tha
 
 ## Changes since 7ae9a93a
 
-The same checker read every hunk that alters a test or harness of 7ae9a93a, and the later changes to test files that were added since, **as far as 3914f825**. It did not read new tests as such. No fault case's seed or time limit was changed.
+The same checker read every hunk that alters a test or harness of 7ae9a93a, and the later changes to test files that were added since, **as far as 09f06602**. It did not read new tests as such. No fault case's seed was changed, nor its time limit raised.
 
 | Tests | Verdict |
 |---|---|
-| `TestEveryStepKeepsItsInvariant` | **Weaker** than the new rule. It allows a handover at any margin over 0. With the other half of `MayDoWithout` deleted, all of `placement`'s tests pass; `store`'s were not tried. |
-| `TestARebuildInAnOutageLeavesRoomToWork` | **Narrower.** It asserted a bug, and still fails if no room is spared. But it now rebuilds none of its 16 rows, where it had rebuilt 12 or more. |
-| `TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn` | **Weaker.** It no longer checks a copy from lost+found. Put back, that copy was not listed, for a cause not traced. |
-| `TestARestoredRecordingTakesNoAmendmentForItsStripes` | Its case is harder, but it is **weaker** in taking any error. |
-| `TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog` | **Looser.** Its pattern is harder, but has half the gaps and twice the limit. The dense case has gone. |
+| `TestEveryStepKeepsItsInvariant` | **Weaker** at first: with half of `MayDoWithout` deleted, all of `placement`'s tests passed. It now has the whole rule. |
+| `TestARebuildInAnOutageLeavesRoomToWork` | **Narrower.** It asserted a bug, and still fails if no room is spared. But it now rebuilds none of its 16 rows, where it had rebuilt 12 or more. No test has a sparing rebuild that gets part way. |
+| `TestLoadsOfAForgottenSignalHaveTermsOfTheirOwn` | **Weaker** at first: it lost its check of a copy from lost+found. That is **put back**. |
+| `TestARestoredRecordingTakesNoAmendmentForItsStripes` | **Weaker** at first: it took any error. That check is **put back**. |
+| `TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog` | **Looser**, and accepted. Its dense case went, and is back with 600 KiB, not 256, since folds come at other batches. Unfolded, it would take about 2,400. |
 | `TestTheStepsBringAnyGroupToFitHomes`, `TestFurtherHomesAreFitApartAndStay` | Sound. Only a flapping site excuses a second move, and it is appointed only if no fit one can be. |
 | `TestASealIsOnlyPutOff…`, `TestALonePieceThatIsLost…`, `TestNoNodeIsGivenUpWhileAVersionIsUnconverted` | Sound. Each asserted a bug, and checks the new outcome as closely or more so. |
 | The harnesses of `host` and `recovery` give leave to found | Sound. That keeps their old meaning, and other tests withhold it. |
@@ -354,9 +354,13 @@ The same checker read every hunk that alters a test or harness of 7ae9a93a, and 
 | A removed project is added with `--same`; `M2` with `SINI` in BT | Another promise each, and the refusals are tested. |
 | Python's derotation has `edges = pad` | Sound. Its bound stands, and a test in Go runs all three kinds of edge. |
 | `TestAnOldLogOnALateDiskNeverStandsInForTheLatest` | Sound. Only its wait changed. |
+| `ExpectTwoCopies` | Stricter. A version that stays unavailable fails the case, where it had hung. |
+| Two tests of a job's team, in `service` | Sound. Nodes have one core, and one test's refusals come only in the last stage, so that the work must reach every node. The checks stand. |
+| `TestWildSamplesHideNoBurst` | Sound. Its longer run of samples follows a change in what counts as a dropout, and a case is added. |
 | Expected failures that became checks; a search's stages; new signatures | As strict or stricter. |
 
 | Script of | Verdict |
 |---|---|
 | Bugs 220 and 225 | Sound. They state no feeds, which is now rightly refused. Copies that differ only by `FD_POLN=LIN` were run, and both were `kept`. |
 | Bug 192 | Sound. It was run, and stops at "nothing was lost", which means that the version read back right unaided. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` covers the ingest, but neither reads the join. |
+| A gap that a complex response leaves behind | Sound, but not run. It accepts a refusal of its first job, and the refusal comes at its second, as `TestGapsAreNotWeighedThroughAComplexResponse` checks. So its look at SQL's `power` is never reached. |
