@@ -6,4 +6,4 @@
 - **Fix.** It is looked for in every home, present or former. A replacement keeps its mark if the directory has never seen a catalog.
 - **Cost.** None.
 - **Other options and wrong guesses.** Only one node may keep it. Otherwise replacing every machine, from a directory that had never been used, could found a second catalog. After two, run `cluster init` again.
-- **Tests.** `TestANewNodeKeepsItsMarkUnderOtherOptions`, `TestOnlyOneNodeThatIsReplacedBeforeTheFirstStartStaysNew`.
+- **Tests.** `TestANewNodeKeepsItsMarkUnderOtherOptions`, `TestOnlyOneNodeThatIsReplacedBeforeTheFirstStartStaysNew`. **Two replaced nodes still block the start**, which `TestANewClusterStartsAfterTwoNodesAreReplaced` shows as an expected failure.

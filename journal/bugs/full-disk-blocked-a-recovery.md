@@ -6,4 +6,4 @@
 - **Fix.** On a full disk the promise is overwritten in place. A node that has failed to found lends its files to another, which checks that they end where was promised. Refusals are passed on.
 - **Cost.** A new call between nodes. A full node that is needed for a majority, as with six seats and a rack down, still stops the catalog, and the error now says why.
 - **Other options and wrong guesses.** Passing over the full node is unsafe with three, since one of the other two may have an old disk.
-- **Tests.** `TestAFullNodeLendsTheLatestLog`, `TestAnotherNodeFoundsFromTheLogOfAFullOne`. The overwrite is shown only by the tester's script, since a full disk needs a mount.
+- **Tests.** `TestAFullNodeLendsTheLatestLog`, `TestAnotherNodeFoundsFromTheLogOfAFullOne`. The overwrite is shown only by the tester's script, since a full disk needs a mount. **A full node that a majority needs is an open bug**, which `TestARecoveryEndsThoughItsMajorityNeedsAFullNode` shows in the simulation, as an expected failure.
