@@ -7,3 +7,4 @@
 - **Cost.** That refuses a response with a slight delay too.
 - **Left.** Their own weights, and SQL's means of them, still go by the listed gaps. Moving the gaps needs the response's delays, which a recipe does not read. Older voltages have no mark.
 - **Tests.** `TestGapsAreNotWeighedThroughAComplexResponse`.
+- **Expected to fail.** `TestWeightsFollowAGapThatAResponseDelays`, which checks the weights and runs no SQL.

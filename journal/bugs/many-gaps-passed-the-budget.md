@@ -7,3 +7,4 @@
 - **Wrong guesses, and paths not taken.** Mending the stripes alone left the driver at 976 MiB. Cutting a stripe's range into windows by the number of gaps would let two stripes cut differently, after a move, and lose a gap between them.
 - **Cost.** A long gap of a result is stored in up to one part for each stripe. A commit, and `info` of a transpose's result, still hold all of that result's gaps, at up to 150 bytes each; `info` takes a turn for that. A late page still goes through the gaps before it. The slow `export` and `plot` that the tester saw once were not tried.
 - **Test.** `TestStripesShareOutTheGapsAndEachReadsOnlyItsOwn`, `TestGapsAreListedAFewAtATime`, `TestTheGapsOfAResultsStripesAreCountedInParts`.
+- **Expected to fail.** `TestATallyOfStripesHoldsOnlySomeOfTheirGaps`, on the tally that a commit and `info` share. No test shows that the driver also unpacks every gap before it commits.

@@ -7,3 +7,4 @@
 - **Cost.** A script that removes a project and adds it again needs `--same`.
 - **Tried or left.** IDs for projects would need no option, but every dump, page and exported file has only the name. So a dump from another cluster still opens to a project of its name that exists here already.
 - **Test.** `private.txtar`.
+- **Expected to fail.** `TestAnotherClustersPrivateDumpStaysShutToAProjectOfTheSameName`.

@@ -95,6 +95,31 @@ func (s step) verify(t *testing.T, made link) error {
 	return report.Err()
 }
 
+func (s step) run(t *testing.T) link {
+	t.Helper()
+	shape := flow.Shape{Tasks: 3, TaskMemory: 1 << 28}
+	for _, in := range s.inputs {
+		shape.Stored = append(shape.Stored, in.Boxes(50_000))
+	}
+	program, err := method.All[1].Program(s.Recipe, shape)
+	if err != nil {
+		t.Fatal(err)
+	}
+	out, err := flowtest.Run(program, s.inputs, []signal.Meta{s.Results[0].Meta}, flowtest.Tamper{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := link{Signal: out.Results[0]}
+	for _, box := range out.Boxes[0] {
+		gaps, err := weight.Inherited(t.Context(), s.Recipe, 0, box)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.gaps = signal.MergeGaps(append(l.gaps, gaps...))
+	}
+	return l
+}
+
 // then runs some jobs in turn, and verifies each.
 func (l link) then(t *testing.T, jobs ...recipe.Args) link {
 	t.Helper()
@@ -103,26 +128,7 @@ func (l link) then(t *testing.T, jobs ...recipe.Args) link {
 		if err != nil {
 			t.Fatal(err)
 		}
-		shape := flow.Shape{Tasks: 3, TaskMemory: 1 << 28}
-		for _, in := range s.inputs {
-			shape.Stored = append(shape.Stored, in.Boxes(50_000))
-		}
-		program, err := method.All[1].Program(s.Recipe, shape)
-		if err != nil {
-			t.Fatal(err)
-		}
-		out, err := flowtest.Run(program, s.inputs, []signal.Meta{s.Results[0].Meta}, flowtest.Tamper{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		l = link{Signal: out.Results[0]}
-		for _, box := range out.Boxes[0] {
-			gaps, err := weight.Inherited(t.Context(), s.Recipe, 0, box)
-			if err != nil {
-				t.Fatal(err)
-			}
-			l.gaps = signal.MergeGaps(append(l.gaps, gaps...))
-		}
+		l = s.run(t)
 		if err := s.verify(t, l); err != nil {
 			t.Fatalf("%+v, with gaps %+v: %v", args, l.gaps, err)
 		}
