@@ -21,6 +21,9 @@ No tester tried the fixes of bugs 167-169, 171, 172, 177-197, 200, 206, 208-210,
 - A NULL start in `samples()` means 0. `to_xarray().load()` loses the DM at an ingest. float64 values of 1e-50 are stored as zeros.
 - `amend` takes a few keys that an ingest refuses, such as `NBEAM=2`.
 - A search that was priced at 418 MiB, and peaks at 360, is refused with 400 MiB free.
+- Status can print a margin of -3 for stripes that lack parity, though every row is readable.
+- One of two runs of a tester's load on appended recordings was "not repaired after drain".
+- `TestAPauseOfTheLeaderEndsOnlyTheLeases...` failed 1 of 20 runs, with eight processes on three cores.
 
 ## What the fixes cost the main job
 
