@@ -15,10 +15,11 @@ func (k *Keeper) awaitsRack(ctx context.Context, h placement.Housed, view placem
 	return h.MayAwaitRack(view) && k.showsMargin(ctx, h, view)
 }
 
-// isSparing reports whether a group's rebuild must leave the room that jobs and ingests need. That of a last copy never does.
+// isSparing reports whether a group's rebuild must leave the room that jobs and ingests need.
+// That of a last copy does only while its rack is expected back: a whole rack may not fit, and full disks would refuse new recordings.
 func (k *Keeper) isSparing(ctx context.Context, h placement.Housed) bool {
 	view := k.versions.View(k.files.Roster())
-	return h.Place.InOutage(view) && h.MayLoseAnother(view) && k.showsMargin(ctx, h, view)
+	return h.Place.InRackOutage(view) || h.Place.InOutage(view) && h.MayLoseAnother(view) && k.showsMargin(ctx, h, view)
 }
 
 // showsMargin reports whether the further homes that a group's margin counts on have all its files.

@@ -23,6 +23,9 @@ func (p Place) unfitOnlyBy(least replica.Absence, view View) bool {
 // return, and the rest may be unable to hold what they have. So unless it has a last copy, its move must leave the room that jobs and ingests need.
 func (p Place) InOutage(view View) bool { return p.unfitOnlyBy(replica.WithOthers, view) }
 
+// InRackOutage is InOutage for a rack that is expected back.
+func (p Place) InRackOutage(view View) bool { return p.unfitOnlyBy(replica.WithRack, view) }
+
 // Rehoused returns the place with a goal that has other sites in the Unwanted slots.
 // A stripe's rebuild reads K times what it writes, so that is provisional even if only one node is away.
 func (h Housed) Rehoused(goal Slots, view View) Place {
@@ -41,7 +44,7 @@ func (p Place) Needless(view View) bool {
 // Invariant: a group that waits could lose one more node.
 func (h Housed) MayAwaitRack(view View) bool {
 	p := h.Place
-	return p.Next == nil && p.unfitOnlyBy(replica.WithRack, view) &&
+	return p.Next == nil && p.InRackOutage(view) &&
 		h.Group.Margin(p.Homes.And(p.Further), func(site replica.Site) bool { return view.Out(site) || view.Unfit(site) }) >= replica.LeastMargin
 }
 

@@ -194,6 +194,19 @@ func TestLastCopiesTakeTheRoomToWorkEvenInAnOutage(t *testing.T) {
 	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1, 5)), c.reads("x", c.src)) })
 }
 
+func TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.4, ingestX)
+	c.loseRackOf(1)
+	c.tryRepairs()
+	if check, err := c.stores[0].Check(c.ctx, "x"); err != nil || check.SingleRows == 0 || check.SingleRows > 4 {
+		t.Fatalf("%d rows of 16 have one copy, or %v", check.SingleRows, err)
+	}
+	c.drain(1)
+	c.drain(5)
+	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1, 5)), c.reads("x", c.src)) })
+}
+
 // calledOff returns the check that no part of x is moving, and that no more of it has left node 1.
 func (c tooLarge) calledOff() func() error {
 	whole := placement.Group{First: pairOf(0, 2), Gen: c.pieces("x")[0].Gen, Further: placement.SlotsOf(c.pieces("x")[0].Further...)}
