@@ -14,6 +14,13 @@ Seven model testers, who wrote none of the code, tried the system on real proces
 
 No tester tried the fixes of bugs 167-169, 171, 172, 177-197, 200, 206, 208-210, 213, 218, 225-229, 231, 232, 234-241, 251, 268, 284, 289-308 or 311-322, nor the fixes of the last four testers' own finds.
 
+## The bugs' scripts, on all the fixes together
+
+Of rank 1's 50 scripts, 49 were kept. That of bug 220 states no feeds, so `--rm` now refuses it; a copy that states them is kept.
+
+Of the 175 scripts of bugs fixed earlier, 168 were kept. Bug 149 stands. Bug 159 had [come back](bugs/last-copies-left-room-for-jobs.md), and is kept again.
+Five could not tell: two do the same on 0.4.0.dev0, two missed the moment that they aim at, and one looked for the manual in the wrong place.
+
 ## Leads
 
 - A killed ingest was suspected of keeping fewer bytes than it had acknowledged. All 37 resumes listed exactly the acknowledged batches.

@@ -1,5 +1,6 @@
 # A result was remade from another description
 
+- **Found by.** A model tester who wrote none of the code (bug 250). [A later fix](remake-still-took-another-description.md) replaced `input_freq_mhz`.
 - **How it showed.** A result of `a@1` and an amendment `a@2` were dumped, and loaded into another cluster. `remake` then succeeded, with the band at 1,300 MHz in place of 1,400.
 - **Cause.** The amendment loads as `a@1`, and a checksum covers only samples. `remake`, `verify` and two plots knew an input by its name, number and checksum. Ingesting the file there with another `--freq` would do the same.
   Lost+found and copies from the trash also compare the time of creation, so were safe.
