@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test test-go test-python test-faults sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test test-sim test-others test-go test-python test-alone sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -32,24 +32,32 @@ demo: build
 	sh scripts/demo.sh
 
 # The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
-# The fault harness runs alone, because it holds the cluster to time limits. Each part runs though another has failed.
+# Those in ALONE run last, since they hold processes to time limits that others' clusters would starve them past. Each part runs though another has failed.
+ALONE := ./internal/cluster/host ./faults/nemesis
 # One package's clusters can fill eight cores, so a package for each core would starve them all.
 PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
 # The timeout is only there to end a hang. On a busy machine faults/sim, which runs one case at a time, can take ten minutes.
 TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
 test: build
-	$(MAKE) -j$$(($(PACKAGES) > 2 ? 2 : 1)) --keep-going test-go test-python; status=$$?; $(MAKE) test-faults && exit $$status
+	$(MAKE) -j2 --keep-going test-sim test-others; status=$$?; $(MAKE) test-alone && exit $$status
+
+# The simulation takes the place of one package, for as long as all the others and Python's tests take.
+test-sim:
+	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim
+
+test-others:
+	MAKEFLAGS= $(MAKE) --keep-going test-go test-python PACKAGES=$(PACKAGES) TIMEOUT=$(TIMEOUT)
 
 test-go:
-	$(GO) test -vet=off -p $(PACKAGES) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -v /faults/nemesis)
+	$(GO) test -vet=off -p $$(($(PACKAGES) > 1 ? $(PACKAGES) - 1 : 1)) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -vxF "$$($(GO) list ./faults/sim $(ALONE))")
 
 test-python:
 ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif
 
-test-faults:
-	$(GO) test -vet=off -timeout 10m ./faults/nemesis
+test-alone:
+	$(GO) test -vet=off -p 1 -timeout 10m $(ALONE)
 
 # Every fault at one step of each name in every scenario, and then drawn faults, in SHARDS processes.
 # MOST takes more steps of each name, and SEED other clients, delays and steps.

@@ -30,7 +30,6 @@ Five could not tell: two do the same on 0.4.0.dev0, two missed the moment that t
 - A search that was priced at 418 MiB, and peaks at 360, is refused with 400 MiB free.
 - Status can print a margin of -3 for stripes that lack parity, though every row is readable.
 - One of two runs of a tester's load on appended recordings was "not repaired after drain".
-- `TestAPauseOfTheLeaderEndsOnlyTheLeases...` failed 1 of 20 runs, with eight processes on three cores.
 
 ## What the fixes cost the main job
 
