@@ -22,6 +22,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// mostRuns is how often a test may run to fail without its guards. Rows are placed at random, so another check may happen to stand in for one.
+const mostRuns = 3
+
 var verbose = flag.Bool("v", false, "show how each test fails")
 
 func main() {
@@ -110,6 +113,10 @@ func (tests programs) tryAll(proofs []proof) error {
 func (tests programs) try(p proof) error {
 	names := strings.Join(p.guards, " and ")
 	output, err := tests.run(p, p.guards)
+	for n := 1; err == nil && n < mostRuns; n++ {
+		fmt.Printf("weak %-44s %s passed once without it\n", names, p.test)
+		output, err = tests.run(p, p.guards)
+	}
 	if err == nil {
 		return fmt.Errorf("%s: %s passes without %s", p.at, p.test, names)
 	} else if !strings.Contains(output, "--- FAIL: "+p.test+" ") {

@@ -233,14 +233,14 @@ func TestAnAppendTakesUpNoBaseThatWouldMergeItsPieces(t *testing.T) {
 
 //proves:salvage-awaits-spare
 func TestNoRowsOfAnAppendBecomeGapsWhileTheirSpareIsOutOfReach(t *testing.T) {
-	c := newChain(t, 8)
+	c := newChain(t, 9)
 	c.must(c.sealing("x", false)(c.ctx))
 	c.append()
 	c.widen()
 	p := c.pieces("x@1")[0]
-	// A repair has taken the spare to a node that the stripe leaves out.
-	away := 7
-	for slices.ContainsFunc(p.Stripe.Members, func(m replica.Member) bool { return m.Node == away }) {
+	// A repair has taken the spare to a node that the stripe leaves out, and that was not its home.
+	away := 8
+	for replica.OnNode(p.Spare, away) || slices.ContainsFunc(p.Stripe.Members, func(m replica.Member) bool { return m.Node == away }) {
 		away--
 	}
 	c.moveSpare(p, away)
