@@ -107,6 +107,9 @@ func (c *Client) Close() error {
 // User returns whose credentials the client has.
 func (c *Client) User() string { return c.credential.User }
 
+// ClusterID returns the ID of the cluster that they are for.
+func (c *Client) ClusterID() string { return c.credential.Cluster }
+
 func (c *Client) address(node int) string {
 	addresses := *c.addresses.Load()
 	if node < 0 || node >= len(addresses) || c.only != nil && !slices.Contains(c.only, node) {

@@ -87,7 +87,7 @@ func (o *exportOptions) exportOne(ctx context.Context, c *client.Client, name, p
 	defer release()
 	export := o.export
 	export.Meta, export.From, export.To, export.Read, export.Gaps, export.Weights = s.Meta, s.From, s.To, s.Read, s.Gaps, s.Weights
-	export.Meta.Header, export.KeepsWeights, export.Striped = info.ExportedHeader(), info.KeepsWeights, info.Stride != 0
+	export.Meta.Header, export.KeepsWeights, export.Striped = info.ExportedHeader(c.ClusterID()), info.KeepsWeights, info.Stride != 0
 	export.Timing = func(ctx context.Context) (*client.Timing, error) { return c.Timing(ctx, info.Signal) }
 	if toSeries {
 		return exportSeries(ctx, info.Signal, export, o.dms, path)

@@ -21,6 +21,7 @@ func init() {
 		Short: "Store a dump",
 		Long: `Store what dump wrote, under NAME or else the name that it had. - reads standard input.
 The version is as private as it was. It keeps its owner if an administrator loads it, and is otherwise yours.
+An administrator must give --owner for another cluster's private dump.
 A dump that is cut short or damaged stores nothing.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) (err error) {

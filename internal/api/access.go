@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -152,7 +155,21 @@ const NoProject = "none"
 // OwnerOnly is a project that always exists, and can have no members.
 const OwnerOnly = "@owner"
 
-var projectName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.+-]{0,63}$`)
+var projectName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.+-]{0,63}(@[0-9a-f]{8})?$`)
+
+// FullProject returns the name by which any cluster knows one cluster's project, such as P1234@9f3ca01b. A name with an @ is such already.
+func FullProject(name, cluster string) string {
+	if name == "" || strings.Contains(name, "@") {
+		return name
+	}
+	return fmt.Sprintf("%s@%.4x", name, sha256.Sum256([]byte(cluster)))
+}
+
+// ShortProject undoes FullProject.
+func ShortProject(full string) string {
+	short, _, _ := strings.Cut(full, "@")
+	return cmp.Or(short, full)
+}
 
 // CheckProjectName refuses a name that a project cannot have.
 func CheckProjectName(name string) error {

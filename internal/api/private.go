@@ -12,14 +12,15 @@ import (
 )
 
 // The keys with which an exported file's header says that its samples are private.
-// Several projects are separated by commas, and so are their dates. Earlier releases gave one date for all.
+// Several projects are separated by commas, and so are their dates. Earlier releases gave one date for all, and did not say which cluster's the projects were.
 const (
 	ProjectKey    = "CHIRPDB_PROJECT"
 	PublicFromKey = "CHIRPDB_PUBLIC_FROM"
+	ClusterKey    = "CHIRPDB_CLUSTER"
 )
 
-// ExportedHeader returns a signal's header, with the keys that keep a file of its samples private when it is ingested.
-func (s Signal) ExportedHeader() map[string]string {
+// ExportedHeader returns a signal's header, with the keys that keep a file of its samples private when it is ingested. cluster is the ID of its own.
+func (s Signal) ExportedHeader(cluster string) map[string]string {
 	if len(s.Embargoes) == 0 {
 		return s.Header
 	}
@@ -33,13 +34,13 @@ func (s Signal) ExportedHeader() map[string]string {
 	for _, project := range projects {
 		dates = append(dates, longest[project].PublicFrom.String())
 	}
-	header := map[string]string{ProjectKey: strings.Join(projects, ","), PublicFromKey: strings.Join(dates, ",")}
+	header := map[string]string{ProjectKey: strings.Join(projects, ","), PublicFromKey: strings.Join(dates, ","), ClusterKey: cluster}
 	maps.Copy(header, withoutAccess(s.Header))
 	return header
 }
 
 // accessKey matches any key that a file's writer or reader might turn into one of those.
-var accessKey = regexp.MustCompile(`^[^A-Z0-9]*CHIRPDB[^A-Z0-9]+(PROJECT|PUBLIC[^A-Z0-9]+FROM)($|[^A-Z0-9_])`)
+var accessKey = regexp.MustCompile(`^[^A-Z0-9]*CHIRPDB[^A-Z0-9]+(PROJECT|CLUSTER|PUBLIC[^A-Z0-9]+FROM)($|[^A-Z0-9_])`)
 
 func withoutAccess(header map[string]string) map[string]string {
 	header = maps.Clone(header)

@@ -12,7 +12,7 @@ func TestAnExportComesBackUnderTheEmbargoThatStillBinds(t *testing.T) {
 	sig := Signal{Access: binding, Embargoes: []Embargo{{Access: binding}, {Access: ended}, {Access: Access{"P2", ended.PublicFrom}}}}
 	sig.Header = map[string]string{"chirpdb_public_from": "2020-01-01", " Chirpdb public\tfrom": "2020-01-01", "CHIRPDB_PROJECT#": "", "SOURCE": "crab"}
 	var r IngestRequest
-	if r.Meta.Header = sig.ExportedHeader(); len(r.Meta.Header) != 3 {
+	if r.Meta.Header = sig.ExportedHeader("here"); len(r.Meta.Header) != 4 {
 		t.Errorf("the header is %q", r.Meta.Header)
 	}
 	early := r

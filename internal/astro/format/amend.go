@@ -46,7 +46,7 @@ func checkAmendable(key, value string, was signal.Meta, d api.Derivation) error 
 		return errs.Invalid.Errorf("%.40q is not a header's key: give one word", key)
 	case slices.Contains(dedispersionKeys, key), key == "STATE" && was.FromDetected():
 		return nil
-	case key == api.ProjectKey || key == api.PublicFromKey:
+	case key == api.ProjectKey || key == api.PublicFromKey || key == api.ClusterKey:
 		if value != "" || !present {
 			return errs.Invalid.Errorf("the key %s is read only at ingest: change who may read a signal with `chirpdb set`", key)
 		}

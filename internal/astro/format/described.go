@@ -36,9 +36,10 @@ type description struct {
 	LacksBins bool `json:"lacks_bins,omitempty"`
 	// MidTurn marks a part of a profile whose first bin would be taken for phase 0, and is not.
 	MidTurn bool `json:"mid_turn,omitempty"`
-	// Project and PublicFrom are as in api.Signal's ExportedHeader.
+	// Project, PublicFrom and Cluster are as in api.Signal's ExportedHeader.
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
+	Cluster    string `json:"cluster,omitempty"`
 	// Header has those of meaningKeys that the signal has. NumPy would refuse a file with all of a long header.
 	Header map[string]string `json:"header,omitempty"`
 }
@@ -54,7 +55,7 @@ const lacksWeights = "this is the spectrum of power with weights, which the arra
 func describeNPY(m signal.Meta, weighted, keepsWeights, lacksBins, midTurn bool) (string, error) {
 	meaning := maps.Clone(m.Header)
 	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, weighted, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], meaning})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, weighted, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], m.Header[api.ClusterKey], meaning})
 	return npyComment + string(text), err
 }
 
@@ -96,6 +97,9 @@ func (n *npyReader) readDescription(header []byte) error {
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
 	if m.Folded, m.Header = d.Folded, d.Header; d.Project != "" {
 		m.Header = map[string]string{api.ProjectKey: d.Project, api.PublicFromKey: d.PublicFrom}
+		if d.Cluster != "" {
+			m.Header[api.ClusterKey] = d.Cluster
+		}
 		maps.Copy(m.Header, d.Header)
 	}
 	return nil

@@ -49,39 +49,35 @@ func (r *Registry) projects(ctx context.Context) ([]api.Project, int64, error) {
 
 // AddProject enters a project. Adding the very same one again is not an error.
 func (r *Registry) AddProject(ctx context.Context, by api.Caller, p api.Project) (api.Project, error) {
-	return r.saveProject(ctx, by, "add", p.Name, func(was api.Project, absent error) ([]string, error) {
+	return r.saveProject(ctx, by, "add", p.Name, func(was api.Project, absent error) ([]string, []catalog.Cond, error) {
 		if absent == nil && !slices.Equal(was.Members, sortedSet(p.Members)) {
-			return nil, errs.Exists.Errorf("there is already a project %s: change its members with `chirpdb project set`", p.Name)
+			return nil, nil, errs.Exists.Errorf("there is already a project %s: change its members with `chirpdb project set`", p.Name)
 		}
 		if absent == nil || p.Same || r.Signals == nil {
-			return p.Members, nil
+			return p.Members, nil, nil
 		}
-		used, err := r.Signals.EverPrivateTo(ctx, p.Name)
-		if used {
-			err = errs.Exists.Errorf("signals have been private to an earlier project named %s, here or in the cluster that they came from, and this one's members could read them: "+
-				"choose another name, or give --same if it is the same project", p.Name)
-		}
-		return p.Members, err
+		unused, err := r.checkUnused(ctx, p.Name)
+		return p.Members, []catalog.Cond{unused}, err
 	})
 }
 
 // ChangeProject changes a project's members.
 func (r *Registry) ChangeProject(ctx context.Context, by api.Caller, c api.ProjectChange) (api.Project, error) {
-	return r.saveProject(ctx, by, "set", c.Name, func(was api.Project, absent error) ([]string, error) {
+	return r.saveProject(ctx, by, "set", c.Name, func(was api.Project, absent error) ([]string, []catalog.Cond, error) {
 		if absent != nil {
-			return nil, absent
+			return nil, nil, absent
 		}
 		for _, name := range c.Remove { // a misspelt name must not leave its user a member unnoticed
 			if !slices.Contains(was.Members, name) {
 				if err := MustExist(ctx, r.catalog, name); err != nil {
-					return nil, err
+					return nil, nil, err
 				}
 			}
 		}
 		if c.Members != nil {
 			was.Members = c.Members
 		}
-		return slices.DeleteFunc(slices.Concat(was.Members, c.Add), func(name string) bool { return slices.Contains(c.Remove, name) }), nil
+		return slices.DeleteFunc(slices.Concat(was.Members, c.Add), func(name string) bool { return slices.Contains(c.Remove, name) }), nil, nil
 	})
 }
 
@@ -89,8 +85,11 @@ func sortedSet(names []string) []string {
 	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(names)))...)
 }
 
-// saveProject gives a project the members that change returns. absent is nil if the project exists.
-func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name string, change func(was api.Project, absent error) ([]string, error)) (api.Project, error) {
+// memberChange returns a project's new members, and any conditions for giving it those. absent is nil if the project exists.
+type memberChange func(was api.Project, absent error) ([]string, []catalog.Cond, error)
+
+// saveProject commits a change.
+func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name string, change memberChange) (api.Project, error) {
 	ctx, err := r.takeTurn(ctx, by, name)
 	if err != nil {
 		return api.Project{}, err
@@ -100,12 +99,12 @@ func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name 
 		if absent != nil && !errors.Is(absent, errs.NotFound) {
 			return was, absent
 		}
-		members, err := change(was, absent)
+		members, conds, err := change(was, absent)
 		p := api.Project{Name: name, Members: sortedSet(members)}
 		if err != nil || absent == nil && slices.Equal(p.Members, was.Members) {
 			return was, err
 		}
-		conds, ops := []catalog.Cond{same}, putProject(ctx, action, p)
+		conds, ops := append(conds, same), putProject(ctx, action, p)
 		for _, member := range p.Members {
 			if slices.Contains(was.Members, member) {
 				continue

@@ -145,7 +145,7 @@ func (s *services) beginLoad(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	return s.store.BeginLoad(c.ctx, c.caller, o, s.Cluster, c.body())
+	return s.store.BeginLoad(c.ctx, c.caller, o, c.body())
 }
 
 func (s *services) loadPiece(c *call) (any, error) {

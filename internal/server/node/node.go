@@ -202,7 +202,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	}
 	n.host.AddHomes(n.hostConfig())
 	jobs := func(ctx context.Context) iter.Seq2[api.Job, error] { return s.jobs.All(ctx) }
-	s.store = store.New(store.Config{Clock: s.clock, Jobs: jobs, Config: replica.Config{
+	s.store = store.New(store.Config{Cluster: s.Cluster, Clock: s.clock, Jobs: jobs, Config: replica.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Missing: n.disks.Missing, CatalogHome: n.host.Home, Disk: n.Env.Disk, Scratch: n.Env.Scratch,
 		Catalog: cat, Members: s.members, Peers: s.peers, Buffers: n.buffers(), Pace: n.Tick, RepairAfter: n.RepairAfter,
 		Spared: func() []int { return s.jobs.Spared() },

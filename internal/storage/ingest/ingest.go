@@ -36,6 +36,8 @@ import (
 type Ingester struct {
 	// UpgradeDump gives a dump of this cluster the IDs that its signals now have. Set it before the first use.
 	UpgradeDump func(context.Context, *dump.Head) error
+	// Cluster is this one's ID. Set it likewise.
+	Cluster string
 
 	versions *version.Store
 	reader   *read.Reader

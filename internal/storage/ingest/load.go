@@ -56,8 +56,8 @@ func CheckHead(h dump.Head, name string) error {
 	return dump.Damaged("it does not describe the search that made it")
 }
 
-// BeginLoad reads the first two lines of a dump, and opens a load for its pieces. cluster is this one's ID.
-func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.LoadOptions, cluster string, body io.Reader) (api.Load, error) {
+// BeginLoad reads the first two lines of a dump, and opens a load for its pieces.
+func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.LoadOptions, body io.Reader) (api.Load, error) {
 	s := in.versions
 	h, _, err := dump.NewReader(body).Head()
 	if err != nil {
@@ -80,6 +80,11 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	} else if err != nil {
 		return api.Load{}, err
 	}
+	if o.Owner == "" && v.Owner != caller.Name {
+		if err := in.checkOwnerKnown(ctx, h); err != nil {
+			return api.Load{}, err
+		}
+	}
 	o.Key, o.Mirrors = cmp.Or(o.Key, v.Key), cmp.Or(o.Mirrors, v.Mirrors)
 	if v.Distribution, err = placement.Settle(s.Files.Roster(), o.Distribution); err != nil {
 		return api.Load{}, err
@@ -87,11 +92,14 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	if r := h.Recording; r != nil {
 		v.Ingest = &version.Ingest{Source: r.Source, Asked: v.Distribution, Scan: r.Scan, Base: r.Base, Blocks: r.Blocks, Total: r.Total, BatchSamples: r.BatchSamples}
 	}
-	if h.Cluster == cluster && len(h.IDs) > 0 {
+	if h.Cluster == in.Cluster && len(h.IDs) > 0 {
 		if err := in.UpgradeDump(ctx, &h); err != nil {
 			return api.Load{}, err
 		}
 		v.ID, v.Sources, v.Original, v.Embargoes = h.IDs[0], h.IDs[1:], h.Original, h.Signal.Embargoes
+	}
+	if err := in.renameProjects(ctx, &v.Signal, h.Cluster); err != nil {
+		return api.Load{}, err
 	}
 	for i := range v.Embargoes {
 		e := &v.Embargoes[i]

@@ -95,7 +95,11 @@ func (in *Ingester) takeAccess(ctx context.Context, r *api.IngestRequest) error 
 	if err != nil {
 		return err
 	}
-	return r.TakeAccess(reached)
+	from := cmp.Or(r.Meta.Header[api.ClusterKey], in.Cluster)
+	if err = r.TakeAccess(reached); err == nil && r.Inherited {
+		r.Project, err = in.projectHere(ctx, r.Project, from)
+	}
+	return err
 }
 
 // checkProject refuses a project that does not exist, unless the samples or the signal have it already.

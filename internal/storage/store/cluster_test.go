@@ -116,7 +116,7 @@ func (c *cluster) boot(node int) {
 		dirs[id] = filepath.Join(c.root, strconv.Itoa(id))
 	}
 	wall := func() time.Time { return time.Now().Add((*c.skew.Load())[node]) }
-	s := New(Config{Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]), Leaf: c.leaf, Config: replica.Config{
+	s := New(Config{Cluster: "here", Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]), Leaf: c.leaf, Config: replica.Config{
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
 		Pace: testPace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
 	}})

@@ -211,7 +211,7 @@ func followModelOfCopies(t *testing.T, random *rand.Rand) {
 		text, err := head.Encode()
 		c.must(err)
 		owner := api.Caller{Name: m.owner}
-		l, err := c.stores[0].BeginLoad(c.ctx, owner, api.LoadOptions{Name: m.name}, "here", bytes.NewReader(text))
+		l, err := c.stores[0].BeginLoad(c.ctx, owner, api.LoadOptions{Name: m.name}, bytes.NewReader(text))
 		c.must(err)
 		for i, piece := range pieces {
 			c.must(second(c.stores[0].LoadPiece(c.ctx, owner, l.ID, int64(i), bytes.NewReader(piece))))

@@ -39,7 +39,7 @@ func (c *cluster) dump(ref string) (head dump.Head, pieces [][]byte) {
 func (c *cluster) beginLoad(head dump.Head, name string) string {
 	text, err := head.Encode()
 	c.must(err)
-	load, err := c.stores[0].BeginLoad(c.ctx, ann, api.LoadOptions{Name: name}, "here", bytes.NewReader(text))
+	load, err := c.stores[0].BeginLoad(c.ctx, ann, api.LoadOptions{Name: name}, bytes.NewReader(text))
 	c.must(err)
 	return load.ID
 }

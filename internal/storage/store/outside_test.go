@@ -26,7 +26,7 @@ func (c *cluster) loadWith(who api.Caller, o api.LoadOptions, head dump.Head, pi
 	c.t.Helper()
 	text, err := head.Encode()
 	c.must(err)
-	l, err := c.stores[0].BeginLoad(c.ctx, who, o, "here", bytes.NewReader(text))
+	l, err := c.stores[0].BeginLoad(c.ctx, who, o, bytes.NewReader(text))
 	c.must(err)
 	for i, piece := range pieces {
 		c.must(second(c.stores[0].LoadPiece(c.ctx, who, l.ID, int64(i), bytes.NewReader(piece))))
@@ -191,7 +191,7 @@ func TestAResultFromAnotherClusterIsItsOwnersInEveryVersion(t *testing.T) {
 
 	given := head
 	given.Signal.Owner = "eve" // whom the recording's embargo kept out
-	c.loadWith(root, api.LoadOptions{Name: "given"}, given, pieces)
+	c.loadWith(root, api.LoadOptions{Name: "given", Owner: "eve"}, given, pieces)
 	c.expectReaders(eve, map[string]bool{"given": false})
 
 	c.loadWith(ann, api.LoadOptions{Name: "hers"}, head, pieces)

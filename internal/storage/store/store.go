@@ -24,7 +24,9 @@ const defaultPace = 2 * time.Second
 // Config is what a node gives its Store.
 type Config struct {
 	replica.Config
-	Clock *clock.Clock
+	// Cluster is the cluster's ID.
+	Cluster string
+	Clock   *clock.Clock
 	// Jobs yields the jobs that are still kept, which say where an earlier release's results came from.
 	Jobs func(context.Context) iter.Seq2[api.Job, error]
 	// Leaf is the most pieces in a leaf of a manifest, 1,024 if zero.
@@ -53,7 +55,7 @@ func New(c Config) *Store {
 	upgrader := upgrade.New(versions, keeper.ListedInLost)
 	upgrader.Jobs, keeper.Unconverted = c.Jobs, upgrader.Unconverted
 	ingester := ingest.New(versions)
-	ingester.UpgradeDump = upgrader.UpgradeDump
+	ingester.UpgradeDump, ingester.Cluster = upgrader.UpgradeDump, c.Cluster
 	return &Store{versions, read.New(versions), ingester, keeper, upgrader}
 }
 

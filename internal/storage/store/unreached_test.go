@@ -125,7 +125,7 @@ func (c *cluster) sayWhose(refusal error, project string) {
 func (c *cluster) loadAs(who api.Caller, head dump.Head, pieces [][]byte) error {
 	text, err := head.Encode()
 	c.must(err)
-	l, err := c.stores[0].BeginLoad(c.ctx, who, api.LoadOptions{}, "here", bytes.NewReader(text))
+	l, err := c.stores[0].BeginLoad(c.ctx, who, api.LoadOptions{}, bytes.NewReader(text))
 	if err != nil {
 		return err
 	}

@@ -411,6 +411,7 @@ class Client:
         """Store a dump, whole or not at all, under `name` or else the one that it had. It is as private as it was.
 
         It keeps its owner if an administrator loads it, and is otherwise the caller's.
+        An administrator must give `owner` for another cluster's private dump.
         """
         with reporter(f"load {name or ''}", progress) as report:
             return Signal(self._cluster, load(self._cluster, file, name, options, report))
