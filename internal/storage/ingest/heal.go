@@ -299,11 +299,27 @@ func (in *Ingester) healEverywhere(ctx context.Context, v *version.Version, b *s
 	return nil
 }
 
+// healVersion begins again if the version has been given new files meanwhile, since those may list the rows as lost.
 func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *saving, seen map[segment.Name]bool) error {
+	return version.UntilSettled(ctx, func() error {
+		err := in.healFiles(ctx, v, b, seen)
+		if !errors.Is(err, version.ErrRaced) {
+			return err
+		}
+		now, unread := in.versions.Load(ctx, v.Ref())
+		if clear(seen); unread == nil {
+			v = now
+		}
+		return cmp.Or(unread, err)
+	})
+}
+
+func (in *Ingester) healFiles(ctx context.Context, v *version.Version, b *saving, seen map[segment.Name]bool) error {
 	pieces, err := in.piecesAt(ctx, v, b.whole.Box.From)
 	if err != nil {
 		return err
 	}
+	restored := false
 	for _, p := range pieces {
 		name := p.Copies[0].File
 		if seen[name] || p.RowSize() != b.whole.RowSize() || p.SumOf(b.rows(p)) != p.Sum {
@@ -312,11 +328,18 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 		seen[name] = true
 		_, found, err := in.versions.SurveyCopies(ctx, v.Groups, []replica.Piece{p}, replica.ByReread)
 		if err == nil && replica.ReadableCopies(found[0]) == 0 {
+			restored = true
 			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, p, b.rows(p)) })
+			if p.IsUnwritten() {
+				in.healSpare(ctx, v, p, b.rows(p))
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if !restored {
+		return nil
+	}
+	return in.versions.NoteRestored(ctx, v)
 }

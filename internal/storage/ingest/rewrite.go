@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -55,6 +57,19 @@ func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, group
 		return err
 	}
 	return s.Commit(ctx, nil, version.MarkHurt(v.Ref()))
+}
+
+// healSpare also writes a lost piece into the stripe that it had before a reseal, which may then give its other lost pieces. A failure costs only that.
+func (in *Ingester) healSpare(ctx context.Context, v *version.Version, p replica.Piece, data []byte) {
+	spare, err := in.versions.Holding(ctx, v.Spare)
+	if err != nil {
+		return
+	}
+	for old, err := range (&manifest.Page{Children: spare.Tree}).During(in.versions.Opener(ctx, segment.Interactive, v.Groups), p.Box.From, p.Box.To) {
+		if err == nil && old.Stripe != nil && old.Box == p.Box && old.Sum == p.Sum {
+			_ = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, old, data) })
+		}
+	}
 }
 
 // willDecode reports whether a stripe that has no homes in some slots will have K members, once each of its other pieces is stored.

@@ -40,7 +40,7 @@ func (m *rowMover) showBase(ctx context.Context, base *version.Record, some owne
 	files := filesAmong(v.All(), m.versions.Opener(ctx, m.class, groups), some.wrote, func(p replica.Piece) bool {
 		return some.wrote(p) && (depth == replica.ByName || !m.written.wrote(p))
 	})
-	return m.racedOr(ctx, v, m.showWhole(replica.InBackground(ctx), v, v.Code(), files, depth))
+	return m.racedOr(ctx, v, m.showWhole(replica.InBackground(ctx), v, v.Code(), files, depth, m.former.excuse))
 }
 
 // extend has w begin with the files of a base, in place of those that old has for its rows.

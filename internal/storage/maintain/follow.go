@@ -114,7 +114,7 @@ func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 	} else if base == nil {
 		return err
 	}
-	rows := rowMover{chainMove: m, place: inPlace(old.OnSegments), sameMirrors: true, keepsOldNames: true}
+	rows := rowMover{chainMove: m, place: inPlace(old.OnSegments), sameMirrors: true, keepsOldNames: true, unasked: true}
 	has, err := m.versions.CodeAfter(ctx, &old.Record, base.Samples) // its own, or that of an append which has been purged
 	if !has.IsCopies() && old.Sealable() {
 		rows.code = base.Code()

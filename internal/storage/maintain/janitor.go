@@ -193,10 +193,12 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	has, err := k.versions.StripesOf(ctx, &v.Record)
 	//guard:mend-whole-stripes has.Partial
 	if has.Partial { // they do not list the files that they lack
-		return errs.Unavailable.Errorf("some of its stripes have yet to be sealed afresh")
+		return errUnresealed
 	}
 	return err
 }
+
+var errUnresealed = errs.Unavailable.Errorf("some of its stripes have yet to be sealed afresh")
 
 // lacksNote reports whether a version is an open ingest that needs a new note, given the conditions of those that it has.
 func lacksNote(v *version.Version, notes [][]replica.Condition) bool {
@@ -206,6 +208,8 @@ func lacksNote(v *version.Version, notes [][]replica.Condition) bool {
 // mendAll is mend for some of a version's files.
 func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
+	var lost *replica.Piece // for good, from a stripe
+	anyMended := false      // which may let the next try decode that
 	others := standIns{Keeper: k, of: v}
 	err := k.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
 		links, err := k.lostLinks(ctx, chunk)
@@ -228,6 +232,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 			}
 		}
 		if mended { // a mark goes only on what a survey shows
+			anyMended = true
 			if chunk.pieces, chunk.found, err = k.versions.SurveyHomes(ctx, v.Groups, chunk.listed, replica.ByName); err != nil {
 				return err
 			}
@@ -238,9 +243,17 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
 				}
 			}
+			if p.IsUnwritten() {
+				short = cmp.Or(short, errUnresealed)
+			} else if lost == nil && p.Stripe != nil && replica.LostForGood(chunk.found[i]) && k.isLostForGood(ctx, v.Groups, chunk.listed[i]) {
+				lost = &chunk.listed[i]
+			}
 		}
 		return nil
 	})
+	if err == nil && lost != nil && !anyMended {
+		err = k.resealAround(ctx, v, *lost)
+	}
 	return cmp.Or(err, short)
 }
 

@@ -24,6 +24,9 @@ import (
 // errUnproven is in the chain of the error for files that lack a copy or a member, which a repair may yet make.
 var errUnproven = errors.New("its old copies are kept: try again when `chirpdb cluster status` shows no repair")
 
+// errLostRows is in the chain of the error of a proof that has shown everything but the pieces that are listed as lost.
+var errLostRows = errors.New("ingest its original again, or run `chirpdb accept-loss`")
+
 // owners is a set of those of some holdings.
 type owners map[uint64]bool
 
@@ -56,10 +59,13 @@ func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	proof := func() error { return k.racedOr(ctx, v, k.proveHoldings(replica.InBackground(ctx), v, has)) }
-	if v.IsUnproven() {
-		return k.versions.Prove(ctx, v, proof)
+	if !v.IsUnproven() {
+		return proof()
 	}
-	return proof()
+	if err = k.versions.Prove(ctx, v, proof); errors.Is(err, errLostRows) {
+		return cmp.Or(k.freeCrampedSpare(ctx, v), err)
+	}
+	return err
 }
 
 func (k *Keeper) loadStripes(ctx context.Context, ref signal.Ref) (v *version.Version, has version.Stripes, err error) {
@@ -95,19 +101,37 @@ func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has vers
 		slog.Warn("an earlier release left some stripes without their parity, so they will be sealed afresh", "signal", v.Ref(), "stripes", len(partial))
 		return cmp.Or(k.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, version.Partial), version.ErrRaced)
 	}
-	if err := k.showWhole(ctx, v, has.Code, filesOf(unproven), replica.ByName); err != nil { // so that no try reads everything only to fail
+	proof, restored := version.Proven, owners{}
+	isLost := func(_ context.Context, p replica.Piece, found []replica.Condition) bool {
+		if p.IsUnwritten() {
+			if proof = version.ReadBack; found[0].Readable() {
+				restored[p.Copies[0].File.Owner] = true
+			}
+		}
+		return p.IsUnwritten()
+	}
+	err := k.showWhole(ctx, v, has.Code, filesOf(unproven), replica.ByName, isLost) // so that no try reads everything only to fail
+	for owner := range restored {                                                   // such a piece has no parity
+		return cmp.Or(k.versions.SetProof(ctx, version.HoldingID{Owner: owner}, version.Partial), version.ErrRaced)
+	}
+	if err != nil {
 		return err
 	}
 	//guard:proof-reread replica.ByReread => replica.ByName
-	if err := k.showWhole(ctx, v, has.Code, filesOf(unread), replica.ByReread); err != nil {
+	if err := k.showWhole(ctx, v, has.Code, filesOf(unread), replica.ByReread, isLost); err != nil {
 		return err
 	}
 	for _, held := range slices.Backward(has.Unproven) {
 		if !unproven[held.ID.Owner] {
 			break
-		} else if err := k.versions.SetProof(ctx, held.ID, version.Proven); err != nil {
+		} else if held.Proof == proof {
+			continue
+		} else if err := k.versions.SetProof(ctx, held.ID, proof); err != nil {
 			return err
 		}
+	}
+	if proof != version.Proven {
+		return errs.Unavailable.Errorf("%s has lost rows, so it can't be proven, though its other rows are sealed: %w", v.Ref(), errLostRows)
 	}
 	return nil
 }
@@ -125,8 +149,8 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) er
 		return !shown.wrote(p)
 	}
 	files := filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), unshown, unshown)
-	//guard:spare-stripes-whole k.showWhole(ctx, v, v.Code(), files, replica.ByName) => func(any) error { return nil }(files)
-	if err := k.showWhole(ctx, v, v.Code(), files, replica.ByName); err != nil {
+	//guard:spare-stripes-whole k.showWhole(ctx, v, v.Code(), files, replica.ByName, nil) => func(any) error { return nil }(files)
+	if err := k.showWhole(ctx, v, v.Code(), files, replica.ByName, nil); err != nil {
 		return k.racedOr(ctx, v, err)
 	}
 	maps.Copy(shown, met)
@@ -134,14 +158,19 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) er
 }
 
 // showWhole returns nil if each of some files of a version is as safe as it was made to be: a stripe has every member, and anything else
-// has copies enough to survive what a code does. Otherwise it has what is missing made.
+// has copies enough to survive what a code does. Otherwise it has what is missing made. It passes over a lost piece if excused, which may be nil, says so.
 //
 // Invariant: no older copy of a row is given up for files that were committed earlier, until this has shown them.
-func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth) (short error) {
+func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
+	excused func(context.Context, replica.Piece, []replica.Condition) bool,
+) (short error) {
 	racks := placement.RacksOf(k.files.Roster())
 	err := surveyor(k.versions.SurveyCopies).all(ctx, v.Groups, files, depth, func(chunk surveyed) (err error) {
 		for i, p := range chunk.pieces {
 			found, margin := chunk.found[i], max(replica.LeastMargin, code.M)
+			if excused != nil && excused(ctx, p, found) {
+				continue
+			}
 			if p.Stripe != nil {
 				margin = p.Stripe.Parity()
 			} else if !code.IsCopies() && p.Margin(found) < margin {

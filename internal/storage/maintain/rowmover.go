@@ -46,7 +46,10 @@ type rowMover struct {
 	found *source
 	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
 	keepsOldNames bool
-	ordinal       int // of the next piece
+	// unasked is for a move that the janitor would make too. If the stripes must go, that lists the pieces which former lacks as lost.
+	unasked bool
+	former  *formerFiles // of the version in hand
+	ordinal int          // of the next piece
 }
 
 // rewrite gives new files to some versions that continue each other and any base. Each has its own transaction, and shares the files of the one before.
@@ -82,7 +85,7 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 // publish is the work of replace.
 //
 // Invariant: no row loses parity, unless it is placed by hand or the nodes in use have no room for its code.
-func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) error {
+func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) (err error) {
 	w.ByHand, w.LeavesSpare = placement.ByHand(&next.Signal), m.leavesSpare
 	from := cmp.Or(base, &version.Record{}).Samples
 	if has, err := m.versions.CodeAfter(ctx, &old.Record, from); err != nil {
@@ -92,12 +95,16 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	}
 	w.UseCode(ctx, m.code)
 	m.written[w.Owner] = true
+	if m.former, err = m.formerFilesOf(ctx, w, old, base); err != nil {
+		return err
+	}
 	showBase, err := m.extend(ctx, w, old, base)
 	if err != nil {
 		return err
 	}
-	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), showBase()) }
-	w.InNewEpoch = showBase
+	//guard:loss-second-look m.former.stillLack(ctx) => nil
+	w.InNewEpoch = func() error { return cmp.Or(showBase(), m.former.stillLack(ctx)) }
+	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), w.InNewEpoch()) }
 	if old.Open {
 		parent, err := m.versions.Holding(ctx, old.Held.Parent)
 		if err != nil {
@@ -146,7 +153,8 @@ func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.
 		depth = replica.ByReread
 	}
 	own := owners{w.Owner: true}
-	return m.survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.opener(ctx, m.class, w.Groups), own.wrote, own.wrote), depth, func(chunk surveyed) error {
+	made := func(p replica.Piece) bool { return own.wrote(p) && !w.IsLost(p) }
+	return m.survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.opener(ctx, m.class, w.Groups), own.wrote, made), depth, func(chunk surveyed) error {
 		//guard:move-own-files slices.Contains(slices.Concat(chunk.found...), replica.Gone)
 		if slices.Contains(slices.Concat(chunk.found...), replica.Gone) {
 			return version.ErrRaced
@@ -178,20 +186,41 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], look surveyor) error {
 	return look.all(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
 		var orders []replica.Recopy
-		roster := m.files.Roster()
+		roster, before := m.files.Roster(), w.Copied
+		defer func() { m.moved.Add(w.Copied - before) }()
 		for i, p := range chunk.pieces {
-			for _, part := range m.place(p, m.ordinal) {
+			parts := m.place(p, m.ordinal)
+			m.ordinal++
+			if replica.AllGone(chunk.found[i]) && m.former.lack(ctx, p) {
+				if err := cmp.Or(w.AdoptAll(ctx, orders), m.addLost(w, p, parts[0])); err != nil {
+					return err
+				}
+				orders = nil
+				continue
+			}
+			for _, part := range parts {
 				if part.Size == p.Size {
 					keep(roster, &part.Target, version.OnHomes(p), chunk.found[i], m.sameMirrors)
 				}
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}
-			m.ordinal++
 		}
-		before := w.Copied
-		defer func() { m.moved.Add(w.Copied - before) }()
 		return w.AdoptAll(ctx, orders)
 	})
+}
+
+// addLost has w list a lost piece, with two homes on which it could be restored.
+func (m *rowMover) addLost(w *version.Mover, p replica.Piece, to placement.Placed) error {
+	var homes []replica.Site
+	for role := range replica.Copies {
+		home, ok := m.files.Choose(to.Target, role)
+		if !ok {
+			return errs.Unavailable.Errorf("%w", errNoNode)
+		}
+		homes, to.Target.Kept[role] = append(homes, home), &replica.Copy{Site: home}
+	}
+	p.Gen = to.Gen
+	return w.Add(w.Lost(p, homes))
 }
 
 // keep keeps the sound copies that are already where the target wants them. A

@@ -127,6 +127,7 @@ func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int
 			return err
 		}
 		m := k.newMover(segment.Background, written)
+		m.unasked = true
 		return m.rewrite(ctx, chain, base, func(next *version.Record) {
 			next.OnlyRebased()
 			m.place, m.code = inPlace(next.OnSegments), codes[next.Version]

@@ -127,6 +127,12 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 	return s.unlessPurged(ctx, ref, err)
 }
 
+// SealMarked does now what the janitor does for a marked version.
+func (k *Keeper) SealMarked(ctx context.Context, ref signal.Ref) error {
+	s := sealer{&janitor{Keeper: k}, semaphore.NewWeighted(1)}
+	return version.UntilSettled(ctx, func() error { return s.seal(ctx, ref) })
+}
+
 // leaveToAppends has the janitor look at the versions that may keep the stripes of one that is about to be purged.
 func (s *sealer) leaveToAppends(ctx context.Context, name string) error {
 	marks, err := s.versions.MarkNewest(ctx, name)

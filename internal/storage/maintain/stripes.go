@@ -101,6 +101,16 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 	var at []int // in the lap
 	var stays []placement.Slots
 	for i, p := range lap {
+		if w.IsLost(p) {
+			continue
+		} else if replica.AllGone(found[i]) && m.former.lack(ctx, p) {
+			lost, err := m.unwritten(w, groups, located[i])
+			if err != nil {
+				return err
+			}
+			lap[i] = lost
+			continue
+		}
 		//guard:seal-redeals-whole partial.Has(p) => partial.Has(p) && false
 		if !fit(i) || partial.Has(p) {
 			others := slices.DeleteFunc(slices.Clone(located[i].Copies), func(c replica.Copy) bool { return c.Node == wanted[i].Node })
@@ -135,6 +145,20 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 		m.moved.Add(made[i].Copied)
 	}
 	return cmp.Or(failures...)
+}
+
+// unwritten returns a lost piece as w is to list it among stripes. It names its old files, which a read tries in case they are back.
+func (m *rowMover) unwritten(w *version.Mover, groups *placement.Groups, p replica.Piece) (replica.Piece, error) {
+	stripes, err := m.deal(w.Code, []placement.Slots{placement.SitesOf(p.Copies[:1])})
+	if err != nil {
+		return p, err
+	}
+	lost := []replica.Piece{w.Lost(p, stripes[0].Homes.Sites())}
+	if lost[0].Gen, lost[0].Spare = 0, p.Spare; !p.IsUnwritten() {
+		lost[0].Spare = slices.Concat(version.OnHomes(p), p.Spare)
+	}
+	groups.Enter(lost)
+	return lost[0], nil
 }
 
 // spreadPages returns nil once each page that w has written for a manifest has its further copies.

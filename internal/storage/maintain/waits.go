@@ -73,7 +73,7 @@ func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
 	return errs.Conflict.Errorf("%s", strings.Join(says, ". "))
 }
 
-// hurtAndCramped returns a version that lacks files, and whose stripes must go. They can't while any of its rows is lost.
+// hurtAndCramped returns a version that lacks files, and whose stripes must go. They can't while they have some part of a lost piece.
 func (k *Keeper) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
 	for ref, err := range k.versions.RefsUnder(ctx, version.HurtPrefix) {
 		if err != nil {

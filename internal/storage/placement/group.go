@@ -315,6 +315,13 @@ func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
 	return gs.sought(p, func(file replica.Piece) []replica.Copy { return place.everywhere(r, file) })
 }
 
+// OnAnySegment is Everywhere as if the group had moved, since a restored catalog may not know that it has.
+func (gs *Groups) OnAnySegment(r *replica.Roster, p replica.Piece) replica.Piece {
+	place := gs.Find(p).Place
+	place.Former = cmp.Or(place.Former, &place.Homes)
+	return gs.sought(p, func(file replica.Piece) []replica.Copy { return place.everywhere(r, file) })
+}
+
 func (p Place) everywhere(r *replica.Roster, file replica.Piece) []replica.Copy {
 	all := p.anywhere(file)
 	known := all

@@ -34,7 +34,7 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 		}
 		store := func(data []byte) error { return s.put(ctx, class, to, true, &source{feed: ready(data)}) }
 		//guard:restore-member-sum !p.Stripe.Members[p.Role].Has(data)
-		if p.Stripe != nil && !p.Stripe.Members[p.Role].Has(data) {
+		if p.Stripe != nil && !p.IsUnwritten() && !p.Stripe.Members[p.Role].Has(data) {
 			return s.decode(ctx, class, p.Stripe, p.Role, data, store)
 		}
 		return store(data)

@@ -35,6 +35,20 @@ func (st *Stripe) Valid() bool {
 	return 0 < st.K && st.K < len(st.Members) && len(st.Members) <= MostMembers && !slices.ContainsFunc(st.Members, isEmpty)
 }
 
+// UnwrittenStripe returns one for a piece that was lost when its recording was sealed afresh. That has role 0, and a name to be restored under.
+// The other members never exist, so nothing can be decoded from it. No member has a Sum.
+func UnwrittenStripe(k int, homes []Site, name segment.Name, size int64) *Stripe {
+	st := &Stripe{K: k}
+	for role, home := range homes {
+		st.Members = append(st.Members, Member{Copy: Copy{home, name}, Size: size, Rows: role < k})
+		name = NewName(name.Owner)
+	}
+	return st
+}
+
+// IsUnwritten reports whether a piece is in an UnwrittenStripe.
+func (p Piece) IsUnwritten() bool { return p.Stripe != nil && p.Stripe.Members[p.Stripe.K].Sum == 0 }
+
 // Parity returns how many members may be lost.
 func (st *Stripe) Parity() int { return len(st.Members) - st.K }
 
@@ -67,7 +81,7 @@ func (st *Stripe) File(role int) Piece {
 // Companions returns the files of a stripe that are no pieces of the manifest, if p is its first that is.
 // So a pass over a version's pieces and their companions meets each file once.
 func (p Piece) Companions() (files []Piece) {
-	if p.Stripe == nil || slices.IndexFunc(p.Stripe.Members, func(m Member) bool { return m.Rows }) != p.Role {
+	if p.Stripe == nil || p.IsUnwritten() || slices.IndexFunc(p.Stripe.Members, func(m Member) bool { return m.Rows }) != p.Role {
 		return nil
 	}
 	for role, m := range p.Stripe.Members {
@@ -87,7 +101,7 @@ type PartialStripes map[segment.Name]uint64
 
 // Add takes the list's next piece.
 func (partial PartialStripes) Add(p Piece) {
-	if p.Stripe == nil || !p.Stripe.Members[p.Role].Rows {
+	if p.Stripe == nil || p.IsUnwritten() || !p.Stripe.Members[p.Role].Rows {
 		return
 	}
 	name := p.Stripe.name()

@@ -46,6 +46,7 @@ type Depth int
 const (
 	ByName   Depth = iota // the file is there, and of the right length
 	ByReread              // its rows, read from the device, have the piece's sum
+	ByTrace               // the file is there, however damaged
 )
 
 type inspection struct {
@@ -236,6 +237,10 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			seen[i] = Gone
 		case in.Depth == ByName:
 			seen[i] = s.lookFor(seg, c.File, p.Size)
+		case in.Depth == ByTrace:
+			if err := seg.Check(c.File, p.Size); !errors.Is(err, errs.Corrupt) {
+				seen[i] = conditionAfter(seg, err)
+			}
 		default:
 			group.Go(func() error {
 				sum, err := SumOnDevice(ctx, seg, in.Class, c.File, p)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -84,10 +85,10 @@ func TestADrainNamesTheVersionThatLostRowsKeepFromBeingNarrowed(t *testing.T) {
 	c := newChain(t, 8)
 	c.must(c.sealing("x", true)(c.ctx))
 	c.chores()
-	c.lose(c.firstStripe().Members[:3]...)
-	for node := 5; node < 8; node++ {
-		c.drain(node)
-	}
+	c.lose(c.firstStripe().Members[4:]...)
+	c.rot(c.firstStripe().Members[0].Copy, 0)
+	c.refused(errs.Unavailable, c.decodes("x", c.first))
+	c.leaveFive()
 	c.run().soon(func() error {
 		if why := c.stores[0].WhyUndrained(c.ctx, 7); !strings.Contains(why.Error(), "x@1 needs narrower stripes") {
 			return why
@@ -183,11 +184,17 @@ func TestTheOriginalHealsStripesThatHaveTooFewNodesForAllTheirFiles(t *testing.T
 
 // heal sends what a repeated ingest is asked for.
 func (c chained) heal(src *source, r api.IngestRequest) error {
-	in, err := c.stores[0].BeginIngest(c.ctx, ann, r)
+	return c.healSome(c.ctx, src, r, math.MaxInt)
+}
+
+// healSome sends at most so many of the stretches that are asked for.
+func (c chained) healSome(ctx context.Context, src *source, r api.IngestRequest, most int) error {
+	in, err := c.stores[0].BeginIngest(ctx, ann, r)
 	for _, st := range in.Stored {
-		if st.Resend && err == nil {
+		if st.Resend && err == nil && most > 0 {
+			most--
 			b := api.Batch{Ref: in.Ref, Samples: st.To - st.From, Again: &api.Again{Base: in.Base, From: st.From}}
-			err = c.stores[0].PutBatch(c.ctx, ann, b, bytes.NewReader(src.raw[st.From:st.To]))
+			err = c.stores[0].PutBatch(ctx, ann, b, bytes.NewReader(src.raw[st.From:st.To]))
 		}
 	}
 	return err

@@ -14,7 +14,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -160,18 +159,6 @@ func TestPartialStripesStayAtRiskWhileTheyCannotBeSealedAfresh(t *testing.T) {
 		c.soon(func() error { return errIf(len(c.under(c.ctx, version.HurtPrefix+"y ")) > 0) })
 	}
 	c.expectSome(version.HurtPrefix + "x ")
-}
-
-func TestALostPieceKeepsNoOtherFromBeingSealedAfresh(t *testing.T) {
-	c := newChain(t, 8)
-	c.sealPartly(false)
-	c.upgrade()
-	c.lose(replica.Member{Copy: c.pieces("x")[1].Copies[0]})
-	c.refused(errs.Unavailable, c.sealing("x", false)(c.ctx)) // it can never be proven
-	other := c.pieces("x")[2:3]
-	found, err := c.stores[0].Files.Survey(c.ctx, other, replica.ByName, replica.EveryNode)
-	c.must(err)
-	knownbug.Expect(t, "A recording that has lost rows can't be sealed afresh", errIf(other[0].Margin(found[0]) < 1))
 }
 
 func TestWholeStripesOfAnEarlierReleaseAreProvenAgainWhereTheyAre(t *testing.T) {

@@ -25,11 +25,11 @@ type Proof string
 const (
 	// Unproven stripes have only been written.
 	Unproven Proof = ""
-	// ReadBack ones were proven by a release that did not check their list.
+	// ReadBack ones have been read from their devices, but an earlier release did not check their list, or their chain has lost rows.
 	ReadBack Proof = "read-back"
 	// Proven ones are listed whole, and each file has been read from its device.
 	Proven Proof = "proven"
-	// Partial ones are listed without some of their pieces. No repair can make them whole, so they must be sealed afresh.
+	// Partial ones are listed without some of their pieces, or have lost some. No repair can make them whole, so they must be sealed afresh.
 	Partial Proof = "partial"
 )
 

@@ -47,8 +47,9 @@ type Mover struct {
 	spare    HoldingID
 	// handedOn is set once a commit has deleted its live key, or given that to an ingest.
 	handedOn   bool
-	registered int64    // the revision of its live key
-	base       *Holding // see Extend
+	registered int64                 // the revision of its live key
+	base       *Holding              // see Extend
+	lost       map[segment.Name]bool // see Lost
 }
 
 // AsMover registers a mover for as long as work runs. Work that lacks room gets that of the caches, for its next try.
@@ -197,6 +198,9 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			return err
 		}
 		for i, p := range pieces {
+			if w.IsLost(p) {
+				continue
+			}
 			//guard:mover-copies-fit !w.fit(p, found[i])
 			//guard:mover-group-unmoved groups.Moved(placement.FirstGroup(p))
 			if !w.fit(p, found[i]) || groups.Moved(placement.FirstGroup(p)) {

@@ -43,6 +43,9 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 	} else if next.Parent != parent.ID { // or the parent's reference only changes hands
 		conds, shared = w.shareBase()
 	}
+	if len(w.lost) > 0 { // see NoteRestored
+		conds = append(conds, open.Same)
+	}
 	for range rebaseTries {
 		var change part
 		if change, err = w.store.reparent(ctx, open, parent.ID, next); err == nil {

@@ -24,6 +24,7 @@ import (
 //
 // Invariants:
 //  1. A spare is freed only once every stripe of its version is proven and whole, or when nothing needs those any more.
+//     For a drain's sake, rows of which the spare has nothing left don't count.
 //  2. No margin counts a spare.
 //  3. A recording that is to be sealed, or is sealed and not proven, has a key under UnsealedPrefix.
 
@@ -162,14 +163,27 @@ func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *
 	return w.Publish(ctx, next, conds, ops...)
 }
 
-// chooseSpare settles the spare of the stripes that replace a version's files: the one that it has, or else those files.
+// SpareFor returns the spare that a version will have after the move, if any: the one that it has, or else its present files.
+// The first answer stands.
+func (w *Mover) SpareFor(old *Record) HoldingID {
+	if w.Code.IsCopies() || old.Open || w.spare != (HoldingID{}) {
+		return w.spare
+	}
+	w.spare = old.Holding
+	//guard:reseal-keeps-spare old.IsUnproven()
+	//guard:reseal-keeps-promise old.Seal.SpareUntil.After(w.store.Clock.Now())
+	if old.HasSpare() && (old.IsUnproven() || old.Seal.SpareUntil.After(w.store.Clock.Now())) {
+		w.spare = old.Spare
+	}
+	return w.spare
+}
+
+// chooseSpare settles the spare of the stripes that replace a version's files, and how long that stays.
 func (w *Mover) chooseSpare(ctx context.Context, old *Record) error {
 	now := w.store.Clock.Now()
-	w.spare, w.seal = old.Holding, &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: now.Add(spareTime)}
-	//guard:reseal-keeps-spare old.IsUnproven()
-	//guard:reseal-keeps-promise old.Seal.SpareUntil.After(now)
-	if old.HasSpare() && (old.IsUnproven() || old.Seal.SpareUntil.After(now)) {
-		w.spare, w.seal.SpareUntil, w.LeavesSpare = old.Spare, old.Seal.SpareUntil, w.LeavesSpare || old.SpareIsLeft
+	w.seal = &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: now.Add(spareTime)}
+	if w.SpareFor(old) == old.Spare {
+		w.seal.SpareUntil, w.LeavesSpare = old.Seal.SpareUntil, w.LeavesSpare || old.SpareIsLeft
 	} else if old.Seal != nil { // older stripes speed no job
 		w.seal.SpareUntil = now
 	}
@@ -210,6 +224,11 @@ func (s *Store) FreeSpare(ctx context.Context, v *Version) error {
 	if !v.HasSpare() || !v.Seal.Proven {
 		return nil
 	}
+	return s.FreeSpareUnproven(ctx, v)
+}
+
+// FreeSpareUnproven is FreeSpare for a version whose proof fails only for rows that the spare has lost too.
+func (s *Store) FreeSpareUnproven(ctx context.Context, v *Version) error {
 	conds, ops, err := s.releaseSpare(ctx, &v.Record)
 	if err != nil {
 		return err

@@ -1,0 +1,173 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A lost piece must not keep a recording's other rows in stripes that have to go. So a mover lists it with files that it does
+// not write. The piece keeps its place and checksum, and its original or a stand-in restores it as before.
+//
+// Invariant: no file from which any of a lost piece may yet be read is given up.
+
+// remains is what is left of a piece.
+type remains int
+
+const (
+	nothingLeft  remains = iota
+	damagedLeft          // a damaged file, whose other pages can be read
+	strandedLeft         // files on a lost node or a failed disk
+	rowsLeft             // it can be read, or may be at any moment
+)
+
+// leftOf asks every place that a piece names.
+func (k *Keeper) leftOf(ctx context.Context, p replica.Piece) remains {
+	found, err := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
+	if err != nil || !replica.AllGone(found[0]) {
+		return rowsLeft
+	} else if !replica.LostForGood(found[0]) {
+		return strandedLeft
+	}
+	//guard:loss-damaged replica.ByTrace => replica.ByName
+	if found, err = k.files.Survey(ctx, []replica.Piece{p}, replica.ByTrace, replica.EveryNode); err != nil || !replica.LostForGood(found[0]) {
+		return damagedLeft
+	}
+	return nothingLeft
+}
+
+// formerFiles is those that a version has before a change.
+type formerFiles struct {
+	*Keeper
+	of *version.Version
+	// kept is the owners whose files stay as a spare, and mayKeep the most that those may have of a piece that counts as lost.
+	kept    owners
+	mayKeep remains
+	// lost is the pieces that lack has agreed to.
+	lost map[segment.Name]replica.Piece
+}
+
+// formerFilesOf returns nil unless a version's stripes must go, since no other move is worth listing a loss for.
+func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *version.Version, base *version.Record) (files *formerFiles, _ error) {
+	if !m.unasked {
+		return files, nil
+	}
+	has, err := m.versions.StripesOf(ctx, &old.Record)
+	if err != nil || !has.MustGo(m.versions.RoomForStripes()) {
+		return nil, err
+	}
+	files = &formerFiles{Keeper: m.Keeper, of: old, kept: owners{}, mayKeep: damagedLeft}
+	if has.Partial { // its other rows can't wait for a node that may never return
+		files.mayKeep = strandedLeft
+	}
+	for _, spare := range []version.HoldingID{w.SpareFor(&old.Record), cmp.Or(base, &version.Record{}).Spare} {
+		for held, err := range m.versions.Chain(ctx, spare) {
+			if err != nil {
+				return nil, err
+			}
+			files.kept[held.ID.Owner] = true
+		}
+	}
+	return files, nil
+}
+
+// lack reports whether the change may go without a piece's rows. It is false after any failure, and if f is nil.
+func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
+	if f == nil {
+		return false
+	}
+	groups, err := f.versions.Groups(ctx)
+	if err != nil {
+		return false
+	}
+	trees := []*manifest.Page{f.of.All()}
+	//guard:loss-spare f.of.HasSpare()
+	if f.of.HasSpare() {
+		spare, err := f.versions.Holding(ctx, f.of.Spare)
+		if err != nil {
+			return false
+		}
+		trees = append(trees, &manifest.Page{Children: spare.Tree})
+	}
+	isRows := false // and not a page or parity
+	for _, tree := range trees {
+		for old, err := range tree.During(f.versions.Opener(ctx, segment.Background, groups), p.Box.From, p.Box.To) {
+			if err != nil {
+				return false
+			}
+			search, most := groups.OnAnySegment, nothingLeft
+			if f.kept.wrote(old) {
+				search, most = groups.Everywhere, f.mayKeep
+			}
+			//guard:loss-remains most => max(most, strandedLeft)
+			if old.Box.Overlap(p.Box) > 0 && f.leftOf(ctx, search(f.files.Roster(), old)) > most {
+				return false
+			}
+			isRows = isRows || old.Box == p.Box && old.Sum == p.Sum
+		}
+	}
+	if isRows {
+		if f.lost == nil {
+			f.lost = map[segment.Name]replica.Piece{}
+		}
+		f.lost[p.Copies[0].File.First()] = p
+	}
+	return isRows
+}
+
+// stillLack returns ErrRaced if any of the lost pieces may have come back.
+func (f *formerFiles) stillLack(ctx context.Context) error {
+	if f == nil || len(f.lost) == 0 {
+		return nil
+	}
+	for _, p := range f.lost {
+		if !f.lack(ctx, p) {
+			return cmp.Or(ctx.Err(), version.ErrRaced)
+		}
+	}
+	return f.versions.Commit(ctx, nil, version.MarkHurt(f.of.Ref())) // no node will miss a file that it never had
+}
+
+// excuse is one for showWhole.
+func (f *formerFiles) excuse(ctx context.Context, p replica.Piece, found []replica.Condition) bool {
+	return (p.IsUnwritten() || p.Stripe == nil && replica.AllGone(found)) && f.lack(ctx, p)
+}
+
+// resealAround has a version sealed afresh if a piece of it is lost for good, since no repair can then give the rest of that
+// stripe any parity. It leaves that until the nodes have caught up after a start or a restore, as they may yet find the piece.
+func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost replica.Piece) error {
+	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Dropped && !v.InTrash {
+		return nil
+	}
+	if has, err := k.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {
+		return err
+	}
+	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(without(d.auditing, d.down...)) > 0 {
+		return err
+	}
+	if unknown, err := k.adoption(ctx); err != nil || unknown.pending() {
+		return err
+	}
+	slog.Warn("a stripe has lost rows, so the recording's other rows will be sealed afresh", "signal", v.Ref())
+	return k.versions.AskReseal(ctx, v.Name, version.HoldingID{Owner: lost.Copies[0].File.Owner})
+}
+
+// freeCrampedSpare gives up a spare that holds up a drain, if the version's stripes lack only rows that the spare lacks too.
+// Any other spare of such a version stays, for the sake of an old disk that may be put back.
+func (k *Keeper) freeCrampedSpare(ctx context.Context, v *version.Version) error {
+	spare, err := k.versions.StripesUnder(ctx, v.Spare)
+	if err != nil || !k.versions.RoomForStripes().Cramps(spare.Code) {
+		return err
+	}
+	former := &formerFiles{Keeper: k, of: v}
+	//guard:cramped-spare-whole k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
+	if err := k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse); err != nil {
+		return err
+	}
+	return k.versions.FreeSpareUnproven(ctx, v)
+}
