@@ -50,8 +50,12 @@ func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, group
 	s, group, located := in.versions, groups.Find(p), groups.Locate(p)
 	if gone := s.GoneSlots(group); !slices.Contains(gone, p.Role) {
 		err = s.Files.Overwrite(ctx, located.Copies[0], data)
-	} else if err = s.ResettleSlots(ctx, group, []int{p.Role}, nil); errors.Is(err, version.ErrTooFewNodes) && in.willDecode(ctx, located.Stripe, gone) {
-		err = nil
+	} else if err = s.ResettleSlots(ctx, group, []int{p.Role}, nil); errors.Is(err, version.ErrTooFewNodes) {
+		if s.Files.Serves(located.Copies[0]) { // it is being drained, which awaits a narrower code
+			err = s.Files.Overwrite(ctx, located.Copies[0], data)
+		} else if in.willDecode(ctx, located.Stripe, gone) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return err

@@ -42,7 +42,6 @@ func (s *Store) NoteRestored(ctx context.Context, v *Version) error {
 		if err != nil {
 			return err
 		}
-		//guard:restored-unmoved now.Holding != v.Holding
 		if now.Holding != v.Holding || now.Open && v.Open && now.Held.Parent != v.Held.Parent {
 			moved = ErrRaced
 			return nil
