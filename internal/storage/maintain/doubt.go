@@ -21,6 +21,8 @@ const rollCallPath = "/node/maintain/roll-call"
 // So the marks must be read after the doubts.
 type doubts struct {
 	roster *replica.Roster
+	// present has the answers to the roll call.
+	present map[int]presence
 	// down is the nodes that have no lease or did not answer, and failed the segments whose disks don't work. Neither has any of a removed node.
 	down, failed []int
 	// removed is the removed nodes that some group still has as a home.
@@ -96,7 +98,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 	if err != nil {
 		return nil, err
 	}
-	d := &doubts{roster: roster, auditing: nodesIn(lists[0]), empty: lists[2], uncompared: lists[3]}
+	d := &doubts{roster: roster, present: present, auditing: nodesIn(lists[0]), empty: lists[2], uncompared: lists[3]}
 	for node, n := range roster.Nodes {
 		if n.State == member.Removed {
 			continue

@@ -290,16 +290,24 @@ func AskAudit(node int) []catalog.Op { return append(version.Audit(node), versio
 
 // askAll makes a call on every node within reach, and returns the replies by node, and the nodes that gave none. It leaves out removed nodes.
 func askAll[Reply any](ctx context.Context, k *Keeper, path string, request any) (replies map[int]Reply, silent []int) {
+	var nodes []int
+	for node, n := range k.files.Roster().Nodes {
+		if n.State != member.Removed {
+			nodes = append(nodes, node)
+		}
+	}
+	return askSome[Reply](ctx, k, nodes, path, request)
+}
+
+// askSome is askAll for some nodes.
+func askSome[Reply any](ctx context.Context, k *Keeper, nodes []int, path string, request any) (replies map[int]Reply, silent []int) {
 	const width, timeout = 32, 10 * time.Second
 	roster := k.files.Roster()
 	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(width)
 	replies = map[int]Reply{}
-	for node := range roster.Nodes {
-		if roster.Is(node, member.Removed) {
-			continue
-		}
+	for _, node := range nodes {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

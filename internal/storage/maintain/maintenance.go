@@ -17,10 +17,19 @@ const trialTime = time.Minute
 //
 // Rows may be committed to this node and one of those others until the mark is in force and a new epoch has begun, so Spare
 // is then asked again. Until it agrees the mark is only a trial, which lapses by itself if this call is cut off.
+//
+// The questions and commits take seconds while a node is out, so the last step is to see that no other has failed meanwhile.
 func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
 	s := k.versions
 	var before, marked time.Time
 	var others []int
+	last := &doubts{}
+	spare := func() (err error) {
+		if last, err = k.doubts(ctx); err != nil {
+			return err
+		}
+		return k.spareDespite(ctx, last, id, others)
+	}
 	err := s.Members.Maintain(ctx, id, func(nodes []member.Node) (time.Time, error) {
 		before, marked, others = nodes[id].MaintainedUntil, until, nil
 		if nodes[id].Maintained(s.Clock.Now) && !s.Members.Live(id) {
@@ -34,7 +43,7 @@ func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, 
 		if err := check(others); err != nil {
 			return before, err
 		}
-		err := k.Spare(ctx, id, others)
+		err := spare()
 		if len(others) > 0 {
 			if marked = s.Clock.Now().Add(trialTime); before.After(marked) {
 				marked = before
@@ -42,21 +51,27 @@ func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, 
 		}
 		return marked, err
 	})
-	if err != nil || len(others) == 0 {
+	if err != nil {
 		return err
 	}
-	//guard:maintain-epoch version.NewEpoch()
-	if err = s.Commit(ctx, nil, version.NewEpoch()); err == nil {
-		//guard:maintain-second-look k.Spare(ctx, id, others)
-		err = k.Spare(ctx, id, others)
+	if len(others) > 0 {
+		//guard:maintain-epoch version.NewEpoch()
+		if err = s.Commit(ctx, nil, version.NewEpoch()); err == nil {
+			//guard:maintain-second-look spare()
+			err = spare()
+		}
 	}
-	if err == nil {
+	if err == nil && len(others) > 0 {
 		err = s.Members.Maintain(ctx, id, func(nodes []member.Node) (time.Time, error) {
 			if n := nodes[id]; !n.MaintainedUntil.Equal(marked) || !n.Maintained(s.Clock.Now) {
 				return marked, errs.Unavailable.Errorf("it took too long to check that node %d is safe to stop: try again", id)
 			}
 			return until, nil
 		})
+	}
+	if err == nil {
+		//guard:maintain-last-roll-call k.stillPresent(ctx, last, id, others)
+		err = k.stillPresent(ctx, last, id, others)
 	}
 	if err != nil {
 		return errors.Join(err, k.setMaintenance(context.WithoutCancel(ctx), id, before))

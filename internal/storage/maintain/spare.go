@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -29,6 +30,23 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	if err != nil {
 		return err
 	}
+	return k.spareDespite(ctx, d, node, maintained)
+}
+
+// stillPresent refuses a node if another that answered a roll call has since stopped, started again or lost a disk. Those under maintenance may have.
+func (k *Keeper) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
+	counted := without(without(slices.Sorted(maps.Keys(d.present)), node), maintained...)
+	now, _ := askSome[presence](ctx, k, counted, rollCallPath, struct{}{})
+	for _, other := range counted {
+		if is, answered := now[other]; !answered || is.Boot != d.present[other].Boot || len(without(is.Failed, d.failed...)) > 0 {
+			return errs.Conflict.Errorf("node %d may not be safe to stop: during the check there was a failure of nodes %v, %w", node, []int{other}, ErrCatchingUp)
+		}
+	}
+	return nil
+}
+
+// spareDespite is Spare, given the doubts.
+func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
 	away := without(union(maintained, d.down), node)
 	if d.unconverted != nil && len(away) > 0 {
 		return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, away[0], BringThemBack)
@@ -49,7 +67,7 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 		}
 		return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s "+why, append([]any{node, version.Title(*ref)}, args...)...)
 	}
-	err = refuse(exposure{Nodes: union(away, d.removed), Beside: &node},
+	err := refuse(exposure{Nodes: union(away, d.removed), Beside: &node},
 		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", union(away, d.removed), BringThemBack)
 	if err != nil {
 		return err

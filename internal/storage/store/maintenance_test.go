@@ -270,3 +270,28 @@ func TestAWriteThatEndsLateIsNotPairedWithASecondNodeUnderMaintenance(t *testing
 		t.Errorf("the piece is on %v", held)
 	}
 }
+
+//proves:maintain-last-roll-call
+func TestMaintenanceIsRefusedIfAnotherNodeFailsDuringTheCheck(t *testing.T) {
+	for name, fail := range map[string]func(*cluster, replica.Member){
+		"it stops":        func(c *cluster, m replica.Member) { c.stop(m.Node) },
+		"it starts empty": func(c *cluster, m replica.Member) { c.stop(m.Node); c.start(m.Node); c.wipe(m.Node) },
+		"its disk fails": func(c *cluster, m replica.Member) {
+			c.disks[m.Segment].Intercept(func(string) error { return syscall.EIO })
+			c.soon(func() error {
+				c.watchDisks()
+				return errIf(c.status(m.Segment).Failure == nil)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := withSealed(t, 8, 4)
+			homes := someMembers(c.fullStripe(), 3)
+			c.stop(homes[0].Node)
+			request := c.pause(func([]catalog.Op) bool { return true }, c.maintaining(homes[2].Node))
+			fail(c, homes[1])
+			c.refused(errs.Conflict, request.finish())
+			c.must(errIf(c.members.Views[0].Nodes()[homes[2].Node].Maintained(time.Now)))
+		})
+	}
+}
