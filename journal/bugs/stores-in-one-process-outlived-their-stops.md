@@ -10,4 +10,4 @@ The tests' stores share a process, so a stop did not end all that the end of a p
 
 `TestAGroupIsNotSplitFromAStalePlace` had another cause, which e6d9dd28 mended: without that commit's wait it fails 9 of 981 runs.
 
-**Left.** `Segment.Probe` takes a pause of its own process, of over 5 s and during a probe, for a hung disk. That was seen once in 390 runs with such stops. The disk returns at the next tick, at the cost of an audit. `TestAPauseOfItsProcessDoesNotFailADisk` shows it every time.
+**Also found.** [A paused node took a disk for hung](a-paused-node-took-a-disk-for-hung.md).

@@ -1,4 +1,4 @@
-// Package sleep is time.Sleep for loops that end with a context.
+// Package sleep has waits that end early: with a context, or with a result.
 package sleep
 
 import (
@@ -13,4 +13,20 @@ func For(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Await receives from a channel, unless the time that is left runs out first. It takes its wait from that in short steps,
+// so a pause of this process, in which the sender stood still too, costs only one.
+func Await[T any](result <-chan T, left *time.Duration) (value T, ok bool) {
+	for {
+		step := min(max(*left, time.Millisecond), 250*time.Millisecond)
+		select {
+		case value = <-result:
+			return value, true
+		case <-time.After(step):
+		}
+		if *left -= step; *left <= 0 {
+			return value, false
+		}
+	}
 }

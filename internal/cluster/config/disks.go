@@ -14,10 +14,10 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 const (
@@ -150,12 +150,11 @@ func (d *NodeDir) surveyAll(paths []string) (surveys []*survey, err error) {
 		go func() { answer <- d.survey(paths[i]) }()
 	}
 	for i, answer := range answers {
-		select {
-		case s := <-answer:
-			surveys = append(surveys, s)
-		case <-time.After(2 * disk.HangLimit): // it may have to spin up
-			surveys = append(surveys, &survey{path: paths[i], problem: errHung})
+		s, ended := sleep.Await(answer, new(2*disk.HangLimit)) // it may have to spin up
+		if !ended {
+			s = &survey{path: paths[i], problem: errHung}
 		}
+		surveys = append(surveys, s)
 	}
 	return surveys, nil
 }

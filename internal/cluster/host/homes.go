@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
@@ -58,10 +59,8 @@ func within[T any](h *home, limit time.Duration, f func() (T, error)) (value T, 
 		value, err := f()
 		done <- result{value, err}
 	}()
-	select {
-	case r := <-done:
+	if r, ended := sleep.Await(done, &limit); ended {
 		return r.value, r.err
-	case <-time.After(limit):
 	}
 	h.overdue.Add(1)
 	go func() {

@@ -226,9 +226,12 @@ func (r *repairer) margins() (all margins) {
 		crowded := racks.Crowded(sh.group, place.Homes)
 		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
 			data, _ := place.Homes.Cut(sh.group.K)
-			counted := data.Where(func(home replica.Site) bool { return home == here || view.Out(home) && place.Lead(here, view) })
+			margin := state.margin(sh.group, view) // if it is negative nothing can be decoded, but each home's own rows can still be read
+			counted := data.Where(func(home replica.Site) bool {
+				return home == here || margin >= 0 && view.Out(home) && place.Lead(here, view)
+			})
 			bytes := int64(len(counted)) * state.digest.Bytes
-			all.add(margins{Bytes: map[int]int64{state.margin(sh.group, view): bytes}})
+			all.add(margins{Bytes: map[int]int64{max(0, margin): bytes}})
 			if crowded {
 				all.Crowded += bytes
 			}

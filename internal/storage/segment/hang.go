@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 const (
@@ -68,22 +69,20 @@ func (s *Segment) Probe() (returned bool) {
 	}
 	if s.probing == nil {
 		done := make(chan bool, 1)
-		s.probing, s.probeDue = done, monotonic.Now().Add(disk.HangLimit)
+		s.probing, s.patience = done, disk.HangLimit
 		go func() { done <- s.examine() }()
 	}
 	for {
-		select {
-		case returned = <-s.probing:
+		if returned, ended := sleep.Await(s.probing, &s.patience); ended {
 			s.probing = nil
 			s.setHung(false)
 			return returned
-		case <-time.After(max(time.Millisecond, time.Until(s.probeDue))):
 		}
 		if !s.giveUpBusyOlder() {
 			s.setHung(true)
 			return false
 		}
-		s.probeDue = monotonic.Now().Add(disk.HangLimit)
+		s.patience = disk.HangLimit
 	}
 }
 

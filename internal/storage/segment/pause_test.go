@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
@@ -66,11 +65,7 @@ func TestAPauseOfItsProcessDoesNotFailADisk(t *testing.T) {
 	if err := errors.Join(err, cmd.Wait()); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	var broken error
-	if failure, _, _ := strings.Cut(string(out), "\n"); strings.Contains(failure, "does not answer") {
-		broken = errors.New(failure)
-	} else if failure != "<nil>" {
+	if failure, _, _ := strings.Cut(string(out), "\n"); failure != "<nil>" {
 		t.Fatal(failure)
 	}
-	knownbug.Expect(t, "A node that is paused for over 5 s may take a disk for hung", broken)
 }

@@ -37,7 +37,7 @@ type Segment struct {
 	damaged func(Name)
 	// probing has the outcome of the probe under way, if there is one.
 	probing  chan bool
-	probeDue time.Time
+	patience time.Duration // left for that
 	trial    trial
 	reads    reads
 	opens    reads // counted apart, since a disk whose reads hang may still open files from memory

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -232,4 +234,21 @@ func TestAMoveLooksAgainForLostRowsWhenADiskReturns(t *testing.T) {
 	}
 	c.commit(version.NewEpoch())
 	c.must(errors.Join(move.finish(), c.keepsTheRest("x", 0, 1)))
+}
+
+func TestRowsThatCanBeReadHaveNoNegativeMargin(t *testing.T) {
+	c := newChain(t, 8)
+	c.must(c.sealing("x", true)(c.ctx))
+	c.run().soon(c.settled)
+	for _, m := range someMembers(c.firstStripe(), 3) {
+		c.maintain(m.Node, time.Hour) // so that nothing is rebuilt
+		c.stop(m.Node)
+	}
+	c.soon(func() error {
+		health, err := c.stores[0].Health(c.ctx)
+		if margins := slices.Sorted(maps.Keys(health.BytesByMargin)); err != nil || len(margins) == 0 || margins[0] != 0 {
+			return errors.Join(err, fmt.Errorf("the margins are %v", health.BytesByMargin))
+		}
+		return nil
+	})
 }
