@@ -29,8 +29,8 @@ func (c *Client) Gaps(ctx context.Context, s Signal, box Box) ([]Gap, error) {
 }
 
 func (c *Client) gaps(ctx context.Context, s Signal, box Box, apart bool) (gaps []Gap, err error) {
-	path := named("/v1/gaps", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&apart=%t&held=%t&skip=",
-		box.Stream, box.Streams, box.From, box.To, apart, ctx.Value(heldKey(s.Ref())) != nil)
+	path := named("/v1/gaps", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&apart=%t&alternate=%t&held=%t&skip=",
+		box.Stream, box.Streams, box.From, box.To, apart, !apart, ctx.Value(heldKey(s.Ref())) != nil)
 	for skip := 0; ; {
 		page, err := call[api.GapList](ctx, c, brief, get(fmt.Sprint(path, skip)))
 		if err != nil {
@@ -42,7 +42,7 @@ func (c *Client) gaps(ctx context.Context, s Signal, box Box, apart bool) (gaps 
 	}
 }
 
-// GapReader returns a reader of a version's gaps as they are stored, from which its weights follow. Those may overlap.
+// GapReader returns a reader of a version's gaps as they are stored, from which its weights follow. Those may overlap, or be Alternate.
 func (c *Client) GapReader(s Signal) func(ctx context.Context, box Box) ([]Gap, error) {
 	return func(ctx context.Context, box Box) ([]Gap, error) { return c.gaps(ctx, s, box, false) }
 }

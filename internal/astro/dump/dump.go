@@ -86,9 +86,9 @@ func appendLine(dst []byte, v any) ([]byte, error) {
 // Check refuses a piece that can't be one of a signal's.
 func (p Piece) Check(sig api.Signal) error {
 	b := p.Box
-	streamsFit := func(first, n int) bool { return first >= 0 && n >= 1 && n <= sig.StoredStreams()-first }
+	streamsFit := b.Stream >= 0 && b.Streams >= 1 && b.Streams <= sig.StoredStreams()-b.Stream
 	striped := b.Run >= 1 && b.Run <= b.Stride && b.Stride <= signal.Far && b.Offset >= -signal.Far && b.Offset <= signal.Far
-	if !streamsFit(b.Stream, b.Streams) || b.From < 0 || b.To <= b.From || b.To > sig.Samples || p.Scan < 0 || int64(p.Scan) > sig.Samples ||
+	if !streamsFit || b.From < 0 || b.To <= b.From || b.To > sig.Samples || p.Scan < 0 || int64(p.Scan) > sig.Samples ||
 		b != (signal.Box{Stream: b.Stream, Streams: b.Streams, From: b.From, To: b.To}) && (!striped || sig.Made == nil) {
 		return Damaged("box %+v is not a part of its signal", b)
 	}
@@ -99,7 +99,7 @@ func (p Piece) Check(sig api.Signal) error {
 		return errs.Invalid.Errorf("a piece of %d bytes is too large for a dump", p.Size)
 	}
 	for _, g := range p.Gaps {
-		if !streamsFit(g.Stream, g.Streams) || g.From < -2*signal.Far || g.To <= g.From || g.To > 2*signal.Far || (g.Swept || g.Weighed) && !g.Inherited {
+		if !g.FitsStreams(sig.StoredStreams(), sig.NPol) || g.From < -2*signal.Far || g.To <= g.From || g.To > 2*signal.Far || (g.Swept || g.Weighed) && !g.Inherited {
 			return Damaged("gap %+v is not one of its signal's", g)
 		}
 	}

@@ -108,11 +108,17 @@ func (n *npyReader) readDescription(header []byte) error {
 // npyGaps begins the list of gaps that follows an exported array, if it has any. NumPy does not read so far.
 const npyGaps = "\n# chirpdb gaps "
 
+// npyAlternate follows that if any gap is Alternate, so that a reader which lacks those refuses the list.
+const npyAlternate = "v2 "
+
 func listGaps(f *filling) ([]byte, error) {
 	if len(f.gaps) == 0 {
 		return nil, nil
 	}
 	text, err := json.Marshal(f.gaps)
+	if signal.AnyAlternate(f.gaps) {
+		text = append([]byte(npyAlternate), text...)
+	}
 	return append([]byte(npyGaps), text...), err
 }
 
@@ -122,10 +128,15 @@ func (n *npyReader) readGaps() error {
 		return nil
 	}
 	end := n.headerSize + n.length*n.stepBytes()
-	if mark, err := n.peek(end, int64(len(npyGaps))); err != nil || string(mark) != npyGaps {
+	mark, err := n.peek(end, int64(len(npyGaps+npyAlternate)))
+	rest, found := bytes.CutPrefix(mark, []byte(npyGaps))
+	if err != nil || !found {
 		return err
 	}
 	end += int64(len(npyGaps))
+	if string(rest) == npyAlternate {
+		end += int64(len(npyAlternate))
+	}
 	if err := json.NewDecoder(io.NewSectionReader(n.file, end, n.input.size-end)).Decode(&n.gaps); err != nil {
 		return n.errorf("the list of gaps after the array is damaged (%v); export the signal again", err)
 	}

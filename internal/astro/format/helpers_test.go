@@ -50,12 +50,12 @@ func read(paths []string, o Overrides, batch int64) (contents, error) {
 				c.streams[s] = append(c.streams[s], complex(v, 0))
 			}
 		}
-		for _, gap := range gaps {
+		for gap := range signal.Spread(gaps) {
 			for _, stream := range c.streams[gap.Stream:][:gap.Streams] {
 				clear(stream[from:][gap.From-from : gap.To-from])
 			}
 		}
-		if c.gaps = append(c.gaps, gaps...); n < batch {
+		if c.gaps = slices.AppendSeq(c.gaps, signal.Spread(gaps)); n < batch {
 			c.notes = r.Notes()
 			return c, nil
 		}

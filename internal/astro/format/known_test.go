@@ -29,10 +29,9 @@ func TestTheGapsOfWideVDIFFramesFitABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(gaps) > api.MaxBatchGaps {
-		err = fmt.Errorf("a batch has %d gaps", len(gaps))
+	if lost := int64(2*64-len(kept)) * 1024; len(gaps) > api.MaxBatchGaps || signal.Covered(gaps) != lost {
+		t.Errorf("a batch has %d gaps, of %d samples, and %d were lost", len(gaps), signal.Covered(gaps), lost)
 	}
-	knownbug.Expect(t, "VDIF with many channels in a frame can have too many gaps to ingest", err)
 }
 
 func TestAnExportedArrayKeepsItsHeader(t *testing.T) {

@@ -249,37 +249,40 @@ func (v *vdifReader) recode(payload []byte, mask vdifMask) error {
 }
 
 // findGaps turns missing frames into gaps: one for a run of steps that every
-// thread lacks, and otherwise one for each run of neighbouring streams.
+// thread lacks, and otherwise one for each thread.
 // Invalid channels are gaps too.
 func (v *vdifReader) findGaps(b *batch, present []bool, masks map[int64]vdifMask, first, steps int64) {
 	anyThread := make([]bool, steps)
 	for at, there := range present {
 		anyThread[int64(at)%steps] = anyThread[int64(at)%steps] || there
 	}
-	report := func(lacks func(step int64) bool, stream, streams int) {
+	report := func(lacks func(step int64) bool, g signal.Gap) {
 		for step := int64(0); step < steps; step++ {
 			from := step
 			for step < steps && lacks(step) {
 				step++
 			}
 			if step > from {
-				b.gaps = append(b.gaps, signal.Gap{Stream: stream, Streams: streams,
-					From: max((first+from)*v.length, b.from), To: min((first+step)*v.length, b.to)})
+				g.From, g.To = max((first+from)*v.length, b.from), min((first+step)*v.length, b.to)
+				b.gaps = append(b.gaps, g)
 			}
 		}
 	}
-	report(func(step int64) bool { return !anyThread[step] }, 0, v.Meta.Streams())
+	report(func(step int64) bool { return !anyThread[step] }, signal.Gap{Streams: v.Meta.Streams()})
 	for slot := range v.threads {
 		line, w := present[int64(slot)*steps:][:steps], v.threadWeave(slot)
-		lacks := func(step int64) bool { return anyThread[step] && !line[step] }
-		if w.step == 1 && len(masks) == 0 {
-			report(lacks, w.first, w.members)
-		} else if slices.Contains(line, false) || len(masks) > 0 {
-			for member := range w.members {
-				report(func(step int64) bool {
-					return lacks(step) || masks[int64(slot)*steps+step].lacks(int64(member), int64(w.members))
-				}, w.first+member*w.step, 1)
+		together := w.members // channels, which no mask parts
+		if len(masks) > 0 {
+			together = max(1, w.members/maxMaskParts)
+		}
+		for member := 0; member < w.members; member += together {
+			g := signal.Gap{Stream: w.first/w.step + member, Streams: together}
+			if w.step == 2 {
+				g = g.InPol(w.first % 2)
 			}
+			report(func(step int64) bool {
+				return anyThread[step] && !line[step] || masks[int64(slot)*steps+step].lacks(int64(member), int64(w.members))
+			}, g)
 		}
 	}
 }

@@ -9,10 +9,12 @@ type vdifMask struct {
 	parts   int64
 }
 
+const maxMaskParts = 64
+
 // mask counts channels that only pad the frame to a power of two as invalid.
 func (h vdifHeader) mask() vdifMask {
 	length := h[4] >> 16 & 0xff
-	if h.extension() != 4 || h[5] != vdifSync || length == 0 || length > 64 {
+	if h.extension() != 4 || h[5] != vdifSync || length == 0 || length > maxMaskParts {
 		return vdifMask{}
 	}
 	parts := int64(1) << bits.Len32(length-1)

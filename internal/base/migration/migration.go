@@ -33,6 +33,7 @@ var Known = []string{
 	"whole-stripes",
 	"archived-terms",
 	"charges",
+	"alternate-gaps",
 	"pages",
 }
 

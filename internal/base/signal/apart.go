@@ -17,10 +17,13 @@ const mostCuts = 1 << 20
 func Apart(gaps []Gap) ([]Gap, error) {
 	var listed int64
 	for _, g := range gaps {
-		listed += int64(g.Streams) * (g.To - g.From)
+		listed += int64(g.lostStreams()) * (g.To - g.From)
 	}
 	if listed == Covered(gaps) {
 		return gaps, nil
+	}
+	if AnyAlternate(gaps) {
+		return polsApart(gaps)
 	}
 
 	// It sweeps through time. A band is the streams between two edges, and shows the lowest rank that is open in it.
@@ -54,6 +57,20 @@ func Apart(gaps []Gap) ([]Gap, error) {
 		}
 	}
 	return MergeGaps(parts), nil
+}
+
+// polsApart is Apart for each polarisation in turn.
+func polsApart(gaps []Gap) (all []Gap, _ error) {
+	for pol := range 2 {
+		parts, err := Apart(ofPol(gaps, pol))
+		if err != nil {
+			return nil, err
+		}
+		for _, g := range parts {
+			all = append(all, g.InPol(pol))
+		}
+	}
+	return MergeGaps(all), nil
 }
 
 // A gap's rank is its flags as a number.

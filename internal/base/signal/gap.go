@@ -21,19 +21,25 @@ type Gap struct {
 	Swept bool `json:"swept,omitempty"`
 	// Weighed marks an inherited gap that the signal's stored weights account for.
 	Weighed bool `json:"weighed,omitempty"`
+	// Alternate marks a gap in one of two polarisations: it is in the first and last of its streams, and every other one between.
+	Alternate bool `json:"alternate,omitempty"`
 }
 
 // Far is further from any signal than a sweep can reach.
 const Far = 1 << 52
 
-// Box returns the samples of the gap.
+// Box returns the smallest box that holds the gap.
 func (g Gap) Box() Box { return Box{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To} }
 
 // Clip returns the part of the gap that lies in a box's streams and between its
 // ends, and whether there is any.
 func (g Gap) Clip(b Box) (Gap, bool) {
 	first, end := b.SharedStreams(g.Box())
-	g.Stream, g.Streams, g.From, g.To = first, end-first, max(g.From, b.From), min(g.To, b.To)
+	if g.Alternate {
+		first, end = first+(first-g.Stream)&1, end-(end-1-g.Stream)&1
+		g.Alternate = end-first > 1
+	}
+	g.Stream, g.Streams, g.From, g.To = first, max(0, end-first), max(g.From, b.From), min(g.To, b.To)
 	return g, g.Streams > 0 && g.From < g.To
 }
 
@@ -85,11 +91,16 @@ func MergeGaps(gaps []Gap) []Gap {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), gapKind(a)-gapKind(b), a.Stream-b.Stream, a.Streams-b.Streams)
 	})
 	return absorb(gaps, func(last *Gap, g Gap) bool {
-		meets := gapKind(*last) == gapKind(g) && last.From == g.From && last.To == g.To && g.Stream <= last.Stream+last.Streams
-		if meets {
-			last.Streams = max(last.Streams, g.Stream+g.Streams-last.Stream)
+		switch after := g.Stream - last.Stream; {
+		case gapKind(*last) != gapKind(g) || last.From != g.From || last.To != g.To:
+			return false
+		case g.Alternate && after == 1 && g.Streams == last.Streams: // the other polarisation
+			last.Alternate = false
+		case after%g.step() != 0 || after >= last.Streams+g.step():
+			return false
 		}
-		return meets
+		last.Streams = max(last.Streams, g.Stream+g.Streams-last.Stream)
+		return true
 	})
 }
 
@@ -110,13 +121,13 @@ func JoinInTime(gaps []Gap) []Gap {
 func gapKind(g Gap) int {
 	switch {
 	case g.Weighed:
-		return 3
+		return 6 + g.step()
 	case g.Swept:
-		return 2
+		return 4 + g.step()
 	case g.Inherited:
-		return 1
+		return 2 + g.step()
 	}
-	return 0
+	return g.step()
 }
 
 // absorb drops each gap that join has added to the last one kept.
@@ -132,8 +143,8 @@ func absorb(gaps []Gap, join func(last *Gap, g Gap) bool) []Gap {
 
 // Clear sets to zero the gap's samples among those of a box. A sample is size bytes.
 func (g Gap) Clear(samples []byte, box Box, size int64) {
-	first, end := box.SharedStreams(g.Box())
-	for stream := first; stream < end; stream++ {
+	shared, _ := g.Clip(box)
+	for stream := shared.Stream; stream < shared.Stream+shared.Streams; stream += g.step() {
 		row := int64(stream-box.Stream) * box.Len()
 		clear(samples[(row+box.Index(g.From))*size : (row+box.Index(g.To))*size])
 	}

@@ -7,8 +7,11 @@ import (
 
 // WithoutOverlaps returns gaps that cover the same samples, with none in two of the recorder's own. Those are
 // rewritten as each stream's longest stretches, joined across neighbouring streams, and inherited gaps follow them.
-// It returns its argument if nothing overlaps, or if the result would have more than most gaps.
+// It returns its argument if nothing overlaps, if any is Alternate, or if the result would have more than most gaps.
 func WithoutOverlaps(gaps []Gap, most int) []Gap {
+	if AnyAlternate(gaps) {
+		return gaps
+	}
 	var waiting, inherited []Gap
 	var edges []int // streams at which a gap begins or ends
 	for _, g := range gaps {
@@ -84,8 +87,23 @@ func changesOf(gaps []Gap) (changes []change, edges []int) {
 	return changes, slices.Compact(edges)
 }
 
+// SameGaps reports whether two lists put the same samples in each kind of gap, however those are cut up.
+func SameGaps(a, b []Gap) bool {
+	for r := range ranks {
+		others := func(g Gap) bool { return rank(g) != r }
+		a, b := slices.DeleteFunc(slices.Clone(a), others), slices.DeleteFunc(slices.Clone(b), others)
+		if both := Covered(slices.Concat(a, b)); Covered(a) != both || Covered(b) != both {
+			return false
+		}
+	}
+	return true
+}
+
 // Covered returns how many samples, over all streams, lie in at least one of some gaps.
 func Covered(gaps []Gap) (samples int64) {
+	if AnyAlternate(gaps) {
+		return Covered(ofPol(gaps, 0)) + Covered(ofPol(gaps, 1))
+	}
 	changes, edges := changesOf(gaps)
 
 	// It sweeps through time with a segment tree of the streams. A node spans the streams between the first and last

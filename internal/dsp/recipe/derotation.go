@@ -185,7 +185,7 @@ func (d Derotation) withGaps(stored signal.GapReader) (*Derotation, signal.GapRe
 		}
 		for _, g := range found {
 			both := bothPols(g.Box())
-			g.Stream, g.Streams = both.Stream, both.Streams
+			g.Stream, g.Streams, g.Alternate = both.Stream, both.Streams, false
 			// A swept gap fades over its sweep, beside which the filter's delay is slight.
 			if d.Spoilt > 0 && (!g.Swept || d.Meta.Dedispersed.DM == 0) {
 				g.Swept, g.From, g.To = false, max(0, g.From-d.Spoilt), min(g.To+d.Spoilt, whole.To)

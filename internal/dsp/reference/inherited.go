@@ -43,7 +43,7 @@ type lost struct{ plain, swept []stretch }
 func lostIn(gaps []signal.Gap, stream int) (l lost) {
 	for _, g := range gaps {
 		switch {
-		case g.Weighed || stream < g.Stream || stream >= g.Stream+g.Streams:
+		case g.Weighed || !g.Touches(stream, 1):
 		case g.Swept:
 			l.swept = append(l.swept, stretch{g.From, g.To})
 		default:

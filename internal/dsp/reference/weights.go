@@ -49,7 +49,7 @@ func (s stretch) clear(values []complex128, first int64) {
 // gapsOf returns the gaps of one kind in any of some streams, as recorded.
 func (j *job) gapsOf(stream, streams int, swept bool) (out []stretch) {
 	for _, g := range j.gaps {
-		if g.Swept == swept && g.Stream < stream+streams && stream < g.Stream+g.Streams {
+		if g.Swept == swept && g.Touches(stream, streams) {
 			out = append(out, stretch{g.From, g.To})
 		}
 	}

@@ -81,6 +81,7 @@ func inheritedIn(ctx context.Context, r *recipe.Recipe, result int, box signal.B
 		g.Weighed = r.StoresWeights() || g.Weighed && m.HoldsWeights()
 		g.Inherited, g.From, g.To = true, int64(math.Floor(place(g.From))), int64(math.Ceil(place(g.To)))
 		g.Stream, g.Streams = g.Stream/from*made, ((g.Stream+g.Streams+from-1)/from-g.Stream/from)*made
+		g.Alternate = g.Alternate && res.Detection == nil
 		if g, ok := m.Counted(g); ok {
 			kept = signal.ClipGaps(kept, []signal.Gap{g}, own)
 		}
@@ -133,7 +134,9 @@ func seams(ctx context.Context, r *recipe.Recipe, res *recipe.Result) (gaps []si
 		}
 		found = slices.DeleteFunc(found, func(g signal.Gap) bool { return !g.Swept })
 		for _, g := range found {
-			gaps = append(gaps, signal.Gap{Stream: g.Stream, Streams: g.Streams}, signal.Gap{Stream: g.Stream, Streams: g.Streams, From: r.Length, To: r.Length})
+			for _, at := range []int64{0, r.Length} {
+				gaps = append(gaps, signal.Gap{Stream: g.Stream, Streams: g.Streams, Alternate: g.Alternate, From: at, To: at})
+			}
 		}
 		around[i] = signal.MergeGaps(signal.ClipGaps(nil, found, r.Input.Range(-before, after)))
 	}

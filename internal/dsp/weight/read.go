@@ -39,7 +39,7 @@ func GapsOf(ctx context.Context, m signal.Meta, read signal.GapReader, box signa
 		case g.Swept && sweeps != nil:
 			found.swept = append(found.swept, g)
 		default:
-			found.plain = append(found.plain, signal.Gap{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To})
+			found.plain = append(found.plain, signal.Gap{Stream: g.Stream, Streams: g.Streams, Alternate: g.Alternate, From: g.From, To: g.To})
 		}
 	}
 	return found, err

@@ -177,17 +177,25 @@ func (s *services) listGaps(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
+	each := signal.Spread
+	if c.flag("alternate") {
+		each = slices.Values
+	}
 	page, unwanted := api.GapList{Gaps: []signal.Gap{}}, max(0, skip)
 	for gaps, err := range snapshot.ListGaps(c.ctx, box, c.flag("apart")) {
 		if err != nil {
 			return nil, err
 		}
-		passed := min(unwanted, int64(len(gaps)))
-		gaps, unwanted = gaps[passed:], unwanted-passed
-		room := api.GapsInPage - len(page.Gaps)
-		if page.Gaps = append(page.Gaps, gaps[:min(len(gaps), room)]...); len(gaps) > room {
-			page.Next = int(max(0, skip)) + api.GapsInPage
-			break
+		for g := range each(gaps) {
+			switch {
+			case unwanted > 0:
+				unwanted--
+			case len(page.Gaps) < api.GapsInPage:
+				page.Gaps = append(page.Gaps, g)
+			default:
+				page.Next = int(max(0, skip)) + api.GapsInPage
+				return page, nil
+			}
 		}
 	}
 	return page, nil

@@ -28,7 +28,7 @@ func gapsFunction() *view {
 			if err != nil {
 				return err
 			}
-			for _, g := range gaps {
+			for g := range signal.Spread(gaps) {
 				for i := range g.Streams {
 					if !each(gap{g, e.timed, g.Stream + i}) {
 						return nil

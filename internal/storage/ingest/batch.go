@@ -71,7 +71,7 @@ func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, e
 		if g.Swept {
 			first, end = -signal.Far, signal.Far
 		}
-		if g.Swept && !g.Inherited || g.Weighed || g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < first || g.To <= g.From || g.To > end {
+		if g.Swept && !g.Inherited || g.Weighed || !g.FitsStreams(v.Streams(), v.NPol) || g.From < first || g.To <= g.From || g.To > end {
 			return replica.Piece{}, errs.Invalid.Errorf("gap %+v is not within batch %d", g, b.Index)
 		}
 		g.From, g.To = g.From+base, g.To+base
@@ -96,13 +96,12 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 	if err != nil {
 		return err
 	}
-	sent := whole.Gaps
-	whole.Gaps = signal.WithoutOverlaps(sent, api.MaxBatchGaps)
+	whole.Gaps = signal.WithoutOverlaps(whole.Gaps, api.MaxBatchGaps)
 	return s.Files.ReceiveBatch(ctx, fmt.Sprint("batch ", b.Index), whole.Size, body, func(data []byte) error {
 		if err := checkWeights(data[whole.RowSize()*int64(state.Streams()):]); err != nil {
 			return err
 		}
-		batch := &saving{Batch: b, whole: whole, sentGaps: sent, data: data}
+		batch := &saving{Batch: b, whole: whole, data: data}
 		if b.Again != nil {
 			return s.MakeRoom(ctx, in.heal(ctx, batch))
 		}

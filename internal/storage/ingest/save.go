@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,8 +52,6 @@ type saving struct {
 	api.Batch
 	whole replica.Piece
 	data  []byte
-	// sentGaps, unlike whole's, may overlap. Earlier releases stored them so.
-	sentGaps []signal.Gap
 	// pieces is nil until they are written. They were last known good in one term of the ingest's writer, and one epoch.
 	pieces []replica.Piece
 	term   int
@@ -233,14 +230,11 @@ func (in *Ingester) compare(ctx context.Context, v *version.Version, b *saving) 
 
 func (b *saving) sameAs(saved []replica.Piece) error {
 	var sum uint64
-	same, asSent := true, b.whole
-	if b.sentGaps != nil {
-		asSent.Gaps = b.sentGaps
-	}
+	same := true
 	for _, p := range saved {
 		sum += p.Sum
 		first, end := p.Box.Stream, p.Box.Stream+p.Box.Streams
-		same = same && (slices.Equal(p.Gaps, b.whole.Part(first, end).Gaps) || slices.Equal(p.Gaps, asSent.Part(first, end).Gaps))
+		same = same && signal.SameGaps(p.Gaps, b.whole.Part(first, end).Gaps)
 	}
 	if !same || sum != b.whole.SumOf(b.data) {
 		return errs.Exists.Errorf("samples %d to %d of %s differ from the source's, so it is not the one that was stored: ingest it under another name, or drop that version first", b.whole.Box.From, b.whole.Box.To, b.Ref)

@@ -205,9 +205,12 @@ func (t batchTotals) add(p replica.Piece) {
 		t.sums[t.batchAt(p.Box.From)] += p.Sum
 	}
 	t.count(p.Box, 1)
-	for _, g := range disjoint(p.Gaps) {
-		if !g.Inherited && p.Box.Stream <= g.Stream && g.Stream < p.Box.Stream+p.Box.Streams {
-			t.count(signal.Box{Streams: 1, From: max(g.From, p.Box.From), To: min(g.To, p.Box.To)}, -1)
+	for stream := range p.Box.Streams {
+		row := signal.Box{Stream: p.Box.Stream + stream, Streams: 1, From: p.Box.From, To: p.Box.To}
+		for _, g := range disjoint(signal.ClipGaps(nil, p.Gaps, row)) {
+			if !g.Inherited {
+				t.count(g.Box(), -1)
+			}
 		}
 	}
 }

@@ -205,12 +205,12 @@ func gapsOf(p replica.Piece, span segment.Span, bits int64) (gaps []signal.Gap) 
 }
 
 // disjoint returns the same samples as gaps of one stream each that neither overlap nor touch.
-// Inherited gaps only lower the weights of real samples, and follow the others as they are.
+// Inherited gaps only lower the weights of real samples, and follow the others as they are. So do alternate ones.
 func disjoint(gaps []signal.Gap) (merged []signal.Gap) {
-	var single, inherited []signal.Gap
+	var single, unchanged []signal.Gap
 	for _, g := range gaps {
-		if g.Inherited {
-			inherited = append(inherited, g)
+		if g.Inherited || g.Alternate {
+			unchanged = append(unchanged, g)
 			continue
 		}
 		for stream := range g.Streams {
@@ -225,5 +225,5 @@ func disjoint(gaps []signal.Gap) (merged []signal.Gap) {
 			merged = append(merged, g)
 		}
 	}
-	return append(merged, inherited...)
+	return append(merged, unchanged...)
 }

@@ -245,7 +245,7 @@ func (c *codec) gaps(gaps *[]signal.Gap) {
 		g := &(*gaps)[i]
 		integers(c, &g.Stream, &g.Streams)
 		integers(c, &g.From, &g.To)
-		c.flags(&g.Inherited, &g.Swept, &g.Weighed)
+		c.flags(&g.Inherited, &g.Swept, &g.Weighed, &g.Alternate)
 	}
 }
 

@@ -123,7 +123,7 @@ func (t *Tally) settle(before int64) {
 		}
 	}
 	ended := signal.MergeGaps(all[t.left:])
-	t.sum.Edges, t.sum.GapCount = all[:t.left], t.sum.GapCount+int64(len(ended))
+	t.sum.Edges, t.sum.GapCount = all[:t.left], t.sum.GapCount+int64(signal.SpreadCount(ended))
 	first, reach := 0, int64(0)
 	for i, g := range ended { // in parts that share no time
 		if reach = max(reach, g.To); i+1 == len(ended) || i-first >= max(mergedAtOnce, t.left) && reach <= ended[i+1].From {

@@ -68,6 +68,12 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	if err != nil {
 		return api.SignalInfo{}, err
 	}
+	var listed []signal.Gap
+	for g := range signal.Spread(first) {
+		if listed = append(listed, g); len(listed) == api.GapsInInfo {
+			break
+		}
+	}
 	held := [3]map[int]api.SegmentRows{{}, {}, {}} // first, second and further copies
 	sig, racks := snap.Signal, placement.RacksOf(snap.store.Files.Roster())
 	for _, share := range sum.Shares {
@@ -90,7 +96,7 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 	return api.SignalInfo{
 		ID: snap.IDs[0], Sources: snap.IDs[1:],
 		Signal: sig, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), ThirdSegments: inOrder(held[2]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
-		Gaps: first[:min(len(first), api.GapsInInfo)], GapCount: int(sum.GapCount) - len(tally.Listed) + len(first), GapSamples: sum.GapSamples,
+		Gaps: listed, GapCount: int(sum.GapCount) - signal.SpreadCount(tally.Listed) + signal.SpreadCount(first), GapSamples: sum.GapSamples,
 		KeepsWeights: snap.Kind == signal.Spectrum && snap.StoresWeights(),
 	}, nil
 }

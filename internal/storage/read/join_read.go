@@ -47,6 +47,14 @@ func (m member) place(own signal.Box) (boxes []signal.Box) {
 
 func (m member) placeGaps(own []signal.Gap) (gaps []signal.Gap) {
 	for _, g := range own {
+		if g.Alternate { // whole channels make one box, in either order
+			pol, both := g.Stream%2, g.Box()
+			both.Stream, both.Streams = g.Stream-pol, g.Streams+1
+			box := m.place(both)[0]
+			g.Stream, g.From, g.To = box.Stream+pol, box.From, box.To
+			gaps = append(gaps, g)
+			continue
+		}
 		for _, box := range m.place(g.Box()) {
 			g.Stream, g.Streams, g.From, g.To = box.Stream, box.Streams, box.From, box.To
 			gaps = append(gaps, g)

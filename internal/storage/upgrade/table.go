@@ -49,6 +49,8 @@ var table = []Migration{
 	{Name: "whole-stripes", Catalog: (*Upgrader).doubtStripes},
 	{Name: "archived-terms", Catalog: (*Upgrader).restoreArchivedTerms},
 	{Name: "charges", Catalog: (*Upgrader).chargeOwners},
+	// An earlier build would take a gap in one polarisation for a gap in both.
+	{Name: "alternate-gaps"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -101,7 +101,9 @@ class Signal:
         gaps: list[dict[str, Any]] = []
         everywhere: dict[str, Any] = {"from": -FAR, "to": FAR}
         while True:
-            page = self._cluster.call("GET", "/v1/gaps", name=self.ref, skip=len(gaps), apart=apart, **everywhere)
+            page = self._cluster.call(
+                "GET", "/v1/gaps", name=self.ref, skip=len(gaps), apart=apart, alternate=not apart, **everywhere
+            )
             gaps += page["gaps"]
             if "next" not in page:
                 return gaps
