@@ -84,6 +84,9 @@ def test_a_byte_order_mark_changes_no_predictor(db: chirpdb.Client, scan: chirpd
 @pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
 def test_the_record_keeps_the_ephemeris_that_tempo2_was_given(cluster, db, scan, name, tmp_path) -> None:
     (par := tmp_path / "pint.par").write_text(PAR + "TZRMJD 59000\nTZRFRQ inf\nTZRSITE ssb\n")
+    with pytest.raises(chirpdb.Invalid, match=r"no UNITS.*phase 0"):
+        db.dedisperse(scan, par=par, site="pks")
+    par.write_text(par.read_text() + "UNITS TDB\n")
     first = db.dedisperse(scan, par=par, site="pks", key=name, into=name)
     again = cluster.run("dedisperse", scan.ref, "--par", par, "--site", "pks", "--key", name, "--into", name)
     assert again["job"] == first.id

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -77,6 +78,20 @@ func TestTheBoundOnTheDriftBetweenTimeScalesIsTempo2s(t *testing.T) {
 		if e.CheckAsWritten(strict) == nil || e.CheckAsWritten(lenient) != nil {
 			t.Errorf("%q drifts by %.3g turns, and the check says %v and %v", orbit, drift, e.CheckAsWritten(strict), e.CheckAsWritten(lenient))
 		}
+	}
+}
+
+func TestTheBoundOnThePulsesMoveBetweenTimeScalesIsTempo2s(t *testing.T) {
+	t.Parallel()
+	par := strings.Replace(pulsar, "TZRMJD 55000.1", "TZRMJD 60370\nTZRSITE gbt\nTZRFRQ 1400", 1)
+	_, byTDB := phases(t, par+"UNITS TDB\n")
+	_, byTCB := phases(t, par+"UNITS TCB\n")
+	move := math.Abs(math.Remainder(byTDB-byTCB, 1))
+	e, _ := polyco.ParseEphemeris(par)
+	strict, lenient := scan, scan
+	strict.Tolerance, lenient.Tolerance = 0.99*move, 1.1*move
+	if e.CheckPhaseZero(strict) == nil || e.CheckPhaseZero(lenient) != nil {
+		t.Errorf("the pulse moves by %.3g turns, and the check says %v and %v", move, e.CheckPhaseZero(strict), e.CheckPhaseZero(lenient))
 	}
 }
 

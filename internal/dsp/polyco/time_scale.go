@@ -27,29 +27,49 @@ func (e Ephemeris) byEphemerisVersion() string {
 	return map[string]string{"2": "TDB", "TEMPO1": "TDB", "5": "TCB", "TEMPO2": "TCB"}[cmp.Or(e["TEMPO1"], strings.ToUpper(e["EPHVER"]))]
 }
 
-// impliesTDB reports whether a file that states no time scale was fitted by TEMPO or PINT.
-// tempo2 writes the records of a fit too, but with EPHVER, and with settings that the others lack.
-func (e Ephemeris) impliesTDB() bool {
-	ofTempo2 := e["TIMEEPH"] == "IF99" || e["DILATEFREQ"] == "Y" || e["BINARY"] == "T2" || e["CHI2R"] != "" && e["DMDATA"] == ""
-	fitted := e["NITS"]+e["NPRNT"]+e["DMDATA"]+e["NTOA"]+e["TRES"]+e["NDDM"] != ""
-	ofTempo := e["SOLARN0"] != "" || strings.ContainsAny(e["F1"], "Dd")
-	return e["UNITS"]+e.byEphemerisVersion() == "" && (fitted || ofTempo) && !ofTempo2
+// writtenForTempo2 reports whether a file has settings that TEMPO and PINT lack.
+func (e Ephemeris) writtenForTempo2() bool {
+	return e["TIMEEPH"] == "IF99" || e["DILATEFREQ"] == "Y" || e["BINARY"] == "T2" || e["CHI2R"] != "" && e["DMDATA"] == ""
 }
 
-// checkTimeScale refuses an ephemeris whose time scale is in doubt, if that matters to a scan.
-func (e Ephemeris) checkTimeScale(scan Scan) error {
+// impliesTDB reports whether a file that states no time scale was fitted by TEMPO or PINT.
+// tempo2 writes the records of a fit too, but with EPHVER, and with settings of its own.
+func (e Ephemeris) impliesTDB() bool {
+	fitted := e["NITS"]+e["NPRNT"]+e["DMDATA"]+e["NTOA"]+e["TRES"]+e["NDDM"] != ""
+	ofTempo := e["SOLARN0"] != "" || strings.ContainsAny(e["F1"], "Dd")
+	return e["UNITS"]+e.byEphemerisVersion() == "" && (fitted || ofTempo) && !e.writtenForTempo2()
+}
+
+// checkTimeScale refuses an ephemeris whose time scale is in doubt, if the wrong one would do some harm by more turns than a scan allows.
+func (e Ephemeris) checkTimeScale(scan Scan, harm string, turns float64) error {
 	units := map[string]string{"TDB": "TDB", "TCB": "TCB", "SI": "TCB"}[strings.ToUpper(e["UNITS"])]
-	turns := e.driftBetweenScales(scan)
 	switch {
 	case units == "" && e["UNITS"] != "":
 		return errs.Invalid.Errorf("the ephemeris has UNITS %.20s, which tempo2 would take for TCB: write TDB or TCB", e["UNITS"])
 	case turns <= scan.Tolerance:
 	case units == "" && e.byEphemerisVersion() == "":
-		return errs.Invalid.Errorf("the ephemeris has no UNITS, and the wrong time scale could smear this scan by %.2g turns: add the line UNITS TDB if it is from TEMPO, PINT or psrcat, or UNITS TCB if from tempo2", turns)
+		return errs.Invalid.Errorf("the ephemeris has no UNITS, and the wrong time scale could %s by %.2g turns: add the line UNITS TDB if it is from TEMPO, PINT or psrcat, or UNITS TCB if from tempo2", harm, turns)
 	case units == "TCB" && e.byEphemerisVersion() == "TDB":
-		return errs.Invalid.Errorf("the ephemeris has UNITS TCB but an EPHVER that means TDB, and the wrong one could smear this scan by %.2g turns: take out the line that is untrue", turns)
+		return errs.Invalid.Errorf("the ephemeris has UNITS TCB but an EPHVER that means TDB, and the wrong one could %s by %.2g turns: take out the line that is untrue", harm, turns)
 	}
 	return nil
+}
+
+// CheckPhaseZero refuses an ephemeris that says when a pulse arrived, if a doubt about its time scale
+// would move a scan's pulses from the phase that follows from that.
+func (e Ephemeris) CheckPhaseZero(scan Scan) error {
+	zero := e.number("TZRMJD")
+	if zero == 0 || e["UNITS"] == "" && (e.writtenForTempo2() || e["REFPHS"] != "") { // which only tempo2 reads
+		return nil
+	}
+	const anywhere = 0.5 // turns
+	since := scan
+	since.Seconds += 86400 * math.Abs(mjdOf(scan.From)-zero)
+	turns := min(e.driftBetweenScales(since), anywhere)
+	if site := strings.ToLower(e["TZRSITE"]); site == "@" || site == "bat" { // then that time is itself in the scale
+		turns = anywhere
+	}
+	return e.checkTimeScale(scan, "move the pulse from phase 0", turns)
 }
 
 // driftBetweenScales bounds the turns by which the two readings of an ephemeris part during a scan. One

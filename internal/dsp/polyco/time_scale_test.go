@@ -1,32 +1,36 @@
 package polyco
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 func TestADoubtfulTimeScaleIsRefusedWhereItMovesThePulse(t *testing.T) {
-	// Phase 0 is a day before the scan, which is too short to be smeared.
-	par, err := ForTempo2(lonePulsar + "TZRMJD 60369\nTZRSITE @\nTZRFRQ 1400\n")
-	if err != nil {
-		t.Fatal(err)
-	}
-	e, err := ParseEphemeris(par)
-	if err != nil {
-		t.Fatal(err)
-	}
+	// The scan is too short to be smeared.
 	from := signal.FromMJD(60370, 0)
-	err = e.CheckAsWritten(Scan{from, from.AddSeconds(60), 60, 1e-3})
-	if err != nil && !strings.Contains(err.Error(), "UNITS") {
-		t.Fatal(err)
+	for lines, refused := range map[string]bool{
+		"TZRMJD 60369\nTZRSITE @\nTZRFRQ 1400\n":           true,
+		"TZRMJD 60370\nTZRSITE ssb\n":                      true,
+		"TZRMJD 60369\nTZRSITE pks\n":                      true,
+		"TZRMJD 60371\nTZRSITE pks\nUNITS TCB\nEPHVER 2\n": true,
+		"TZRMJD 60370\nTZRSITE pks\n":                      false,
+		"TZRMJD 60369\nTZRSITE @\nUNITS TDB\n":             false,
+		"TZRMJD 60369\nTZRSITE @\nNITS 1\n":                false,
+		"TZRMJD 60369\nTZRSITE pks\nREFPHS TZR\n":          false,
+		"": false,
+	} {
+		par, err := ForTempo2(lonePulsar + lines)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e, err := ParseEphemeris(par)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err = e.CheckPhaseZero(Scan{from, from.AddSeconds(60), 60, 1e-3}); (err != nil) != refused || refused && !strings.Contains(err.Error(), "UNITS") {
+			t.Errorf("%q: got %v", lines, err)
+		}
 	}
-	var broken error
-	if err == nil && e["UNITS"] == "" {
-		broken = fmt.Errorf("tempo2 is left to take it for TCB, though by TDB the pulse is about %.2f turns away", tcbGain*86400*e.SpinHz())
-	}
-	knownbug.Expect(t, "A hand-written ephemeris with no time scale is read as TCB", broken)
 }

@@ -224,5 +224,5 @@ func (e Ephemeris) CheckAsWritten(scan Scan) error {
 	if name, line := e.plainPeriodDerivative(); name != "" {
 		return errs.Invalid.Errorf("tempo2 takes the ephemeris's %s in units of 1e-15: write %q in its place, and make the predictor again", name, line)
 	}
-	return e.checkTimeScale(scan)
+	return e.checkTimeScale(scan, "smear this scan", e.driftBetweenScales(scan))
 }

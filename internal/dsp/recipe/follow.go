@@ -70,7 +70,7 @@ func (r *Recipe) checkEphemeris(par string) error {
 	if err := ephemeris.CheckAsWritten(r.scan()); err != nil || r.Args.Definition < strictDefinition {
 		return err
 	}
-	return polyco.CheckReading(par)
+	return cmp.Or(polyco.CheckReading(par), ephemeris.CheckPhaseZero(r.scan()))
 }
 
 // scan returns the times that the job folds, at the band's centre. The phase may drift by a bin, or by less if they are few.
