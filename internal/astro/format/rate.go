@@ -32,6 +32,9 @@ type reading struct {
 // floatNoise is how far apart two calculations of one number may end.
 const floatNoise = 1e-14
 
+// mostSlack is that of a number with only a digit or two.
+const mostSlack = 0.01
+
 func newReading(key, text string, hz float64) reading {
 	mantissa, _, _ := strings.Cut(decimalText(text), "E")
 	digits := strings.TrimLeft(strings.ReplaceAll(mantissa, ".", ""), "+-0")
@@ -45,7 +48,7 @@ func newReading(key, text string, hz float64) reading {
 	value, _ := strconv.ParseFloat(decimalText(text), 64)
 	value, unit := math.Abs(value), precision(text)
 	if whole := unit >= 1 && r.digits <= 4; !whole {
-		r.slack += min(0.501*unit/value, 0.01)
+		r.slack += min(0.501*unit/value, mostSlack)
 	}
 	if r.digits >= 8 && r.oddPart > 1e4 && math.Abs(float64(float32(value))-value) <= unit { // it went through a float32
 		r.slack += 0x1p-24
@@ -75,8 +78,16 @@ func (r reading) lastPlaceAllows(hz float64) bool {
 // roundness is the lesser odd part of the number and of its rate. A bandwidth's own digits
 // may hide a round rate, by the number of channels and their oversampling.
 func (r reading) roundness() float64 {
-	return min(r.oddPart, newReading("", strconv.FormatFloat(r.hz, 'e', 13, 64), r.hz).oddPart)
+	return min(r.oddPart, oddPartOf(r.hz))
 }
+
+func oddPartOf(hz float64) float64 {
+	return newReading("", strconv.FormatFloat(hz, 'e', 13, 64), hz).oddPart
+}
+
+// dividesEvenly reports whether a band's channels are as round as it is. Otherwise they may be
+// only some of those that a clock was divided into, whose sum is near a round number by chance.
+func (r reading) dividesEvenly() bool { return oddPartOf(r.quotient) <= r.oddPart }
 
 // borneOut reports whether a number is known to be exact, or so long that it does not matter, given another that may be its rounding.
 // Being short is no proof: 0.427 is what is left of 875/2048. The digits must go on for so long that nothing as round would fit them by chance.
@@ -85,10 +96,17 @@ func (r reading) borneOut(other reading) bool {
 	const density, mostChance = 5, 0.02
 	value, _ := strconv.ParseFloat(decimalText(r.text), 64)
 	lastPlace := max(r.slack, 0.5*precision(r.text)/math.Abs(value)) // a whole number has no slack
-	switch slack := min(lastPlace, other.slack); {
-	case r.key == "--bw", !r.interval && math.Mod(value, 0.5) == 0: // bands are made in whole or half MHz
+	slack, roundness := lastPlace, r.roundness()
+	if r.key != other.key {
+		slack = min(slack, other.slack)
+	}
+	if !r.interval && !r.dividesEvenly() { // then so odd a number of channels counts against it
+		roundness = min(r.oddPart*oddPartOf(math.Abs(value)/r.quotient), oddPartOf(r.hz))
+	}
+	switch {
+	case r.key == "--bw", !r.interval && math.Mod(value, 0.5) == 0 && r.dividesEvenly(): // bands are made in whole or half MHz
 		return true
-	case slack <= 1e-9 || density*slack*r.roundness() < mostChance:
+	case slack <= 1e-9 || density*slack*roundness < mostChance:
 		return true
 	case r.key == other.key:
 		return r.oddPart < 10
@@ -188,7 +206,7 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 			m.Rate = interval.quotient // the factor is only inferred, and this is what earlier releases stored
 			return
 		}
-		if ok {
+		if ok && (factor == oversampled || interval.slack < mostSlack || !ruledOut(factor)) {
 			if m.Rate = f.unrounded(exact, other); m.Rate != scaled.hz {
 				m.BWMHz = math.Copysign(m.Rate/factor*float64(m.NChan)*float64(m.Coding.Values())/2/1e6, m.BWMHz)
 			}
@@ -211,7 +229,7 @@ func (f *fields) unrounded(better, other reading) float64 {
 	switch {
 	case nearClock && better.digits >= 10:
 		return hz
-	case nearClock && better.digits >= 6 && (better.key != "--bw" || other.key != "--bw"):
+	case nearClock && (better.digits >= 6 || !better.interval && !better.dividesEvenly() && math.Abs(better.hz/other.hz-1) > floatNoise) && (better.key != "--bw" || other.key != "--bw"):
 		f.failf("%s %s implies %.15g samples a second, but looks rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, hz)
 	case !better.borneOut(other):
 		f.failf("%s %s implies %.15g samples a second, but may be rounded, and no other key has the digits to tell; give the true rate with --sample-rate HZ", better.key, better.text, better.hz)

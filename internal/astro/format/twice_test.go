@@ -96,6 +96,7 @@ func TestACoarseIntervalDoesNotChooseAnOversampling(t *testing.T) {
 		{"500", "0.002", "4/3", refused},     // no oversampling fits exactly
 		{"750", "0.001", nil, refused},       // 4/3 fits exactly, and none may
 		{"800", "0.0011", nil, refused},      // 8/7 may, and so may 32/27
+		{"2.9296875", "0.3", nil, refused},   // 8/7 is within a hundredth by chance
 		{"1750", "0.0005", "8/7", 2e9}, {"800", "0.00105", "32/27", 800e6 * 32 / 27}, {"1000", "0.001", nil, 1e9},
 		{"0.75", "1", nil, 1e6}, {"1", "1.000", "32/27", 1e6}, {"0.78125", "1.080", nil, 1e6 / 1.08}, {"1", "0.750", nil, 4e6 / 3},
 	} {
@@ -127,16 +128,30 @@ func TestShortNumbersThatAreBothRoundedGiveNoWrongRate(t *testing.T) {
 	wantRefusal(t, save(t, dadaBytes(c.dadaKeys().with(keys{"BW": "0.427", "TSAMP": nil}), make([]byte, 16))), Overrides{}, "--sample-rate")
 }
 
-// The band is 270.996 MHz wide. One of exactly 271 MHz would give the same header.
-func TestABandwidthThatIsRoundedToAWholeNumberGivesNoWrongRate(t *testing.T) {
-	const channels, mhz = 185, 187.5 / 128
-	k := keys{"BW": fmt.Sprintf("%.4g", channels*mhz), "TSAMP": fmt.Sprintf("%.4g", 1/mhz)}
+// wrongRate returns an error if a header of some channels of 187.5/128 MHz, with its numbers rounded, is read with another rate.
+func wrongRate(t *testing.T, channels int, k keys) error {
+	t.Helper()
 	got, err := read(save(t, dadaBytes(randomCodes(1, 8, channels, 1, 2, 8).dadaKeys().with(k), make([]byte, 16*channels))), Overrides{}, 8)
-	var broken error
-	if want := mhz * 1e6; err == nil && math.Abs(got.Rate/want-1) > 1e-9 {
-		broken = fmt.Errorf("%v gave %v Hz; want %v", k, got.Rate, want)
+	if want := 187.5e6 / 128; err == nil && math.Abs(got.Rate/want-1) > 1e-9 {
+		return fmt.Errorf("%v gave %v Hz; want %v", k, got.Rate, want)
 	}
-	knownbug.Expect(t, "A header whose rounded numbers look exact gives a wrong sample rate", broken)
+	return nil
+}
+
+// 185 channels are 270.996 MHz wide.
+func TestABandwidthThatIsRoundedToAWholeNumberGivesNoWrongRate(t *testing.T) {
+	for channels, mhz := range map[int]string{185: "271", 71: "104", 114: "167", 170: "249", 157: "230"} {
+		for _, microseconds := range []any{"0.6827", "0.683", nil} {
+			if err := wrongRate(t, channels, keys{"BW": mhz, "TSAMP": microseconds}); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+// The band is 146.484 MHz wide. A hundred channels of exactly 1.465 MHz would give the same header.
+func TestABandwidthThatIsRoundedToRoundChannelsGivesNoWrongRate(t *testing.T) {
+	knownbug.Expect(t, "A header whose rounded numbers look exact gives a wrong sample rate", wrongRate(t, 100, keys{"BW": "146.5", "TSAMP": "0.683"}))
 }
 
 func TestTheRatesOfRealBandsAreReadAsRecordersPrintThem(t *testing.T) {
