@@ -40,22 +40,40 @@ type description struct {
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
 	Cluster    string `json:"cluster,omitempty"`
-	// Header has those of meaningKeys that the signal has. NumPy would refuse a file with all of a long header.
+	// Header has as many of the signal's keys as NumPy allows.
 	Header map[string]string `json:"header,omitempty"`
 }
 
-// meaningKeys are the keys of a header that say what the numbers are.
+// meaningKeys are the keys of a header that say what the numbers are, and what was observed.
 var meaningKeys = []string{
+	"SOURCE", "TELESCOPE", "RA", "DEC",
 	"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey,
 	signal.RemovedRMKey, signal.RemovedGainKey, signal.RemovedPhaseKey, signal.RemovedDelayKey,
 }
 
 const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
 
-func describeNPY(m signal.Meta, weighted, keepsWeights, lacksBins, midTurn bool) (string, error) {
-	meaning := maps.Clone(m.Header)
-	maps.DeleteFunc(meaning, func(key, _ string) bool { return !slices.Contains(meaningKeys, key) })
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, weighted, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], m.Header[api.ClusterKey], meaning})
+// headerForNPY returns a header's meaningKeys, and the shortest of its others while there is room. It also names the rest.
+func headerForNPY(header map[string]string) (kept map[string]string, left []string) {
+	const longestMeaning = 100
+	room := 7000 // NumPy refuses a file whose own header, which has all the description, is over 10,000 bytes
+	size := func(key string) int {
+		text, _ := json.Marshal(map[string]string{key: header[key]}) // text always encodes
+		return len(text)
+	}
+	kept = map[string]string{}
+	for _, key := range slices.SortedFunc(maps.Keys(header), func(a, b string) int { return cmp.Or(size(a)-size(b), cmp.Compare(a, b)) }) {
+		if room -= size(key); room >= 0 || slices.Contains(meaningKeys, key) && size(key) <= longestMeaning {
+			kept[key] = header[key]
+		} else {
+			left = append(left, key)
+		}
+	}
+	return kept, left
+}
+
+func describeNPY(m signal.Meta, header map[string]string, weighted, keepsWeights, lacksBins, midTurn bool) (string, error) {
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, weighted, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], m.Header[api.ClusterKey], header})
 	return npyComment + string(text), err
 }
 

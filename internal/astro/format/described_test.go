@@ -1,8 +1,12 @@
 package format
 
 import (
+	"bytes"
 	"context"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"strconv"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -18,7 +22,7 @@ func TestAnEarlierReleasesWeightedSpectrumIsRefusedWhenOpened(t *testing.T) {
 func TestAnEmptyValueRemovesAKeyOfAnArray(t *testing.T) {
 	c := randomCodes(1, 8, 1, 1, 2, 32)
 	m := c.meta(signal.Voltage, 16)
-	m.Header["BASIS"] = "Circular"
+	m.Header = map[string]string{"BASIS": "Circular"}
 	got := readAll(t, []string{export(t, "x.npy", m, 0, 8, c.source)}, Overrides{Header: map[string]string{"basis": "", "OTHER": "", keyDM: ""}}, 8)
 	if len(got.Header) != 0 || got.Dedispersed != nil {
 		t.Errorf("the header is %q, and the dedispersion %+v", got.Header, got.Dedispersed)
@@ -96,5 +100,25 @@ func TestAProfileThatBeginsInMidTurnIsNotIngestedFromPhaseZero(t *testing.T) {
 		} else if wantRefusal(t, save(t, file), Overrides{}, "mid-turn"); note == "" {
 			t.Errorf("an export from bin %d has no note", from)
 		}
+	}
+}
+
+func TestAnExportedArrayKeepsItsHeader(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 8)
+	m := c.meta(signal.Voltage, 16)
+	m.Header = map[string]string{"SOURCE": "Vela", "RA": "08:35:20.6", "OBSERVER": "Zoë's \"team\"\n'shape': (1,)", "NBIT": "8"}
+	if got := readAll(t, []string{export(t, "x.npy", m, 0, c.samples, c.source)}, Overrides{}, 64); !maps.Equal(got.Header, m.Header) {
+		t.Errorf("its header is %v", got.Header)
+	}
+	for i := range 5000 {
+		m.Header[strconv.Itoa(i)] = "<"
+	}
+	path := export(t, "long.npy", m, 0, c.samples, c.source)
+	file, err := os.ReadFile(path)
+	if err != nil || bytes.IndexByte(file[10:], '\n') >= 10_000 {
+		t.Errorf("NumPy would refuse the file: %v", err)
+	}
+	if got := readAll(t, []string{path}, Overrides{}, 64); got.Header["SOURCE"] != "Vela" || got.Header["RA"] != m.Header["RA"] {
+		t.Errorf("a long header's source is %q, at %q", got.Header["SOURCE"], got.Header["RA"])
 	}
 }

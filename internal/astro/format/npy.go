@@ -240,7 +240,11 @@ func npyOutput(_ context.Context, e *exporting) (output, error) {
 	if midTurn {
 		e.note("the array begins in mid-turn, so it can't be ingested again")
 	}
-	comment, err := describeNPY(m, m.Kind.Detected() && e.Weights != nil, e.KeepsWeights, lacksBins, midTurn)
+	keys, left := headerForNPY(m.Header)
+	if len(left) > 0 {
+		e.note("NumPy has no room for the header's %d longest keys, such as %.40s; a dump keeps them", len(left), left[0])
+	}
+	comment, err := describeNPY(m, keys, m.Kind.Detected() && e.Weights != nil, e.KeepsWeights, lacksBins, midTurn)
 	if err != nil {
 		return output{}, err
 	}
