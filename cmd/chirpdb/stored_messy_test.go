@@ -73,8 +73,8 @@ type messyVersion struct {
 var corrections = map[string]map[string]string{
 	// This build let whoever was given one copy read the original, its other copies and all their results.
 	"0.3.0.dev0-73ec1df.tar.zst": {
-		"binned.copy@1": "admin ada bob", "binned.copy": "admin ada bob", "binned.f": "admin ada bob", "binned.gift.f": "admin ada bob",
-		"undropped.binned.1": "admin ada bob", "undropped.binned.2": "admin ada bob", "binned.f@1": "admin ada bob", "binned.gift.f@1": "admin ada bob",
+		"binned.copy@1": "admin ada bob", "binned.copy": "admin ada bob", "binned.f": "admin ada bob",
+		"undropped.binned.1": "admin ada bob", "undropped.binned.2": "admin ada bob", "binned.f@1": "admin ada bob",
 	},
 }
 

@@ -20,9 +20,10 @@
 - **Two copies that had one name in turn.** The first's records have gone, its name's head is the second's, and the log has one owner for the original and both. A number may show that the result's input was the first, but no record shows whose that was.
   The result is bound by the original too, so the second's owner can publish it only if they have that as well.
 
-## Could be decided, and not tried
+## Fixed by the migration `suspects`
 
-Both err towards privacy. A fix would take an embargo off stored results and all that were made from them, which is how earlier fixes here leaked.
+- **Whoever was given a private copy could not read its results**, since the original bound them too. Where the copy is still stored, the original's ID is taken off its results, and off theirs.
+- **Two copies that had one name in turn** could be decided after all. Whose the first was is lost, but a recording that begins after the result's input is certainly not that input.
 
-- Whoever was given a private copy loses its results at the cluster's first `set`, since the original binds them too.
-- A result that is made again from the original, under the same name, still follows the copy: the log's entry is for the name, and later results record only that.
+Taking an embargo off is how earlier fixes here leaked. So an ID goes only if it is public, or one that stays has the same project and date.
+`TestWhoeverWasGivenAnOlderCopyCanReadItsResults` and `TestOlderCopiesThatHadANameInTurnHaveAnEmbargoEach` are now ordinary checks.

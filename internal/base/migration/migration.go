@@ -32,6 +32,7 @@ var Known = []string{
 	"stripes",
 	"whole-stripes",
 	"archived-terms",
+	"suspects",
 	"charges",
 	"alternate-gaps",
 	"pages",

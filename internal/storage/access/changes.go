@@ -26,6 +26,9 @@ type Changes struct {
 		last    int64
 		// named has its IDs by the names under which they began.
 		named map[string][]string
+		// suspected has the IDs of its suspects.
+		suspected []string
+		suspects  suspects
 	}
 }
 
@@ -71,7 +74,13 @@ func (log *Changes) reach(ctx context.Context, number int64) error {
 		if name := NameOf(r.Signal); !log.mu.records[r.Signal].Known() {
 			log.mu.named[name] = append(log.mu.named[name], r.Signal)
 		}
+		if r.Suspect && !log.mu.records[r.Signal].Suspect {
+			log.mu.suspected = append(log.mu.suspected, r.Signal)
+		}
 		log.mu.records[r.Signal], log.mu.last = r, r.Change
+	}
+	if slices.ContainsFunc(later, func(r Record) bool { return r.Suspect || IsFamily(r.Signal) }) {
+		log.mu.suspects = log.mu.records.suspects(log.mu.suspected)
 	}
 	return nil
 }
@@ -90,6 +99,9 @@ func (log *Changes) Apply(ids []string, repeated []api.Embargo) (embargoes []api
 		}
 		if r.Project != "" && !slices.Contains(embargoes, r.Embargo) {
 			embargoes = append(embargoes, r.Embargo)
+		}
+		if r.Untraced {
+			embargoes, latest = append(embargoes, log.mu.suspects.binding(r, log.mu.records.chosenAt(id), ids)...), log.mu.last
 		}
 	}
 	return embargoes, latest

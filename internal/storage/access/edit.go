@@ -92,7 +92,11 @@ func (e *Edit) Create(terms api.Embargo) {
 
 // Put changes a record that Get has read, or makes one, and logs it.
 func (e *Edit) Put(r Record) {
-	r.Change = e.records[r.Signal].Change
+	was := e.records.present(r.Signal)
+	r.Change, r.Doubt, r.ChosenAt = was.Change, was.Doubt, 0
+	if (r.Untraced || r.Suspect) && r.chosen().Equal(was.chosen()) && (r.Untraced || r.Access == was.Access) {
+		r.ChosenAt = e.records.chosenAt(r.Signal)
+	}
 	e.records[r.Signal], e.changed[r.Signal] = r, true
 }
 

@@ -32,7 +32,7 @@ func (e *Edit) Set(ctx context.Context, was Record, terms api.Embargo, share boo
 	case was.Family != "" && share:
 		terms.Signal = was.Family
 		e.Put(Record{Embargo: terms})
-	case terms.Access != was.Access:
+	case terms.Access != was.Access || was.Untraced && share:
 		e.Put(Record{Embargo: terms, Gift: was.Gift})
 	}
 	return nil
@@ -47,9 +47,10 @@ func (e *Edit) give(ctx context.Context, was Record, terms api.Embargo, share bo
 	held, err := e.Get(ctx, was.Withheld)
 	if held.Known() && held.Family == was.Family {
 		given.Family, given.Withheld = FamilyOf(NewID(signal.Ref{Name: NameOf(was.Signal)}), terms.Owner), held.Signal
+		held.Gift = Gift{Time: terms.Changed, From: held.Owner, Chosen: held.chosen()}
 		held.Owner, held.Family, held.Changed = terms.Owner, given.Family, terms.Changed
 		if share {
-			held.Access = terms.Access
+			held.Access, held.Gift.Chosen = terms.Access, terms.Changed
 		}
 		e.Put(held)
 	}

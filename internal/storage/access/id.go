@@ -10,6 +10,7 @@
 //  3. The signals of a family have one owner (family.go).
 //  4. A record that is not as it was created is in the log of changes, which each node keeps in memory. A version repeats the
 //     terms of its time. So the present terms are the log's, or else the version's, and a read fetches no record (changes.go).
+//  5. A version whose sources were not all recorded heeds every signal that may be one (untraced.go).
 package access
 
 import (

@@ -32,6 +32,9 @@ type Record struct {
 	Gift Gift `json:"gift,omitzero"`
 	// Change is the number of its entry in the log, or 0 if it has none.
 	Change int64 `json:"change,omitempty"`
+	Doubt
+	// ChosenAt is the number of the change that gave its terms, if it has a Doubt and that was not its last.
+	ChosenAt int64 `json:"chosen_at,omitempty"`
 }
 
 // Gift says when a signal changed hands, and whose it was until then.

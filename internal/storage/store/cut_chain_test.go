@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upgrade"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -63,11 +63,16 @@ func withCutChain(t *testing.T, jobs ...api.Job) *cluster {
 	return c
 }
 
-// expectBound makes each signal private in turn, and checks whether a result follows it.
+// expectBound makes each signal private in turn, and checks whether that binds a result even if its owner then publishes it.
 func (c *cluster) expectBound(result string, by map[string]bool) {
 	c.t.Helper()
 	for name, bound := range by {
 		c.must(c.set(ann, api.SetRequest{Signal: name, Project: new("bob")}))
+		for _, e := range c.peek(result).Embargoes {
+			if r, err := access.NewEdit(c.stores[0].Catalog).Get(c.ctx, e.Signal); err != nil || r.Untraced {
+				c.must(errors.Join(err, c.setProject(ann, e.Signal, api.NoProject)))
+			}
+		}
 		if c.mayRead(1, eve, result) == bound || !c.mayRead(1, bob, result) {
 			c.t.Errorf("%s is bound by %s: want %t", result, name, bound)
 		}
@@ -171,14 +176,20 @@ func TestTheNameOfADroppedInputSaysWhatItCameFrom(t *testing.T) {
 	c.expectBound("last", deleted)
 }
 
-func TestAResultOfAnEarlierReleaseDoesNotLeakADeletedRecordingBeyondADeletedResult(t *testing.T) {
-	t.Parallel()
+// withDeletedChain has only the last of raw, middle and last, in format 1.
+func withDeletedChain(t *testing.T) *cluster {
 	c := newCluster(t, 2).withProjects()
 	c.storeOldResult("last", observed("B1937", 1400, 10), "middle")
 	for _, name := range []string{"raw", "middle"} { // this is all that is left of them
 		c.commit(catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Last: 1}))
 	}
 	c.upgrade()
+	return c
+}
+
+func TestAResultOfAnEarlierReleaseDoesNotLeakADeletedRecordingBeyondADeletedResult(t *testing.T) {
+	t.Parallel()
+	c := withDeletedChain(t)
 	c.must(c.set(ann, api.SetRequest{Signal: "raw", Project: new("bob")}))
 	c.expectReaders(eve, map[string]bool{"last": false})
 	c.expectReaders(ann, map[string]bool{"last": true})
@@ -196,17 +207,34 @@ func TestAResultThatCouldNotBeTracedFollowsItsSourceOnceItIsPublished(t *testing
 	t.Parallel()
 	expectFollows := func(c *cluster, result, source string) {
 		c.expectReaders(eve, map[string]bool{result: true})
+		c.derive("heir", result)
 		c.must(c.setProject(ann, source, "bob"))
-		var broken error
-		if c.mayRead(1, eve, result) {
-			broken = errors.New("an outsider may read it")
+		expect := func(who api.Caller, reads bool) {
+			c.t.Helper()
+			c.expectReaders(who, map[string]bool{result: reads, "heir": reads})
 		}
-		knownbug.Expect(c.t, "A result that could not be traced does not follow its source", broken)
+		expect(eve, false)
+		expect(bob, true)
+		expect(ann, true)
+		c.must(c.setProject(ann, source, api.NoProject))
+		expect(eve, true)
+
+		c.must(c.setProject(ann, source, api.OwnerOnly))
+		untraced := c.peek(result).Embargoes[0].Signal
+		c.must(errors.Join(c.set(ann, api.SetRequest{Signal: result, Owner: "bob"}), c.set(bob, api.SetRequest{Signal: result, Owner: "ann"})))
+		expect(eve, false) // a gift publishes nothing
+		c.must(c.setProject(ann, untraced, api.NoProject))
+		expect(eve, true)
 	}
 	t.Run("of a deleted step's response", func(t *testing.T) {
 		c := withCutChain(t) // in which middle may have been first, filtered by crab
 		c.release("last")
 		expectFollows(c, "last", "crab")
+	})
+	t.Run("of a deleted recording, beyond a deleted step", func(t *testing.T) {
+		c := withDeletedChain(t)
+		c.release("last")
+		expectFollows(c, "last", "raw")
 	})
 	t.Run("of an older copy, from a dump", func(t *testing.T) {
 		c := withCopy(t, "ann").asEarlierRelease("")
@@ -215,6 +243,39 @@ func TestAResultThatCouldNotBeTracedFollowsItsSourceOnceItIsPublished(t *testing
 		c.liftDumped("loaded")
 		expectFollows(c, "loaded", "copy")
 	})
+}
+
+func TestAnUntracedResultHeedsNoSignalThatCannotBeItsSource(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2).withProjects(), observed("B1937", 1400, 10)
+	c.storeOld("crab", observed("B0531", 1400, 10), 1)
+	c.storeOldResult("last", src, "middle")
+	c.storeOldResult("afterwards", src, "crab")
+	c.upgrade()
+	c.release("last")
+	c.ingestTo("new", "")
+	c.must(errors.Join(c.setProject(ann, "afterwards", "bob"), c.setProject(ann, "new", "bob")))
+	c.expectReaders(eve, map[string]bool{"last": true})
+}
+
+func TestAnUntracedResultHeedsASetThatCameBeforeTheMigration(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	var unmarked []catalog.Op
+	for e, err := range c.stores[0].Catalog.All(c.ctx, access.RecordPrefix, catalog.ListOptions{}) {
+		var r access.Record
+		c.must(cmp.Or(err, e.Decode(&r)))
+		r.Doubt, r.ChosenAt = access.Doubt{}, 0
+		unmarked = append(unmarked, r.Put()...)
+	}
+	c.commit(unmarked...)
+	c.release("last")
+	c.must(c.setProject(ann, "crab", "bob"))
+	c.release("sibling")
+	c.expectReaders(eve, map[string]bool{"last": true, "sibling": true})
+	c.commit(catalog.Delete(catalog.MigrationPrefix + "suspects"))
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	c.expectReaders(eve, map[string]bool{"last": false, "sibling": true})
 }
 
 func TestTakingAwayADatePublishesNoWithheldResult(t *testing.T) {

@@ -86,7 +86,7 @@ func TestAnotherNodeFinishesGivingAccessRecords(t *testing.T) {
 			c.commit(unmigrated) // as if only the last commit had been missing
 			c.must(c.stores[1].upgrader.Step(c.ctx))
 			c.expectListed("further", "of-copy", "of-raw", "raw")
-			c.expectReaders(eve, map[string]bool{"copy": true, "raw": false, "of-raw": false, "further": false})
+			c.expectReaders(eve, map[string]bool{"copy": true, "raw": false, "of-raw": false, "further": true})
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -44,7 +45,7 @@ func TestOlderCopiesThatHadANameInTurnHaveAnEmbargoEach(t *testing.T) {
 	c.expectReaders(eve, map[string]bool{"copy": true, "of-copy": false, "further": false})
 	c.must(c.lockedOut(ann, "of-copy"))
 	c.must(c.setProject(bob, "copy", "bob"))
-	knownbug.Expect(t, mistaken, c.lockedOut(ann, "of-copy"))
+	c.must(errors.Join(c.lockedOut(ann, "of-copy"), c.lockedOut(ann, "further")))
 }
 
 func TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName(t *testing.T) {
@@ -189,7 +190,22 @@ func TestWhoeverWasGivenAnOlderCopyCanReadItsResults(t *testing.T) {
 	t.Parallel()
 	c := withOlderCopy(t, "copy")
 	c.expectListed("further", "of-copy", "of-raw", "raw")
-	knownbug.Expect(t, mistaken, c.lockedOut(bob, "of-copy"))
+	c.derive("heir", "further")
+	c.must(c.setProject(ann, "raw", api.NoProject))
+	c.expectReaders(eve, map[string]bool{"of-raw": true, "of-copy": false, "further": false, "heir": false})
+	c.must(c.setProject(ann, "raw", api.OwnerOnly))
+	c.expectReaders(bob, map[string]bool{"of-raw": false, "of-copy": true, "further": true, "heir": true})
+}
+
+func TestAResultOfAnOlderCopyKeepsAnEmbargoThatOnlyTheOriginalHas(t *testing.T) {
+	t.Parallel()
+	c := withOlderCopy(t, "copy")
+	v, err := c.stores[0].Resolve(c.ctx, "of-copy")
+	c.must(err)
+	v.Sources = append(v.Sources, "raw@1") // as 0.4.0.dev0 left it
+	c.commit(v.Put(), catalog.Delete(catalog.MigrationPrefix+"suspects"))
+	c.must(errors.Join(c.setProject(bob, "copy", api.NoProject), c.stores[0].upgrader.Step(c.ctx)))
+	c.expectReaders(eve, map[string]bool{"copy": true, "of-copy": false})
 }
 
 func TestAResultThatIsMadeAgainDoesNotFollowAnOlderCopy(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
@@ -61,7 +62,7 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 	in, plan, out := infer(old), accessPlan{Time: u.versions.Clock.Now()}, u.newBatcher(ctx)
 	for _, v := range old.versions {
 		if a := in.amend(v); a != nil {
-			if out.add(nil, catalog.PutJSON(version.RefKey(amendmentPrefix, v.Ref), a)); a.Notice != "" {
+			if out.add(nil, a.save(v.Ref)); a.Notice != "" {
 				plan.Restricted++
 			}
 		}
@@ -100,6 +101,37 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 	return u.commit(ctx, nil, catalog.PutJSON(access.LastChangeKey, last), catalog.PutJSON(accessPlannedKey, plan))
 }
 
+// editRecords calls change with the access record and the value of each ID in a map, and commits a few at a time.
+func editRecords[T any](ctx context.Context, u *Upgrader, values map[string]T, change func(*access.Edit, access.Record, T)) error {
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(values)), batchOps/8) {
+		edit := access.NewEdit(u.versions.Catalog)
+		if _, err := edit.Embargoes(ctx, ids); err != nil { // reads them all in one call
+			return err
+		}
+		for _, id := range ids {
+			r, err := edit.Get(ctx, id)
+			if err != nil {
+				return err
+			}
+			change(edit, r, values[id])
+			u.advance(ctx)
+		}
+		conds, ops, err := edit.Transaction(ctx)
+		if err == nil && len(ops) > 0 {
+			err = u.commit(ctx, conds, ops...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// save keeps a version's amendment for amendVersions.
+func (a amendment) save(ref signal.Ref) catalog.Op {
+	return catalog.PutJSON(version.RefKey(amendmentPrefix, ref), a)
+}
+
 // amendVersions makes the amendments. That of a head has only a name in its key.
 func (u *Upgrader) amendVersions(ctx context.Context) error {
 	amendments := map[string]*amendment{}
@@ -131,7 +163,7 @@ func (u *Upgrader) amendVersions(ctx context.Context) error {
 }
 
 // apply returns the changes to a version's record or a head.
-func (a *amendment) apply(ctx context.Context, e catalog.Entry) (ops []catalog.Op, _ error) {
+func (a amendment) apply(ctx context.Context, e catalog.Entry) (ops []catalog.Op, _ error) {
 	if strings.HasPrefix(e.Key, oldHeadPrefix) {
 		h := version.Head{Same: e.Same()}
 		err := e.Decode(&h)

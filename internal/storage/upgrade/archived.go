@@ -5,9 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -56,16 +54,18 @@ func (u *Upgrader) planArchived(ctx context.Context, upgraded time.Time) error {
 			}
 		}
 		if v.Notice != "" {
-			out.add(nil, catalog.PutJSON(version.RefKey(amendmentPrefix, ref), v))
+			out.add(nil, v.save(ref))
 		}
 	}
 	if err := out.wait(); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(slices.Sorted(maps.Keys(lost)), batchOps/8) {
-		if err := u.tighten(ctx, some, lost); err != nil {
-			return err
-		}
+	err = editRecords(ctx, u, lost, func(edit *access.Edit, r access.Record, terms api.Embargo) {
+		r.Access = terms.Access
+		edit.Put(r)
+	})
+	if err != nil {
+		return err
 	}
 	plan := accessPlan{Time: u.versions.Clock.Now()}
 	if err := decodeEach(ctx, u, amendmentPrefix, func(string, *amendment) { plan.Restricted++ }); err != nil || plan.Restricted == 0 {
@@ -73,28 +73,6 @@ func (u *Upgrader) planArchived(ctx context.Context, upgraded time.Time) error {
 	}
 	slog.Warn("an earlier upgrade left some private versions public, and they are now private: the events with the action restrict say which", "versions", plan.Restricted)
 	return u.commit(ctx, nil, catalog.PutJSON(archivedPlannedKey, plan))
-}
-
-// tighten gives the records of some IDs their terms.
-func (u *Upgrader) tighten(ctx context.Context, ids []string, terms map[string]api.Embargo) error {
-	edit := access.NewEdit(u.versions.Catalog)
-	if _, err := edit.Embargoes(ctx, ids); err != nil { // reads them all in one call
-		return err
-	}
-	for _, id := range ids {
-		r, err := edit.Get(ctx, id)
-		if err != nil {
-			return err
-		}
-		r.Access = terms[id].Access
-		edit.Put(r)
-		u.advance(ctx)
-	}
-	conds, ops, err := edit.Transaction(ctx)
-	if err != nil {
-		return err
-	}
-	return u.commit(ctx, conds, ops...)
 }
 
 // archives is what the catalog shows of the signals that had no version left when giveAccessRecords ran.

@@ -105,9 +105,13 @@ func (old oldVersions) isOlderThanRecording(result *version.Record) bool {
 // Every signal of format 1 has its name for a lineage, so those earlier ones need others.
 func (old oldVersions) retaken(after signal.Ref) bool {
 	return after.Version <= old.superseded[after.Name] || slices.ContainsFunc(old.byName[after.Name], func(r *version.Record) bool {
-		// A version that only accepts a loss has no source.
-		return r.Version > after.Version && r.ID == "" && r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != ""
+		return r.Version > after.Version && r.ID == "" && beginsRecording(r)
 	})
+}
+
+// beginsRecording reports whether a version is a recording's first. One that only accepts a loss has no source.
+func beginsRecording(r *version.Record) bool {
+	return r.Ingest != nil && r.Ingest.Base == 0 && r.Ingest.Source != "" && !r.IsJoin()
 }
 
 // isCut reports whether a version is a result whose input has gone.

@@ -127,7 +127,7 @@ func (u *Upgrader) completeDumped(ctx context.Context, r *version.Record, old *o
 	}
 	mayBeOfCopy := old.release == sharedLineagesRelease && len(old.copiesBesideInputs(r.Made.Input)) > 0
 	if old.isCut() || mayBeOfCopy {
-		r.Embargoes = append(r.Embargoes, api.Embargo{Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}})
+		r.Embargoes = append(r.Embargoes, api.Embargo{Signal: access.UntracedID, Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}})
 	}
 	return nil
 }

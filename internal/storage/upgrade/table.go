@@ -48,6 +48,7 @@ var table = []Migration{
 	// An earlier build would forget the proofs of holdings, and could again list part of a stripe.
 	{Name: "whole-stripes", Catalog: (*Upgrader).doubtStripes},
 	{Name: "archived-terms", Catalog: (*Upgrader).restoreArchivedTerms},
+	{Name: "suspects", Catalog: (*Upgrader).settleSources},
 	{Name: "charges", Catalog: (*Upgrader).chargeOwners},
 	// An earlier build would take a gap in one polarisation for a gap in both.
 	{Name: "alternate-gaps"},

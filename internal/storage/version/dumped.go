@@ -37,8 +37,11 @@ func (s *Store) bindDumped(ctx context.Context, v *Record, fresh string) ([]cata
 			listed = append(listed, e)
 			continue
 		}
+		untraced := e.Signal == access.UntracedID
 		e.Signal, e.Changed = access.NewID(signal.Ref{Name: v.Name}), time.Time{} // it has no record here, and so gets one
-		edit.Create(e)
+		if edit.Create(e); untraced {
+			edit.Mark(e.Signal, access.Doubt{Untraced: true, Made: v.Created})
+		}
 		created = append(created, e.Signal)
 	}
 	supplements, err := edit.Supplement(ctx, listed, now)

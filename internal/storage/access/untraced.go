@@ -1,0 +1,90 @@
+package access
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+// Earlier releases did not record all that some results were made from. Such a result lists an untraced ID, which is private until
+// its owner chooses otherwise. A suspect is a signal that may be what was not recorded.
+//
+// Invariant: an untraced ID also binds by the terms that any suspect has been given since that choice. Those never keep out the
+// ID's owner, who can choose again. So a set on the true source reaches the result, and a set on another takes it from nobody for good.
+
+// Doubt marks an untraced ID or a suspect. It never changes.
+type Doubt struct {
+	Untraced bool `json:"untraced,omitempty"`
+	Suspect  bool `json:"suspect,omitempty"`
+	// Made is when the untraced result was made, or the suspect began. It is zero if that is not known.
+	Made time.Time `json:"made,omitzero"`
+}
+
+// UntracedID stands in a dump's embargo for the untraced ID that its load is to make.
+const UntracedID = "untraced"
+
+// chosenAt returns the number of the change that gave a record with a Doubt its present terms.
+func (all records) chosenAt(id string) int64 {
+	r := all[id]
+	if shared := all[r.Family]; shared.Change > r.Change {
+		return shared.Change
+	}
+	return cmp.Or(r.ChosenAt, r.Change)
+}
+
+// suspects has the private ones, with their present terms and ChosenAt. Each list is of one access, and has the latest first.
+type suspects [][]Record
+
+func (all records) suspects(ids []string) suspects {
+	byAccess := map[string][]Record{}
+	for _, id := range ids {
+		if r := all.present(id); r.Project != "" {
+			r.ChosenAt = all.chosenAt(id)
+			byAccess[r.Access.String()] = append(byAccess[r.Access.String()], r)
+		}
+	}
+	var lists suspects
+	for _, access := range slices.Sorted(maps.Keys(byAccess)) {
+		slices.SortFunc(byAccess[access], func(a, b Record) int { return cmp.Compare(b.ChosenAt, a.ChosenAt) })
+		lists = append(lists, byAccess[access])
+	}
+	return lists
+}
+
+// binding returns the embargoes that they add to an untraced ID, whose terms some change chose. listed is all of the version's IDs.
+func (s suspects) binding(untraced Record, chosenAt int64, listed []string) (embargoes []api.Embargo) {
+	for _, list := range s {
+		for _, r := range list {
+			if r.ChosenAt <= chosenAt {
+				break
+			}
+			tooLate := !untraced.Made.IsZero() && r.Made.After(untraced.Made)
+			// The upgrade has told apart the signals that had a listed name in turn.
+			if !tooLate && !slices.ContainsFunc(listed, func(id string) bool { return NameOf(id) == NameOf(r.Signal) }) {
+				embargoes = append(embargoes, api.Embargo{Signal: untraced.Signal, Owner: untraced.Owner, Access: r.Access, Changed: r.Changed})
+				break
+			}
+		}
+	}
+	return embargoes
+}
+
+// Mark gives a doubt to a record that Get has read, or Create has made. An untraced one whose terms nobody has chosen heeds only later changes.
+func (e *Edit) Mark(id string, d Doubt) {
+	r := e.records[id]
+	r.Doubt = d
+	if e.records[id] = r; r.Change == 0 {
+		if !slices.Contains(e.created, id) {
+			e.created = append(e.created, id)
+		}
+		return
+	}
+	e.Put(e.present(id))
+	if r = e.records[id]; d.Untraced && r.chosen().IsZero() {
+		r.ChosenAt = 0
+		e.records[id] = r
+	}
+}
