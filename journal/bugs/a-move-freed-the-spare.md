@@ -7,3 +7,6 @@
 - **Cost.** Until the new stripes are proven, they are backed by the two copies and not by the old stripes.
 - **Tried or left.** Keeping the spare alone would have undone a job's rebalance for a week, since jobs plan by the spare's nodes.
 - **Test.** `TestAMoveKeepsTheSpareForItsWeekButJobsGoByTheNewPlaces`.
+- **What it missed.** An append's spare continues the old stripes of its base, and any other code there made it due at once. Another model tester showed that. Now only stripes that must go do: see `TestAnAppendKeepsItsSpareThoughItsBaseHadAnotherCode`.
+- **Still open.** A drain that narrows the code still frees such a spare, once the new stripes are proven and whole. Its manifest lists the wide stripes, for which the cluster no longer has nodes.
+  A new holding could link its copies to the new base, but under other names, which no earlier backup knows. That was not built. `TestAnAppendKeepsItsSpareThroughANarrowerCode` is expected to fail.

@@ -132,6 +132,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+makeWayPath, rpc.JSON(k.makeWayHere))
 	mux.Handle("POST "+waitsPath, rpc.JSON(k.repairer.waitsHere))
 	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimer.askedHere))
+	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
 	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
 	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -168,28 +167,12 @@ func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code
 // freeSpares frees those whose time is up, or all that are proven if the disks are short of room.
 func (s *sealer) freeSpares(ctx context.Context) error {
 	end := version.SparesDueBy(s.versions.Clock.Now())
-	if isShortOfRoom(s.files.Roster()) {
+	if s.needsRoomOfSpares(ctx) {
 		end = ""
 	}
 	return s.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
 		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref, owners{}))
 	})
-}
-
-// isShortOfRoom reports whether a disk is full, or a quarter of them are tight. Only a disk's own node withdraws its notices,
-// so those of a disk that is out of use, or whose node is down, may be stale and don't count.
-func isShortOfRoom(r *replica.Roster) bool {
-	tight := 0
-	for _, site := range r.Sites {
-		switch {
-		case !r.IsLive(site.Node) || r.Failed[site.Segment]:
-		case r.Full[site.Segment]:
-			return true
-		case r.Tight[site.Segment]:
-			tight++
-		}
-	}
-	return tight > 0 && 4*tight >= len(r.Sites)
 }
 
 // unsealed counts the versions that have yet to be sealed or proven.

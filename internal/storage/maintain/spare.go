@@ -204,18 +204,22 @@ var errPageAway = errors.New("a page of the manifest is out of reach")
 
 // filesInReach is filesOf, but passes over whatever is under a page that is lost for good. One that is only away may list anything.
 func (k *Keeper) filesInReach(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
-	open := k.versions.Opener(ctx, segment.Background, v.Groups)
-	openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
+	return v.Files(k.openOrSkip(ctx, segment.Background, v.Groups))
+}
+
+// openOrSkip takes a page that is lost for good as empty.
+func (k *Keeper) openOrSkip(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
+	open := k.versions.Opener(ctx, class, groups)
+	return func(file replica.Piece) (*manifest.Page, error) {
 		page, err := open(file)
 		if !errors.Is(err, replica.ErrNoCopy) {
 			return page, err
 		}
-		if !k.isLostForGood(ctx, v.Groups, file) {
+		if !k.isLostForGood(ctx, groups, file) {
 			return nil, cmp.Or(ctx.Err(), errPageAway)
 		}
 		return &manifest.Page{}, nil
 	}
-	return v.Files(openOrSkip)
 }
 
 // isLostForGood reports whether no disk can have a manifest's file. Its group may have left a dead node that has the last sound copy.

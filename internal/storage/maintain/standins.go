@@ -57,10 +57,14 @@ func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Pi
 			return nil, err
 		}
 	}
+	mayReturn := errs.Conflict.Errorf("samples %d to %d of %s may still be in its spare or in another version, on a node or disk that is out of reach: bring that back, or give it up (see `chirpdb cluster status`)",
+		p.Box.From, p.Box.To, s.of.Ref())
 	var others []replica.Piece
 	for _, tree := range s.trees {
-		for other, err := range tree.During(s.versions.Opener(ctx, segment.Job, s.of.Groups), p.Box.From, p.Box.To) {
-			if err == nil && other.Box == p.Box && other.Sum == p.Sum && other.Copies[0].File != p.Copies[0].File {
+		for other, err := range tree.During(s.openOrSkip(ctx, segment.Job, s.of.Groups), p.Box.From, p.Box.To) {
+			if err != nil {
+				away = mayReturn
+			} else if other.Box == p.Box && other.Sum == p.Sum && other.Copies[0].File != p.Copies[0].File {
 				others = append(others, other)
 			}
 		}
@@ -69,25 +73,43 @@ func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Pi
 	for i, other := range located {
 		if replica.ReadableCopies(conditions[i]) > 0 {
 			return &other, nil
-		} else if !replica.LostForGood(conditions[i]) {
-			away = errs.Conflict.Errorf("samples %d to %d of %s may still be in its spare or in another version, on a node or disk that is out of reach: bring that back, or give it up (see `chirpdb cluster status`)",
-				p.Box.From, p.Box.To, s.of.Ref())
+		} else if !replica.LostForGood(conditions[i]) || !s.isLostForGood(ctx, s.of.Groups, others[i]) {
+			away = mayReturn
 		}
 	}
 	return nil, cmp.Or(err, away)
 }
 
 // restore writes a piece on its homes again from a stand-in, and reports whether it could on any.
-func (s *standIns) restore(ctx context.Context, listed replica.Piece) (restored bool) {
-	homes := slices.DeleteFunc(slices.Clone(s.of.Groups.Locate(listed).Copies), func(c replica.Copy) bool { return !s.files.Serves(c) })
+func (s *standIns) restore(ctx context.Context, listed replica.Piece) bool {
+	from, _ := s.find(ctx, listed) // the piece then stays lost, as a survey shows
+	return from != nil && s.restoreFrom(ctx, listed, from)
+}
+
+// servingHomes returns a piece's copies on those. If there are none, it first gives its group new homes.
+func (s *standIns) servingHomes(ctx context.Context, listed replica.Piece) (homes []replica.Copy) {
+	_ = version.UntilSettled(ctx, func() error { // a failure leaves none
+		groups, err := s.versions.Groups(ctx)
+		if err != nil {
+			return err
+		}
+		if homes = slices.DeleteFunc(slices.Clone(groups.Locate(listed).Copies), func(c replica.Copy) bool { return !s.files.Serves(c) }); len(homes) > 0 {
+			return nil
+		}
+		group := groups.Find(listed)
+		gone := slices.DeleteFunc(s.versions.GoneSlots(group), func(slot int) bool { return listed.Stripe != nil && slot != listed.Role })
+		return s.versions.ResettleSlots(ctx, group, gone, s.of.OnSegments)
+	})
+	return homes
+}
+
+// restoreFrom is restore, given the stand-in.
+func (s *standIns) restoreFrom(ctx context.Context, listed replica.Piece, from *replica.Piece) (restored bool) {
+	homes := s.servingHomes(ctx, listed)
 	if len(homes) == 0 {
 		return false
 	}
-	from, _ := s.find(ctx, listed) // the piece then stays lost, as a survey shows
-	if from == nil {
-		return false
-	}
-	_ = s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error { // likewise
+	_ = s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error { // a survey shows a failure
 		err := s.files.FetchSpan(ctx, segment.Background, *from, segment.Span{To: listed.Size}, data)
 		if err != nil || listed.SumOf(data) != listed.Sum {
 			return err

@@ -160,15 +160,7 @@ func TestANodeThatIsAwayDuringADrainNarrowsNoCode(t *testing.T) {
 func TestTheFullDiskOfANodeThatIsDownFreesNoSpare(t *testing.T) {
 	c := newChain(t, 9)
 	c.run().stopUntilLost(8)
-	c.commit(catalog.Put(fmt.Sprint("table/full/", 8*perNode), nil))
-	c.soon(func() error { return errIf(!c.stores[0].Files.Roster().Full[8*perNode]) })
-	c.ingest("y", tiny(1), api.Distribution{})
-	c.must(errors.Join(c.sealing("x", false)(c.ctx), c.sealing("y", true)(c.ctx)))
-	for range 2 { // so that a whole round of the janitor's has passed
-		c.must(c.moving("y", api.Distribution{})(c.ctx))
-		c.soon(func() error { return c.isSealed("y", narrow, false) })
-	}
-	c.must(c.isSealed("x", narrow, true))
+	c.expectNoticeToFreeNoSpare()
 }
 
 func TestTheOriginalHealsStripesThatHaveTooFewNodesForAllTheirFiles(t *testing.T) {

@@ -188,7 +188,7 @@ func (w *Mover) chooseSpare(ctx context.Context, old *Record) error {
 		w.seal.SpareUntil = now
 	}
 	kept, err := w.store.StripesUnder(ctx, w.spare)
-	if kept.Partial || !kept.IsCopies() && kept.Code != w.Code { // they may hold up a drain
+	if kept.MustGo(w.store.RoomForStripes()) { // they would hold up a drain, or lack files for ever
 		w.seal.SpareUntil = now
 	}
 	return err
