@@ -79,7 +79,25 @@ func (s *Signal) CheckDescription(input, response *Signal) error {
 	if !same {
 		return errs.Conflict.Errorf("%s was made from %s with another description (frequency, bandwidth, sample rate, start or header): run a new job on the signal as it is now", s.Ref(), made.Input)
 	}
+	for _, source := range []*Signal{input, cmp.Or(response, input)} {
+		// Loads and copies keep the times. A cluster never uses a number again, so a result that was made in this one needs no clock.
+		if s.Maker == "" && source.Created.After(s.Created) {
+			return s.CheckStandIn(source.Ref(), input, response)
+		}
+	}
 	return nil
+}
+
+// CheckStandIn is for a source that has the name and number of one of the result's, and is not that very version.
+// It refuses unless the result's record is enough for CheckDescription to tell any difference.
+func (s *Signal) CheckStandIn(source signal.Ref, input, response *Signal) error {
+	made := s.Made
+	hidesRate := made.Release == "" && s.Kind == signal.Profile
+	if !slices.Contains(releasesWithoutDigest, made.Release) || HiddenDigest(made.Request.Args, input, response) == "" && !hidesRate {
+		return nil
+	}
+	return errs.Conflict.Errorf("%s was made from another version than the present %s, and its release recorded too little to show that the two have one description: "+
+		"run a new job on the signal as it is now", s.Ref(), source)
 }
 
 func metaOf(s *Signal) *signal.Meta {

@@ -3,9 +3,9 @@ package api
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -24,14 +24,10 @@ func TestAnOldResultOfABandIsNotRemadeFromOtherChannels(t *testing.T) {
 	if _, err := result.RemakeRequest(describe); err != nil {
 		t.Fatal(err)
 	}
-	input.FreqMHz += input.ChannelBW()
-	var broken error
-	if _, err := result.RemakeRequest(describe); err == nil {
-		broken = errors.New("it would be remade from the next channel")
-	} else if !errors.Is(err, errs.Conflict) {
-		t.Fatal(err)
+	input.FreqMHz, input.Created = input.FreqMHz+input.ChannelBW(), result.Created.Add(time.Hour)
+	if _, err := result.RemakeRequest(describe); !errors.Is(err, errs.Conflict) {
+		t.Errorf("it would be remade from the next channel: %v", err)
 	}
-	knownbug.Expect(t, "An old result of --band can be remade from other channels", broken)
 }
 
 func TestAResultKnowsWhatItsOwnDescriptionHidesOfItsInputs(t *testing.T) {

@@ -8,3 +8,13 @@
 - **Cost.** An earlier command can't load the dump of a result that has a digest. Results of earlier releases have none, which stays a known issue.
 - **Test.** `TestAResultKnowsWhatItsOwnDescriptionHidesOfItsInputs`.
 - **What a tester found in the fix.** A plain fold's description hides its input's rate too, but for the seconds folded. Those are now compared, and a folded cut-out gets a digest.
+
+## Results with no digest
+
+- **Cause.** The search had been for something in an old result that shows its input's description. There is nothing, but the input's identity does as well.
+- **Fix.** If its description could hide a difference, an old result takes only the very version that it came from. A load now records the cluster, name and number that were dumped, and `remake` requires the result's cluster and the recorded name and number.
+  Loads keep the time of creation, so an input that is newer than the result is refused too. That also covers earlier loads, `verify` and plots.
+- **Cost.** Such a result, once loaded elsewhere, is not remade from the same file ingested again there, even with the same options. A new job still works.
+- **What neither check sees.** An amendment that is older than the result and was not its input, if it took the input's number in a load by an earlier release, or in a third cluster from which both were dumped again.
+  Keeping the origin in dumps would close the second, but earlier commands could then load none of those.
+- **Tests.** `TestAnOldResultOfABandIsNotRemadeFromOtherChannels`, `TestAnOldResultKnowsItsInputThroughALoad`.

@@ -66,7 +66,7 @@ func (s *services) signalRequest(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.RemakeRequest(func(source signal.Ref) (api.Signal, error) {
+	request, err := v.RemakeRequest(func(source signal.Ref) (api.Signal, error) {
 		samples := v.Made.Request.InputSamples
 		if samples == 0 || source != v.Made.Input {
 			return s.store.Describe(c.ctx, source)
@@ -78,6 +78,10 @@ func (s *services) signalRequest(c *call) (any, error) {
 		err = input.EndAt(c.ctx, samples)
 		return input.Signal, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return request, s.store.CheckInputsLoaded(c.ctx, &v.Record)
 }
 
 func (s *services) checkSignal(c *call) (any, error) {

@@ -25,6 +25,9 @@ const maxAddedHeaderBytes = 1 << 10
 // maxEmbargoBytes is room for the names of a user and a project.
 const maxEmbargoBytes = 256
 
+// maxOriginBytes is room for a signal's name and a cluster's ID.
+const maxOriginBytes = 512
+
 // CheckHead refuses a description that no cluster could have written.
 func CheckHead(h dump.Head, name string) error {
 	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{BatchSamples: 1})
@@ -36,6 +39,9 @@ func CheckHead(h dump.Head, name string) error {
 		if len(e.Owner)+len(e.Project) > maxEmbargoBytes {
 			return dump.Damaged("the owner or project of one of its embargoes is too long")
 		}
+	}
+	if len(h.Cluster)+len(sig.Name) > maxOriginBytes {
+		return dump.Damaged("the name of its signal or cluster is too long")
 	}
 	if sig.IsJoin() { // it would read its members, with none of their terms
 		return dump.Damaged("it names other versions in place of rows of its own")
@@ -67,6 +73,9 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	v.Name, v.Open, v.Expires = cmp.Or(o.Name, v.Name), false, time.Time{}
 	if err := CheckHead(h, v.Name); err != nil {
 		return api.Load{}, err
+	}
+	if v.LoadedFrom.Ref = h.Signal.Ref(); h.Cluster != in.Cluster {
+		v.LoadedFrom.Cluster = h.Cluster
 	}
 	holder := ""
 	if !caller.Admin {

@@ -13,6 +13,34 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
+// Dumped names a version in the cluster that dumped it. Cluster is empty for this one.
+type Dumped struct {
+	Cluster string     `json:"cluster,omitempty"`
+	Ref     signal.Ref `json:"ref"`
+}
+
+// CheckInputsLoaded refuses a result that can't tell its inputs by their descriptions, if a load has given one's name and number to another version.
+func (s *Store) CheckInputsLoaded(ctx context.Context, result *Record) error {
+	var inputs [2]*api.Signal
+	var replaced signal.Ref
+	for i, ref := range []signal.Ref{result.Made.Input, result.Made.Response} {
+		if ref.Name == "" {
+			continue
+		}
+		v, err := s.LoadRecord(ctx, ref)
+		if err != nil {
+			return err
+		}
+		if inputs[i] = &v.Signal; cmp.Or(v.LoadedFrom, Dumped{Ref: ref}) != (Dumped{result.LoadedFrom.Cluster, ref}) {
+			replaced = ref
+		}
+	}
+	if replaced.Name == "" {
+		return nil
+	}
+	return result.CheckStandIn(replaced, inputs[0], inputs[1])
+}
+
 // bindDumped gives a record that is being loaded its ID and its embargoes, and returns the transaction that goes with that.
 // It comes with the dump's embargoes, and with the dump's IDs if those are this cluster's. fresh is an ID that it may take.
 //

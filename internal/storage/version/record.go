@@ -32,6 +32,8 @@ type Record struct {
 	// CopyOf is the version in the trash or lost+found that this one was made as a copy of. A dump does not keep it.
 	CopyOf  signal.Ref `json:"copy_of,omitzero"`
 	Holding HoldingID  `json:"holding,omitzero"`
+	// LoadedFrom is the version whose dump this one was loaded from. Releases up to 0.4.0.dev0 did not record it.
+	LoadedFrom Dumped `json:"loaded_from,omitzero"`
 	// Spare is the holding that a sealed version had before, until that is freed.
 	Spare HoldingID `json:"spare,omitzero"`
 	// Derived says how a recording's description was worked out.
