@@ -110,12 +110,14 @@ func backUpCatalog(ctx context.Context, c *client.Client, args []string) error {
 	})
 }
 
-// checkBackup reads to its end a backup that a node has sent.
+// checkBackup reads to its end a backup that a node has sent. Only a restore needs to know its migrations.
 func checkBackup(r io.Reader) (info catalog.BackupInfo, records int, err error) {
 	info, entries, err := catalog.ReadBackup(r)
 	if err == nil {
 		for _, err = range entries {
-			records++
+			if records++; errors.Is(err, errs.Invalid) {
+				err = nil
+			}
 		}
 	}
 	if info.Format > 0 && errors.Is(err, errs.Invalid) {

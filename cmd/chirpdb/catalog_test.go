@@ -91,8 +91,10 @@ func TestALaterReleasesBackupIsNotTakenForABrokenOne(t *testing.T) {
 	const head = `{"chirpdb_catalog_backup":2}`
 	migration := `{"key":"` + base64.StdEncoding.EncodeToString([]byte("migration/unheard-of")) + `"}`
 	expect(packed(`{"chirpdb_catalog_backup":99}{}`), errs.Invalid, "older than the cluster")
-	expect(packed(head+migration+"{}"), errs.Invalid, "older than the cluster")
-	whole := packed(head + "{}")
+	whole := packed(head + migration + "{}")
+	if _, records, err := checkBackup(bytes.NewReader(whole)); err != nil || records != 1 {
+		t.Errorf("with an unknown migration, the check finds %d records, and %v", records, err)
+	}
 	for n := range whole {
 		expect(whole[:n], errs.Unavailable, "broke off")
 	}

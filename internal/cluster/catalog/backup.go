@@ -43,7 +43,12 @@ type BackupInfo struct {
 	Cluster  string    `json:"cluster"`
 	Revision int64     `json:"revision"`
 	Taken    time.Time `json:"taken"`
+	// Really is the true first line of a backup that is for an earlier command. ReadBackup returns that in this one's place.
+	Really *BackupInfo `json:"really,omitempty"`
 }
+
+// hiddenMigrationPrefix stands for MigrationPrefix in such a backup.
+const hiddenMigrationPrefix = OwnPrefix + MigrationPrefix
 
 type backupLine struct {
 	Key   []byte `json:"key,omitempty"`
@@ -53,17 +58,34 @@ type backupLine struct {
 // Backup writes the catalog as of one revision, without pins and claims. It writes
 // nothing if the catalog is unavailable.
 func (c *Catalog) Backup(ctx context.Context, cluster string, w io.Writer) error {
+	return c.backUp(ctx, cluster, false, w)
+}
+
+// BackupForEarlierCommand is Backup for the commands of 0.4.0.dev0 and before, which save only a backup whose format and migrations they know.
+// It hides both from them. Their restore must still refuse it, so it also shows them another cluster, which they check only then.
+func (c *Catalog) BackupForEarlierCommand(ctx context.Context, cluster string, w io.Writer) error {
+	return c.backUp(ctx, cluster, true, w)
+}
+
+func (c *Catalog) backUp(ctx context.Context, cluster string, hide bool, w io.Writer) error {
 	_, rev, err := c.List(ctx, IncarnationKey, ListOptions{})
 	if err != nil {
 		return err
 	}
 	packed, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // fails only for a bad level
 	out := json.NewEncoder(packed)
-	if err := out.Encode(BackupInfo{backupFormat, cluster, rev, time.Now().UTC()}); err != nil {
+	info := &BackupInfo{Format: backupFormat, Cluster: cluster, Revision: rev, Taken: time.Now().UTC()}
+	if hide {
+		info = &BackupInfo{1, cluster + " after an upgrade (restore it with the later release)", rev, info.Taken, info}
+	}
+	if err := out.Encode(info); err != nil {
 		return err
 	}
 	for e, err := range c.All(ctx, "", ListOptions{Rev: rev}) {
 		if err == nil && Lasts(e.Key, e.lease != 0) {
+			if name, ok := strings.CutPrefix(e.Key, MigrationPrefix); ok && hide {
+				e.Key = hiddenMigrationPrefix + name
+			}
 			err = out.Encode(backupLine{[]byte(e.Key), e.Value})
 		}
 		if err != nil {
@@ -75,12 +97,16 @@ func (c *Catalog) Backup(ctx context.Context, cluster string, w io.Writer) error
 
 // ReadBackup returns a backup's first line, and its keys, which can be read once.
 // Only an iteration that ends without an error shows the backup to be sound.
+// The key of an unknown migration comes with errs.Invalid, and is the only error after which the keys go on.
 func ReadBackup(r io.Reader) (BackupInfo, iter.Seq2[Entry, error], error) {
 	var info BackupInfo
 	unpacked, err := gzip.NewReader(r)
 	in := json.NewDecoder(unpacked)
 	if err != nil || in.Decode(&info) != nil || info.Format < 1 {
 		return info, nil, errs.Invalid.Errorf("this is not a catalog backup: name a file written by `chirpdb catalog backup`")
+	}
+	if info.Really != nil {
+		info = *info.Really
 	}
 	if info.Format > backupFormat {
 		return info, nil, errs.Invalid.Errorf("the backup has format %d, and this program reads format %d: use the release that wrote it", info.Format, backupFormat)
@@ -89,8 +115,11 @@ func ReadBackup(r io.Reader) (BackupInfo, iter.Seq2[Entry, error], error) {
 		var line backupLine
 		err := in.Decode(&line)
 		for ; err == nil && line.Key != nil; err = in.Decode(&line) {
-			unknown := checkMigration("the backup", string(line.Key))
-			if !yield(Entry{Key: string(line.Key), Value: line.Value}, unknown) || unknown != nil {
+			key := string(line.Key)
+			if name, ok := strings.CutPrefix(key, hiddenMigrationPrefix); ok {
+				key = MigrationPrefix + name
+			}
+			if !yield(Entry{Key: key, Value: line.Value}, checkMigration("the backup", key)) {
 				return
 			}
 			line = backupLine{}

@@ -86,10 +86,10 @@ func (s *services) mayHaveLog(ctx context.Context, segment int) bool {
 
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
 func (s *services) backUpCatalog(c *call) (any, error) {
-	if err := c.checkCanBackUp(); err != nil {
-		return nil, err
-	}
 	c.w.Header().Set("Content-Type", "application/gzip")
+	if c.savesOnlyKnownBackups() {
+		return nil, s.host.Catalog().BackupForEarlierCommand(c.ctx, s.Cluster, c.reply())
+	}
 	return nil, s.host.Catalog().Backup(c.ctx, s.Cluster, c.reply())
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-// Nodes are upgraded before their clients. This file refuses what an older command would then get wrong.
+// Nodes are upgraded before their clients. This file knows what an older command would then get wrong.
 
 // fromCommand reports whether the caller is the command or the Go client, which alone number their calls.
 func (c *call) fromCommand() bool { return rpc.CallID(c.r) != "" }
@@ -22,10 +22,5 @@ func (c *call) checkCanTime(s api.Signal) error {
 	return nil
 }
 
-// checkCanBackUp refuses a command that would take this release's backup for a broken one, and say to try again.
-func (c *call) checkCanBackUp() error {
-	if c.fromCommand() && c.query.Get("release") == "" {
-		return errs.Invalid.Errorf("this client is older than the cluster, and can't check its backups: upgrade it to release %s", api.Release)
-	}
-	return nil
-}
+// savesOnlyKnownBackups reports whether the caller may be a command that would take this release's usual backup for a broken one.
+func (c *call) savesOnlyKnownBackups() bool { return c.fromCommand() && c.query.Get("release") == "" }

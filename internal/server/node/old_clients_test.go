@@ -14,9 +14,9 @@ func TestOnlyAnOlderCommandIsRefusedWhatItWouldGetWrong(t *testing.T) {
 		return api.Signal{Meta: signal.Meta{Kind: signal.Profile, Bins: 8, Samples: 16, Rate: 8, Folded: seconds}}
 	}
 	for name, client := range map[string]struct {
-		header         http.Header
-		query          url.Values
-		times, backsUp bool
+		header          http.Header
+		query           url.Values
+		times, savesAny bool
 	}{
 		"0.3.0":      {http.Header{"Chirpdb-Call": {"1"}}, nil, false, false},
 		"0.4.0.dev0": {http.Header{"Chirpdb-Call": {"1"}, "Chirpdb-Origin": {"1-0"}}, nil, true, false},
@@ -27,8 +27,8 @@ func TestOnlyAnOlderCommandIsRefusedWhatItWouldGetWrong(t *testing.T) {
 		if err := c.checkCanTime(profile(2.05)); (err == nil) != client.times || c.checkCanTime(profile(1.5)) != nil {
 			t.Errorf("%s, reading a profile, gets %v", name, err)
 		}
-		if err := c.checkCanBackUp(); (err == nil) != client.backsUp {
-			t.Errorf("%s, backing up, gets %v", name, err)
+		if c.savesOnlyKnownBackups() == client.savesAny {
+			t.Errorf("%s gets the wrong form of backup", name)
 		}
 	}
 }
