@@ -26,5 +26,7 @@ and the node holds 20 MiB.
 **What it missed.** Another tester closed an ingest whose holes did not fit. The zeros that had been written stayed, and filled every disk. A close that fails now withdraws the holes that it has just written,
 but not those of an earlier try, which a commit has named. See `TestARefusedCloseLeavesNoneOfItsZeros`.
 
-**Still open.** A third tester showed that a close keeps its zeros if it is interrupted, or refused at its manifest. By reading, so does a batch whose commit is refused or loses to a duplicate. All go once the writer has been idle for its term.
-No fix was tried: those steps would have to know that no commit can have named the files. `TestACloseThatIsRefusedAtItsManifestLeavesNoneOfItsZeros` is expected to fail.
+**What that missed.** A third tester showed that a close kept its zeros if it was interrupted, or refused at its manifest. So did a batch that was cancelled, or whose commit was refused or lost to a duplicate.
+A batch or a close now lists what it writes, in place of the close's own rule. If it has sent no transaction, it withdraws those files at once. Otherwise its node, at the next tick at which the catalog answers,
+rewrites the holding so that no late transaction can succeed, and withdraws the files that the ingest does not list. That makes the batches in flight commit once more. A write that is cancelled withdraws its copies too.
+Only notes, a lost fold's pages, and the copies of a node that crashed or was out of reach still wait for the writer's end. See `TestACloseThatIsRefusedAtItsManifestLeavesNoneOfItsZeros` and the tests after it.

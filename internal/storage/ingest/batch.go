@@ -105,6 +105,8 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 		if b.Again != nil {
 			return s.MakeRoom(ctx, in.heal(ctx, batch))
 		}
-		return s.MakeRoom(ctx, s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) }))
+		err := s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) })
+		in.finish(ctx, b.Ref, batch.draft)
+		return s.MakeRoom(ctx, err)
 	})
 }

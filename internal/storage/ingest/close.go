@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -26,6 +27,7 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 		r.Ref = latest.Ref()
 	}
 	var v *version.Version
+	var written draft
 	gaps := holes{}
 	defer in.states.Remove(r.Ref)
 	err = s.UntilCommitted(ctx, func() error {
@@ -53,8 +55,12 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 		if info.Discarded, err = canClose(v, r); err != nil || !v.Open {
 			return err
 		}
-		return in.close(ctx, v, live.Same())
+		return in.close(ctx, v, live.Same(), &written)
 	})
+	for _, zeros := range gaps {
+		written.rows = append(written.rows, zeros.draft.rows...)
+	}
+	in.finish(ctx, r.Ref, written)
 	if err != nil {
 		return info, s.MakeRoom(ctx, err)
 	}
@@ -92,14 +98,26 @@ func canClose(v *version.Version, r api.CloseIngest) (discarded int64, err error
 }
 
 // close commits an open ingest's unbroken prefix, and leaves v as the closed version.
-func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.Cond) error {
+func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.Cond, written *draft) error {
 	s := in.versions
 	h, err := s.Head(ctx, v.Name)
 	if err != nil {
 		return err
 	}
 	batches, end := v.Unbroken()
-	b, err := in.build(ctx, v, batches)
+	b := s.NewBuilder(ctx, v.Ingest.Writer, v.Groups)
+	write := b.Write
+	b.Write = func(data []byte, top bool) (replica.Piece, error) {
+		page, err := write(data, top)
+		if err == nil {
+			written.pages = append(written.pages, page)
+		}
+		return page, err
+	}
+	err = b.Continue(v.Held.Tree)
+	for i := 0; err == nil && i < len(batches); i++ {
+		err = b.Add(batches[i].Pieces...)
+	}
 	if err != nil {
 		return err
 	}
@@ -127,7 +145,9 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 		event.OfSignal(ctx, "close", v.Ref(), fmt.Sprintf("%d samples, checksum %s", v.Samples, v.Checksum)))
 	ops = slices.Concat(ops, version.EndNotes(owner), s.AskSeal(&v.Record))
 	//guard:close-extent same
-	return s.Commit(ctx, append(conds, same...), ops...)
+	err = s.Commit(ctx, append(conds, same...), ops...)
+	written.offered, written.committed = true, err == nil
+	return err
 }
 
 // cutShort is the error for samples that come after an ingest was closed without them.

@@ -78,13 +78,3 @@ func (in *Ingester) foldSome(ctx context.Context, v *version.Version, batches []
 	//guard:fold-extent same
 	return in.versions.Commit(ctx, append(v.Writing(), same...), append(ops, grown...)...)
 }
-
-// build returns a builder that has an open ingest's tree, and then some of its batches.
-func (in *Ingester) build(ctx context.Context, v *version.Version, batches []version.Batch) (*manifest.Builder, error) {
-	b := in.versions.NewBuilder(ctx, v.Ingest.Writer, v.Groups)
-	err := b.Continue(v.Held.Tree)
-	for i := 0; err == nil && i < len(batches); i++ {
-		err = b.Add(batches[i].Pieces...)
-	}
-	return b, err
-}

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -45,12 +44,7 @@ func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error
 	zeros := make([]byte, int64(v.Streams())*v.Coding.Bytes(step))
 	var writes errgroup.Group
 	writes.SetLimit(writesAtOnce)
-	var fresh []*saving // those that no earlier try has named in a commit
 	for at, b := range missing {
-		//guard:holes-withdraw-fresh b.pieces == nil => true
-		if b.pieces == nil {
-			fresh = append(fresh, b)
-		}
 		writes.Go(func() error {
 			b.data = zeros[:b.whole.Size]
 			if err := in.write(ctx, v, b); err != nil {
@@ -62,13 +56,5 @@ func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error
 		})
 	}
 	v.Tail = whole
-	err := writes.Wait()
-	if err != nil { // they would keep their room for as long as the ingest is open
-		var made []replica.Piece
-		for _, b := range fresh {
-			made, b.pieces = append(made, b.pieces...), nil
-		}
-		in.withdraw(ctx, made)
-	}
-	return err
+	return writes.Wait()
 }

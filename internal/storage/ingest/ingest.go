@@ -43,13 +43,14 @@ type Ingester struct {
 	reader   *read.Reader
 	states   *lru.Cache[signal.Ref, *version.Version] // without their tails
 	loads    *lru.Cache[uint64, *version.Loading]
+	drafts   chan *draft // see WithdrawDrafts
 }
 
 // New returns a node's Ingester.
 func New(versions *version.Store) *Ingester {
 	states, _ := lru.New[signal.Ref, *version.Version](256) // only a size below 1 is refused
 	loads, _ := lru.New[uint64, *version.Loading](64)
-	return &Ingester{versions: versions, reader: read.New(versions), states: states, loads: loads}
+	return &Ingester{versions: versions, reader: read.New(versions), states: states, loads: loads, drafts: make(chan *draft, mostDrafts)}
 }
 
 // Limits on what is ingested.

@@ -56,6 +56,7 @@ type saving struct {
 	pieces []replica.Piece
 	term   int
 	epoch  int64
+	draft  draft
 }
 
 func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) error {
@@ -113,8 +114,9 @@ func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key 
 	if err != nil {
 		return err
 	}
+	b.draft.offered = true
 	err = s.Commit(ctx, isNew, append(version.ListNotes(notes), version.PutBatch(v.Ingest.Writer, b.Index, b.pieces), s.Renew(v.Ingest.Writer))...)
-	if err == nil {
+	if b.draft.committed = err == nil; err == nil {
 		in.foldIfDue(ctx, b)
 	}
 	return err
@@ -135,6 +137,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 			return nil
 		}
 		if b.pieces, err = files.Secure(ctx, segment.Interactive, owner, b.pieces, true); err == nil {
+			b.draft.rows = append(b.draft.rows, b.pieces...)
 			return nil
 		}
 	}
@@ -147,6 +150,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
 	b.pieces, err = in.writeNamed(ctx, segment.Interactive, v.BatchName, parts, b.rows)
+	b.draft.rows = append(b.draft.rows, b.pieces...)
 	return err
 }
 
@@ -195,15 +199,6 @@ func (in *Ingester) writeNamed(ctx context.Context, class segment.Class, name fu
 		return nil, err
 	}
 	return pieces, nil
-}
-
-// withdraw removes new pieces whose names have been given to nobody.
-func (in *Ingester) withdraw(ctx context.Context, pieces []replica.Piece) {
-	var made []replica.Copy
-	for _, p := range pieces {
-		made = append(made, p.Copies...)
-	}
-	in.versions.Files.Withdraw(ctx, made)
 }
 
 // piecesAt returns the pieces of a version that start at a sample, as its manifest lists them.

@@ -184,6 +184,10 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			timeout *= 2
 			stall = time.After(timeout)
 		case <-ctx.Done():
+			if class == segment.Interactive { // an ingest may stay open for hours, unlike a job's task
+				running.Wait()
+				s.Withdraw(ctx, s.mayHaveMade(attempts[len(to.kept()):]))
+			}
 			return Piece{}, ctx.Err()
 		}
 		reinstate(attempts)

@@ -222,7 +222,7 @@ func TestWhatACloseDependsOn(t *testing.T) {
 	}, version.RecordPrefix, "table/name/", "table/holding/", version.EpochKey, "table/extent/")
 }
 
-//proves:holes-withdraw-fresh
+//proves:draft-offered
 func TestACloseWithdrawsNoZerosThatAnEarlierTryHasListed(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 2), newSource(1, signal.ComplexInt8, 1, 1<<20)

@@ -55,5 +55,7 @@ func TestNoRowsBecomeGapsWhileTheListOfAnotherVersionIsOutOfReach(t *testing.T) 
 	c.boot(0) // which forgets the page
 	c.refused(errs.Conflict, second(c.stores[0].AcceptLoss(c.ctx, ann, "x")))
 	c.start(copies[2].Node)
-	c.soon(func() error { return errors.Join(second(c.stores[0].AcceptLoss(c.ctx, ann, "x")), c.reads("x", tiny(1))) })
+	c.soon(func() error {
+		return errors.Join(second(c.stores[0].AcceptLoss(c.ctx, ann, "x")), c.reads("x", tiny(1)))
+	})
 }

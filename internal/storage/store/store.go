@@ -68,7 +68,8 @@ func (s *Store) Routes(mux *http.ServeMux) {
 // Run does the node's background work until ctx ends. Call it after Migrate.
 func (s *Store) Run(ctx context.Context) error {
 	ctx = event.By(ctx, event.Actor{Now: s.Clock.Now})
-	s.Keeper.Run(ctx, maintain.Duties{"migrating disks": s.upgrader.MigrateDisks}, maintain.Duties{"converting versions of an earlier release": s.upgrader.ConvertRest})
+	own := maintain.Duties{"migrating disks": s.upgrader.MigrateDisks, "withdrawing the files of failed batches": s.WithdrawDrafts}
+	s.Keeper.Run(ctx, own, maintain.Duties{"converting versions of an earlier release": s.upgrader.ConvertRest})
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -8,8 +10,8 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -103,5 +105,90 @@ func TestARefusedCloseLeavesNoneOfItsZeros(t *testing.T) {
 
 func TestACloseThatIsRefusedAtItsManifestLeavesNoneOfItsZeros(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "An ingest can hold more room than its batches need", refuseClose(t, 3))
+	if err := refuseClose(t, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+// withHole leaves x open without its second batch.
+func withHole(t *testing.T) (*cluster, *source, api.Ingest) {
+	t.Parallel()
+	c, src := newCluster(t, 2), newSource(1, signal.ComplexInt8, 1, 1<<20)
+	c.useLeaf(0)
+	return c, src, c.leaveOpen(src, src.request("x", api.Distribution{}), 0, 2)
+}
+
+// giveUpAtCommit cancels an operation as its commit is about to be sent, and returns the changes of that.
+func (c *cluster) giveUpAtCommit(operation func(context.Context) error) []catalog.Op {
+	var cancel context.CancelFunc
+	p := c.pause(changing("table/"), func(ctx context.Context) error {
+		ctx, cancel = context.WithCancel(ctx)
+		return operation(ctx)
+	})
+	cancel()
+	c.must(errIf(p.finish() == nil))
+	return p.changes
+}
+
+func TestABatchThatLosesToItsDuplicateTakesNoRoom(t *testing.T) {
+	c, src, in := withHole(t)
+	before := c.onDisk()
+	loser := c.pause(changing("table/"), c.putting(src, in, 1))
+	its := c.onDisk()
+	c.must(src.put(c.ctx, c.stores[1], in, 1))
+	saved := c.onDisk()
+	for file := range its {
+		if !before[file] {
+			delete(saved, file)
+		}
+	}
+	c.must(errors.Join(loser.finish(), c.stores[0].WithdrawDrafts(c.ctx), c.holdsJust(saved)))
+}
+
+func TestRequestsThatAreGivenUpAtTheirCommitsTakeNoRoom(t *testing.T) {
+	c, src, in := withHole(t)
+	saved := c.onDisk()
+	c.giveUpAtCommit(c.putting(src, in, 1))
+	c.giveUpAtCommit(c.closing(in))
+	c.must(errors.Join(c.stores[0].WithdrawDrafts(c.ctx), c.holdsJust(saved)))
+}
+
+func TestABatchThatIsGivenUpBetweenItsCopiesTakesNoRoom(t *testing.T) {
+	c, src, in := withHole(t)
+	saved := c.onDisk()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	c.refuse(1, "/node/replica/put", func() bool { <-ctx.Done(); return true })
+	ended := make(chan error, 1)
+	go func() { ended <- src.put(ctx, c.stores[0], in, 1) }()
+	c.soon(func() error {
+		for file := range c.onDisk() {
+			if !saved[file] && c.stores[0].Files.Local()[file.Segment].Has(file.File, 2*in.BatchSamples) {
+				return nil
+			}
+		}
+		return errors.New("the first copy has yet to be made")
+	})
+	cancel()
+	c.must(errors.Join(errIf(<-ended == nil), c.holdsJust(saved)))
+}
+
+//proves:draft-listed
+//proves:draft-fence
+func TestALateCommitOfABatchEitherKeepsItsFilesOrFails(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		t.Run(fmt.Sprint("first=", first), func(t *testing.T) {
+			c, src, in := withHole(t)
+			s, conds := c.stores[0], c.record("x").Writing()
+			changes := c.giveUpAtCommit(c.putting(src, in, 1))
+			if first {
+				c.must(s.Commit(c.ctx, conds, changes...))
+			}
+			if c.must(s.WithdrawDrafts(c.ctx)); !first {
+				c.refused(errs.Conflict, s.Commit(c.ctx, conds, changes...))
+			}
+			c.must(c.closing(in)(c.ctx))
+			c.must(second(c.safe()))
+		})
+	}
 }
