@@ -53,6 +53,21 @@ def test_exports_and_dumps_hold_the_same_rows(cluster, db, table, name, tmp_path
     pandas.testing.assert_frame_equal(db.pulses(name), pulses)
 
 
+def test_singlepulse_spares_the_inf_of_a_series(cluster, db, table, name, tmp_path):
+    db.search("bursts", 200, output="series", into=name)
+    cluster.run("export", name, "-o", tmp_path / "x.dat", "--start", 100)
+    (tmp_path / "x.dat").rename(tmp_path / "x.fft")
+    described = (tmp_path / "x.inf").read_text()
+    with pytest.raises(AssertionError, match="another epoch"):  # the command fails
+        cluster.run("export", table.ref, "-o", tmp_path / "x.singlepulse")
+    assert (tmp_path / "x.inf").read_text() == described
+    cluster.run("export", table.ref, "-o", tmp_path / "y.singlepulse")
+    own = (tmp_path / "y.inf").read_text()
+    (tmp_path / "y.inf").write_text(own.replace("(MJD)", "(MJD) of another list"))
+    cluster.run("export", table.ref, "-o", tmp_path / "y.singlepulse")
+    assert (tmp_path / "y.inf").read_text() == own
+
+
 def test_singlepulse_points_into_the_dat_of_its_dm(cluster, db, table, name, tmp_path):
     series = db.search("bursts", "198:202:0.5", output="series", into=name).result
     assert list(series.dms) == [198 + i / 2 for i in range(9)]

@@ -1,10 +1,14 @@
 package format
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -46,13 +50,24 @@ func (t PulseTable) csv() []byte {
 	return text
 }
 
-// writeSinglePulse also writes the .inf from which PRESTO takes the epoch, unless that belongs to a .dat.
+// infoOfPulses is the last note of an .inf that describes only a list of pulses.
+const infoOfPulses = "    This describes a list of pulses.\n\n"
+
+var infoEpoch = regexp.MustCompile(`Epoch of observation.*`)
+
+// writeSinglePulse also writes the .inf from which PRESTO takes the epoch, unless one of that name already describes a series.
 func (t PulseTable) writeSinglePulse(path string) error {
 	e, base := &exporting{Export: Export{Meta: t.Filterbank}}, strings.TrimSuffix(path, filepath.Ext(path))
 	defer e.files.discard()
-	paths, texts := []string{path}, [][]byte{t.singlePulse(), prestoInfo(t.Filterbank, e.telescope(false), filepath.Base(base), &e.filled)}
-	if _, err := os.Stat(base + ".dat"); err != nil {
+	info := append(bytes.TrimSuffix(prestoInfo(t.Filterbank, e.telescope(false), filepath.Base(base), &e.filled), []byte("\n")), infoOfPulses...)
+	paths, texts := []string{path}, [][]byte{t.singlePulse(), info}
+	switch other, err := os.ReadFile(base + ".inf"); {
+	case errors.Is(err, fs.ErrNotExist) || bytes.HasSuffix(other, []byte(infoOfPulses)):
 		paths = append(paths, base+".inf")
+	case err != nil:
+		return err
+	case !bytes.Equal(infoEpoch.Find(other), infoEpoch.Find(info)):
+		return errs.Exists.Errorf("%s.inf describes a series with another epoch, by which PRESTO would misdate these pulses; give the list another name", base)
 	}
 	for i, path := range paths {
 		file, err := e.files.add(path)
