@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -36,4 +37,19 @@ func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input sig
 	}
 	turns := int64(min(1+max(input.NChan/channelsPerTurn, chirps/chirpsPerTurn, int(subints)/subintsPerTurn), planningTurns))
 	return func() { line.Release(turns) }, line.Acquire(ctx, turns)
+}
+
+// RemakeRequest is the result's own. That works the job out again, and so waits for a turn to plan it.
+func (s *Service) RemakeRequest(ctx context.Context, result *api.Signal, describe func(signal.Ref) (api.Signal, error)) (api.JobRequest, error) {
+	if made := result.Made; made != nil {
+		// An input that can't be described is refused below, with the cause.
+		if input, err := describe(made.Input); err == nil {
+			planned, err := s.awaitPlanning(ctx, made.Request.Args, input.Meta)
+			if err != nil {
+				return api.JobRequest{}, err
+			}
+			defer planned()
+		}
+	}
+	return result.RemakeRequest(describe)
 }

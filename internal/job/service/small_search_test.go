@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -39,5 +40,20 @@ func TestFoldsOfMillionsOfTurnsArePlannedOneAtATime(t *testing.T) {
 			t.Errorf("with --turns %d and a period of %g, it is planned alone: %v", args.Turns, args.Period, alone)
 		}
 		done()
+	}
+}
+
+func TestTheRequestToRemakeAFoldOfMillionsOfTurnsWaitsItsTurn(t *testing.T) {
+	s := &Service{planning: semaphore.NewWeighted(planningTurns)}
+	fold := &api.Signal{Made: &api.Provenance{Request: api.JobRequest{Args: recipe.Args{Period: 1e-3, Turns: 1}}}}
+	alone := false
+	_, err := s.RemakeRequest(t.Context(), fold, func(signal.Ref) (api.Signal, error) {
+		if alone = !s.planning.TryAcquire(1); !alone {
+			s.planning.Release(1)
+		}
+		return api.Signal{Meta: signal.Meta{NChan: 1, Rate: 1e6, Samples: 8e9}}, nil
+	})
+	if err != nil || !alone || !s.planning.TryAcquire(planningTurns) {
+		t.Errorf("it ended with %v, and was worked out alone: %v; or it kept its turn", err, alone)
 	}
 }

@@ -66,7 +66,7 @@ func (s *services) signalRequest(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, err := v.RemakeRequest(func(source signal.Ref) (api.Signal, error) {
+	request, err := s.jobs.RemakeRequest(c.ctx, &v.Signal, func(source signal.Ref) (api.Signal, error) {
 		samples := v.Made.Request.InputSamples
 		if samples == 0 || source != v.Made.Input {
 			return s.store.Describe(c.ctx, source)
