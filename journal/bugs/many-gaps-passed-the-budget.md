@@ -5,6 +5,7 @@
 - **Cause.** Each stripe of a transpose spans the whole signal, and read all its gaps to keep those that began in it. Each page of the list sorted them all. Every node of a job also kept them all in its list of the input's pieces, and tasks reported theirs as JSON.
 - **Fix.** A stripe keeps the gaps of as many consecutive samples as it has, and reads only those. Readers never depended on which stripe has a gap. The list is made about 32,000 gaps at a time, cut where no gap touches. If one gap spans over 131,072 others, it waits for a turn to hold them. Jobs list pieces without their gaps, and report them packed. The `fft` now peaks at 462 MiB, and the pages at 231.
 - **Wrong guesses, and paths not taken.** Mending the stripes alone left the driver at 976 MiB. Cutting a stripe's range into windows by the number of gaps would let two stripes cut differently, after a move, and lose a gap between them.
-- **Cost.** A long gap of a result is stored in up to one part for each stripe. A commit, and `info` of a transpose's result, still hold all of that result's gaps, at up to 150 bytes each; `info` takes a turn for that. A late page still goes through the gaps before it. The slow `export` and `plot` that the tester saw once were not tried.
+- **Cost.** A long gap of a result is stored in up to one part for each stripe. A late page still goes through the gaps before it. The slow `export` and `plot` that the tester saw once were not tried.
 - **Test.** `TestStripesShareOutTheGapsAndEachReadsOnlyItsOwn`, `TestGapsAreListedAFewAtATime`, `TestTheGapsOfAResultsStripesAreCountedInParts`.
-- **Expected to fail.** `TestATallyOfStripesHoldsOnlySomeOfTheirGaps`, on the tally that a commit and `info` share. No test shows that the driver also unpacks every gap before it commits.
+- **The commit and `info`** at first still held all of a result's gaps, at up to 150 bytes each, since any stripe might lengthen any gap. A tally that comes to hold 65,536 now starts again, and looks ahead for where the later stripes' gaps begin, such pages get no summary, and the driver unpacks a piece's gaps only as it lists it.
+  The driver still has them all packed, at about 10 bytes each. `info` reads such a result's leaves twice, and for an earlier release's result it still holds all, in a turn. `TestATallyOfStripesHoldsOnlySomeOfTheirGaps` had been expected to fail.

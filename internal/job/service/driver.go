@@ -350,11 +350,7 @@ func (d *driver) runWhole(ctx context.Context, program flow.Program) (gatherer, 
 	}
 	reports, err := d.runTasks(ctx, w)
 	return func(results []version.Result) error {
-		proofs, err := reports.gather(results)
-		if err != nil {
-			return err
-		}
-		return d.check(w.Program, proofs, results)
+		return d.check(w.Program, reports.gather(results), results)
 	}, err
 }
 

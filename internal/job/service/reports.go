@@ -162,11 +162,9 @@ func (r *reports) stored(yield func(worker.Stored) bool) {
 }
 
 // gather gives each result its pieces, and returns the proofs.
-func (r *reports) gather(results []version.Result) ([][]flow.Proof, error) {
+func (r *reports) gather(results []version.Result) [][]flow.Proof {
 	for stored := range r.stored {
-		if err := stored.AddTo(results); err != nil {
-			return nil, err
-		}
+		results[stored.Result].Add(stored.Piece, stored.Gaps)
 	}
 	proofs := make([][]flow.Proof, len(r.tasks))
 	for s, stage := range r.tasks {
@@ -174,5 +172,5 @@ func (r *reports) gather(results []version.Result) ([][]flow.Proof, error) {
 			proofs[s] = append(proofs[s], report.Proof)
 		}
 	}
-	return proofs, nil
+	return proofs
 }

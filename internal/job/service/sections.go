@@ -282,7 +282,6 @@ func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit f
 func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results []version.Result) error {
 	stages := whole.Stages()
 	proofs := make([][]flow.Proof, len(stages))
-	var damaged error
 	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint) {
 		for _, share := range c.Shares {
 			if proofs[share.Stage] == nil {
@@ -292,12 +291,12 @@ func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results
 		}
 		for _, stored := range c.Stored {
 			if stored.Result != flow.Saved {
-				damaged = cmp.Or(damaged, stored.AddTo(results))
+				results[stored.Result].Add(stored.Piece, stored.Gaps)
 				results[stored.Result].Saved++
 			}
 		}
 	})
-	if err = cmp.Or(err, damaged); err != nil {
+	if err != nil {
 		return err
 	}
 	return d.check(whole, proofs, results)

@@ -81,10 +81,11 @@ func (b *Builder) Flush() ([]Child, error) {
 
 // summarise sums up an inner page that is to follow the builder's children. It returns nil if a child
 // can't be read: that must not stop an ingest, and readers then go through the children themselves.
+// Nor does it sum up a transpose's stripes that have many gaps, which would all be edges.
 func (b *Builder) summarise(page *Page) *Summary {
 	t := Tally{Within: signal.Box{Streams: math.MaxInt32, To: math.MaxInt64}, earlier: b.Totals().To, hasPast: len(b.rest.Children) > 0}
 	all := func(Totals) bool { return true }
-	if t.AddPage(page, b.Open, all, all) != nil {
+	if t.addPage(page, b.Open, all, all) != nil {
 		return nil
 	}
 	return t.Finish(t.sum.LastFrom)

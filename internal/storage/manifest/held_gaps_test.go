@@ -1,34 +1,47 @@
 package manifest
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // A commit tallies a result to sum up its pages, and info to describe it.
 func TestATallyOfStripesHoldsOnlySomeOfTheirGaps(t *testing.T) {
-	const stripes, each = 16, mergedAtOnce / 4
+	const stripes, each = Fanout + 1, mergedAtOnce / 4
 	const gaps = stripes * each
-	tally, held := Tally{Within: signal.Box{Streams: 1, To: 4 * gaps}}, 0
-	for stripe := range int64(stripes) {
-		p := replica.Piece{Box: signal.Box{Streams: 1, To: 4 * gaps, Stride: stripes, Run: 1, Offset: stripe}, Copies: make([]replica.Copy, replica.Copies)}
-		for i := stripe * each; i < (stripe+1)*each; i++ {
-			p.Gaps = append(p.Gaps, signal.Gap{Streams: 1, From: 4 * i, To: 4*i + 2, Inherited: true})
+	for name, share := range map[string]func(stripe, i int64) int64{
+		"consecutive": func(stripe, i int64) int64 { return stripe*each + i },
+		"interleaved": func(stripe, i int64) int64 { return i*stripes + stripe }, // as earlier releases stored them
+	} {
+		s := &shelf{files: map[segment.Name][]byte{}}
+		b := s.builder(4)
+		for stripe := range int64(stripes) {
+			p := replica.Piece{Box: signal.Box{Streams: 1, To: 4 * gaps, Stride: stripes, Run: 1, Offset: stripe}, Size: 1, Copies: make([]replica.Copy, replica.Copies)}
+			for i := range int64(each) { // each pair of neighbours meets
+				from := 4*((share(stripe, i)+1)/2) + (share(stripe, i)+1)%2
+				p.Gaps = append(p.Gaps, signal.Gap{Streams: 1, From: from, To: from + 1, Inherited: true})
+			}
+			must(0, b.Add(p))
 		}
-		tally.addPiece(&p)
-		held = max(held, len(tally.sum.Edges))
+		top, tally, held := &Page{Children: []Child{must(b.Finish(nil))}}, Tally{Within: signal.Box{Streams: 1, To: 4 * gaps}}, 0
+		open := func(file replica.Piece) (*Page, error) {
+			page := must(s.open(file))
+			if held = max(held, len(tally.sum.Edges)); page.Summary != nil {
+				held = max(held, len(page.Summary.Edges))
+			}
+			return page, nil
+		}
+		all := func(Totals) bool { return true }
+		must(0, tally.AddPage(top, open, all, all))
+		if got := tally.Finish(math.MaxInt64); got.GapCount != gaps/2+1 || got.GapSamples != gaps {
+			t.Errorf("%s: it counted %d gaps of %d samples, want %d of %d", name, got.GapCount, got.GapSamples, gaps/2+1, gaps)
+		}
+		if name == "consecutive" && held > gaps/2 {
+			t.Errorf("%d of the %d gaps were held at once", held, gaps)
+		}
 	}
-	if got := tally.Finish(math.MaxInt64).GapCount; got != gaps {
-		t.Fatalf("it counted %d gaps, want %d", got, gaps)
-	}
-	var broken error
-	if held > gaps*3/4 {
-		broken = fmt.Errorf("%d of the %d gaps were held at once", held, gaps)
-	}
-	knownbug.Expect(t, "A commit or `info` can hold all of a result's gaps in memory", broken)
 }

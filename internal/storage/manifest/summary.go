@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -49,11 +50,44 @@ type Tally struct {
 	earlier int64           // where the pieces before the first end, if there are any
 	hasPast bool
 	left    int // how many edges there were when they were last merged
+	// ahead has, for each piece with gaps that is yet to be added, where the first gap starts in it or any later one.
+	// Only a transpose's stripes need it, which all span the same time.
+	ahead []int64
 }
 
-// AddPage adds the pieces of a page that want accepts. want must accept a child as Search's does,
+// AddPage gives an empty tally the pieces of a page that want accepts. want must accept a child as Search's does,
 // and whole says that it accepts all of it. Only leaves, and pages with split groups or with gaps yet to be listed, are gone through.
 func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) error {
+	empty := *t
+	if err := t.addPage(p, open, want, whole); !errors.Is(err, errUnsettled) {
+		return err
+	}
+	*t = empty
+	if err := t.lookAhead(p, open, want); err != nil {
+		return err
+	}
+	return t.addPage(p, open, want, whole)
+}
+
+// errUnsettled stops a tally that has not looked ahead, once it holds too many gaps that a later stripe might lengthen.
+var errUnsettled = errors.New("the stripes have too many gaps to hold")
+
+func (t *Tally) lookAhead(p *Page, open Opener, want func(Totals) bool) error {
+	for piece, err := range p.Search(open, func(t Totals) bool { return t.Gapped && want(t) }) {
+		if err != nil {
+			return err
+		}
+		t.ahead = append(t.ahead, slices.MinFunc(piece.Gaps, byStart).From)
+	}
+	for i := len(t.ahead) - 2; i >= 0; i-- {
+		t.ahead[i] = min(t.ahead[i], t.ahead[i+1])
+	}
+	return nil
+}
+
+func byStart(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) }
+
+func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) error {
 	for _, c := range p.Children {
 		if !want(c.Totals) {
 			continue
@@ -65,15 +99,18 @@ func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) err
 		if c.Gapped {
 			t.settle(c.From)
 		}
-		if t.canUse(below.Summary) && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List) {
+		if t.canUse(below.Summary) && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List && t.ahead == nil) {
 			t.addSummary(below.Summary)
-		} else if err := t.AddPage(below, open, want, whole); err != nil {
+		} else if err := t.addPage(below, open, want, whole); err != nil {
 			return err
 		}
 	}
 	for i := range p.Pieces {
 		if want(totalsOf(&p.Pieces[i])) {
 			t.addPiece(&p.Pieces[i])
+		}
+		if t.left > mergedAtOnce && t.ahead == nil && p.Pieces[i].Box.Stride > 0 {
+			return errUnsettled
 		}
 	}
 	return nil
@@ -103,8 +140,12 @@ func (t *Tally) addSummary(s *Summary) {
 }
 
 func (t *Tally) addPiece(p *replica.Piece) {
+	next := p.Box.From
+	if len(t.ahead) > 0 && len(p.Gaps) > 0 {
+		next, t.ahead = max(next, t.ahead[0]), t.ahead[1:]
+	}
 	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
-		t.settle(p.Box.From)
+		t.settle(next)
 	}
 	t.addShare(Share{t.Groups.Find(*p).Group, int64(p.Box.Streams), p.Size, p.Role})
 	span := t.Within
@@ -132,7 +173,7 @@ func (t *Tally) settle(before int64) {
 		}
 	}
 	t.Listed = append(t.Listed, ended[:min(len(ended), t.List)]...)
-	slices.SortStableFunc(t.Listed, func(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) })
+	slices.SortStableFunc(t.Listed, byStart)
 	t.Listed = t.Listed[:min(len(t.Listed), t.List)]
 }
 

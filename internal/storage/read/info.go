@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// smallInfo is the bytes of pages beyond which Info waits for a turn. It holds all the gaps of a transpose's result at once.
+// smallInfo is the bytes of pages beyond which Info waits for a turn. It may hold all the gaps of an earlier release's transpose at once.
 const smallInfo = 2 << 20
 
 // Info describes a version and its placement.

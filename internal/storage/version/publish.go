@@ -27,6 +27,8 @@ type Result struct {
 	Caller api.Caller
 	Meta   signal.Meta
 	Pieces []replica.Piece
+	// Gaps has those of the pieces, by their boxes. They are unpacked only as each is listed.
+	Gaps map[signal.Box]manifest.PackedGaps
 	// Saved counts the pieces, from the first, that SaveProgress has committed.
 	Saved int
 	Made  api.Provenance
@@ -292,13 +294,40 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 		v.Expires = now.Add(r.Keep)
 		changes = append(changes, catalog.Put(expiryKey(v), nil))
 	}
-	pieces := manifest.Sorted(r.Pieces)
 	b := s.NewBuilder(ctx, id.Owner, groups)
 	b.Leaf *= resultLeaves
-	if err := b.Add(pieces...); err != nil {
+	if err := r.list(b); err != nil {
 		return nil, nil, err
 	}
 	return v, changes, v.Finish(b)
+}
+
+// Add gives the result a piece, which has some gaps.
+func (r *Result) Add(p replica.Piece, gaps manifest.PackedGaps) {
+	if r.Gaps == nil {
+		r.Gaps = map[signal.Box]manifest.PackedGaps{}
+	}
+	if r.Pieces = append(r.Pieces, p); len(gaps) > 0 {
+		r.Gaps[p.Box] = gaps
+	}
+}
+
+// list puts the result's pieces in its manifest.
+func (r *Result) list(b *manifest.Builder) (err error) {
+	unlisted := len(r.Gaps)
+	for _, p := range manifest.Sorted(r.Pieces) {
+		if gaps, ok := r.Gaps[p.Box]; ok {
+			p.Gaps, err = gaps.Unpack()
+			unlisted--
+		}
+		if err = cmp.Or(err, b.Add(p)); err != nil {
+			return err
+		}
+	}
+	if unlisted != 0 {
+		return errs.Internal.Errorf("%s has gaps for %d pieces that it lacks", r.Name, unlisted)
+	}
+	return nil
 }
 
 // secure leaves each of a result's pieces with two sound copies, and in a group.
