@@ -63,14 +63,22 @@ func (in *Ingester) checkAppend(ctx context.Context, caller api.Caller, to api.S
 		if project == api.OwnerOnly {
 			source = api.Access{Project: project}
 		}
-		if keepsPrivate(to.Access, source) {
+		kept := keepsPrivate(to.Access, source)
+		if kept && to.Owner != caller.Name { // its owner reads it too, whatever its project
+			if kept, err = in.versions.Admits(ctx, api.Caller{Name: to.Owner}, api.Embargo{Access: source}); err != nil {
+				return err
+			}
+		}
+		if kept {
 			continue
 		}
 		ended := false
 		if !source.PublicFrom.IsZero() {
 			ended, err = in.versions.Clock.Reached(ctx, source.PublicFrom.Time)
 		}
-		if !ended {
+		if source == to.Access && !ended {
+			return cmp.Or(err, refusal("closed to "+to.Owner))
+		} else if !ended {
 			return cmp.Or(err, refusal(source))
 		}
 	}

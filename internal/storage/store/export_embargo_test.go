@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 func TestOneWrongClockDoesNotEndTheEmbargoOfAnExport(t *testing.T) {
@@ -17,5 +18,22 @@ func TestOneWrongClockDoesNotEndTheEmbargoOfAnExport(t *testing.T) {
 	c.send(src, r)
 	if c.mayRead(1, eve, "again") {
 		t.Error("it was stored as public")
+	}
+}
+
+func TestAnAdministratorsAppendShowsItsOwnerNobodyElsesSamples(t *testing.T) {
+	t.Parallel()
+	for project, closed := range map[string]bool{api.OwnerOnly: true, "bob": true, "ann": false} {
+		c := newCluster(t, 2).withProjects()
+		c.ingestTo("hers", project)
+		c.ingestTo("his", project)
+		c.must(c.set(ann, api.SetRequest{Signal: "his", Owner: "bob"}))
+		r := tiny(2).request("hers", api.Distribution{})
+		r.Append, r.UnknownOrigin = true, true
+		if _, err := c.stores[0].BeginIngest(c.ctx, root, r); closed {
+			c.refused(errs.Exists, err)
+		} else {
+			c.must(err)
+		}
 	}
 }

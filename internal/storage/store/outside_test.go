@@ -199,6 +199,19 @@ func TestAResultFromAnotherClusterIsItsOwnersInEveryVersion(t *testing.T) {
 	c.expectReaders(eve, map[string]bool{"hers": false})
 }
 
+func TestAResultThatIsLoadedUnderAnotherNameIsPrivateInEveryVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingestTo("raw", "")
+	c.derive("result", "raw")
+	c.must(c.setProject(ann, "result", "bob"))
+	head, pieces := c.dumpHere("result")
+	c.loadWith(ann, api.LoadOptions{Name: "again"}, head, pieces)
+	c.derive("again", "raw")
+	c.expectReaders(eve, map[string]bool{"again@1": false, "again@2": false})
+	c.expectReaders(bob, map[string]bool{"again@1": true, "again@2": true})
+}
+
 func TestWhoeverMadeAResultHasNoHoldOnAnothersLoadOfIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2).withProjects()

@@ -116,7 +116,12 @@ func (v *Record) identify(ctx context.Context, edit *access.Edit, own api.Embarg
 		return errs.Conflict.Errorf("nothing shows whose the dumped signal was: load it under another name, as a signal of its own, or first %s", sayWhose(v.ID))
 	case v.Made != nil && dumped.Owner == v.Owner: // one user's two copies of a result stay as private as the first
 		edit.Tighten(dumped, own, now)
-		v.Sources, dumped, own = v.IDs(), access.Record{}, api.Embargo{}
+		v.Sources = v.IDs()
+		// A job's later version inherits only from its inputs, so the name needs those terms as its own too.
+		if dumped, err = edit.Get(ctx, v.ID); err != nil {
+			return err
+		}
+		own = dumped.Embargo
 	}
 	v.ID, v.Original = fresh, ""
 	terms := api.Embargo{Signal: fresh, Owner: v.Owner, Access: dumped.Duplicated(own, now)}
