@@ -71,7 +71,7 @@ func (e *exporting) completeHeader(timing *recipe.Timing) {
 	h, telescope := make(map[string]string), m.Stated("TELESCOPE")
 	maps.Copy(h, recipe.HeaderFor(args.Pulsar, m))
 	h["SOURCE"], h["TELESCOPE"] = cmp.Or(args.Pulsar, m.Stated("SOURCE"), block.Pulsar), cmp.Or(args.Site, telescope, block.Site)
-	if args.Par != "" && !polyco.NamesPulsar(h["SOURCE"]) && polyco.NamesPulsar(block.Pulsar) {
+	if args.Par != "" && polyco.Narrows(block.Pulsar, h["SOURCE"]) {
 		h["SOURCE"] = block.Pulsar
 	}
 	if telescope != "" && !polyco.SameSite(telescope, h["TELESCOPE"]) {

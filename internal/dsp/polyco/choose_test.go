@@ -113,3 +113,11 @@ func TestAFileCutAnywhereIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAPulsarsNameNarrowsOnlyAClusters(t *testing.T) {
+	for source, want := range map[string]bool{"47Tuc": true, "J0024-7204": true, "B0021-72C": false, "J0024-7204_R": false} {
+		if Narrows("J0024-7204C", source) != want {
+			t.Errorf("for %s, want %t", source, want)
+		}
+	}
+}

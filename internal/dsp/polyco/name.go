@@ -75,15 +75,17 @@ func predicts(model, wanted string) bool {
 	return w.letters == "" || w.letters == m.letters || w.letters == "A" && m.letters == ""
 }
 
-// NamesPulsar reports whether a name is one that gives a place on the sky, as a pulsar's does and a cluster's does not.
-func NamesPulsar(name string) bool {
-	_, placed := parseName(name)
-	return placed
+// Narrows reports whether a pulsar's name says more than a source's, which may be that of a cluster: 47Tuc, or J0024-7204 with no letter.
+func Narrows(pulsar, source string) bool {
+	p, placedPulsar := parseName(pulsar)
+	s, placedSource := parseName(source)
+	return placedPulsar && (!placedSource || p.letters != "" && s.letters == "" && !s.suffixed)
 }
 
 // IsAnother reports whether a recording's source is a pulsar, and not the one that was folded.
 func IsAnother(folded, source string) bool {
-	return NamesPulsar(source) && folded != "" && !predicts(folded, source) && !predicts(source, folded)
+	_, placed := parseName(source)
+	return placed && folded != "" && !predicts(folded, source) && !predicts(source, folded)
 }
 
 // SameSource reports whether two recordings' names for their source mean the same.

@@ -6,10 +6,8 @@ import (
 	"maps"
 	"math"
 	"math/big"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -28,6 +26,9 @@ func ForTempo2(par string) (string, error) {
 	lines, values := []string{strings.TrimSuffix(par, body)}, e.tempo2Values()
 	for line := range strings.Lines(body) {
 		line = plainSpaces(line)
+		if smallComment.MatchString(line) {
+			line = "# " + line
+		}
 		if err := checkLine(line); err != nil { // before it can become a comment
 			return "", err
 		}
@@ -52,44 +53,6 @@ func CheckReading(par string) error {
 		}
 	}
 	return cmp.Or(e.checkPosition(), e.checkOrbit())
-}
-
-// splitExponent matches the second word of a number such as 1.5 e-15, or 1.5 x 10-15.
-var splitExponent = regexp.MustCompile(`^([DdEe][+-]?\d+|[x*](10.*)?)$`)
-
-func checkLine(line string) error {
-	line, _, _ = strings.Cut(line, "#")
-	fields := strings.Fields(line)
-	if len(fields) == 0 || isComment(fields[0]) {
-		return nil
-	}
-	name, remedy := parameterName(fields[0]), ""
-	switch {
-	case inert.MatchString(name) && name != "RM", strings.HasPrefix(name, "PSR"):
-		return nil
-	case strings.ContainsFunc(uncertainty.ReplaceAllString(line, ""), func(r rune) bool { return r > unicode.MaxASCII }):
-		remedy = "type it again in plain ASCII"
-	case len(fields) == 1 && !switches.MatchString(name):
-		remedy = "write a name, a space and a value"
-	case len(fields) > 2 && isNumber(fields[1]) && splitExponent.MatchString(fields[2]):
-		remedy = "write a plain number, such as -1.5e-15"
-	default:
-		return nil
-	}
-	return errs.Invalid.Errorf("the ephemeris has the line %+.80q, which would be misread: %s", strings.TrimSpace(line), remedy)
-}
-
-// uncertainty matches one that follows a value as papers print it.
-var uncertainty = regexp.MustCompile(` ±[\d. ]*\s*$`)
-
-// plainSpaces replaces the spaces that tempo2 would take for part of a word.
-func plainSpaces(line string) string {
-	return strings.Map(func(r rune) rune {
-		if r > unicode.MaxASCII && unicode.IsSpace(r) {
-			return ' '
-		}
-		return r
-	}, line)
 }
 
 // NewLines returns the parameters' lines that ForTempo2 wrote anew.

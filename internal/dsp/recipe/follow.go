@@ -125,7 +125,10 @@ func (a Args) AsFolded(profile signal.Meta) Args {
 		return a
 	}
 	if blocks, err := a.allBlocks(profile); err == nil {
-		a.Pulsar, a.Site, a.Par = blocks[0].Pulsar, blocks[0].Site, ""
+		a.Site, a.Par = blocks[0].Site, ""
+		if a.Pulsar == "" || a.Definition < strictDefinition { // or else the profile's header has the name as it was given
+			a.Pulsar = blocks[0].Pulsar
+		}
 	}
 	return a
 }

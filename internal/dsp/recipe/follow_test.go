@@ -47,3 +47,19 @@ func TestAFoldWhosePhaseWouldJumpIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondPulsarIsVerifiedUnderTheNameThatItWasGiven(t *testing.T) {
+	input := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 1 << 16, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 1, Rate: 1e6,
+		Start: signal.FromMJD(60370, 43200), Header: map[string]string{"SOURCE": "J1939+2449"}}
+	args := Args{Op: Dedisperse, DMs: []float64{0}, Output: signal.Profile, Definition: Definition, Pulsar: "J1939+2134",
+		Polyco: "1937+21 1-Mar-24 120000.00 60370.5 71.0 0.0 -7.0\n1000.25 44.0 1 60 1 1400\n0.0\n"}
+	for _, args := range []Args{args, args.AsFolded(input)} {
+		r, err := Resolve(args, input, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if source := r.Results[0].Meta.Header["SOURCE"]; source != "J1939+2134" {
+			t.Errorf("its source is %s", source)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package polyco
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestALineThatTempo2WouldCutShortIsRefused(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"PX 0.120 66": true, "PX 0.120\u202f66": true, "PX 0.120\u20091": true, "PX 0.12066 12345": true, "F1 -1.234 567e-15": true,
+		"POSEPOCH 59\u00a0000.1": true, "POSEPOCH 59 000": true, "RAJ 18:00:02.200 5": true,
+		"PX 1\u2028PMRA 2": true, "# a note\rPMRA 2": true, "PX 1\vPMRA 2": true,
+		"PX 0.120 1": false, "PX 0.120\u00a01": false, "PX 0.120 1 0.05": false, "PX 0.120 0.05": false, "PX 0.120 12.5": false,
+		"PX 0.120 5e-2": false, "PX 30 5": false, "PX 1\r": false,
+	} {
+		if _, err := ForTempo2(lonePulsar + line + "\n"); (err != nil) != refused || refused && !strings.Contains(err.Error(), "misread") {
+			t.Errorf("%+q: got %v", line, err)
+		}
+	}
+}
+
+func TestACommentWithASmallCIsHiddenFromTempo2(t *testing.T) {
+	const par = lonePulsar + "c F0 473.7\n"
+	if got, err := ForTempo2(par); err != nil || !strings.HasSuffix(got, "\n# c F0 473.7\n") || CheckReading(par) == nil {
+		t.Errorf("it became %q, %v, and as it stands gets %v", got, err, CheckReading(par))
+	}
+}
