@@ -3,7 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -32,24 +33,28 @@ type adopter struct {
 	waited int // ticks, for nodes that are silent
 	// linked has the top pages and notes whose shared files have been preserved in this adoption.
 	linked map[segment.Name]bool
+	// waiting is what the last pass over the stripes returned, and passedFor is what the search had shown then.
+	waiting   map[segment.Name]bool
+	passedFor string
 }
 
 func (a *adopter) step(ctx context.Context) error {
 	state, err := a.adoption(ctx)
 	if err != nil || !state.pending() {
-		a.waited, a.linked = 0, nil
+		*a = adopter{Keeper: a.Keeper}
 		return err
 	}
 	s, roster := a.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore}), a.files.Roster()
 	// Nodes start one by one, and the files of one that is only late would be copied for nothing.
 	late := slices.ContainsFunc(s.silent, func(node int) bool { return !a.files.Lost(roster, node) })
-	if a.waited++; s.Busy || late && a.waited < retryPaces {
+	if a.waited++; s.Busy || late && a.waited < retryPaces || a.mayHideStripes(s.silent) {
 		return nil
 	}
 	//guard:linked-sees-all !s.seesAll()
 	if !s.seesAll() {
 		a.linked = nil // the pages that seemed to be gone may be on those nodes
 	} else if more, err := a.linkShared(ctx, s.out); err != nil || more { // the next search shows what that has added
+		a.passedFor = ""
 		return err
 	} else if catalog.LastRestore(state.linked) != state.restore {
 		if err := a.versions.Commit(ctx, nil, catalog.PutJSON(version.LinkedKey, state.restore)); err != nil {
@@ -58,7 +63,14 @@ func (a *adopter) step(ctx context.Context) error {
 	}
 	switch {
 	case len(s.Writers) > 0:
-		return a.adoptAll(ctx, state.restore, s.Writers)
+		if now := fmt.Sprint(s.Writers, s.out, a.waited/retryPaces); now != a.passedFor {
+			if a.waiting, err = a.adoptStripes(ctx, len(s.out) > 0); err != nil {
+				a.passedFor = ""
+				return err
+			}
+			a.passedFor = now
+		}
+		return a.adoptAll(ctx, state.restore, s)
 	case len(s.Damaged) > 0 && len(s.out) == 0:
 		askAll[struct{}](ctx, a.Keeper, claimPath, claim{Ruined: s.Damaged})
 		return nil
@@ -67,6 +79,13 @@ func (a *adopter) step(ctx context.Context) error {
 	}
 	//guard:adoption-end state.adopted.Same()
 	return a.versions.Commit(ctx, []catalog.Cond{state.adopted.Same()}, catalog.PutJSON(adoptedKey, state.restore))
+}
+
+// mayHideStripes reports whether so many nodes are late that they may have every copy of a sealed recording's page. Its files would be taken for plain ones.
+func (k *Keeper) mayHideStripes(silent []int) bool {
+	roster := k.files.Roster()
+	late := slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return k.files.Lost(roster, node) })
+	return len(roster.Nodes) >= placement.LeastNodes && len(late) >= replica.Copies+placement.FurtherHomes
 }
 
 // linkShared preserves the files that unknown appends share with listed versions, given the nodes that are out.
@@ -97,8 +116,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 				_, silent := askAll[struct{}](ctx, a.Keeper, claimPath, claim{Preserve: shared})
 				err = enough(silent)
 			}
-			// A page that is torn or gone leaves no whole version to keep.
-			if err != nil && !errors.Is(err, replica.ErrEveryCopyBad) && errs.From(err).Kind == errs.Unavailable {
+			if mayYetBeRead(err) { // a page that is torn or gone leaves no whole version to keep
 				return false, err
 			}
 		}
@@ -153,19 +171,24 @@ func filesByName(copies []replica.Piece) (files []replica.Piece) {
 	return files
 }
 
-// adoptAll adopts the sound files of some writers. One that fails holds up no other.
-func (k *Keeper) adoptAll(ctx context.Context, restore int64, writers []uint64) error {
+// adoptAll adopts the sound files of the writers that a search has shown. One that fails holds up no other.
+func (a *adopter) adoptAll(ctx context.Context, restore int64, seen search) error {
 	var adopting errgroup.Group
 	adopting.SetLimit(adoptWidth)
-	for some := range slices.Chunk(writers, writersAtOnce) {
+	for some := range slices.Chunk(seen.Writers, writersAtOnce) {
+		s := a.searchUnclaimed(ctx, unclaimedQuery{restore, some})
+		if len(without(seen.out, s.out...)) > 0 { // the files of the node that has returned may be in stripes
+			break
+		}
 		byWriter := map[uint64][]replica.Piece{}
-		for _, file := range filesByName(k.searchUnclaimed(ctx, unclaimedQuery{restore, some}).Files) {
-			writer := file.Copies[0].File.First().Owner
-			byWriter[writer] = append(byWriter[writer], file)
+		for _, file := range filesByName(s.Files) {
+			if name := file.Copies[0].File.First(); !a.waiting[name] {
+				byWriter[name.Owner] = append(byWriter[name.Owner], file)
+			}
 		}
 		for writer, all := range byWriter {
 			for files := range slices.Chunk(all, foundFiles) {
-				adopting.Go(func() error { return k.adopt(ctx, writer, files) })
+				adopting.Go(func() error { return a.adopt(ctx, writer, files) })
 			}
 		}
 	}
@@ -207,7 +230,7 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 		asked[p.Copies[0].File.First()] = true
 	}
 	holdings, err := k.versions.FoundHoldings(ctx, writer)
-	for _, h := range holdings {
+	for _, h := range slices.DeleteFunc(holdings, func(h version.FoundHolding) bool { return h.Writer != writer }) {
 		v, err := k.versions.LoadKept(ctx, h.Ref())
 		if err != nil {
 			return nil, err

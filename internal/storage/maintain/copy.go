@@ -3,7 +3,9 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -155,10 +157,8 @@ func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *source, na
 	v.CopyOf = src.Ref()
 	v.Expires, v.Open, v.Dropped, v.InTrash = time.Time{}, false, false, false
 	v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
-	err = s.AsMover(ctx, func(w *version.Mover) error {
-		if err := k.copyRows(ctx, w, src, &v); err != nil {
-			return err
-		}
+	unpublished := v
+	publish := func(w *version.Mover) error {
 		return w.PublishCopy(ctx, &v, h, conds, func() []catalog.Op {
 			ops := []catalog.Op{event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from))}
 			if reply != nil {
@@ -166,8 +166,42 @@ func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *source, na
 			}
 			return ops
 		})
-	})
+	}
+	if err = k.shareStripes(ctx, src, publish); errors.Is(err, errNoStripes) {
+		v = unpublished
+		err = s.AsMover(ctx, func(w *version.Mover) error {
+			if err := k.copyRows(ctx, w, src, &v); err != nil {
+				return err
+			}
+			return publish(w)
+		})
+	}
 	return v.Signal, err
+}
+
+// errNoStripes says that a copy's rows must be written afresh.
+var errNoStripes = errors.New("they are not all in sound stripes")
+
+// shareStripes publishes links to a source's stripes, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
+func (k *Keeper) shareStripes(ctx context.Context, src *source, publish func(*version.Mover) error) (err error) {
+	m := k.newMover(segment.Job, new(atomic.Int64))
+	if m.code, err = k.codeAt(ctx, src, src.Samples-1); err != nil || src.Open || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
+		return cmp.Or(err, errNoStripes)
+	}
+	return k.versions.AsMover(ctx, func(w *version.Mover) error {
+		w.UseCode(ctx, m.code)
+		if err := m.link(ctx, w, src.page.All(k.openAnywhere(ctx, src.groups))); err != nil || w.Short {
+			return cmp.Or(err, errNoStripes)
+		}
+		w.BeforeCommit = func(all *manifest.Page) error {
+			//guard:copy-stripes-read m.showOwn(ctx, w, all, true) => error(nil)
+			if err := m.showOwn(ctx, w, all, true); !errors.Is(err, version.ErrRaced) {
+				return err
+			}
+			return errNoStripes
+		}
+		return publish(w)
+	})
 }
 
 // copyRows gives w the pieces of v, which is a copy of src.

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -153,15 +154,19 @@ func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *vers
 		}
 		return old, nearest.Version, nil
 	}
-	if old.Ingest != nil && old.Ingest.Base > 0 {
-		base, err = k.formerBase(ctx, old)
+	if base, err = k.formerBase(ctx, old, old.All(), k.opener(ctx, segment.Background, old.Groups)); base != nil && old.Open {
+		return nil, nil, errOpen
 	}
 	return old, base, err
 }
 
 // formerBase returns the kept version that an append with files of its own continues, if the two are placed alike. No holding
 // links them, so their rows' checksums must show it. Readers count on moves never merging pieces, so the base must have as many.
-func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.Version, error) {
+// all lists the append's rows, and may go on beyond them.
+func (k *Keeper) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
+	if v.Ingest == nil || v.Ingest.Base == 0 {
+		return nil, nil //nolint:nilnil // it is no append
+	}
 	for ref, err := range k.versions.Before(ctx, v.Ref()) {
 		if err != nil {
 			return nil, err
@@ -171,16 +176,14 @@ func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.V
 			continue
 		} else if err != nil || base.Ingest == nil || base.IsJoin() || base.Open || base.Samples > v.Ingest.Base || !reflect.DeepEqual(base.Distribution, v.Distribution) {
 			return nil, err
-		} else if v.Open {
-			return nil, errOpen
 		}
 		sum, pieces := base.Root.Sum, base.Root.Pieces
-		for p, err := range v.All().During(k.opener(ctx, segment.Background, v.Groups), base.Samples, math.MaxInt64) {
+		for p, err := range all.During(open, base.Samples, math.MaxInt64) {
 			if sum, pieces = sum+p.Sum, pieces+1; err != nil {
 				return nil, err
 			}
 		}
-		if sum != v.Root.Sum || pieces < v.Root.Pieces {
+		if t := all.Totals(); sum != t.Sum || pieces < t.Pieces {
 			break
 		}
 		return base, nil
@@ -201,19 +204,23 @@ func (k *Keeper) ancestors(ctx context.Context, v *version.Version) iter.Seq2[an
 		if v.Ingest == nil {
 			return
 		}
+		last := v.Ref() // a version that took up stripes while it was open has two holdings
 		for held, err := range k.versions.Chain(ctx, v.Holding) {
 			if err != nil {
 				yield(ancestor{}, err)
 				return
 			}
-			if held.ID == v.Holding {
+			if held.ID == v.Holding || held.Ref == last {
 				continue
 			}
 			a := ancestor{shared: held}
 			if a.Version, err = k.versions.Load(ctx, held.Ref); errors.Is(err, errs.NotFound) {
 				continue
 			}
-			if (err != nil || (!a.Dropped || a.InTrash) && a.Root.Sum == a.shared.Totals().Sum) && !yield(a, err) {
+			if err == nil && (a.Dropped && !a.InTrash || a.Root.Sum != a.shared.Totals().Sum) {
+				continue
+			}
+			if last = held.Ref; !yield(a, err) {
 				return
 			}
 		}

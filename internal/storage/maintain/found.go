@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -361,21 +360,43 @@ func (k *Keeper) isInReach(ctx context.Context, v *version.Version) bool {
 // rowsOf identifies the rows of a version.
 type rowsOf struct{ name, checksum string }
 
-// ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does.
-// Any that are sealed are given where they can now be read.
+// ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does. Those of an open append are its base's.
+// Any that are sealed are given as copies that have gone, so that the version goes on to take up their stripes.
 func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
-	for src, err := range k.lostFormsOf(ctx, r) {
-		if err != nil {
-			return nil, err
-		}
-		var pieces []replica.Piece
-		for p, unread := range src.page.All(k.openAnywhere(ctx, src.groups)) {
-			pieces, err = append(pieces, p), errors.Join(err, unread)
-		}
-		sealed := pieces[:sort.Search(len(pieces), func(i int) bool { return pieces[i].Stripe == nil })] // they come first
-		if err == nil && k.locate(ctx, src.groups, sealed) == nil && !slices.ContainsFunc(sealed, hasNoCopy) {
-			return pieces, nil
+	forms := []version.Record{*r}
+	if r.Open { // it has the checksum of its base
+		forms = append(forms, *r)
+		forms[0].Open = false
+	}
+	for _, form := range forms {
+		for src, err := range k.lostFormsOf(ctx, &form) {
+			if err != nil {
+				return nil, err
+			}
+			var pieces []replica.Piece
+			for p, unread := range src.page.Search(k.openAnywhere(ctx, src.groups), func(t manifest.Totals) bool { return !r.Open || t.From < r.Samples }) {
+				pieces, err = append(pieces, k.asUnsealed(p)), errors.Join(err, unread)
+			}
+			if err == nil {
+				return pieces, nil
+			}
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// asUnsealed lists a piece with two copies. They are on homes of any stripe that it has, and if possible on ones that serve.
+func (k *Keeper) asUnsealed(p replica.Piece) replica.Piece {
+	if p.Stripe == nil {
+		return p
+	}
+	name, sites := p.Copies[0].File.First(), slices.Concat([]replica.Site{p.Copies[0].Site}, p.Stripe.Sites())
+	serving := slices.DeleteFunc(slices.Clone(sites), func(site replica.Site) bool { return !k.files.Serves(replica.Copy{Site: site}) })
+	p.Stripe, p.Role, p.Spare, p.Copies = nil, 0, nil, nil
+	for _, site := range append(serving, sites...) {
+		if len(p.Copies) < replica.Copies && !replica.OnNode(p.Copies, site.Node) {
+			p.Copies = append(p.Copies, replica.Copy{Site: site, File: name})
+		}
+	}
+	return p
 }

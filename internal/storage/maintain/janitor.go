@@ -158,6 +158,10 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	if v.Held != nil && v.Held.Dissolved {
 		return k.finishDissolving(ctx, v.Held)
 	}
+	purpose, _ := version.PurposeOf(ref)
+	if purpose == version.ForFound && !v.Held.Code.IsCopies() && k.versions.RoomForStripes().Cramps(v.Held.Code) {
+		return cmp.Or(k.versions.Dissolve(ctx, v.Held), version.ErrRaced)
+	}
 	if v.IsJoin() {
 		if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); lost != nil && err == nil {
 			return cmp.Or(k.versions.RenewPage(ctx, v), version.ErrRaced)
@@ -184,7 +188,7 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 		}
 		return page, err
 	}))
-	if purpose, _ := version.PurposeOf(ref); purpose == version.ForFound && cmp.Or(unread, err) != nil && k.isBeyondMending(ctx, v) {
+	if purpose == version.ForFound && cmp.Or(unread, err) != nil && k.isBeyondMending(ctx, v) {
 		return cmp.Or(k.versions.Dissolve(ctx, v.Held), version.ErrRaced)
 	}
 	if err := cmp.Or(unread, err, unnoted); err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {

@@ -85,8 +85,6 @@ type Keeper struct {
 	unmended *lru.Cache[segment.Name, backoff]
 	// uncommitted has those that await their owner's commit. They are tried at every tick, but their links are scrubbed only once.
 	uncommitted *lru.Cache[segment.Name, bool]
-	// copied has the names of the files that were lately restored here, by their first names.
-	copied *lru.Cache[replica.Copy, segment.Name]
 	// served has when shares of stripes were last found to have the right files.
 	served *lru.Cache[serving, time.Time]
 	// lostTops has what the top pages in lost+found were found to list.
@@ -105,6 +103,7 @@ type Keeper struct {
 	decoding  chan struct{} // full during a turn of giveWayToJobs
 
 	lastRestore atomic.Pointer[catalog.Entry] // see restoredEntry
+	sortedOnce  atomic.Bool                   // see unclaimed.Unsorted
 }
 
 // New returns a Keeper, which does no background work until Run.
@@ -119,7 +118,6 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
 	k.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
 	k.uncommitted, _ = lru.New[segment.Name, bool](1 << 16)
-	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	k.served, _ = lru.New[serving, time.Time](1 << 12)
 	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)
 	return k

@@ -168,9 +168,8 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 	if has(to.File) {
 		return nil
 	}
-	lately, _ := k.copied.Get(first)
-	for _, twin := range append([]replica.Copy{{Site: to.Site, File: lately}, first}, f.Sources...) {
-		if twin.Site == to.Site && twin.File.First() == first.File && has(twin.File) && seg.Link(twin.File, to.File.Owner) == nil && has(to.File) {
+	for _, twin := range seg.NamesOf(to.File, size) {
+		if !f.Wrong && seg.Link(twin, to.File.Owner) == nil && has(to.File) {
 			return nil
 		}
 	}
@@ -189,9 +188,6 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 			all = append(all, replica.Copy{Site: c.Site, File: c.File.First()})
 		}
 		err = from(all, replica.Copy{})
-	}
-	if err == nil {
-		k.copied.Add(first, to.File)
 	}
 	return err
 }

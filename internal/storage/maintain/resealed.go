@@ -3,12 +3,15 @@ package maintain
 import (
 	"cmp"
 	"context"
-
+	"errors"
 	"iter"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -20,7 +23,7 @@ import (
 
 // takeUpStripes does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
 func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
-	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil || v.Open && v.Held.Parent == (version.HoldingID{}) {
+	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
 	}
 	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
@@ -31,57 +34,96 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 	if lost, err := k.versions.LostPage(ctx, paged.All(), v.Groups); err != nil || lost == nil && k.isInReach(ctx, &paged) {
 		return err
 	}
+	early := k.whyEarly(ctx) // before the search, which it vouches for
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {
 		if err != nil {
 			return err
 		}
-		if (v.Seal != nil || k.beginsSealed(ctx, src)) && k.missingRows(ctx, src) == 0 {
+		if code, err := k.codeAt(ctx, src, 0); err == nil && (v.Seal != nil || !code.IsCopies()) && k.missingRows(ctx, src) == 0 {
 			return k.replaceWith(ctx, v, src)
 		}
 	}
-	if v.Open {
+	if v.Open && early == nil {
 		return k.followSealedBase(ctx, v)
+	}
+	return early
+}
+
+// whyEarly returns errMoving while stripes may be hidden, because nodes have yet to start or to sort their files. A repair would copy their rows twice.
+func (k *Keeper) whyEarly(ctx context.Context) error {
+	restored, err := k.restoredEntry(ctx)
+	if err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
+		return err
+	}
+	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)})
+	for node, u := range s.byNode {
+		if u.Unsorted {
+			s.silent = append(s.silent, node)
+		}
+	}
+	if k.mayHideStripes(s.silent) {
+		return errMoving
 	}
 	return nil
 }
 
 // followSealedBase rebases an open append that never closed, once the version that it continues has taken up its stripes.
 func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error {
-	for base, err := range k.ancestors(ctx, v) {
-		if err != nil || base.shared.ID != v.Held.Parent || base.Holding == base.shared.ID {
-			return err
-		}
-		return cmp.Or(k.newMover(segment.Background, new(atomic.Int64)).replace(ctx, v, &v.Record, &base.Record), version.ErrRaced)
+	base, err := k.baseOf(ctx, v, v.All(), k.openAnywhere(ctx, v.Groups))
+	if errors.Is(err, replica.ErrNoCopy) || err == nil && (base == nil || base.Samples != v.Ingest.Base || base.Holding == v.Held.Parent) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return nil
+	return cmp.Or(k.newMover(segment.Background, new(atomic.Int64)).replace(ctx, v, &v.Record, &base.Record), version.ErrRaced)
 }
 
-func (k *Keeper) beginsSealed(ctx context.Context, src *source) bool {
-	for p, err := range src.page.All(k.openAnywhere(ctx, src.groups)) {
-		return err == nil && p.Stripe != nil
+// baseOf returns the version whose files an append should share, given a list of its rows, or nil if none can be read. That one takes up its own stripes first.
+func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (base *version.Version, err error) {
+	for a, unread := range k.ancestors(ctx, v) {
+		base, err = a.Version, unread
+		break
 	}
-	return false
+	if base == nil && err == nil {
+		base, err = k.formerBase(ctx, v, all, open)
+	}
+	if base != nil && err == nil {
+		err = k.takeUpStripes(ctx, base)
+	}
+	if err != nil || base == nil || !k.isInReach(ctx, base) {
+		return nil, err
+	}
+	return base, nil
 }
 
-// replaceWith gives a version new files, from a source with its rows. The version that it continues goes first, so that they share files again.
+// codeAt returns that of a source's rows at a sample. Any sealed rows come first, and all have one code.
+func (k *Keeper) codeAt(ctx context.Context, src *source, sample int64) (placement.Code, error) {
+	for p, err := range src.page.During(k.openAnywhere(ctx, src.groups), sample, math.MaxInt64) {
+		return placement.FirstGroup(p).Code(), err
+	}
+	return placement.Code{}, nil
+}
+
+// replaceWith gives a version new files, from a source with its rows. They are links, unless the cluster has no room for the source's code.
 func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *source) error {
+	nearest, err := k.baseOf(ctx, v, src.page, k.openAnywhere(ctx, src.groups))
+	if err != nil {
+		return err
+	}
 	m := k.newMover(segment.Background, new(atomic.Int64))
 	m.place, m.found = inPlace(v.OnSegments), src
-	if v.Sealable() {
-		m.code = k.versions.RoomForStripes().Best()
+	has, err := k.codeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
+	if err != nil {
+		return err
+	}
+	if room := k.versions.RoomForStripes(); !placement.ByHand(&v.Signal) && (v.Seal != nil || !has.IsCopies()) {
+		if m.code, m.links = has, !has.IsCopies() && !room.Cramps(has); !m.links {
+			m.code = room.CodeFor(has)
+		}
 	}
 	var base *version.Record
-	for a, err := range k.ancestors(ctx, v) {
-		if err == nil {
-			err = k.takeUpStripes(ctx, a.Version)
-		}
-		if err != nil {
-			return err
-		}
-		if (m.code.IsCopies() || m.code == a.Code()) && k.isInReach(ctx, a.Version) {
-			base = &a.Record
-		}
-		break
+	if nearest != nil && (m.code.IsCopies() || m.code == nearest.Code()) {
+		base = &nearest.Record
 	}
 	next := v.Record
 	if err := m.replace(ctx, v, &next, base); err != nil {

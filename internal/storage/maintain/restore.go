@@ -50,6 +50,7 @@ func (s *sorter) step(ctx context.Context) (failure error) {
 		}
 		failure = errors.Join(failure, err)
 	}
+	s.sortedOnce.Store(true)
 	return failure
 }
 

@@ -44,6 +44,8 @@ type rowMover struct {
 	code placement.Code
 	// found, if it is set, is where the rows are read, in place of the version's own files.
 	found *source
+	// links says that it has stripes of that code, which are to stay as they are.
+	links bool
 	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
 	keepsOldNames bool
 	// unasked is for a move that the janitor would make too. If the stripes must go, that lists the pieces which former lacks as lost.
@@ -86,7 +88,8 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 //
 // Invariant: no row loses parity, unless it is placed by hand or the nodes in use have no room for its code.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) (err error) {
-	w.ByHand, w.LeavesSpare = placement.ByHand(&next.Signal), m.leavesSpare
+	w.ByHand, w.TakesUp = placement.ByHand(&next.Signal), m.found != nil
+	w.LeavesSpare = m.leavesSpare || w.TakesUp
 	from := cmp.Or(base, &version.Record{}).Samples
 	if has, err := m.versions.CodeAfter(ctx, &old.Record, from); err != nil {
 		return err
@@ -106,7 +109,7 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	w.InNewEpoch = func() error { return cmp.Or(showBase(), m.former.stillLack(ctx)) }
 	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), w.InNewEpoch()) }
 	if old.Open {
-		parent, err := m.versions.Holding(ctx, old.Held.Parent)
+		parent, err := m.versions.ParentOf(ctx, old)
 		if err != nil {
 			return err
 		}
@@ -142,6 +145,10 @@ func (m *rowMover) eventOf(ctx context.Context, w *version.Mover, next *version.
 // showOwn looks at the files that w has made, just before their commit. Unless they are to have a spare, the old ones then go at once.
 // So it returns ErrRaced if any has been lost or found rotten meanwhile, and it reads such stripes back first.
 func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.Page, forOpen bool) error {
+	if m.links { // lost+found keeps a list of these stripes too, and the rows can't be read until this commit
+		_ = m.spreadPages(ctx, w, all)
+		return ctx.Err()
+	}
 	depth := replica.ByName
 	if !m.code.IsCopies() && !forOpen {
 		//guard:seal-pages-first return m.spreadPages(ctx, w, all) => return nil
@@ -170,9 +177,12 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	if m.found != nil {
 		pieces, look = m.found.page.Search(m.openAnywhere(ctx, w.Groups), wanted), m.surveyFound
 	}
-	if m.code.IsCopies() {
+	switch {
+	case m.code.IsCopies():
 		err = m.copy(ctx, w, pieces, look)
-	} else {
+	case m.links:
+		err = m.link(ctx, w, pieces)
+	default:
 		err = m.encode(ctx, w, pieces, all, look)
 	}
 	//guard:move-checksum t.Rows != all.Rows || t.Sum != all.Sum

@@ -55,6 +55,9 @@ func (s *sealer) markAll(ctx context.Context) error {
 	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now {
 		return err
 	}
+	if err := s.markCrampedFound(ctx); err != nil {
+		return err
+	}
 	marked := map[signal.Ref]bool{} // which keep their times
 	for ref, err := range s.versions.RefsUnder(ctx, version.UnsealedPrefix) {
 		if marked[ref] = was.Room == now.Room; err != nil {

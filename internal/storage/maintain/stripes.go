@@ -45,6 +45,9 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 			if err == nil {
 				err = m.encodeLap(ctx, w, lap, look)
 			}
+			if err == nil {
+				err = w.AddStripes(lap)
+			}
 			if err != nil {
 				return err
 			}
@@ -60,7 +63,7 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 	}
 }
 
-// encodeLap has w list some pieces, all in sound stripes of its own.
+// encodeLap replaces some pieces, so that all are in sound stripes of w.
 func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replica.Piece, look surveyor) error {
 	wanted := make([]replica.Site, len(lap))
 	for i, p := range lap {
@@ -71,9 +74,7 @@ func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replic
 	}
 	for try := 1; ; try++ {
 		err := m.encodeRest(ctx, w, lap, wanted, look)
-		if err == nil {
-			return w.AddStripes(lap)
-		} else if try == lapTries || !errors.Is(err, errs.Unavailable) || !sleep.For(ctx, m.versions.Pace) {
+		if try == lapTries || !errors.Is(err, errs.Unavailable) || !sleep.For(ctx, m.versions.Pace) {
 			return err
 		}
 	}

@@ -105,6 +105,8 @@ type unclaimed struct {
 	// Busy says that files have yet to be sorted or examined, and Failed that a segment can't be searched.
 	Busy   bool `json:"busy,omitempty"`
 	Failed bool `json:"failed,omitempty"`
+	// Unsorted says that the node has yet to go through its files once. Any that are left after that are of owners which the catalog knows.
+	Unsorted bool `json:"unsorted,omitempty"`
 	// Writers is the owners that wrote the sound files.
 	Writers []uint64 `json:"writers,omitempty"`
 	// Files has those that were asked for, each with its one copy.
@@ -118,6 +120,7 @@ type unclaimed struct {
 func (u unclaimed) settled() bool { return !u.Busy && len(u.Writers)+len(u.Damaged) == 0 }
 
 func (k *Keeper) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed, _ error) {
+	u.Unsorted = !k.sortedOnce.Load()
 	unsorted := map[int]bool{} // before the files are listed, since sorting adds to them
 	for id, seg := range k.files.Local() {
 		unsorted[id] = q.Restore != 0 && !seg.Sorted(q.Restore) || !seg.Migrated(migration.Holdings)

@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// The pages in lost+found list files by the names and places that they had in the history that was lost. Such a file may still
-// have that name on any node, and otherwise has a link in lost+found. So every node is asked for it, under each of those names.
+// The pages in lost+found list files by the names and places that they had in the history that was lost. Such a file may
+// now be on any node, under that name or as a link of another owner. So every node is asked for it, under any name.
 
 const wherePath = "/node/maintain/where"
 
@@ -27,11 +27,6 @@ type sought struct {
 	Size int64        `json:"size"`
 }
 
-type whereQuery struct {
-	Files []sought               `json:"files"`
-	Found []version.FoundHolding `json:"found,omitempty"`
-}
-
 // sighting is a whole copy of one of the files sought.
 type sighting struct {
 	replica.Copy
@@ -39,20 +34,12 @@ type sighting struct {
 	Written time.Time `json:"written,omitzero"` // if the disk can tell
 }
 
-func (k *Keeper) whereHere(_ context.Context, q whereQuery) (seen []sighting, _ error) {
-	for i, f := range q.Files {
-		names := []segment.Name{f.Name, f.Name.As(segment.Unclaimed)} // in the order in which a file takes them
-		for _, h := range q.Found {
-			if h.Writer == f.Name.First().Owner {
-				names = append(names, f.Name.As(h.Owner))
-			}
-		}
+func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
+	for i, f := range files {
 		for id, seg := range k.files.Local() {
-			for _, name := range names {
-				if seg.Has(name, f.Size) {
-					written, _ := seg.Written(name)
-					seen = append(seen, sighting{replica.Copy{Site: k.site(id), File: name}, i, written})
-				}
+			for _, name := range seg.NamesOf(f.Name, f.Size) {
+				written, _ := seg.Written(name)
+				seen = append(seen, sighting{replica.Copy{Site: k.site(id), File: name}, i, written})
 			}
 		}
 	}
@@ -64,25 +51,35 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 	if len(files) == 0 {
 		return nil, nil
 	}
-	seen, writers := make([][]sighting, len(files)), make([]uint64, len(files))
-	for i, f := range files {
-		writers[i] = f.Name.First().Owner
-	}
-	var replies map[int][]sighting
-	var silent []int
-	err := k.withFound(ctx, writers, func(_ int64, found []version.FoundHolding) {
-		replies, silent = askAll[[]sighting](ctx, k, wherePath, whereQuery{files, found})
-	})
+	seen := make([][]sighting, len(files))
+	replies, silent := askAll[[]sighting](ctx, k, wherePath, files)
 	for _, reply := range replies {
 		for _, s := range reply {
 			seen[s.Sought] = append(seen[s.Sought], s)
 		}
 	}
-	unseen := slices.ContainsFunc(seen, func(copies []sighting) bool { return len(copies) == 0 })
-	if err == nil && unseen && slices.ContainsFunc(silent, k.files.Roster().IsLive) {
-		err = errs.Unavailable.Errorf("nodes %v may have files of lost+found, and do not answer: try again", union(silent))
+	for i := range seen {
+		seen[i] = apartFirst(seen[i])
 	}
-	return seen, err
+	unseen := slices.ContainsFunc(seen, func(copies []sighting) bool { return len(copies) == 0 })
+	if unseen && slices.ContainsFunc(silent, k.files.Roster().IsLive) {
+		return seen, errs.Unavailable.Errorf("nodes %v may have files of lost+found, and do not answer: try again", union(silent))
+	}
+	return seen, ctx.Err()
+}
+
+// apartFirst orders the sightings of a file by segment, but with one from each node before any other.
+func apartFirst(seen []sighting) (apart []sighting) {
+	var others []sighting
+	slices.SortStableFunc(seen, func(a, b sighting) int { return cmp.Compare(a.Segment, b.Segment) })
+	for _, s := range seen {
+		if slices.ContainsFunc(apart, func(a sighting) bool { return a.Node == s.Node }) {
+			others = append(others, s)
+		} else {
+			apart = append(apart, s)
+		}
+	}
+	return append(apart, others...)
 }
 
 // lostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
@@ -97,7 +94,7 @@ func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Cop
 			continue
 		}
 		for _, c := range p.Copies {
-			files, pieceOf = append(files, sought{c.File.As(segment.Unclaimed), p.Size}), append(pieceOf, i)
+			files, pieceOf = append(files, sought{c.File, p.Size}), append(pieceOf, i)
 		}
 		for _, c := range p.Spare {
 			files, pieceOf, spared = append(files, sought{c.File, p.Size}), append(pieceOf, i), true

@@ -104,7 +104,7 @@ func (partial PartialStripes) Add(p Piece) {
 	if p.Stripe == nil || p.IsUnwritten() || !p.Stripe.Members[p.Role].Rows {
 		return
 	}
-	name := p.Stripe.name()
+	name := p.Stripe.Name()
 	if partial[name] == 0 {
 		for role, m := range p.Stripe.Members {
 			if m.Rows {
@@ -118,10 +118,10 @@ func (partial PartialStripes) Add(p Piece) {
 }
 
 // Has reports whether a sealed piece's stripe is among them.
-func (partial PartialStripes) Has(p Piece) bool { return partial[p.Stripe.name()] != 0 }
+func (partial PartialStripes) Has(p Piece) bool { return partial[p.Stripe.Name()] != 0 }
 
-// name returns that of the first parity, which is in no other stripe.
-func (st *Stripe) name() segment.Name { return st.Members[st.K].File }
+// Name returns that of the first parity, which is in no other stripe.
+func (st *Stripe) Name() segment.Name { return st.Members[st.K].File }
 
 // OnDistinctNodes reports whether no node has two members.
 func (st *Stripe) OnDistinctNodes() bool {

@@ -16,7 +16,11 @@ const schema = `
 	PRAGMA journal_mode = WAL;
 	PRAGMA synchronous = NORMAL;
 	CREATE TABLE IF NOT EXISTS file (name BLOB PRIMARY KEY, size INTEGER, grp BLOB, data BLOB) WITHOUT ROWID;
-	CREATE INDEX IF NOT EXISTS by_group ON file (grp);`
+	CREATE INDEX IF NOT EXISTS by_group ON file (grp);
+	CREATE INDEX IF NOT EXISTS by_first_name ON file (substr(name, 9)) WHERE ` + isLink
+
+// isLink picks the names that have an origin. After their owners, all the links to one file have the same key.
+const isLink = "substr(name, 17) != x'0000000000000000'"
 
 // unlocked is the file system without SQLite's locks, since the node's own keeps other processes
 // out, and a segment is never closed. SQLite's nolock option would also turn off its log.
@@ -144,6 +148,14 @@ func (db *database) all(visit func(Entry)) error {
 
 func (db *database) inGroup(group string, after Name, visit func(Entry) bool) error {
 	return db.run("SELECT * FROM file WHERE grp = ? AND name > ? ORDER BY name", visit, group, after)
+}
+
+// namesOf returns the entries of all a file's names: first any that it was written under, and then its links, by owner.
+func (db *database) namesOf(file Name) (names []Entry, _ error) {
+	first := file.First()
+	err := db.run("SELECT * FROM file WHERE name = ? UNION ALL SELECT * FROM file INDEXED BY by_first_name WHERE substr(name, 9) = substr(?, 9) AND "+isLink,
+		func(e Entry) bool { names = append(names, e); return true }, first, Name{Serial: first.Serial, Origin: first.Owner})
+	return names, err
 }
 
 func (db *database) put(e Entry) error {

@@ -173,11 +173,18 @@ func (s *Segment) readyIndex(path string) (_ *database, err error) {
 func (s *Segment) compare(db *database) error {
 	var known []uint64
 	hash, sums := func(name Name) uint64 { return xxh3.Hash(name.key()) }, newTotals()
+	var unlinked error
 	err := db.all(func(e Entry) {
 		known = append(known, hash(e.Name))
-		sums.count(e, 1)
+		if sums.count(e, 1); e.Name.Origin == 0 || unlinked != nil {
+			return
+		}
+		var names []Entry
+		if names, unlinked = db.namesOf(e.Name); len(names) > 0 && names[len(names)-1].Name == e.Name {
+			sums.repeated += repeated(names)
+		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, unlinked); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -279,6 +286,15 @@ func (s *Segment) change(db *database, name Name, edit func(e *Entry, known bool
 	}
 	e := was
 	keep := edit(&e, known)
+	var before, after []Entry // all its names, if its bytes are to change
+	if keep != known || e.Size != was.Size {
+		if before, err = db.namesOf(name); err != nil {
+			return err
+		}
+		if after = slices.DeleteFunc(slices.Clone(before), func(other Entry) bool { return other.Name == name }); keep {
+			after = append(after, e)
+		}
+	}
 	if keep && (!known || e != was) {
 		err = db.put(e)
 	} else if known && !keep {
@@ -286,6 +302,7 @@ func (s *Segment) change(db *database, name Name, edit func(e *Entry, known bool
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.totals.repeated += repeated(after) - repeated(before)
 	if known {
 		s.totals.count(was, -1)
 	}

@@ -87,7 +87,8 @@ func (d Digest) with(e Entry, sign int) Digest {
 
 // totals sums up the rows of an index.
 type totals struct {
-	all Digest
+	all      Digest
+	repeated int64 // those of its bytes that links count again
 	groupTotals
 	further               map[Need]groupTotals // the same, of only the files with a need of further copies
 	unlabelled, undecided map[uint64]int       // files, by owner
@@ -100,8 +101,11 @@ type groupTotals struct {
 
 func newTotals() totals {
 	none := func() groupTotals { return groupTotals{map[string]Digest{}, map[string]map[Range]Digest{}} }
-	return totals{Digest{}, none(), map[Need]groupTotals{FurtherIfRoom: none(), FurtherAlways: none()}, map[uint64]int{}, map[uint64]int{}}
+	return totals{Digest{}, 0, none(), map[Need]groupTotals{FurtherIfRoom: none(), FurtherAlways: none()}, map[uint64]int{}, map[uint64]int{}}
 }
+
+// stored returns the bytes of all the files, each counted once however many names it has.
+func (t *totals) stored() int64 { return t.all.Bytes - t.repeated }
 
 // count adds an entry, or with a sign of -1 takes it out.
 func (t *totals) count(e Entry, sign int) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 )
 
 // Link durably gives a file a second name, name.As(owner). Doing so again does nothing.
@@ -46,4 +47,31 @@ func (s *Segment) link(from, to Name) error {
 		s.noteRotten(to)
 	}
 	return nil
+}
+
+// NamesOf returns all the names under which a file is whole here, whoever owns them.
+func (s *Segment) NamesOf(file Name, size int64) (names []Name) {
+	var tried []Entry
+	for len(names) == 0 { // a file that changes hands gains its next name before it loses the last
+		known, _ := withIndex(s, func(db *database) ([]Entry, error) { return db.namesOf(file) }) // a failure shows in Status
+		if slices.Equal(known, tried) {
+			break
+		}
+		for _, e := range known {
+			if s.Has(e.Name, size) {
+				names = append(names, e.Name)
+			}
+		}
+		tried = known
+	}
+	return names
+}
+
+// repeated returns the bytes that a file's names add up to, beyond its own.
+func repeated(names []Entry) (bytes int64) {
+	var own int64
+	for _, e := range names {
+		bytes, own = bytes+e.Size, max(own, e.Size)
+	}
+	return bytes - own
 }

@@ -357,7 +357,7 @@ func (s *Segment) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Status{
-		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Reclaimable: s.space.reclaimable, Queue: s.queue.length(),
+		Files: s.totals.all.Files, Bytes: s.totals.stored(), Free: s.space.free, Reclaimable: s.space.reclaimable, Queue: s.queue.length(),
 		Full: s.space.full || s.space.refused, Kept: s.space.kept, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	if status.Reclaiming = status.Reserved || status.Full || monotonic.Now().Before(s.space.reclaimedUntil); !status.Reclaiming {

@@ -87,7 +87,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	if s.failure = cmp.Or(s.failure, err); s.failure != nil { // the first cause says the most
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
-	capacity, reserve := min(free+s.totals.all.Bytes+s.space.spilled, total), min(total/reserveShare, maxReserve)
+	capacity, reserve := min(free+s.totals.stored()+s.space.spilled, total), min(total/reserveShare, maxReserve)
 	var forCatalog int64
 	if s.space.catalog {
 		forCatalog = min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -92,11 +91,9 @@ func TestAFileThatLostAndFoundSharesWithAVersionCountsOnce(t *testing.T) {
 	before := c.storedInAll()
 	c.acceptLoss(backup)
 	c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes()) })
-	var broken error
 	if after := c.storedInAll(); after > before*3/2 {
-		broken = fmt.Errorf("%d bytes counted as stored before the restore, and %d after it", before, after)
+		t.Errorf("%d bytes counted as stored before the restore, and %d after it", before, after)
 	}
-	knownbug.Expect(t, "Status counts twice the rows that lost+found shares with a version", broken)
 }
 
 func (c *cluster) storedInAll() (total int64) {

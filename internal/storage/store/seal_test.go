@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -433,7 +432,7 @@ func TestRestoringFormat1OverASealNeedsLittleMoreRoomThanTwoCopies(t *testing.T)
 			files[replica.Copy{Site: file.Site, File: file.File.First()}] = true
 		}
 	}
-	knownbug.Expect(t, "Restoring a backup of 0.2.0 over sealed recordings needs much room", errIf(len(files) > 3*9))
+	c.must(errIf(len(files) > 3*9))
 }
 
 func TestABackupOfFormat1RestoresARecordingThatWasSealed(t *testing.T) {

@@ -189,8 +189,6 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 		p := &pieces[i]
 		p.Gen = placement.FirstGen(o.OnSegments)
 		switch away := slices.Index(found[i], replica.Away); {
-		case p.Stripe != nil: // as lost+found lists it
-			orders, ordered = append(orders, replica.Recopy{From: *p, Part: *p, Class: segment.Interactive}), append(ordered, i)
 		case away < 0:
 			orders, ordered = append(orders, version.InPlace(*p, found[i], segment.Interactive)), append(ordered, i) // which may use the room that is kept from results
 		case o.patient || files.Roster().IsLive(p.Copies[away].Node) || replica.ReadableCopies(found[i]) == 0:
@@ -204,7 +202,7 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 		switch err := failures[k]; {
 		case err == nil:
 			pieces[i] = made[k]
-		case pieces[i].Stripe == nil && (replica.AllGone(found[i]) || errors.Is(err, errs.Overloaded)):
+		case replica.AllGone(found[i]) || errors.Is(err, errs.Overloaded):
 			left = append(left, i)
 		default:
 			return nil, err

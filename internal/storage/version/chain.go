@@ -104,9 +104,14 @@ type Stripes struct {
 	Unproven []*Holding
 }
 
+// mayHaveParent spares most versions a look at their holdings.
+func (r *Record) mayHaveParent() bool {
+	return r.Ingest != nil && (r.Ingest.Scan > 0 || r.Ingest.Grafted)
+}
+
 // StripesOf returns those of a version, or those that it shares with the versions that it continues.
 func (s *Store) StripesOf(ctx context.Context, r *Record) (Stripes, error) {
-	if !r.IsUnproven() && (r.Seal != nil || r.Ingest == nil || r.Ingest.Scan == 0) {
+	if !r.IsUnproven() && (r.Seal != nil || !r.mayHaveParent()) {
 		return Stripes{Code: r.Code()}, nil
 	}
 	return s.StripesUnder(ctx, r.Holding)
@@ -131,7 +136,7 @@ func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (all Stripes, _ 
 
 // CodeAfter returns that of the stripes which have any of a version's rows from some sample on.
 func (s *Store) CodeAfter(ctx context.Context, r *Record, from int64) (placement.Code, error) {
-	if r.Seal != nil || r.Ingest == nil || r.Ingest.Scan == 0 {
+	if r.Seal != nil || !r.mayHaveParent() {
 		return r.Code(), nil
 	}
 	for held, err := range s.Chain(ctx, r.Holding) {

@@ -114,7 +114,13 @@ func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []cata
 	if err != nil {
 		return err
 	}
+	if !w.Code.IsCopies() {
+		w.seal = &api.Seal{Data: w.Code.K, Parity: w.Code.M}
+	}
 	page, same, rest, err := w.finish(ctx, v)
+	if err == nil && w.BeforeCommit != nil {
+		err = w.BeforeCommit(page)
+	}
 	if err != nil {
 		return err
 	}

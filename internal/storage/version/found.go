@@ -12,15 +12,18 @@ import (
 )
 
 // Lost+found is the nameless holdings that keep the committed files which the catalog did not know. Each lists, as plain
-// bytes, its own links to some files of one writer. So nothing that becomes of any other holding can free them.
+// bytes, its own links to some files of one writer, or to some whole stripes. So nothing that becomes of any other holding can free them.
+
+// AnyWriter is the writer of a holding of stripes, since the data and the parity of one have different writers.
+const AnyWriter = 0
 
 // PublishFound commits the files that have been added, all of which one owner wrote, as part of lost+found. It ends the mover.
 func (w *Mover) PublishFound(ctx context.Context, writer uint64) (err error) {
-	held := &Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Refs: 1}
+	held := &Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Refs: 1, Code: w.Code}
 	if held.Tree, err = w.Flush(); err != nil {
 		return err
 	}
-	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, nil, append(held.putNameless(), catalog.Delete(LiveKey(w.Owner)))...)
+	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, nil, append(held.putNameless(), w.ending(held.Ref)...)...)
 }
 
 // FoundHolding is a holding in lost+found, with links to files that Writer wrote.
@@ -32,12 +35,12 @@ type FoundHolding struct {
 // Ref returns the holding's reference.
 func (f FoundHolding) Ref() signal.Ref { return ForFound.ref(fmt.Sprintf("%016x", f.Writer), f.Owner) }
 
-// FoundHoldings returns those that have files of some writers, or with no writers all of them.
+// FoundHoldings returns those that may have files of some writers, or with no writers all of them.
 func (s *Store) FoundHoldings(ctx context.Context, writers ...uint64) (found []FoundHolding, _ error) {
 	prefix := namelessPrefix + ForFound.prefix()
 	prefixes := []string{prefix}
 	if len(writers) > 0 {
-		prefixes = nil
+		prefixes, writers = nil, append(slices.Clip(writers), AnyWriter)
 	}
 	for _, writer := range slices.Compact(slices.Sorted(slices.Values(writers))) {
 		prefixes = append(prefixes, fmt.Sprintf("%s%016x", prefix, writer))

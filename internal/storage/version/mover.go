@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -35,6 +36,10 @@ type Mover struct {
 	Code placement.Code
 	// LeavesSpare is for the record's SpareIsLeft.
 	LeavesSpare bool
+	// TakesUp says that the files which it replaces are lost, at least in part. What is left of them is a spare only until the proof.
+	TakesUp bool
+	// Short says that some of its stripes were taken up without all their files. They are committed as hurt.
+	Short bool
 	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
 	BeforeCommit func(*manifest.Page) error
 	// InNewEpoch, if it is set, looks again at any files of others that the commit depends on. Its error stops that too.
@@ -140,7 +145,7 @@ func (w *Mover) Add(pieces ...replica.Piece) error {
 	return w.Builder.Add(pieces...)
 }
 
-// AddStripes lists the pieces of some stripes that the mover has just written. It is the only way for a stripe to be committed.
+// AddStripes lists the pieces of some stripes that the mover has just written or linked. It is the only way for a stripe to be committed.
 func (w *Mover) AddStripes(pieces []replica.Piece) error {
 	partial := replica.PartialStripes{}
 	for _, p := range pieces {
@@ -217,6 +222,9 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 
 // fit reports whether a piece of the mover's may be committed, given the condition of its copies.
 func (w *Mover) fit(p replica.Piece, found []replica.Condition) bool {
+	if p.Stripe != nil && w.Short {
+		return p.Margin(found) >= 0
+	}
 	g := placement.FirstGroup(p)
 	return replica.AllSound(found) && g.Margin(g.First, w.store.View(w.store.Files.Roster()).Maintained) >= 0
 }
@@ -261,7 +269,16 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 		held.Parent = w.base.ID
 	}
 	same, shared := w.shareBase()
-	return &manifest.Page{Children: held.Tree}, append(conds, same...), slices.Concat(ops, shared, []catalog.Op{held.Put(), catalog.Delete(LiveKey(w.Owner))}), nil
+	return &manifest.Page{Children: held.Tree}, append(conds, same...), slices.Concat(ops, shared, []catalog.Op{held.Put()}, w.ending(v.Ref())), nil
+}
+
+// ending returns the changes that end a mover whose files are committed for a reference.
+func (w *Mover) ending(ref signal.Ref) []catalog.Op {
+	ops := []catalog.Op{catalog.Delete(LiveKey(w.Owner))}
+	if w.Short {
+		ops = append(ops, MarkHurt(ref))
+	}
+	return ops
 }
 
 // shareBase returns the part of a transaction that gives the mover's base, if it has one, another child.

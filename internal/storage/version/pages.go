@@ -87,7 +87,7 @@ func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.
 
 // UseReserve lets a mover that has added nothing yet write its pages on full disks.
 func (w *Mover) UseReserve(ctx context.Context) {
-	w.Builder = w.store.newBuilder(ctx, segment.Essential, w.Owner, w.Groups, placement.FurtherHomes)
+	w.Builder = w.store.newBuilder(ctx, segment.Essential, w.Owner, w.Groups, w.Code.FurtherHomes())
 }
 
 func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint64, groups *placement.Groups, further int) *manifest.Builder {

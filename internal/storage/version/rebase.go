@@ -18,6 +18,14 @@ import (
 // rebaseTries is how many races an open append's rebase may lose to its writer, before the mover's work is wasted.
 const rebaseTries = 10
 
+// ParentOf returns the holding that an open ingest continues. If there is none, it describes an empty one with no ID.
+func (s *Store) ParentOf(ctx context.Context, open *Version) (*Holding, error) {
+	if open.Held.Parent == (HoldingID{}) {
+		return &Holding{Ref: open.Ref(), OnSegments: open.OnSegments}, nil
+	}
+	return s.Holding(ctx, open.Held.Parent)
+}
+
 // Rebase has an open append continue the mover's list, in place of its parent and of any of its own pages with the same rows. That may end the mover.
 // Any rows beyond its base get a holding that no version has, as if that of the parent had been purged.
 func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with catalog.Op) (err error) {
@@ -30,7 +38,7 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 		if w.base != nil {
 			next.Parent = w.base.ID
 		}
-		ops = append(ops, next.Put(), catalog.Delete(LiveKey(w.Owner)))
+		ops = append(append(ops, next.Put()), w.ending(open.Ref())...)
 	}
 	page := &manifest.Page{Children: next.Tree}
 	if err := w.BeforeCommit(page); err != nil {
@@ -68,7 +76,7 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 	if err := s.Revive(ctx, v); err != nil {
 		return change, err
 	}
-	parent, err := s.Holding(ctx, from)
+	parent, err := s.ParentOf(ctx, v)
 	if err != nil {
 		return change, err
 	}
@@ -80,7 +88,13 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 		return change, errs.Corrupt.Errorf("the rows that %s continues changed as they were copied, so they stay where they were", v.Ref())
 	}
 	held.Parent, held.Trimmed = to.ID, true
-	if change.add(append(v.Writing(), v.Same), held.Put()); to.Parent != from {
+	if change.add(append(v.Writing(), v.Same), held.Put()); from == (HoldingID{}) {
+		v.Ingest.Grafted = true
+		next := v.Record
+		next.OnlyMoved()
+		next.OnlyRebased()
+		change.add(nil, next.Put())
+	} else if to.Parent != from {
 		change.add([]catalog.Cond{parent.Same}, parent.Release()...)
 	}
 	if v.IsNoted() {

@@ -105,6 +105,8 @@ type Ingest struct {
 	Indexed bool `json:"indexed,omitempty"`
 	// Noted says that those files describe the ingest while it is open (notes.go). An earlier release's don't.
 	Noted bool `json:"noted,omitempty"`
+	// Grafted says that its holding was given a parent while it was open, for first rows that it had lost.
+	Grafted bool `json:"grafted,omitempty"`
 }
 
 // Batches returns how many batches were promised.

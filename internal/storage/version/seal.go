@@ -77,7 +77,7 @@ func (s *Store) MarkNewest(ctx context.Context, name string) (marks []catalog.Op
 	const newest = 32
 	entries, _, err := s.Catalog.List(ctx, versionsOf(name), catalog.ListOptions{Limit: newest, Descending: true})
 	for _, e := range entries {
-		if r, err := decode(e); err == nil && r.Ingest != nil && r.Ingest.Scan > 0 && !r.Sealable() && (!r.Dropped || r.InTrash) {
+		if r, err := decode(e); err == nil && r.mayHaveParent() && !r.Sealable() && (!r.Dropped || r.InTrash) {
 			marks = append(marks, s.MarkUnsealed(r))
 		}
 	}
@@ -184,7 +184,7 @@ func (w *Mover) chooseSpare(ctx context.Context, old *Record) error {
 	w.seal = &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: now.Add(spareTime)}
 	if w.SpareFor(old) == old.Spare {
 		w.seal.SpareUntil, w.LeavesSpare = old.Seal.SpareUntil, w.LeavesSpare || old.SpareIsLeft
-	} else if old.Seal != nil { // older stripes speed no job
+	} else if old.Seal != nil || w.TakesUp { // older stripes, or the remains of copies, speed no job
 		w.seal.SpareUntil = now
 	}
 	kept, err := w.store.StripesUnder(ctx, w.spare)
@@ -206,7 +206,10 @@ func (s *Store) Prove(ctx context.Context, v *Version, proof func() error) error
 	next := v.resealed()
 	next.Seal.Proven = true
 	//guard:prove-record v.Same
-	conds, ops := []catalog.Cond{v.Same}, []catalog.Op{next.Put(), catalog.Put(spareKey(next), nil)}
+	conds, ops := []catalog.Cond{v.Same}, []catalog.Op{next.Put()}
+	if v.HasSpare() {
+		ops = append(ops, catalog.Put(spareKey(next), nil))
+	}
 	// The mark also asks for narrower stripes. If it may mean that, it is left for the janitor.
 	//guard:prove-keeps-cramped !s.RoomForStripes().Cramps(v.Code()) => true
 	if !s.RoomForStripes().Cramps(v.Code()) {
@@ -292,8 +295,12 @@ func (s *Store) AwaitSealing(ctx context.Context, name string) (release func(), 
 
 // UseCode has a mover that has added nothing yet list stripes.
 func (w *Mover) UseCode(ctx context.Context, code placement.Code) {
+	class := segment.Interactive
+	if w.TakesUp { // until it has, lost+found can't be purged to make room
+		class = segment.Essential
+	}
 	w.Code = code
-	w.Builder = w.store.newBuilder(ctx, segment.Interactive, w.Owner, w.Groups, code.FurtherHomes())
+	w.Builder = w.store.newBuilder(ctx, class, w.Owner, w.Groups, code.FurtherHomes())
 }
 
 // StartOver empties the mover's list, but for any base, and yields the pieces that were in it. Its new pages enter some later groups.
