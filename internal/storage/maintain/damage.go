@@ -119,7 +119,7 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 				continue // it has given way, or is about to
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
-			if k.restore(ctx, c, offered{label: labelOf(p, id), Sources: placesOf(located), Further: further}, p.Role) == nil {
+			if !k.mayAwaitStripes(ctx, groups, p, c) && k.restore(ctx, c, offered{label: labelOf(p, id), Sources: placesOf(located), Further: further}, p.Role) == nil {
 				continue
 			}
 			unmended[c.File] = true
