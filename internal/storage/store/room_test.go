@@ -620,8 +620,12 @@ func TestTheLinksToAFileNeedItsRoomOnce(t *testing.T) {
 		c.must(err)
 		c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: d})))
 	})
-	if held := c.status(0).Bytes; held < 2*c.src.meta.Samples {
-		t.Fatalf("segment 0 counts %d bytes, so its files have no links", held)
+	var named int64
+	for _, digest := range c.stores[0].Files.Local()[0].Groups() {
+		named += digest.Bytes
+	}
+	if held := c.status(0).Bytes; named < 2*c.src.meta.Samples || held > named-c.src.meta.Samples {
+		t.Fatalf("segment 0 counts %d bytes, and %d under all their names", held, named)
 	}
 	c.retire(1)
 	c.soon(func() error {
