@@ -81,11 +81,15 @@ func (a *adopter) step(ctx context.Context) error {
 	return a.versions.Commit(ctx, []catalog.Cond{state.adopted.Same()}, catalog.PutJSON(adoptedKey, state.restore))
 }
 
-// mayHideStripes reports whether so many nodes are late that they may have every copy of a sealed recording's page. Its files would be taken for plain ones.
+// hidesPages reports whether some nodes may have every copy of a sealed recording's page. Without them, its files are taken for plain ones.
+func hidesPages(roster *replica.Roster, nodes []int) bool {
+	return len(roster.Nodes) >= placement.LeastNodes && len(nodes) >= replica.Copies+placement.FurtherHomes
+}
+
+// mayHideStripes reports whether that is so of those silent nodes that are not yet lost.
 func (k *Keeper) mayHideStripes(silent []int) bool {
 	roster := k.files.Roster()
-	late := slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return k.files.Lost(roster, node) })
-	return len(roster.Nodes) >= placement.LeastNodes && len(late) >= replica.Copies+placement.FurtherHomes
+	return hidesPages(roster, slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return k.files.Lost(roster, node) }))
 }
 
 // linkShared preserves the files that unknown appends share with listed versions, given the nodes that are out.
@@ -188,7 +192,12 @@ func (a *adopter) adoptAll(ctx context.Context, restore int64, seen search) erro
 		}
 		for writer, all := range byWriter {
 			for files := range slices.Chunk(all, foundFiles) {
-				adopting.Go(func() error { return a.adopt(ctx, writer, files) })
+				adopting.Go(func() error {
+					if roster := a.files.Roster(); hidesPages(roster, seen.out) && len(roster.Tight) > 0 { // a second copy of what may be stripes is not worth the last room
+						files = slices.DeleteFunc(files, func(p replica.Piece) bool { return len(p.Copies) == 1 })
+					}
+					return a.adopt(ctx, writer, files)
+				})
 			}
 		}
 	}
@@ -208,7 +217,7 @@ func (k *Keeper) adopt(ctx context.Context, writer uint64, files []replica.Piece
 			linked, unlinked := k.linkAs(ctx, w.Owner, files)
 			if len(linked) == 0 {
 				return unlinked
-			} else if err := w.Add(linked...); err != nil {
+			} else if err := w.AddWhereTheyLie(linked); err != nil {
 				return err
 			} else if err := w.PublishFound(ctx, writer); err != nil {
 				return err
@@ -255,37 +264,39 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 	return kept, err
 }
 
-// linkAs returns an owner's links to some files, on two nodes each. It leaves out those for which it fails, and returns the first error.
+// linkAs returns an owner's links to some files, on two nodes each, and on any that have further copies. It leaves out those for which it fails, and returns the first error.
 func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
-	targets := make([]replica.Target, len(files))
 	var chosen []replica.Copy
-	var slots []**replica.Copy
+	var fileOf []int
 	for i, p := range files {
-		chosen, slots = append(chosen, p.Copies[0]), append(slots, &targets[i].Kept[0])
-		if other := slices.IndexFunc(p.Copies, func(c replica.Copy) bool { return c.Node != p.Copies[0].Node }); other >= 0 {
-			chosen, slots = append(chosen, p.Copies[other]), append(slots, &targets[i].Kept[1])
+		for _, c := range worthKeeping(k.files.Roster(), p.Copies) {
+			chosen, fileOf = append(chosen, c), append(fileOf, i)
 		}
 	}
+	links := make([][]replica.Copy, len(files))
 	for i, err := range k.files.Link(ctx, chosen, owner) {
 		if err == nil {
-			*slots[i] = &replica.Copy{Site: chosen[i].Site, File: chosen[i].File.As(owner)}
+			links[fileOf[i]] = append(links[fileOf[i]], replica.Copy{Site: chosen[i].Site, File: chosen[i].File.As(owner)})
 		}
 	}
 	linked := make([]replica.Piece, len(files))
 	var copying errgroup.Group
 	copying.SetLimit(takeWidth)
 	for i, p := range files {
-		if kept := targets[i].Kept; kept[0] != nil && kept[1] != nil {
+		var to replica.Target
+		if kept := links[i]; len(kept) >= replica.Copies {
+			p.Copies, p.Further = kept[:replica.Copies], placement.SitesOf(kept[replica.Copies:]).Sites()
 			linked[i] = p
-			linked[i].Copies = []replica.Copy{*kept[0], *kept[1]}
 			continue
+		} else if len(kept) > 0 {
+			to.Kept[0] = &kept[0]
 		}
 		// Unlike a move's, the new copy keeps the file's first name, which is all that the pages in lost+found know it by.
 		copying.Go(func() error {
 			return k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
 				err := k.files.FetchRows(ctx, segment.Background, p, p, data)
 				if err == nil {
-					linked[i], err = k.files.Write(ctx, segment.Background, p.Copies[0].File.As(owner), p, data, targets[i])
+					linked[i], err = k.files.Write(ctx, segment.Background, p.Copies[0].File.As(owner), p, data, to)
 				}
 				return err
 			})
@@ -293,6 +304,16 @@ func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece
 	}
 	err := copying.Wait()
 	return slices.DeleteFunc(linked, func(p replica.Piece) bool { return p.Copies == nil }), err
+}
+
+// worthKeeping picks among the copies of a file one on each node, and no more than a page ever has. The first two are in different racks, if any are.
+func worthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy {
+	copies = slices.SortedFunc(slices.Values(copies), func(a, b replica.Copy) int { return cmp.Or(a.Node-b.Node, a.Segment-b.Segment) })
+	copies = slices.CompactFunc(copies, func(a, b replica.Copy) bool { return a.Node == b.Node })
+	if apart := slices.IndexFunc(copies, func(c replica.Copy) bool { return roster.Apart(c.Node, copies[0].Node) }); apart > 1 {
+		copies[1], copies[apart] = copies[apart], copies[1]
+	}
+	return copies[:min(len(copies), replica.Copies+placement.RoomInUse(roster).Best().FurtherHomes())]
 }
 
 // isBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.

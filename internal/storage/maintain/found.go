@@ -168,16 +168,6 @@ func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
 	return missing
 }
 
-// missingMembersRows counts a join's rows in the members that it can't read as the catalog now has them.
-func (k *Keeper) missingMembersRows(ctx context.Context, join *api.Signal) (missing int64) {
-	for _, m := range join.Members {
-		if now, err := k.versions.Load(ctx, m.Ref); err != nil || version.CheckMember(join, m, &now.Record) != nil {
-			missing += m.Rows
-		}
-	}
-	return missing
-}
-
 // Found lists the versions in lost+found. Files can't show whether a version was ever
 // committed, or was dropped later, so several may have the same name and number.
 func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
@@ -195,6 +185,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		checksum string
 	}
 	best, closed := map[contents]api.FoundVersion{}, map[identity][]segment.Name{}
+	members := &memberSearch{Keeper: k}
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
 	offer := func(src *source) (listedWhole bool) {
 		if k.hasWhole(ctx, src) {
@@ -205,7 +196,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		v.Signal.Rows, v.MissingRows = v.Signal.Rows+leftOut, v.MissingRows+leftOut
 		if src.IsJoin() {
 			v.Signal.CountMembers()
-			v.MissingRows = k.missingMembersRows(ctx, &src.Signal)
+			v.MissingRows = members.missingRows(ctx, src.Record)
 		}
 		key := contents{id, src.Checksum}
 		if src.Open {
@@ -309,6 +300,11 @@ func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBa
 	}
 	if m.Owner, err = k.versions.FoundOwner(ctx, &m.Record); err != nil {
 		return api.Signal{}, err
+	}
+	if lacking, err := (&memberSearch{Keeper: k}).rejoin(ctx, &m.Record); err != nil {
+		return api.Signal{}, err
+	} else if len(lacking) > 0 {
+		return api.Signal{}, errs.Conflict.Errorf("%s can't be read without its member %s: first bring that back from lost+found, or from the trash", m.Ref(), lacking[0].Ref)
 	}
 	m.Withhold()
 	return k.copyAs(ctx, caller, m, r.Into, "lost+found")

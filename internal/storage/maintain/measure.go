@@ -20,7 +20,7 @@ import (
 const measurePath = "/node/maintain/measure"
 
 type measureRequest struct {
-	// Sharing is the owners of spares, and of their stripes.
+	// Sharing is the owners of spares, and of lost+found.
 	Sharing []uint64 `json:"sharing,omitempty"`
 }
 
@@ -29,8 +29,9 @@ type contents struct {
 	Segments []api.SegmentStatus `json:"segments"`
 	// Groups has the bytes of each group, by name.
 	Groups map[string]int64 `json:"groups"`
-	// Linked has those of them that a spare shares with its stripes.
-	Linked map[string]int64 `json:"linked,omitempty"`
+	// Linked has those of them that those owners share with another group, and Repeated those that count already under another name.
+	Linked   map[string]int64 `json:"linked,omitempty"`
+	Repeated map[string]int64 `json:"repeated,omitempty"`
 	// Leaving says that some files have yet to be handed over to their groups' homes, not counting those that can't be read.
 	Leaving bool `json:"leaving,omitempty"`
 }
@@ -60,44 +61,65 @@ func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents,
 			c.Leaving = true
 		}
 	}
-	c.Segments, c.Linked = k.files.Segments(), k.linkedHere(groups, r.Sharing)
+	c.Segments = k.files.Segments()
+	c.Linked, c.Repeated = k.linkedHere(groups, r.Sharing)
 	return c, nil
 }
 
-// linkedHere returns, by group, the bytes of some owners' files that are both in a stripe and a whole copy.
-func (k *Keeper) linkedHere(groups *placement.Groups, owners []uint64) map[string]int64 {
-	linked := map[string]int64{}
+// linkedHere returns contents.Linked and contents.Repeated for some owners' files.
+func (k *Keeper) linkedHere(groups *placement.Groups, owners []uint64) (linked, repeated map[string]int64) {
+	linked, repeated = map[string]int64{}, map[string]int64{}
 	for _, seg := range k.files.Local() {
-		first := map[segment.Name]placement.Group{} // by the name that a file was written under
 		for _, owner := range owners {
 			for _, e := range seg.Entries(owner) {
-				whole, err := placement.ParseGroup(e.Label.Group)
-				if err != nil {
-					continue // it has no label yet
+				names := seg.EntriesOf(e.Name)
+				first := slices.IndexFunc(names, func(e segment.Entry) bool { _, asked := slices.BinarySearch(owners, e.Name.Owner); return asked })
+				if first < 0 || names[first].Name != e.Name {
+					continue // it is dealt with under that name
 				}
-				h := groups.Part(whole, e.Label.Piece())
-				if other, seen := first[e.Name.First()]; !h.Place.Homes.Has(k.site(seg.ID)) {
-					continue
-				} else if !seen {
-					first[e.Name.First()] = h.Group
-				} else if (other.K == 0) != (whole.K == 0) {
-					linked[other.String()] += e.Size
-					linked[h.Group.String()] += e.Size
+				in := groupsAtHome(groups, k.site(seg.ID), names)
+				for i, g := range in {
+					if i > 0 {
+						repeated[g.String()] += e.Size
+					}
+					if slices.ContainsFunc(in, func(other placement.Group) bool { return other != g }) {
+						linked[g.String()] += e.Size
+					}
 				}
 			}
 		}
 	}
-	return linked
+	return linked, repeated
 }
 
-// ownersOfSpares returns those of the spares of proven versions, and those of their stripes.
-func (k *Keeper) ownersOfSpares(ctx context.Context) (owners []uint64, _ error) {
+// groupsAtHome returns the group of each of some files that has a home on a site. Stripes come last, so that a spare counts first.
+func groupsAtHome(groups *placement.Groups, site replica.Site, files []segment.Entry) (in []placement.Group) {
+	for _, e := range files {
+		if whole, err := placement.ParseGroup(e.Label.Group); err == nil { // or it has no label yet
+			if h := groups.Part(whole, e.Label.Piece()); h.Place.Homes.Has(site) {
+				in = append(in, h.Group)
+			}
+		}
+	}
+	slices.SortStableFunc(in, func(a, b placement.Group) int { return a.K - b.K })
+	return in
+}
+
+// sharingOwners returns, in order, those of lost+found and of the spares of proven versions.
+func (k *Keeper) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
+	found, err := k.versions.FoundHoldings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range found {
+		owners = append(owners, h.Owner)
+	}
 	for ref, err := range k.versions.RefsUnder(ctx, version.SparePrefix) {
 		if err != nil {
 			return nil, err
 		}
 		if v, err := k.versions.Load(ctx, ref); err == nil {
-			owners = append(owners, v.Holding.Owner, v.Spare.Owner)
+			owners = append(owners, v.Spare.Owner)
 		} else if !errors.Is(err, errs.NotFound) {
 			return nil, err
 		}
@@ -138,7 +160,7 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	if err := k.tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}
-	sharing, err := k.ownersOfSpares(ctx)
+	sharing, err := k.sharingOwners(ctx)
 	if err != nil {
 		return w, err
 	}
@@ -182,11 +204,9 @@ func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 				a.Linked[slot] = true
 				w.linked[g] = a
 			}
-			if g.K > 0 { // they count as the spare's
-				w.held.Add(m.From.At(slot), float64(-linked))
-				if site == m.From.At(slot) {
-					w.Add(site, float64(-linked))
-				}
+			repeated := replies[m.From.At(slot).Node].Repeated[name]
+			if w.held.Add(m.From.At(slot), float64(-repeated)); site == m.From.At(slot) {
+				w.Add(site, float64(-repeated))
 			}
 			w.held.Add(m.From.At(slot), float64(has))
 			if inAll += has; g.K == 0 { // the files of one stripe differ in size

@@ -31,8 +31,10 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 	}
 	paged := *v
 	paged.Tail = nil // those batches are mended from their links
-	if lost, err := k.versions.LostPage(ctx, paged.All(), v.Groups); err != nil || lost == nil && k.isInReach(ctx, &paged) {
+	if lost, err := k.versions.LostPage(ctx, paged.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return err
+	} else if lost == nil && k.isInReach(ctx, &paged) {
+		return nil
 	}
 	early := k.whyEarly(ctx) // before the search, which it vouches for
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {

@@ -49,11 +49,17 @@ func (s *Segment) link(from, to Name) error {
 	return nil
 }
 
+// EntriesOf returns those of all a file's names.
+func (s *Segment) EntriesOf(file Name) []Entry {
+	entries, _ := withIndex(s, func(db *database) ([]Entry, error) { return db.namesOf(file) }) // a failure shows in Status
+	return entries
+}
+
 // NamesOf returns all the names under which a file is whole here, whoever owns them.
 func (s *Segment) NamesOf(file Name, size int64) (names []Name) {
 	var tried []Entry
 	for len(names) == 0 { // a file that changes hands gains its next name before it loses the last
-		known, _ := withIndex(s, func(db *database) ([]Entry, error) { return db.namesOf(file) }) // a failure shows in Status
+		known := s.EntriesOf(file)
 		if slices.Equal(known, tried) {
 			break
 		}

@@ -330,3 +330,19 @@ func TestAPurgeOnFullDisksTakesTheFilesThatHadNoRoomToBeAdopted(t *testing.T) {
 		t.Errorf("%v are left", lost)
 	}
 }
+
+func TestLostAndFoundKeepsThirdCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	backup := c.backup()
+	c.paired("x", small(1))
+	c.widen()
+	before := c.onDisk()
+	c.must(c.survives("x", 2))
+	c.acceptLoss(backup)
+	c.eventually(c.healthy)
+	c.chores()
+	for file := range before {
+		c.inLost(file)
+	}
+}

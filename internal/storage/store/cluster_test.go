@@ -53,17 +53,18 @@ func TestMain(m *testing.M) {
 
 // cluster is some stores in one process, with real sockets and a real catalog.
 type cluster struct {
-	skew    atomic.Pointer[map[int]time.Duration] // of each node's clock
-	leaf    int                                   // pieces in a leaf
-	t       testing.TB
-	ctx     context.Context
-	members *membertest.Cluster
-	nets    []*rpctest.Node
-	disks   []*segmenttest.Disk // by segment
-	open    func(segment int) segment.Disk
-	stores  []*Store
-	routes  []atomic.Pointer[http.ServeMux]
-	halts   []func()
+	skew     atomic.Pointer[map[int]time.Duration] // of each node's clock
+	leaf     int                                   // pieces in a leaf
+	patience time.Duration                         // before a node is lost, unless it is 0
+	t        testing.TB
+	ctx      context.Context
+	members  *membertest.Cluster
+	nets     []*rpctest.Node
+	disks    []*segmenttest.Disk // by segment
+	open     func(segment int) segment.Disk
+	stores   []*Store
+	routes   []atomic.Pointer[http.ServeMux]
+	halts    []func()
 
 	unasked   *bool // whether the janitor seals, if not as by default
 	twoCopies bool  // no disk has room to spare for further copies of rows
@@ -118,7 +119,7 @@ func (c *cluster) boot(node int) {
 	wall := func() time.Time { return time.Now().Add((*c.skew.Load())[node]) }
 	s := New(Config{Cluster: "here", Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]), Leaf: c.leaf, Config: replica.Config{
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
-		Pace: testPace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
+		Pace: testPace, RepairAfter: c.patience, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
 	}})
 	for _, seg := range s.Files.Local() {
 		if c.twoCopies {

@@ -379,3 +379,17 @@ func TestRotThatWasKnownBeforeARestoreIsKnownInLostAndFound(t *testing.T) {
 		c.must(second(c.disks[file.Segment].Size("ruined-" + file.File.String())))
 	}
 }
+
+func TestARebalanceCountsOnceWhatLostAndFoundShares(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withTwoCopies()
+	src := c.ingestSmall("x", 32, api.Distribution{OnSegments: []int{0}, Mirrors: api.Paired})
+	c.ingestSmall("y", 33, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	backup := c.backup()
+	c.appendTo("x", src, 1)
+	c.acceptLoss(backup)
+	c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes()) })
+	if done := c.rebalance(); done.Spread > 0.1 || done.MovedBytes >= 4*smallBatch {
+		t.Errorf("on even disks, a rebalance ended as %+v", done)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -87,9 +88,10 @@ func TestStripesAreNotCopiedForNodesThatStartLate(t *testing.T) {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
 			c, backup, x, added := sealedAfterBackup(t)
 			noneWritten := c.watchRows(smallBatch)
+			c.patience = time.Hour
 			c.restoreWithLoss(backup)
 			for _, node := range late {
-				c.routes[node].Store(nil)
+				c.stop(node)
 			}
 			c.run([]int{0, 1, 2, 3, 4, 5, 6}[:late[0]]...)
 			if len(late) <= narrow.M {
@@ -97,7 +99,7 @@ func TestStripesAreNotCopiedForNodesThatStartLate(t *testing.T) {
 				c.eventually(func() error { return c.reads("x", x) })
 			}
 			for _, node := range late {
-				c.boot(node)
+				c.start(node)
 			}
 			c.run(late...).found()
 			c.eventually(func() error { return c.isSealed("x", narrow, false) })
@@ -106,6 +108,26 @@ func TestStripesAreNotCopiedForNodesThatStartLate(t *testing.T) {
 			c.must(errors.Join(c.reads("x", x), noneWritten()))
 		})
 	}
+}
+
+//proves:adopted-stripe
+func TestAStripeThatCanLoseNoNodeIsNotYetAdopted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 8).sealsUnasked(false)
+	backup := c.backup()
+	c.ingestSmall("x", 4, api.Distribution{})
+	c.sealAndFree("x")
+	members := someMembers(c.fullStripe(), 3)
+	c.patience = time.Hour
+	c.stop(members[0].Node)
+	c.stop(members[1].Node)
+	c.run(c.restoreWithLoss(backup)...).eventually(func() error { // the pages are adopted after the stripes
+		found, err := c.stores[0].FoundHoldings(c.ctx)
+		return errors.Join(err, errIf(len(found) < 2))
+	})
+	left := members[2].Copy
+	left.File = left.File.As(segment.Unclaimed)
+	c.must(errIf(!c.onDisk()[left]))
 }
 
 func TestStripesInLostAndFoundAreRepaired(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // Lost+found is the nameless holdings that keep the committed files which the catalog did not know. Each lists, as plain
@@ -16,6 +17,12 @@ import (
 
 // AnyWriter is the writer of a holding of stripes, since the data and the parity of one have different writers.
 const AnyWriter = 0
+
+// AddWhereTheyLie is Add for links to files that name their own further homes, if they have any.
+func (w *Mover) AddWhereTheyLie(files []replica.Piece) error {
+	w.Groups.Enter(files)
+	return w.Builder.Add(files...)
+}
 
 // PublishFound commits the files that have been added, all of which one owner wrote, as part of lost+found. It ends the mover.
 func (w *Mover) PublishFound(ctx context.Context, writer uint64) (err error) {
