@@ -239,7 +239,9 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	}
 	s.ingest("back.grown", 8, client.IngestOptions{Append: true})
 	after := slices.Concat(known, s.files(false), s.files(true))
-	if i := slices.IndexFunc(before, func(name string) bool { return !slices.Contains(after, name) && copiesAmong(s.files(true), name) < 2 }); i >= 0 {
+	if i := slices.IndexFunc(before, func(name string) bool {
+		return !slices.Contains(after, name) && copiesAmong(s.files(true), name) < max(2, copiesAmong(before, name))
+	}); i >= 0 {
 		t.Errorf("%s was deleted", before[i])
 	}
 
@@ -277,10 +279,12 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	firstData := s.read("x")
 	s.run(true, "catalog", "backup", "newer.gz")
 	s.loseEveryLog()
-	firstFiles := s.files(false) // lost+found keeps no third copy
+	firstFiles := s.files(false)
 	s.acceptLoss("older.gz")
 	s.found()
-	if lost := s.files(true); slices.ContainsFunc(slices.Concat(lost, firstFiles), func(name string) bool { return copiesAmong(lost, name) != 2 || copiesAmong(firstFiles, name) == 0 }) {
+	if lost := s.files(true); slices.ContainsFunc(slices.Concat(lost, firstFiles), func(name string) bool {
+		return copiesAmong(lost, name) < copiesAmong(firstFiles, name) || copiesAmong(lost, name) < 2 || copiesAmong(firstFiles, name) == 0
+	}) {
 		t.Fatalf("lost+found has %v, and not %v", lost, firstFiles)
 	}
 	earlier := s.files(false)
@@ -290,6 +294,9 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	s.loseEveryLog()
 	secondFiles := slices.DeleteFunc(s.files(false), func(name string) bool { return copiesAmong(earlier, name) > 0 })
 	s.acceptLoss("newer.gz")
+	if !bytes.Equal(s.read("x"), firstData) {
+		t.Error("the first x reads otherwise straight after the restore")
+	}
 	found := s.found().Versions
 	s.eventually(func() error {
 		kept := s.files(false)

@@ -20,6 +20,7 @@ func (k *Keeper) restoredEntry(ctx context.Context) (catalog.Entry, error) {
 	}
 	e, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
 	if err == nil {
+		k.files.Restored.Store(e.Rev != 0)
 		k.lastRestore.Store(&e)
 	}
 	return e, err

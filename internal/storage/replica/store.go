@@ -112,6 +112,8 @@ type Store struct {
 
 	// Reclaiming, if set, reports whether this node is giving back the room of further copies, or has lately.
 	Reclaiming func(lately time.Duration) bool
+	// Restored is set once the catalog is known to have been restored with loss. It may then list files that have only other names, until a repair links them back.
+	Restored atomic.Bool
 
 	damaged struct {
 		sync.Mutex

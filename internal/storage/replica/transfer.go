@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -258,7 +259,13 @@ func (s *Store) answer(ctx context.Context, r getRequest, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w)
+	err = seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w)
+	if errors.Is(err, errs.NotFound) && r.Class != segment.Background && s.Restored.Load() && !seg.Status().Indexing { // a repair must see what is missing
+		if links := seg.NamesOf(r.Copy.File, r.Size); len(links) > 0 {
+			return seg.Read(ctx, r.Class, links[0], r.Size, r.spans(), w)
+		}
+	}
+	return err
 }
 
 var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}

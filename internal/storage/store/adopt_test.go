@@ -346,3 +346,16 @@ func TestLostAndFoundKeepsThirdCopies(t *testing.T) {
 		c.inLost(file)
 	}
 }
+
+func TestANewerBackupsRowsAreReadBeforeTheyAreLinkedBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	older := c.backup()
+	c.ingest("x", small(1), api.Distribution{})
+	newer := c.backup()
+	c.acceptLoss(older)
+	for _, node := range c.restoreAs(6, newer) {
+		c.stores[node].Files.Restored.Store(true) // as its background work would, which would also mend x
+	}
+	c.must(c.reads("x", small(1)))
+}

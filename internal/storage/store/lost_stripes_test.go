@@ -221,7 +221,12 @@ func TestAJoinAndItsMembersTakeUpTheirStripes(t *testing.T) {
 func TestABackupOfFormat1TakesUpStripesWhereTheyLie(t *testing.T) {
 	c, src := withFormat1OverASeal(t)
 	noneWritten := c.watchRows(1000)
-	c.eventually(func() error { return c.reads("x", src) })
+	c.eventually(func() error {
+		if err := c.reads("x", src); err != nil { // no read may have its rows copied
+			return err
+		}
+		return c.isSealed("x", narrow, false)
+	})
 	c.awaitAdoption()
-	c.must(errors.Join(noneWritten(), errIf(c.record("x").Seal == nil)))
+	c.must(noneWritten())
 }
