@@ -189,6 +189,8 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 		p := &pieces[i]
 		p.Gen = placement.FirstGen(o.OnSegments)
 		switch away := slices.Index(found[i], replica.Away); {
+		case replica.AllGone(found[i]): // their sound pages may make one copy. A read of this class takes no link of a stripe for theirs
+			orders, ordered = append(orders, version.InPlace(*p, found[i], segment.Background)), append(ordered, i)
 		case away < 0:
 			orders, ordered = append(orders, version.InPlace(*p, found[i], segment.Interactive)), append(ordered, i) // which may use the room that is kept from results
 		case o.patient || files.Roster().IsLive(p.Copies[away].Node) || replica.ReadableCopies(found[i]) == 0:
