@@ -1,8 +1,8 @@
-# A join in lost+found never comes back if a member is newer than the backup
+# A join in lost+found never came back if a member was newer than the backup
 
 - **Found by.** A model tester who wrote none of the code (bug 216).
 - **How it showed.** It was listed as whole, and refused even once its members were back.
 - **Cause.** It names each member's old number, which no copy can have.
-- **Fix.** Open, and not yet tried. The listing now shows the rows that it lacks. Members could be matched by what their copies were made from.
-- **Cost.** None yet.
-- **Test.** `TestAJoinComesBackFromLostAndFoundOnceItsMembersHave`, which is expected to fail.
+- **Fix.** A member that has gone is replaced by a version that records it as its original, and has its checksum. That copy's terms bind the join too. The listing goes by the same search.
+- **Cost.** One walk of all the records, for a request that meets such a join.
+- **Test.** `TestAJoinComesBackFromLostAndFoundOnceItsMembersHave`, `TestAnAmendmentAndAJoinOfItComeBackFromLostAndFound`.

@@ -1,8 +1,13 @@
-# A restore from before a seal needs much room
+# A restore from before a seal needed much room
 
 - **Found by.** A model tester who wrote none of the code (bug 214).
-- **How it showed.** With disks 80% full it filled them, and sealed recordings stayed unreadable.
-- **Cause.** By reading: adoption doubles each file of a stripe, and the stripes are then coded afresh.
-- **Fix.** Open, and not yet tried. The stripes should be taken up where they lie, before adoption.
-- **Cost.** None yet.
-- **Test.** `TestARestoreTakesUpStripesWhereTheyLie`, which is expected to fail.
+- **How it showed.** With disks 80% full it filled them, and sealed recordings stayed unreadable. A backup of 0.2.0 needed 5.5 bytes a byte.
+- **Cause.** Lost+found knew only whole copies, so it doubled each file of a stripe. The recording was then coded afresh. A conversion from format 1 first made two more copies.
+- **Fix.** A mover can link stripes where they lie (`maintain/linkstripes.go`). Adoption, a restored version, an ingest that was open, and a copy from lost+found or the trash all do so.
+  A member that is away is listed and left to repair. A segment's index finds a file under any of its names, so that repair is a link once the node is back.
+  A conversion lists sealed rows as lost, and the version then takes up its stripes as any other does.
+- **Cost.** An index of links on each disk, and one more lookup for each file that is made or deleted. An ingest that was open needs two copies of its tail, and new parity for the lap that its pages end in.
+  While three nodes are late, adoption waits for them, until they count as lost. A drain that leaves too few nodes for a code doubles lost+found's stripes, as before.
+- **Tried or left.** A key for each writer of a holding of stripes was designed and dropped, since the index made it needless. Twice the new lookups copied rows out of stripes before they were taken up:
+  through a read's report of damage, and through the conversion's own read. A recording with a stripe beyond its parity still takes up none.
+- **Test.** `store/lost_stripes_test.go`, from `TestARestoreTakesUpStripesWhereTheyLie` on. They check that no file of a piece's size is written.
