@@ -6,3 +6,4 @@
 - **Fix.** Only the piece's own home is replaced. If no node is left for it, it is passed over when the stripe's other pieces will let it be decoded.
 - **Tried or left.** If the nodes that are left all have a slot, and too few of those are of data or have sound parity, the ingest still asks for more nodes.
 - **Test.** `TestTheOriginalHealsStripesThatHaveTooFewNodesForAllTheirFiles`.
+- **What it missed.** Another model tester killed the parity's homes first, so the last free nodes went to parity that could never be made. A piece that has no home and can't be decoded now changes places with such parity. See `TestTheOriginalTakesTheHomeOfParityThatCouldNotBeMade`.

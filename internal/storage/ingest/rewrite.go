@@ -45,7 +45,6 @@ func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.P
 }
 
 // rewriteSealed is rewrite for a piece in a stripe, which needs only its own home. The janitor may then be able to decode the rest.
-// If no node is left for that home, it is enough that the piece can be decoded once the source has restored those that have one.
 func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, groups *placement.Groups, p replica.Piece, data []byte) (err error) {
 	s, group, located := in.versions, groups.Find(p), groups.Locate(p)
 	if gone := s.GoneSlots(group); !slices.Contains(gone, p.Role) {
@@ -53,8 +52,8 @@ func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, group
 	} else if err = s.ResettleSlots(ctx, group, []int{p.Role}, nil); errors.Is(err, version.ErrTooFewNodes) {
 		if s.Files.Serves(located.Copies[0]) { // it is being drained, which awaits a narrower code
 			err = s.Files.Overwrite(ctx, located.Copies[0], data)
-		} else if in.willDecode(ctx, located.Stripe, gone) {
-			err = nil
+		} else {
+			err = in.doWithoutHome(ctx, group, located, gone)
 		}
 	}
 	if err != nil {
@@ -76,20 +75,31 @@ func (in *Ingester) healSpare(ctx context.Context, v *version.Version, p replica
 	}
 }
 
-// willDecode reports whether a stripe that has no homes in some slots will have K members, once each of its other pieces is stored.
-func (in *Ingester) willDecode(ctx context.Context, stripe *replica.Stripe, gone []int) bool {
+// doWithoutHome is for a piece whose stripe has no homes in some slots, and no node for more. It returns nil if the piece can be decoded once the
+// source has restored those that have a home. Otherwise the piece takes the home of some parity that is missing, and it returns ErrRaced.
+func (in *Ingester) doWithoutHome(ctx context.Context, group placement.Housed, p replica.Piece, gone []int) error {
 	var parity []replica.Piece
-	members := 0
-	for role, m := range stripe.Members {
-		if role >= stripe.K {
-			parity = append(parity, stripe.File(role))
+	members, idle := 0, -1
+	for role, m := range p.Stripe.Members {
+		if role >= p.Stripe.K {
+			parity = append(parity, p.Stripe.File(role))
 		} else if !m.Rows || !slices.Contains(gone, role) {
 			members++
 		}
 	}
 	found, err := in.versions.Files.Survey(ctx, parity, replica.ByReread, replica.EveryNode)
-	for _, conditions := range found {
-		members += replica.ReadableCopies(conditions[:1])
+	for i, conditions := range found {
+		if conditions[0].Readable() {
+			members++
+		} else if conditions[0] == replica.Gone && !slices.Contains(gone, parity[i].Role) {
+			idle = parity[i].Role
+		}
 	}
-	return err == nil && members >= stripe.K
+	if err != nil || members >= p.Stripe.K {
+		return err
+	} else if idle < 0 {
+		return version.ErrTooFewNodes
+	}
+	homes := group.Place.Homes
+	return in.versions.ResettleOn(ctx, group, homes.With(p.Role, homes.At(idle)).With(idle, homes.At(p.Role)))
 }

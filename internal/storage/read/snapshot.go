@@ -297,6 +297,7 @@ func (snap *Snapshot) search(ctx context.Context, want func(manifest.Totals) boo
 			held = held[:0]
 			return !stopped
 		}
+		spared := true // until a search for a spare fails. The caller then has rows out of reach in any case
 		var next int64 // all that start before this have been yielded
 		rest := snap.within(func(t manifest.Totals) bool { return t.To > next && want(t) })
 		for {
@@ -310,6 +311,10 @@ func (snap *Snapshot) search(ctx context.Context, want func(manifest.Totals) boo
 					return
 				}
 				next, held = p.Box.From, append(held, snap.locate(at, p))
+				if last := &held[len(held)-1]; spared && snap.store.Files.NeedsSpare(last) {
+					spare := snap.store.Files.FindSpare(ctx, last)
+					last.Copies, spared = slices.Concat(last.Copies, spare), len(spare) > 0
+				}
 			}
 			if failure == nil {
 				release()

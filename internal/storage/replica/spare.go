@@ -22,20 +22,34 @@ func (r *Roster) SparePlaces(p Piece) (all []Copy) {
 	return all
 }
 
-// fetchSpare is the last resort of a read. It asks every node for a piece's spare, and reports whether it could fill parts from that.
-func (s *Store) fetchSpare(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) bool {
+// NeedsSpare reports whether a sealed piece names a spare, and can be neither read nor decoded without it.
+func (s *Store) NeedsSpare(p *Piece) bool {
+	if len(p.Spare) == 0 || slices.ContainsFunc(p.Copies, s.Serves) {
+		return false
+	}
+	holders, _ := s.Holders(p)
+	return !slices.ContainsFunc(holders, func(node int) bool { return s.Reachable(s.Roster(), node) })
+}
+
+// FindSpare asks every node for a piece's spare copies.
+func (s *Store) FindSpare(ctx context.Context, p *Piece) (copies []Copy) {
 	sought := Blob(p.Size)
 	sought.Copies = slices.DeleteFunc(s.Roster().SparePlaces(*p), func(c Copy) bool { return !s.Serves(c) || slices.Contains(p.Copies, c) })
 	found, err := s.Survey(ctx, []Piece{sought}, ByName, EveryNode)
-	var copies []Copy
 	for i, c := range sought.Copies {
 		if err == nil && found[0][i].Readable() {
 			copies = append(copies, c)
 		}
 	}
+	return copies
+}
+
+// fetchSpare is the last resort of a read. It reports whether it could fill parts from a piece's spare.
+func (s *Store) fetchSpare(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) bool {
+	copies := s.FindSpare(ctx, p)
 	if len(copies) == 0 {
 		return false
 	}
-	_, err = s.fetchCopies(ctx, class, copies, sel, parts, detour{})
+	_, err := s.fetchCopies(ctx, class, copies, sel, parts, detour{})
 	return err == nil
 }

@@ -252,3 +252,25 @@ func TestRowsThatCanBeReadHaveNoNegativeMargin(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTheOriginalTakesTheHomeOfParityThatCouldNotBeMade(t *testing.T) {
+	c := newChain(t, 8)
+	c.must(c.sealing("x", true)(c.ctx))
+	c.chores()
+	c.must(c.reads("x", c.first)) // so that node 0 has the pages
+	// The parity has gone to the last two free nodes, and was not made there before a piece was lost too.
+	stripe, v := c.firstStripe(), c.record("x")
+	group := v.Groups.Find(c.pieces("x")[0])
+	homes := group.Place.Homes
+	for node, slot := 0, stripe.K; node < 8; node++ {
+		if !group.Place.Homes.HasNode(node) {
+			homes, slot = homes.With(slot, replica.Site{Segment: node * perNode, Node: node}), slot+1
+		}
+	}
+	c.must(c.stores[0].SetPlace(c.ctx, group.Group, group.Place.MovedTo(homes)))
+	c.lose(stripe.Members[4:]...)
+	c.drain(stripe.Members[4].Node)
+	c.drain(stripe.Members[5].Node)
+	c.retire(someMembers(stripe, 1)[0].Node)
+	c.must(errors.Join(c.resend(c.ctx), c.reads("x", c.first)))
+}

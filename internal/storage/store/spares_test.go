@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // keepsSpare returns nil if a version's spare is to stay for days.
@@ -58,4 +60,22 @@ func (c chained) expectNoticeToFreeNoSpare() {
 		c.soon(func() error { return c.isSealed("y", narrow, false) })
 	}
 	c.must(c.isSealed("x", narrow, true))
+}
+
+func TestAJobIsSentToTheSpareOfRowsThatCannotBeDecoded(t *testing.T) {
+	c := newChain(t, 10)
+	c.must(c.sealing("x", false)(c.ctx))
+	c.append() // so that the spare is another version's
+	pieces := c.pieces("x")
+	at := slices.IndexFunc(pieces, func(p replica.Piece) bool { return p.Copies[0].Node != 0 })
+	p := pieces[at]
+	left := p.Spare[slices.IndexFunc(p.Spare, func(spare replica.Copy) bool { return spare.Node != p.Copies[0].Node })].Node
+	others := slices.DeleteFunc(slices.Clone(p.Stripe.Members), func(m replica.Member) bool { return m.Node == 0 || m.Node == left || m.Copy == p.Copies[0] })
+	c.stopUntilLost(p.Copies[0].Node, others[0].Node, others[1].Node)
+	snap := c.peek("x")
+	for p, err := range snap.Pieces(c.ctx, p.Box.From, p.Box.To) {
+		if holders, _ := snap.Holders(&p); err != nil || !c.stores[0].Files.Roster().IsLive(holders[len(holders)-1]) {
+			t.Errorf("the piece is to be read on nodes %v, or %v", holders, err)
+		}
+	}
 }

@@ -262,15 +262,19 @@ var ErrTooFewNodes = errs.Unavailable.Errorf("there are too few nodes to store t
 
 // ResettleSlots is Resettle for only some of the GoneSlots.
 func (s *Store) ResettleSlots(ctx context.Context, h placement.Housed, gone, within []int) error {
-	g, place := h.Group, h.Place
-	homes, ok := s.ReplaceSites(placement.Housed{Group: g, Place: placement.Place{Homes: place.Homes, Further: place.Further}}, gone, replica.Target{Within: within})
+	homes, ok := s.ReplaceSites(placement.Housed{Group: h.Group, Place: placement.Place{Homes: h.Place.Homes, Further: h.Place.Further}}, gone, replica.Target{Within: within})
 	if !ok && len(gone) > 0 {
 		return ErrTooFewNodes
 	}
-	if homes == place.Homes {
+	return s.ResettleOn(ctx, h, homes)
+}
+
+// ResettleOn is Resettle, given the new homes.
+func (s *Store) ResettleOn(ctx context.Context, h placement.Housed, homes placement.Slots) error {
+	if homes == h.Place.Homes {
 		return nil
 	}
-	conds, ops := PlaceChanges(map[placement.Group]placement.Place{g: place.MovedTo(homes)})
+	conds, ops := PlaceChanges(map[placement.Group]placement.Place{h.Group: h.Place.MovedTo(homes)})
 	for _, node := range homes.Nodes() {
 		ops = append(ops, Audit(node)...)
 	}
