@@ -27,7 +27,7 @@ type extent struct {
 // rangeFunction makes NAME(signal, args..., [start], [count]). A range may reach
 // past the end of the signal. read is not called for an empty one.
 func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read func(r *reader, e extent, args []any, each func(T) bool) error) *view {
-	t := query.Table{Name: name, Args: append([]pg.Column{signalArg}, args...), Required: 1 + len(args)}
+	t := query.Table{Name: name, Args: append([]pg.Column{signalArg}, args...), Required: 1 + len(args), Defaults: map[string]int64{"start": 0}}
 	t.Args = append(t.Args, pg.Column{Name: "start", Type: pg.Int8}, pg.Column{Name: "count", Type: pg.Int8})
 	return newView(t, cs, func(r *reader, request query.Request, each func(T) bool) error {
 		snap, err := r.timed(request.Args[0].(string))
@@ -37,7 +37,7 @@ func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read fun
 		if snap.Kind == signal.Pulses {
 			return errs.Invalid.Errorf("%s is a table of pulses, and has no samples: use pulses()", snap.Ref())
 		}
-		start, _ := request.Args[t.Required].(int64)
+		start := request.Args[t.Required].(int64)
 		count, counted := request.Args[t.Required+1].(int64)
 		if start < 0 || count < 0 {
 			return errs.Invalid.Errorf("the start and the count of %s must not be negative", t.Signature())

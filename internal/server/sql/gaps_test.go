@@ -38,6 +38,7 @@ func (s site) gaps(t *testing.T) {
 	for _, rows := range []string{"samples('lossy.p')", "power('lossy.p', 0.001)", "gaps('lossy.p')", "subints('lossy.p')"} {
 		db.expect("0", "SELECT count(*) FROM "+rows+" WHERE abs(recording_time - time) > 1e-9")
 	}
+	db.expect("0", "SELECT count(*) FROM samples('lossy.p', (SELECT max(sample) FROM samples('lossy.p') WHERE weight < 0), 4)")
 	db.expect("12", "SELECT count(DISTINCT utc) FROM samples('lossy.p')")
 	db.expect("0.01", "SELECT seconds FROM signals WHERE name = 'lossy.p'")
 

@@ -252,7 +252,7 @@ func (table *Table) Signature() string {
 }
 
 // tableArguments compiles arguments by position and then by name. Those left
-// out are NULL.
+// out have their defaults, or else are NULL.
 func (t *translator) tableArguments(table *Table) []value {
 	args, next := make([]value, len(table.Args)), 0
 	misfit := func() { t.Fail(pg.NoFunction, "the arguments do not fit %s", table.Signature()) }
@@ -274,8 +274,8 @@ func (t *translator) tableArguments(table *Table) []value {
 	for i, arg := range args {
 		if arg.sql == "" && i < table.Required {
 			misfit()
-		} else if arg.sql == "" && table == Series {
-			args[i] = t.constant(pg.Int4, int64(1))
+		} else if usual, has := table.Defaults[table.Args[i].Name]; arg.sql == "" && has {
+			args[i] = t.constant(pg.Int4, usual)
 		}
 		args[i] = cmp.Or(args[i], t.constant(pg.Unknown, nil))
 	}
@@ -286,14 +286,12 @@ func (t *translator) tableArguments(table *Table) []value {
 // Series is generate_series, which every schema has.
 var Series = &Table{
 	Name: "generate_series", Columns: []pg.Column{{Name: "generate_series", Type: pg.Int8}}, Required: 2,
-	Args: []pg.Column{{Name: "start", Type: pg.Int8}, {Name: "stop", Type: pg.Int8}, {Name: "step", Type: pg.Int8}},
+	Args:     []pg.Column{{Name: "start", Type: pg.Int8}, {Name: "stop", Type: pg.Int8}, {Name: "step", Type: pg.Int8}},
+	Defaults: map[string]int64{"step": 1},
 }
 
 func series(args []any) Rows {
 	return func(yield func([]any, error) bool) {
-		if args[2] == nil {
-			return
-		}
 		n, stop, step := args[0].(int64), args[1].(int64), args[2].(int64)
 		if step == 0 {
 			yield(nil, pg.BadParameter.Errorf("step size cannot equal zero"))

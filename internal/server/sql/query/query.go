@@ -35,6 +35,8 @@ type Table struct {
 	// Args are a function's arguments, of which the first Required must be given.
 	Args     []pg.Column
 	Required int
+	// Defaults stand for some that are left out. The rest are then NULL. A NULL for one that is required, or has a default, gives no rows.
+	Defaults map[string]int64
 }
 
 // Request asks for the rows of a table.

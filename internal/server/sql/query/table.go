@@ -125,13 +125,19 @@ func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 		if value.Type() != sqlite3.BLOB { // which is how nullArgument passes NULL
 			request.Args[arg] = load(value, typ)
 		}
-		if request.Args[arg] == nil && (c.Keys != nil || arg < c.Required) {
+		if request.Args[arg] == nil && (c.Keys != nil || c.needs(arg)) {
 			return nil
 		}
 	}
 	c.args = request.Args
 	c.next, c.stop = iter.Pull2(c.run.rows(request))
 	return c.Next()
+}
+
+// needs reports whether a function has no rows if one of its arguments is NULL.
+func (table *Table) needs(arg int) bool {
+	_, hasDefault := table.Defaults[table.Args[arg].Name]
+	return arg < table.Required || hasDefault
 }
 
 func (c *cursor) Next() (err error) {
