@@ -50,6 +50,11 @@ func checkAmendable(key, value string, was signal.Meta, d api.Derivation) error 
 		if value != "" || !present {
 			return errs.Invalid.Errorf("the key %s is read only at ingest: change who may read a signal with `chirpdb set`", key)
 		}
+	case antennaKey.MatchString(key) && value != stored && (d.MayBe(api.DADA) || d.MayBe(api.GUPPI)):
+		f := fields{values: map[string]string{key: value}}
+		if f.requireOneAntenna(was); f.err != nil {
+			return errs.Invalid.Errorf("%s=%.40s says that the file had several antennas or beams, and it was read as one: ingest it again with that key", key, value)
+		}
 	case guppiNames[key] != "" && d.MayBe(api.GUPPI) && (value != "" || !present):
 		return errs.Invalid.Errorf("GUPPI's %s is kept as %s: amend that", key, guppiNames[key])
 	case (dadaStructure[key] || guppiStructure[key]) && (value != "" || !present), // no reader keeps one that it has read

@@ -144,6 +144,17 @@ func TestTheUsualSlipsCanBeAmended(t *testing.T) {
 	}
 }
 
+func TestAnAmendmentTakesNoKeyThatWouldHaveTheFileReadOtherwise(t *testing.T) {
+	files := amendables(t)
+	for name, keys := range map[string][]string{"DADA with options": {"NBEAM", "NANT"}, "GUPPI": {"NBEAM", "NANTS"}} {
+		for _, key := range keys {
+			if _, err := files[name].amend(files[name].ingest(t), Overrides{Header: map[string]string{key: "2"}}); err == nil || !strings.Contains(err.Error(), "again") {
+				t.Errorf("%s, with %s=2: %v", name, key, err)
+			}
+		}
+	}
+}
+
 // An earlier release's recording, a load and a join don't say how their rate and start were worked out.
 func TestAnAmendmentAsksForWhatItCannotWorkOut(t *testing.T) {
 	m := randomCodes(1, 8, 1, 1, 2, 8).meta(signal.Voltage, 16)
