@@ -215,7 +215,8 @@ def test_lazy_samples_keep_their_dm(db, name, noise):
         assert db.ingest(f"{name}.{way}", lazy).info["dedispersed"] == clean.info["dedispersed"]
     x = clean.to_dask(64)
     parts = x[100:900, 0], x[[1, 500, 7]], x.blocks[1], x.partitions[2:4], x.vindex[[1, 500], 0, 0]
-    for i, part in enumerate([*parts, clean.to_xarray().isel(sample=slice(9, 99))]):
+    loaded = clean.to_xarray().load()
+    for i, part in enumerate([*parts, clean.to_xarray().isel(sample=slice(9, 99)), loaded, loaded[9:99]]):
         assert db.ingest(f"{name}.{i}", part, **BAND).info["dedispersed"] == clean.info["dedispersed"]
     rechunked = db.ingest(f"{name}.rechunked", clean.to_dask(64).rechunk(100))
     assert (rechunked.start, rechunked.header) == (clean.start, clean.header)

@@ -105,6 +105,8 @@ def test_an_append_that_closed_unheard_is_not_added_again(db, cluster, name, mon
         (["a"], {}),
         (np.zeros((2, 2, 2, 3)), {}),
         ([1, 1e300], {}),
+        ([0, -1e-50], {}),
+        ([1e-42j], {}),
         ([2**24 + 1], {}),
         (np.array([2**63 - 1]), {}),
         (np.array([2**32 - 1], ">u4"), {}),

@@ -31,6 +31,7 @@ from .ingest import (
     share_a_clock,
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
+from .lazy import dedispersion_in
 from .many import Jobs, submit_all
 from .origin import origin_of, privacy_of
 from .progress import Progress, reporter
@@ -363,6 +364,8 @@ class Client:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
+        elif stated := dedispersion_in(data):
+            described["header"] = described.get("header", {}) | stated
         source = Source(data)
         privacy = privacy_of([signal for signal in (given_like, fetched_from) if signal is not None], self._cluster)
         if model is None and whole:

@@ -104,15 +104,20 @@ class Source:
         """Check and hash every sample, so that only the very same array can resume an ingest."""
         step = max(1, CHUNK_BYTES // self.step_bytes)
         digests = dict.fromkeys(range(0, self.samples, step), b"")
+        peaks: list[Any] = []
 
         def digest(start: int) -> None:
             values = self._convert(start, start + step)
             if self._stored.kind != "i" and not np.isfinite(values.view("<f4")).all():
                 raise errors.Invalid("the array has a NaN or an infinity: replace them, as with np.nan_to_num(data)")
             _check_exact(self._array[start : start + step], values)
+            if self._array.dtype.kind in "fc" and self._array.dtype.itemsize > self._stored.itemsize:
+                peaks.append(_peak(self._array[start : start + step], values))
             digests[start] = hashlib.sha256(values.data).digest()
 
         in_parallel(digest, list(digests), PARALLEL)
+        if 0 < max(peaks, default=0) < np.finfo(np.float32).smallest_normal:
+            raise errors.Invalid("all the array's values are too small for float32: scale it up")
         described = json.dumps(description, sort_keys=True, default=str).encode()
         return hashlib.sha256(described + b"".join(digests.values())).hexdigest()
 
@@ -128,6 +133,12 @@ class Source:
             values = self._convert(at, min(at + tile, stop))
             rows[:, at - start :][:, :tile] = values.reshape(len(values), -1).view(sample).T
         return rows.data.cast("B")
+
+
+def _peak(given: NDArray[Any], stored: NDArray[Any]) -> Any:
+    """Return about the largest magnitude. The wider numbers are read only if float32 has made them all 0."""
+    parts = stored.view("<f4")
+    return max(parts.max(), -parts.min()) or np.abs(given).max()
 
 
 def _check_exact(given: NDArray[Any], stored: NDArray[Any]) -> None:
@@ -270,9 +281,10 @@ def _restore(cluster: Cluster, source: Source, begun: dict[str, Any]) -> dict[st
     _send_lost(cluster, source, {"name": begun["name"], "version": begun["version"]}, begun)
     stored = Signal(cluster, cluster.call("GET", "/v1/signal", name=f"{begun['name']}@{begun['version']}"))
     if (end := begun["stored"][-1]["to"]) < source.samples:
+        said = stored.ref if begun.get("intact") else f"the lost rows of {stored.ref} are stored again, but it"
         raise errors.Exists(
-            f"the lost rows of {stored.ref} are stored again, but it was closed after {end} samples of this array, "
-            "which has more: to store them all, choose another name"
+            f"{said} was closed after {end} samples of this array, which has more: "
+            "to store them all, choose another name"
         )
     _check_no_holes(stored, begun.get("base", 0), source.samples)
     return stored.info

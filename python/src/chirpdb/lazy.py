@@ -55,6 +55,12 @@ def unwrapped(data: Any) -> Any:
     return data.data if isinstance(data, labelled) else data
 
 
+def dedispersion_in(data: Any) -> dict[str, str]:
+    """Return the keys with which a DataArray's attrs state a DM. They outlast its `load`, which forgets the signal."""
+    attrs = data.attrs if unwrapped(data) is not data else {}
+    return {key: str(value) for key, value in attrs.items() if str(key).startswith("DEDISPERSED_")}
+
+
 def compute_from(array: Any, stand_in: object) -> Any:
     """Compute a selection as if it were of something else than what it reads."""
     import dask.array
