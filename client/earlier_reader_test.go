@@ -2,27 +2,28 @@ package client_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 // These tests store a file as an earlier release read it, and then give it as this one reads it.
 
 // loseAllRows deletes every copy of every piece, and leaves the manifests, which are smaller.
-func loseAllRows(t *testing.T, cluster *clustertest.Cluster) {
+func loseAllRows(t *testing.T, cluster *clustertest.Cluster) { loseFilesOver(t, cluster, 32<<10) }
+
+func loseFilesOver(t *testing.T, cluster *clustertest.Cluster, size int64) {
 	t.Helper()
 	var paths []string
 	_ = filepath.WalkDir(cluster.Dir, func(path string, _ os.DirEntry, _ error) error { // other files come and go meanwhile
-		if info, err := os.Stat(path); err == nil && info.Size() > 32<<10 && len(info.Name()) == len("0123456789abcdef-0123456789abcdef") && info.Name()[16] == '-' {
+		if info, err := os.Stat(path); err == nil && info.Size() > size && len(info.Name()) == len("0123456789abcdef-0123456789abcdef") && info.Name()[16] == '-' {
 			paths = append(paths, path)
 		}
 		return nil
@@ -54,11 +55,22 @@ func vdifFrames(count int, seed byte) (frames [][]byte) {
 
 func vdifSource(t *testing.T, frames [][]byte, invalid ...int) client.Source {
 	t.Helper()
+	return vdifFrom(t, func(path string, data []byte) error { return os.WriteFile(path, data, 0o600) }, frames, invalid...)
+}
+
+func pipeTo(path string, data []byte) error {
+	err := syscall.Mkfifo(path, 0o600)
+	go func() { _ = os.WriteFile(path, data, 0o600) }() // its reader would find it short
+	return err
+}
+
+func vdifFrom(t *testing.T, write func(string, []byte) error, frames [][]byte, invalid ...int) client.Source {
+	t.Helper()
 	data, path := slices.Concat(frames...), filepath.Join(t.TempDir(), "scan.vdif")
 	for _, i := range invalid {
 		data[i*len(frames[0])+3] |= 0x80
 	}
-	expect(t, os.WriteFile(path, data, 0o600), nil)
+	expect(t, write(path, data), nil)
 	r, err := client.OpenRecording([]string{path}, client.Overrides{FreqMHz: 1400, BWMHz: 4, NPol: 1, Rate: 1000 * vdifSamples})
 	expect(t, err, nil)
 	t.Cleanup(func() { _ = r.Close() })
@@ -93,11 +105,33 @@ func TestAnIngestThatLeftOutInvalidEndsCanBeRepeated(t *testing.T) {
 		expect(t, second(c.Ingest(ctx, "new", whole, client.IngestOptions{})), nil)
 	}
 	expect(t, second(c.Ingest(ctx, "old", vdifSource(t, frames[2:19]), client.IngestOptions{})), nil)
-	_, err := c.Ingest(ctx, "old", whole, client.IngestOptions{})
-	if err != nil && !errors.Is(err, client.ErrExists) {
-		t.Fatal(err)
+	info, err := c.Ingest(ctx, "old", whole, client.IngestOptions{Saved: func(b client.Batch) {
+		if !b.Earlier {
+			t.Errorf("%+v is said to be new", b)
+		}
+	}})
+	if expect(t, err, nil); info.Version != 1 {
+		t.Errorf("the repeat made %s", info.Ref())
 	}
-	knownbug.Expect(t, "some sources that an earlier release stored are not known again", err)
+	expect(t, second(c.Ingest(ctx, "old", vdifFrom(t, pipeTo, frames, 0, 1, 19), client.IngestOptions{})), nil)
+	for _, other := range []client.Source{vdifFrom(t, pipeTo, frames, 0, 1), vdifSource(t, vdifFrames(20, 2), 0, 1, 19), vdifSource(t, frames, 0, 1), vdifSource(t, frames, 0, 19)} {
+		expect(t, second(c.Ingest(ctx, "old", other, client.IngestOptions{})), client.ErrExists)
+	}
+	expect(t, second(c.Ingest(ctx, "old", whole, client.IngestOptions{Access: client.Access{Project: "@owner"}})), client.ErrExists)
+}
+
+func TestAnOriginalWithInvalidEndsReplacesALostManifest(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 3, 1)
+	ctx, c, frames := t.Context(), cluster.Client(), vdifFrames(20, 1)
+	stored, err := c.Ingest(ctx, "old", vdifSource(t, frames[3:19], 5), client.IngestOptions{})
+	expect(t, err, nil)
+	loseFilesOver(t, cluster, 0)
+	again, err := c.Ingest(ctx, "old", vdifSource(t, frames, 0, 1, 2, 8, 19), client.IngestOptions{})
+	if expect(t, err, nil); again.Version != 2 || again.Checksum != stored.Checksum || !slices.Equal(again.Gaps, stored.Gaps) {
+		t.Errorf("it is stored again as %+v, and was %+v", again, stored)
+	}
+	expect(t, second(c.Check(ctx, "old")), nil)
 }
 
 func TestTheLastBitOfARateMakesNoOtherSignal(t *testing.T) {

@@ -51,7 +51,8 @@ type Source struct {
 	// mostBatchSamples is as in api.IngestRequest.
 	mostBatchSamples int64
 	// leadingGap and trailingGap are as in a Recording. A signal that lacks only those samples has all of the source.
-	leadingGap, trailingGap int64
+	leadingGap  int64
+	trailingGap *int64
 	// weights is as a Recording's ReadWeights.
 	weights func(dst []byte, from, to int64) error
 }
@@ -64,12 +65,31 @@ func (s Source) rows() int {
 	return s.Meta.Streams()
 }
 
+// withoutEndGaps returns the source as release 0.3.0.dev0 and those before it read it, and whether that differs.
+func (s Source) withoutEndGaps() (Source, bool) {
+	lead, trail, read := s.leadingGap, *cmp.Or(s.trailingGap, new(int64)), s.Read
+	s.leadingGap, s.trailingGap = 0, nil
+	if s.derived.Skipped == 0 {
+		s.derived.Epoch = s.Meta.Start
+	}
+	s.derived.Skipped += lead
+	s.Meta.Start, s.Meta.Samples = s.Meta.Start.AddSamples(lead, s.Meta.Rate), max(0, s.Meta.Samples-lead-trail)
+	s.Read = func(dst []byte, from, to int64) (int64, []Gap, error) {
+		n, gaps, err := read(dst, from+lead, to+lead)
+		for i := range gaps {
+			gaps[i].From, gaps[i].To = gaps[i].From-lead, gaps[i].To-lead
+		}
+		return n, gaps, err
+	}
+	return s, lead+trail > 0
+}
+
 // OpenRecording reads the headers of one observation's files.
 func OpenRecording(paths []string, o Overrides) (*Recording, error) { return format.Open(paths, o) }
 
 // FromRecording returns the samples of a recording.
 func FromRecording(r *Recording) Source {
-	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, derived: r.Derived, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: r.TrailingGap, weights: r.ReadWeights}
+	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read, derived: r.Derived, mostBatchSamples: r.MostBatchSamples, leadingGap: r.LeadingGap, trailingGap: &r.TrailingGap, weights: r.ReadWeights}
 }
 
 // FromBytes returns samples that lie in memory, stream by stream. Equal samples
@@ -145,6 +165,11 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		var err error
 		r.Last = new(begun.Last)
 		if begun, err = call[api.Ingest](ctx, c, brief, post("/v1/ingest", r)); err != nil {
+			if inner, has := source.withoutEndGaps(); has && !o.Append && errors.Is(err, errs.Exists) { // it may replace a lost manifest
+				if info, other := c.Ingest(ctx, name, inner, o); !errors.Is(other, errs.Exists) {
+					return info, other
+				}
+			}
 			return SignalInfo{}, err
 		}
 	}
@@ -270,20 +295,20 @@ func (in *ingest) checkWhole() error {
 		return nil
 	}
 	end := in.Stored[len(in.Stored)-1].To
-	more := end < in.source.Meta.Samples-in.source.trailingGap
-	if in.source.Meta.Samples == 0 {
-		b, err := in.read(end, in.BatchSamples)
+	length := cmp.Or(in.source.Meta.Samples, end)
+	for mayBeGap := in.source.Meta.Samples == 0; mayBeGap; { // a pipe's trailing gap is known only at its end
+		b, err := in.read(length, in.BatchSamples)
 		if err != nil {
 			return err
 		}
 		b.buffer.Release()
-		more = b.Samples > 0
+		length, mayBeGap = length+b.Samples, b.Samples == in.BatchSamples && len(b.Gaps) > 0
 	}
-	if !more && in.leftOut.Load() == 0 {
+	if length-*cmp.Or(in.source.trailingGap, new(int64)) <= end && in.leftOut.Load() == 0 {
 		return nil
 	}
 	kept := end - in.leftOut.Load()
-	if slices.ContainsFunc(in.Stored, func(s api.Stretch) bool { return s.Resend }) {
+	if !in.Intact && slices.ContainsFunc(in.Stored, func(s api.Stretch) bool { return s.Resend }) {
 		return errs.Exists.Errorf("the lost rows of %s are stored again, but it was closed after %d samples of this source, which has more: to store them all, choose another name", in.Ref, kept)
 	}
 	return errs.Exists.Errorf("%s was closed after %d samples of this source, which has more: drop it and ingest the source again, or choose another name", in.Ref, kept)
@@ -445,6 +470,7 @@ func (in *ingest) tell(b batch, earlier bool) {
 	if in.saved != nil {
 		in.mu.Lock()
 		defer in.mu.Unlock()
+		earlier = earlier || in.Intact
 		in.saved(Batch{in.Ref, b.from, b.from + b.Samples, earlier, b.Again != nil && !earlier})
 	}
 }

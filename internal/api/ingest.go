@@ -81,6 +81,8 @@ type Ingest struct {
 	Base int64 `json:"base,omitempty"`
 	// Stored is what the signal holds of this source already.
 	Stored []Stretch `json:"stored,omitempty"`
+	// Intact says that none of that is lost, so what is to be sent again will only be compared.
+	Intact bool `json:"intact,omitempty"`
 }
 
 // Stretch is samples [From, To) of a source, in every stream.

@@ -48,3 +48,8 @@ Two ways round that were weighed, and neither keeps the promise:
 - **Short-lived certificates for nodes.** That leaves the time until the expiry, and puts the authority's key on the nodes.
 
 The default string has no password. `TestAsyncpgKeepsAPasswordInItsStringFromAWithdrawnNode` stays as an expected failure.
+
+A second model checked the argument, and it holds while the user's files stay as they are. It weighed two more ways, and built neither:
+
+- **A decoy password where asyncpg looks first, and a certificate beside it.** The string with a password is for machines that have no key, so asyncpg could not log in there.
+- **Have the command rewrite `ca.pem` when it learns of a withdrawal.** It lacks the authority's key and the sound nodes' certificates, which JDBC needs. The cluster would have to hand out the file, which is a new protocol, and helps nobody who runs only SQL.

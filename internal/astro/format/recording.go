@@ -153,7 +153,8 @@ func (r *Recording) Read(dst []byte, from, to int64) (n int64, gaps []signal.Gap
 	if to, err = r.samples.reach(to); err != nil || to <= from {
 		return 0, nil, err
 	}
-	if from < 0 || from%8 != 0 && (from-r.LeadingGap)%8 != 0 {
+	goesOn := r.Pipe && from == r.next && r.Derived.Format == api.VDIF // its TrailingGap may begin at any frame
+	if from < 0 || from%8 != 0 && (from-r.LeadingGap)%8 != 0 && !goesOn {
 		return 0, nil, errs.Invalid.Errorf("a batch cannot start at sample %d: use a multiple of 8", from)
 	}
 	if r.Pipe {

@@ -102,11 +102,11 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 	if err != nil {
 		return api.Ingest{}, refusal
 	}
-	offer, err := in.offerHealingOf(ctx, caller, v, r, refusal)
+	offer, err := in.offerHealingOf(ctx, caller, v, r, refusal, in.mayRepeat(latest, r))
 	if latest.IsAmendment() && errors.Is(err, refusal) { // the source may have either description
 		amended := *v
 		amended.Meta = latest.Meta
-		offer, err = in.offerHealingOf(ctx, caller, &amended, r, err)
+		offer, err = in.offerHealingOf(ctx, caller, &amended, r, err, false)
 	}
 	if err == nil {
 		offer.Ref = latest.Ref() // the version with the rows may be in the trash
@@ -134,7 +134,7 @@ func (in *Ingester) offerHealingBefore(ctx context.Context, caller api.Caller, l
 			continue
 		}
 		v = earlier
-		offer, err := in.offerHealingOf(ctx, caller, v, r, refusal)
+		offer, err := in.offerHealingOf(ctx, caller, v, r, refusal, false)
 		if offer.Ref = ref; v.Dropped { // which takes no batch
 			offer.Ref = latest
 		}
@@ -145,9 +145,15 @@ func (in *Ingester) offerHealingBefore(ctx context.Context, caller api.Caller, l
 	return api.Ingest{}, refusal
 }
 
-func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *version.Version, r api.IngestRequest, refusal error) (api.Ingest, error) {
+// offerHealingOf is offerHealing for one version. If repeat is set, it asks for that one's last scan even if none of it is lost.
+func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *version.Version, r api.IngestRequest, refusal error, repeat bool) (api.Ingest, error) {
 	if v.Ingest == nil || !caller.Owns(v.Owner) || !mayRestore(v.Meta, r.Meta) {
 		return api.Ingest{}, refusal
+	}
+	if repeat && !r.Append { // this node may remember a page that is lost, and the source must then make a new version
+		if copies, err := in.versions.LostPage(ctx, v.All(), v.Groups); copies != nil && err == nil {
+			return api.Ingest{}, refusal
+		}
 	}
 	scans, err := in.scansLike(ctx, v, r)
 	if err == nil {
@@ -165,19 +171,36 @@ func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *ve
 		if err != nil {
 			return api.Ingest{}, err
 		}
-		if !slices.ContainsFunc(stored, func(st api.Stretch) bool { return !st.Blank && (st.Resend || gaps && len(scans) == 1) }) {
+		lost := slices.ContainsFunc(stored, func(st api.Stretch) bool { return !st.Blank && (st.Resend || gaps && len(scans) == 1) })
+		if !lost && (!repeat || scan.base != v.Ingest.Base) {
 			continue
 		}
 		batch := stored[0].To
 		for i, st := range stored {
 			stored[i].From, stored[i].To, stored[i].Resend = st.From+scan.skipped, st.To+scan.skipped, !st.Blank
 		}
-		return api.Ingest{BatchSamples: batch, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base - scan.skipped, Stored: stored}, nil
+		return api.Ingest{BatchSamples: batch, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base - scan.skipped, Stored: stored, Intact: !lost}, nil
 	}
 	if gaps {
 		return api.Ingest{}, fmt.Errorf("the lost gaps of %s are stored again, but %w", v.Ref(), refusal)
 	}
 	return api.Ingest{}, refusal
+}
+
+// mayRepeat reports whether a request may be the one that made a version, with its source as another release reads it. Only the samples can then tell.
+func (in *Ingester) mayRepeat(v *version.Version, r api.IngestRequest) bool {
+	was := v.Ingest
+	if was == nil || v.Open || v.IsJoin() || r.RestoreFrom > 0 || r.Append != (was.Scan > 0) || r.Append && r.Meta.Start == (signal.Time{}) {
+		return false
+	}
+	if was.Release == api.Release && r.LeadingGap == 0 || !mayRestore(v.Meta, r.Meta) {
+		return false
+	}
+	// scansLike compares the start and the length, without any gaps at the ends.
+	if r.Meta.Samples, r.Meta.Dedispersed = was.Total, v.Dedispersed; r.LeadingGap > 0 {
+		r.Meta.Start = v.Start.AddSamples(was.Base, v.Rate)
+	}
+	return resumableAs(&v.Record, r) == nil && in.sameTerms(v.Signal, r) == nil
 }
 
 // mayRestore reports whether a source is enough like a signal for their checksums to be compared. An earlier release stored
@@ -207,7 +230,7 @@ func (in *Ingester) replaceable(ctx context.Context, caller api.Caller, latest *
 		return nil, err
 	}
 	like := func(v *version.Version) bool {
-		return difference(v.Meta, r.Meta) == "" && v.Start == r.Meta.Start && (r.Meta.Samples == 0 || r.Meta.Samples == v.Samples)
+		return mayRestore(v.Meta, r.Meta) && math.Abs(v.Start.Sub(r.Meta.Start)) < 1e-12 && (r.Meta.Samples == 0 || r.Meta.Samples == v.Samples)
 	}
 	if oneSource := v.Ingest != nil && v.Ingest.Scan == 0 && v.Ingest.Source != ""; !oneSource || !like(latest) && !like(v) {
 		return nil, nil

@@ -248,7 +248,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	if r.Derived.Known() {
 		v.Derived = r.Derived
 	}
-	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Noted: true}
+	v.Ingest = &version.Ingest{Source: r.Source, Release: api.Release, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Noted: true}
 	if r.MostBatchSamples > 0 {
 		v.Ingest.BatchSamples = min(v.Ingest.BatchSamples, r.MostBatchSamples)
 	}

@@ -86,6 +86,8 @@ func (r *Record) UnchangedSince(seen int64) error {
 // Ingest is the part of a record that only ingested versions have.
 type Ingest struct {
 	Source string `json:"source"`
+	// Release is the one that began it, from 0.4.0.dev1 on. Another may give the same source another fingerprint.
+	Release string `json:"release,omitempty"`
 	// Asked is the distribution at the start. The rows may have moved since.
 	Asked api.Distribution `json:"asked"`
 	// Scan counts the ingests before this one, which left Base samples in Blocks pieces.
