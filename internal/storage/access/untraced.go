@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -43,7 +44,8 @@ func (all records) suspects(ids []string) suspects {
 	for _, id := range ids {
 		if r := all.present(id); r.Project != "" {
 			r.ChosenAt = all.chosenAt(id)
-			byAccess[r.Access.String()] = append(byAccess[r.Access.String()], r)
+			access := fmt.Sprint(r.Access)
+			byAccess[access] = append(byAccess[access], r)
 		}
 	}
 	var lists suspects
