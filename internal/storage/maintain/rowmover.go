@@ -227,7 +227,7 @@ func (m *rowMover) addLost(w *version.Mover, p replica.Piece, to placement.Place
 		if !ok {
 			return errs.Unavailable.Errorf("%w", errNoNode)
 		}
-		homes, to.Target.Kept[role] = append(homes, home), &replica.Copy{Site: home}
+		homes, to.Kept[role] = append(homes, home), &replica.Copy{Site: home}
 	}
 	p.Gen = to.Gen
 	return w.Add(w.Lost(p, homes))

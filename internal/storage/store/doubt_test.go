@@ -319,8 +319,25 @@ func TestARestoreBringsOnACensus(t *testing.T) {
 
 func TestTheAuditOfANodeThatIsCutOffWaitsForIt(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4).withTwoCopies()
-	c.paired("x", small(1))
+	if risk := newCluster(t, 4).withTwoCopies().riskAfterCutInAudit(); risk.SingleRows != 8 {
+		t.Errorf("once it is back, and still empty, the risk is %+v", risk)
+	}
+}
+
+func TestTheAuditOfANodeThatIsCutOffWaitsForItDespiteThirdCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	risk := c.riskAfterCutInAudit()
+	if health, err := c.stores[0].Health(c.ctx); err != nil || risk.SingleRows != 0 || health.Weakened+len(health.Unnoted) != 1 || !slices.Contains(health.Auditing, 3) {
+		t.Errorf("once it is back, and still empty, health is %+v, %v", health, err)
+	}
+}
+
+// riskAfterCutInAudit empties a home of x, cuts it off before it has been given anything, and brings it back.
+func (c *cluster) riskAfterCutInAudit() api.AtRisk {
+	if c.paired("x", small(1)); !c.twoCopies {
+		c.widen()
+	}
 	c.maintain(3, time.Hour) // so that nothing is rebuilt
 	c.wipe(3)
 	c.refuse(3, "/node/maintain/offer", func() bool { return true })
@@ -335,9 +352,7 @@ func TestTheAuditOfANodeThatIsCutOffWaitsForIt(t *testing.T) {
 	c.eventually(func() error {
 		return errIf(!c.stores[0].Files.Roster().IsLive(3) || !c.stores[0].Files.Reachable(c.stores[0].Files.Roster(), 3))
 	})
-	if risk := c.riskOf("x"); risk.SingleRows != 8 {
-		t.Errorf("once it is back, and still empty, the risk is %+v", risk)
-	}
+	return c.riskOf("x")
 }
 
 func TestANodeIsNotSparedIfItsPartnerFallsSilentMeanwhile(t *testing.T) {

@@ -295,3 +295,22 @@ func TestMaintenanceIsRefusedIfAnotherNodeFailsDuringTheCheck(t *testing.T) {
 		})
 	}
 }
+
+// A third copy gives way when its room is needed, so no stop may count on it.
+func TestAThirdCopyMakesNoNodeSafeToStop(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).withThree()
+	s := c.stores[0]
+	c.must(errors.Join(s.Spare(c.ctx, 1, nil), s.Spare(c.ctx, 2, nil)))
+	c.refusedFor(errs.Conflict, "x@1", s.Spare(c.ctx, 1, []int{3}))
+	for _, failed := range []bool{true, false} {
+		c.must(c.members.Views[3].SetFailed(c.ctx, 6, failed))
+		if c.eventually(func() error { return errIf(s.Files.Roster().Failed[6] != failed) }); failed {
+			c.refusedFor(errs.Conflict, "failed", s.Spare(c.ctx, 1, nil))
+		}
+	}
+	c.commit(maintain.AskAudit(3)...)
+	c.refusedFor(errs.Conflict, "catching up", s.Spare(c.ctx, 1, nil))
+	c.stop(3)
+	c.refusedFor(errs.Conflict, "x@1", s.Spare(c.ctx, 1, nil))
+}

@@ -476,7 +476,7 @@ func TestTheMarginsLeaveOutHomesThatAreKnownToLackFiles(t *testing.T) {
 	c.lose(c.fullStripe().Members[3:]...)
 	c.run().soon(func() error {
 		health, err := c.stores[0].Health(c.ctx)
-		return errors.Join(err, errIf(health.BytesByMargin[-1] == 0))
+		return errors.Join(err, errIf(health.BytesByMargin[0] == 0)) // the three pieces that are left
 	})
 }
 
