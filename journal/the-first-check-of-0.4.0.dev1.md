@@ -28,8 +28,8 @@ Five could not tell: two do the same on 0.4.0.dev0, two missed the moment that t
 - A NULL start in `samples()` means 0. `to_xarray().load()` loses the DM at an ingest. float64 values of 1e-50 are stored as zeros.
 - `amend` takes a few keys that an ingest refuses, such as `NBEAM=2`.
 - A search that was priced at 418 MiB, and peaks at 360, is refused with 400 MiB free.
-- Status can print a margin of -3 for stripes that lack parity, though every row is readable.
-- One of two runs of a tester's load on appended recordings was "not repaired after drain".
+- Status could print a margin of -3 for stripes that lack parity, though every row was readable. That is [fixed](bugs/readable-rows-had-a-negative-margin.md).
+- One of two runs of a tester's load on appended recordings was "not repaired after drain". It did not recur in ten drains under that load, and is not traced.
 
 ## What the fixes cost the main job
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -122,6 +123,22 @@ var adminScenarios = map[string]scenario{
 		up()
 		s.maintain(second)
 		s.Administer("ending maintenance", func(c *client.Client) error { _, err := c.EndMaintenance(s.life, second); return err })
+		s.awaitClear()
+	},
+	"cut-in-audit": func(s *stage) { // of an empty node, for long enough that it counts as down
+		first, _ := s.stockPair()
+		s.age()
+		defer s.slowCopies()()
+		s.wipe(first)()
+		for tries := 0; tries < 1000 && s.catalogNow()[fmt.Sprint("table/empty/", first)] == nil; tries++ {
+			time.Sleep(tick / 10)
+		}
+		heal := s.network.cut(cut{machine: first})
+		s.countOut()
+		time.Sleep(20 * tick)
+		heal()
+		time.Sleep(5 * tick) // so that no survey of a node in doubt finds out what it lacks
+		s.begin()
 		s.awaitClear()
 	},
 	"replace-node": func(s *stage) {

@@ -26,6 +26,7 @@ func (s *stage) finish(buffers int64) {
 	s.awaitMargins()
 	s.awaitDecodable()
 	if s.catalogNow()[catalog.RestoredKey] != nil {
+		s.expectOnlyForgotten()
 		s.Administer("purging lost+found", func(c *client.Client) error { return c.PurgeFound(s.life) })
 	}
 	if s.work.Finish(); s.missed() {
@@ -72,7 +73,9 @@ func (s *stage) leftovers(buffers int64) (left []string) {
 	for key, value := range keys {
 		// A load whose beginning was repeated is given up only after its hour. It has no files.
 		if kindOf(key) == "table.live" && strings.Contains(string(value), `"load":true`) {
-			maps.DeleteFunc(keys, func(other string, _ []byte) bool { return strings.Contains(other, path.Base(key)) })
+			maps.DeleteFunc(keys, func(other string, _ []byte) bool {
+				return strings.Contains(other, path.Base(key)) && slices.Contains([]string{"table.live", "table.holding", "table.nameless"}, kindOf(other))
+			})
 		}
 	}
 	for key := range keys {

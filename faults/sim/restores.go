@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"encoding/json"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/server/node"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // restoreScenarios bring the catalog back from a backup.
@@ -61,10 +65,66 @@ func (s *stage) restore(backup io.Reader, acceptLoss bool) {
 // rewind crashes every node, and restores with loss a backup that was taken at some time. up starts the nodes again.
 func (s *stage) rewind(backup io.Reader, taken time.Duration) (up func()) {
 	up = s.down(true, s.running()...)
+	s.noteForgotten()
 	for n := range s.nodes() {
 		s.must(s.wipeCatalog(n))
 	}
 	s.restore(backup, true)
 	s.log.Add(history.Op{Kind: history.Rewound, Call: taken}, nil)
 	return up
+}
+
+// BackUp also notes the files that the backup lists.
+func (s *stage) BackUp() io.Reader {
+	backup := s.Script.BackUp()
+	s.backedUp = s.holders(s.all())
+	return backup
+}
+
+// noteForgotten lists the files on the disks that the backup lacks, and those of every name that has changed since, which later versions may share.
+func (s *stage) noteForgotten() {
+	nameIn := func(description string) string {
+		_, of, _ := strings.Cut(description, " of ")
+		name, _, _ := strings.Cut(of, "@")
+		return name
+	}
+	changed, known := map[string]bool{}, map[segment.Name]bool{}
+	for description := range s.holders(s.all()) {
+		if _, listed := s.backedUp[description]; !listed {
+			changed[nameIn(description)] = true
+		}
+	}
+	for description, f := range s.backedUp {
+		for _, c := range f.Copies {
+			known[c.File] = !changed[nameIn(description)]
+		}
+	}
+	s.forgotten = map[segment.Name]bool{}
+	for _, n := range s.all() {
+		for _, text := range s.files(n) {
+			var name segment.Name
+			if s.must(name.UnmarshalText([]byte(text))); !known[name] {
+				s.forgotten[name.First()] = true
+			}
+		}
+	}
+}
+
+// expectOnlyForgotten checks that lost+found has adopted no other file, since its purge would hide such a leak.
+func (s *stage) expectOnlyForgotten() {
+	all := s.holders(s.running())
+	for key, value := range s.catalogNow() {
+		var held version.Holding
+		if kindOf(key) != "table.holding" || json.Unmarshal(value, &held) != nil {
+			continue
+		} else if purpose, _ := version.PurposeOf(held.Ref); purpose != version.ForFound {
+			continue
+		}
+		for description, f := range all {
+			if name := f.Copies[0].File; strings.Contains(description, key) && name != name.First() && !s.forgotten[name.First()] { // its own pages are no links
+				s.log.Miss(history.Collected, "%s is none that a restore has forgotten", description)
+				return
+			}
+		}
+	}
 }

@@ -247,3 +247,8 @@ func TestOnlyThePartThatAilsIsNamedAndAvoided(t *testing.T) {
 		run(t, Case{Scenario: name, Seed: uint64(7 + i)})
 	}
 }
+
+// The audit once ended while the node was down. With no other fault, nothing else shows what it lacks.
+func TestAnEmptyNodeThatIsCutOffInItsAuditStaysInDoubt(t *testing.T) {
+	run(t, Case{Scenario: "cut-in-audit", Seed: 1})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // stage is what a scenario acts on.
@@ -20,7 +21,10 @@ type stage struct {
 	err  error // the harness's own
 	// unseenLoss is set once files have been taken from running nodes, which no status can know.
 	unseenLoss bool
-	pages      sync.Map // by name, those that holders has read
+	// forgotten has the first names of the files that a restore with loss may put in lost+found.
+	forgotten map[segment.Name]bool
+	backedUp  holders
+	pages     sync.Map // by name, those that holders has read
 }
 
 func (s *stage) must(err error) { s.err = cmp.Or(s.err, err) }

@@ -6,4 +6,8 @@
 - **Fix.** Only groups that could lose another node do, unless most of a rack has been away for under 6 hours.
 - **What failed.** The first fix gave last copies all the room in a rack's outage too. That brought back bug 159: with one rack of five away and the disks 80% full, they filled, and jobs and an ingest were refused. Rows were still left with one copy.
 - **Cost.** An outage of nodes in no named rack can fill a nearly full cluster. A whole rack's last copies still stop at 90%, until its nodes are drained or 6 hours pass, even if all would have fitted. Telling that needs the bytes that the lost nodes had.
+- **Why the exception stays.** Both promises claim the same bytes. Four racks that are 80% full need 100% to hold a fifth, and a disk is full at 98%. So either some last copies stay unmade, or every ingest and job is refused,
+  and then some stay unmade all the same. Copies that gave way to new work, as third copies do, would not get "any room" either, and would have a job delete second copies of a recording.
+  Taking the room only when all would fit narrows the exception, to disks over 78% full in five racks, but refuses jobs from 74%, and an estimate near that limit could still fill the disks. None of these was built.
+  A rack that is away most likely has its disks intact, while an ingest that is refused may lose a recording, so the room stays with new work for those 6 hours.
 - **Test.** `TestLastCopiesTakeTheRoomToWorkEvenInAnOutage`, and `TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained`.

@@ -90,6 +90,9 @@ func (r *reports) piece(t flow.Task, k int) replica.Piece {
 				piece.Copies = []replica.Copy{piece.Copies[0], c}
 			}
 		}
+		if other := twin.Stored[k].Piece; len(piece.Copies) < len(other.Copies) { // it was copied, and no other rack could take that
+			piece.Copies = other.Copies
+		}
 	}
 	return piece
 }

@@ -70,6 +70,19 @@ func TestTwinsInOneRackAreCopied(t *testing.T) {
 	}
 }
 
+func TestEitherTwinsSecondCopyServesIfItMustStayInTheRack(t *testing.T) {
+	for copied := range 2 {
+		twins := []*worker.Report{storedOn(0, 0, 7, 1), storedOn(1, 0, 7, 101)}
+		r := reportsOf(t, flow.Stage{Tasks: 2, Twins: true}, twins...)
+		r.takeLone()
+		r.mended([]lonePiece{{storedOn(copied, 0, 7, 1+100*copied, 201).Stored[0], twins[copied], 0}})
+		results := make([]version.Result, 1)
+		if r.gather(results); len(results[0].Pieces[0].Copies) != 2 {
+			t.Errorf("with twin %d copied, the pieces are %+v", copied, results[0].Pieces)
+		}
+	}
+}
+
 func TestALostSentCopyIsCopiedUnlessBothAreLost(t *testing.T) {
 	r := reportsOf(t, flow.Stage{Tasks: 3}, storedOn(0, 0, 7, 0, 1), storedOn(1, 1, 8, 1, 2), storedOn(2, 2, 9, 0, 3))
 	redo := r.lose(onNodes(1, 2))

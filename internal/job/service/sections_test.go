@@ -71,12 +71,18 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 }
 
 // filesOf counts a job's files, once every node has collected what it can.
-// It leaves out the third copy that a write makes if it stalls.
-func (c *testCluster) filesOf(job string) (n int) {
-	copies := map[segment.Name]int{}
+func (c *testCluster) filesOf(job string) int {
 	c.must(version.UntilSettled(c.t.Context(), func() error { return c.nodes[0].Store.Tidy(c.t.Context()) })) // the janitor tidies too
 	for _, node := range c.nodes {
 		c.must(node.Store.Collect(c.t.Context()))
+	}
+	return c.countFiles(job)
+}
+
+// countFiles leaves out third copies, which pages have and a write makes if it stalls.
+func (c *testCluster) countFiles(job string) (n int) {
+	copies := map[segment.Name]int{}
+	for _, node := range c.nodes {
 		for _, seg := range node.Store.Files.Local() {
 			for _, e := range seg.Entries(replica.OwnerID(job)) {
 				if copies[e.Name]++; copies[e.Name] <= replica.Copies {
@@ -88,14 +94,9 @@ func (c *testCluster) filesOf(job string) (n int) {
 	return n
 }
 
-// filesLeftBy is filesOf for a job that has ended. Copies that upkeep had begun may arrive just after
-// a collection, so it collects up to three times, with no pause, while there are more than expected.
+// filesLeftBy waits until the nodes, with no help, have left a job that has ended no more files than expected.
 func (c *testCluster) filesLeftBy(job string, expected int) (n int) {
-	for range 3 {
-		if n = c.filesOf(job); n <= expected {
-			break
-		}
-	}
+	c.await("the job's files were collected", func() bool { n = c.countFiles(job); return n <= expected })
 	return n
 }
 
@@ -126,6 +127,7 @@ func TestANewDriverGoesOnFromTheLastCheckpoint(t *testing.T) {
 }
 
 func TestAJobThatEndsLeavesNoCheckpoints(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, smallMemory)
 	r, release, _ := c.holdLastSection(c.longRequest())
 	if c.filesOf(r.ID) == 0 {
@@ -186,6 +188,7 @@ func TestAFailedSelfCheckCostsALongJobOnlyItsSection(t *testing.T) {
 }
 
 func TestALongJobThatKeepsFailingItsSelfCheckEnds(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, smallMemory)
 	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
 		if orderIn(r).Run.Section == 0 {
