@@ -3,7 +3,8 @@
    one transaction. A node fails only when the cluster's own answer says that it can be spared.
    Checked in every state: the rows can be read, and a home that is not in doubt has its file.
    Checked at rest: nothing is in doubt, missing or left over. Each BREAK_ flag removes one rule, and with
-   ONLY_LOSS only lost rows count. It leaves out labels, rot, readers, appends and restores, which faults/sim has. */
+   ONLY_LOSS only lost rows count. It leaves out labels, rot, readers, appends and restores, which faults/sim has.
+   list/list.pml has the dealing of pieces into several stripes. */
 #ifndef M
 #define M 2
 #endif
