@@ -312,3 +312,6 @@ func (m *member) whileLed(do func() error) error {
 	m.raft.replicate(m.group)
 	return err
 }
+
+// SetDrag does nothing, since this Raft has no clock.
+func (m *member) SetDrag(int) {}

@@ -301,6 +301,9 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 				timer.Reset(retryAfter)
 			}
 		case <-timer.C:
+			if time.Since(began) > 2*t.Election {
+				c.slow.Store(true)
+			}
 			if next == 1 && !failed && time.Since(began) < t.Call/4 && c.routes.answering(order[0], t.Hedge) {
 				timer.Reset(t.Hedge / 4)
 			} else if c.repeats.Allow() {

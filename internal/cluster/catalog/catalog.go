@@ -78,6 +78,8 @@ type Catalog struct {
 	tasks sync.WaitGroup
 
 	nodes   atomic.Int64
+	drag    atomic.Int64
+	slow    atomic.Bool // see WasSlow
 	repeats *rate.Limiter
 	dials   atomic.Pointer[rate.Limiter] // replaced with the routes
 

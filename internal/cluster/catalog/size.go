@@ -18,8 +18,16 @@ const (
 	dialsPerSecond = 100
 )
 
-// Timeouts returns those for the cluster's present size.
-func (c *Catalog) Timeouts() timeouts.Table { return timeouts.For(int(c.nodes.Load())) }
+// Timeouts returns those for the cluster's present size, and its members' disks.
+func (c *Catalog) Timeouts() timeouts.Table {
+	return timeouts.For(int(c.nodes.Load())).Dragged(max(1, int(c.drag.Load())))
+}
+
+// SetDrag sets timeouts.Table.Drag.
+func (c *Catalog) SetDrag(drag int) { c.drag.Store(int64(drag)) }
+
+// WasSlow reports whether a call has outlasted two election timeouts since this was last asked.
+func (c *Catalog) WasSlow() bool { return c.slow.Swap(false) }
 
 // Resize tells the client how many nodes the cluster has now. Call it from one goroutine.
 //

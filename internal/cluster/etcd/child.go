@@ -71,6 +71,8 @@ type child struct {
 	guard        *guard
 	copying      transfers
 	syncs, wakes lagTimes
+	// drag is the last that the node has ordered, or 0.
+	drag atomic.Int64
 	// These are set once the member has its port.
 	server atomic.Pointer[etcdserver.EtcdServer]
 	port   net.Listener
@@ -124,6 +126,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
 	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
+	go c.followDrag(server)
 	go timeWakes(&c.wakes)
 	go skipBacklogs(server)
 	go defragment(server)
@@ -151,6 +154,9 @@ func serve(stdin *json.Decoder) (status int, err error) {
 func (c *child) obey(stdin *json.Decoder) {
 	for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
 		c.conns.withdraw(o.Withdraw)
+		if o.Drag > 0 {
+			c.drag.Store(int64(o.Drag))
+		}
 		if o.Open {
 			close(c.opened)
 		}
@@ -200,6 +206,19 @@ func (c *child) keepReporting() {
 // say writes a whole line at once. If that fails the node has died, and the process is about to end.
 func say(r report) { _ = json.NewEncoder(os.Stdout).Encode(r) }
 
+func draggedTick(drag int) time.Duration { return tick * time.Duration(max(1, drag)) }
+
+// followDrag keeps Raft's clock at the pace that the node orders.
+func (c *child) followDrag(s *etcdserver.EtcdServer) {
+	var set int64
+	for range time.Tick(c.Timeouts.Hedge) {
+		if drag := c.drag.Load(); drag != set {
+			raftClock(s).Reset(draggedTick(int(drag)))
+			set = drag
+		}
+	}
+}
+
 // start runs etcd on the files in dir.
 func (c *child) start(dir string) (*etcdserver.EtcdServer, error) {
 	self := slices.IndexFunc(c.Replicas, func(r recovery.Replica) bool { return r.ID == c.ID })
@@ -210,6 +229,7 @@ func (c *child) start(dir string) (*etcdserver.EtcdServer, error) {
 	name := c.Replicas[self].Addr
 	cfg := Settings(dir, name, types.URLsMap{name: urls}, serverLog())
 	cfg.ElectionTicks = int(c.Timeouts.Election / tick)
+	cfg.TickMs = uint(draggedTick(c.Timeouts.Drag).Milliseconds()) // etcd's own limit on a request follows from this
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
 	// etcd's own TLS settings know nothing of withdrawals. With a name that no certificate has, they reach nobody.
 	cfg.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: c.CAFile, ServerName: "nobody.invalid"}

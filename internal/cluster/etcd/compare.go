@@ -28,7 +28,7 @@ type comparer struct {
 func newComparer(g *guard, conns *connTable) *comparer {
 	calls := &http.Transport{DialContext: (&net.Dialer{Timeout: conns.handshake}).DialContext}
 	conns.secure(calls)
-	return &comparer{g, &http.Client{Transport: calls, Timeout: g.server.Cfg.ElectionTimeout()}}
+	return &comparer{g, &http.Client{Transport: calls, Timeout: electionOf(g.server)}}
 }
 
 // ServeHTTP gives the tally of a revision, unless the caller means another member that has had this address.
@@ -94,7 +94,7 @@ func (c *comparer) awaitAgreement() {
 		if same, other := c.compare(c.state.Load().latest()); other == 0 || same > other {
 			return
 		}
-		time.Sleep(c.server.Cfg.ElectionTimeout())
+		time.Sleep(electionOf(c.server))
 	}
 }
 
@@ -103,7 +103,7 @@ func (c *comparer) keepComparing() {
 	var agreed tally
 	for differed := false; ; {
 		own := c.state.Load().latest()
-		if time.Sleep(c.server.Cfg.ElectionTimeout()); own == agreed { // the others reach its revision meanwhile
+		if time.Sleep(electionOf(c.server)); own == agreed { // the others reach its revision meanwhile
 			continue
 		}
 		_, other := c.compare(own)

@@ -141,7 +141,7 @@ func (g *guard) scrub() error {
 // learner, since one that is sent a corrupt copy dies, and the next would be sent the same.
 func (g *guard) keepScrubbing() {
 	taught := map[types.ID]bool{}
-	for due, looks := time.Tick(scrubEvery), time.Tick(g.server.Cfg.ElectionTimeout()/4); ; {
+	for due, looks := time.Tick(scrubEvery), time.Tick(electionOf(g.server)/4); ; {
 		select {
 		case <-looks:
 			for _, m := range g.server.Cluster().Members() {

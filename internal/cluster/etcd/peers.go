@@ -76,7 +76,7 @@ func (w neverForbids) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
 // heartbeats, one for each read. A leader that has yet to find where this log ends would answer
 // every reply with another megabyte of entries, and new ones would queue behind them.
 func skipBacklogs(s *etcdserver.EtcdServer) {
-	election := s.Cfg.ElectionTimeout()
+	election := electionOf(s)
 	eachPeer := func(do func(types.ID)) {
 		for _, m := range s.Cluster().Members() {
 			do(m.ID)

@@ -57,6 +57,7 @@ type Spec struct {
 type order struct {
 	Withdraw   trust.Withdrawn
 	HandOver   []int
+	Drag       int
 	Open, Stop bool
 }
 
@@ -79,6 +80,7 @@ type Process struct {
 	applied chan recovery.Roster
 	// silence counts the election timeouts since its last report.
 	silence atomic.Int64
+	drag    atomic.Int64 // the last that it was sent
 
 	mu struct {
 		sync.Mutex
@@ -220,6 +222,13 @@ func (p *Process) Withdraw(w trust.Withdrawn) { p.send(order{Withdraw: w}) }
 
 // HandOver has the member, if it leads, pass that on to one of some nodes.
 func (p *Process) HandOver(to []int) { p.send(order{HandOver: to}) }
+
+// SetDrag slows Raft's clock by a factor, and so lengthens the election timeout.
+func (p *Process) SetDrag(drag int) {
+	if p.drag.Swap(int64(drag)) != int64(drag) {
+		p.send(order{Drag: drag})
+	}
+}
 
 // Done is closed when the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }

@@ -44,7 +44,7 @@ type renewer struct {
 
 func newRenewer(s *etcdserver.EtcdServer) *renewer {
 	r := &renewer{server: s}
-	r.batches = &batcher{send: r.sendToLeader, rest: timeouts.Gather(s.Cfg.ElectionTimeout())}
+	r.batches = &batcher{send: r.sendToLeader, rest: timeouts.Gather(electionOf(s))}
 	return r
 }
 
@@ -103,7 +103,7 @@ func (r *renewer) sendToLeader(ids []lease.LeaseID) (got receipt, err error) {
 		return got, lease.ErrNotPrimary
 	}
 	// The limit is long, since a call that is given up costs a slow leader a handshake.
-	ctx, cancel := context.WithTimeout(context.Background(), 4*r.server.Cfg.ElectionTimeout())
+	ctx, cancel := context.WithTimeout(context.Background(), 4*electionOf(r.server))
 	defer cancel()
 	go func() {
 		select {

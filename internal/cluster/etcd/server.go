@@ -104,6 +104,11 @@ func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))...)
 }
 
+// electionOf returns a server's election timeout without any drag.
+func electionOf(s *etcdserver.EtcdServer) time.Duration {
+	return time.Duration(s.Cfg.ElectionTicks) * tick
+}
+
 func leads(s *etcdserver.EtcdServer) bool { return s.Leader() == s.MemberID() }
 
 // addLearner takes the id from the caller, where etcd would make one from the time of day.

@@ -3,6 +3,7 @@ package etcd
 import (
 	"net/http"
 	"reflect"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -53,6 +54,9 @@ func timeSyncs(s *etcdserver.EtcdServer, times *lagTimes) {
 	log := field[storage.Storage](s, "r", "storage")
 	*log = timedLog{*log, times}
 }
+
+// raftClock returns the source of a server's ticks.
+func raftClock(s *etcdserver.EtcdServer) *time.Ticker { return *field[*time.Ticker](s, "r", "ticker") }
 
 // raftNode returns a server's Raft, which unlike the server takes proposals that are bound to a term.
 func raftNode(s *etcdserver.EtcdServer) raft.Node { return *field[raft.Node](s, "r", "Node") }

@@ -272,6 +272,7 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	cfg, h := d.host.cfg, d.promisedAt
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = d.dirOf(spec.Founding), d.host.Roster().Withdrawn
+	spec.Timeouts.Drag = d.host.node.Drag() // the client may have yet to hear of it
 	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {
 		return nil, err
@@ -287,7 +288,7 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	return running, nil
 }
 
-// watch ends a member whose disk hangs, since etcd would wait for ever. If the node has another home, any failure is enough.
+// watch times a member's disk, and ends the member if that hangs, since etcd would wait for ever. If the node has another home, any failure is enough.
 func (d *disks) watch(p Process, h *home) {
 	for {
 		select {
@@ -295,11 +296,13 @@ func (d *disks) watch(p Process, h *home) {
 			return
 		case <-time.After(d.limit() / 4):
 		}
+		began := monotonic.Now()
 		if err := d.use(h, func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes()) > 1 {
 			d.failedIn(h, err)
 			p.Stop()
 			return
 		}
+		go d.host.node.TimedWrite(d.host.life, time.Since(began))
 	}
 }
 

@@ -172,10 +172,12 @@ func Open(cfg Config) (*Host, error) {
 		}
 	})
 	h.tasks.Go(func() { h.saveRosters(h.life) })
+	h.tasks.Go(func() { h.followDrag(h.life) })
 	go h.disks.tendHomes(h.life) // Close does not wait for a disk that hangs
 	return h, nil
 }
 
+// timing is that for quick disks.
 func (h *Host) timing() recovery.Timing { return recovery.Timing(h.catalog.Timeouts().Election) }
 
 func (h *Host) memberChanged() {
@@ -271,7 +273,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		h.awaitSpread(ctx, view)
 	}
 	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.
-	for began := monotonic.Now(); !h.node.Settled() && time.Since(began) < h.timing().Rejoin(); {
+	for began := monotonic.Now(); !h.node.Settled() && time.Since(began) < h.node.Timing().Rejoin(); {
 		if !sleep.For(ctx, retryAfter/10) {
 			return nil, ctx.Err()
 		}

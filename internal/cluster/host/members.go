@@ -19,6 +19,7 @@ type Process interface {
 	recovery.Member
 	Withdraw(trust.Withdrawn)
 	HandOver(to []int)
+	SetDrag(drag int)
 	Done() <-chan struct{}
 }
 

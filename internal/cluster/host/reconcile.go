@@ -137,10 +137,10 @@ func (h *Host) standings(records []member.Node, r recovery.Roster, voters []int,
 // awaitSpread keeps a new cluster's node from serving while the seats are still the founders', since one rack may have most of those.
 // It gives the other nodes a little while to join and name their racks, and the seats longer to move.
 func (h *Host) awaitSpread(ctx context.Context, view *member.View) {
-	for began := monotonic.Now(); time.Since(began) < 10*h.timing().Rejoin(); {
+	for began := monotonic.Now(); time.Since(began) < 10*h.node.Timing().Rejoin(); {
 		r := h.Roster()
 		nodes := h.standings(view.Nodes(), r, r.Nodes(), map[int]probation{})
-		allKnown := time.Since(began) > h.timing().Rejoin() || !slices.ContainsFunc(nodes, func(n standing) bool { return !n.live })
+		allKnown := time.Since(began) > h.node.Timing().Rejoin() || !slices.ContainsFunc(nodes, func(n standing) bool { return !n.live })
 		chosen := chooseSeats(candidates(r, nodes))
 		spread := len(chosen) == len(r.Seats) && !slices.ContainsFunc(chosen, func(n member.Node) bool { return !r.Holds(n.ID) })
 		if allKnown && r.Next == nil && spread || !sleep.For(ctx, retryAfter) {

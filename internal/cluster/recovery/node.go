@@ -43,6 +43,7 @@ type Config struct {
 	Restore *Restore
 	// Backup is the revision of a backup that has been left on this node since the catalog last ran, or 0.
 	Backup int64
+	// Timing is that for quick disks.
 	Timing func() Timing
 
 	Disk    Disk
@@ -61,6 +62,7 @@ type Node struct {
 	wake chan struct{}
 	// loaded is when the disk was last read. It is guarded by turn.
 	loaded time.Time
+	drags  drags
 
 	adopting sync.Mutex // orders the calls of Changed, and is taken before mu
 	told     []Seat     // what Changed was last given; guarded by adopting
@@ -84,6 +86,8 @@ type Node struct {
 		failedAt time.Time
 		trouble  error
 		leave    Leave
+		// writes has the times of the last keptWrites.
+		writes []time.Duration
 		// retries is Status.Retries.
 		retries int
 		// failure is Status.Failure.
@@ -120,7 +124,7 @@ func New(cfg Config) *Node {
 	n.mu.roster, n.mu.moved = cfg.Roster, map[int]Addrs{cfg.Self.Node: cfg.Self.Addrs}
 	maps.Insert(n.mu.moved, maps.All(cfg.Moved))
 	n.mu.backups = map[int]int64{cfg.Self.Node: cfg.Backup}
-	n.mu.callers = map[int]Seat{}
+	n.mu.callers, n.drags.asked = map[int]Seat{}, map[int]askedDrag{}
 	n.mu.unused = newID(cfg.Self.Node)
 	n.told = n.Seats()
 	return n
@@ -264,7 +268,7 @@ func (n *Node) Trouble() (err error) {
 func (n *Node) Loading() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.mu.founding > 0 || n.mu.member != nil && time.Since(n.mu.member.State().Copied) < n.cfg.Timing().call()
+	return n.mu.founding > 0 || n.mu.member != nil && time.Since(n.mu.member.State().Copied) < n.Timing().call()
 }
 
 func (n *Node) member() (m *running) {
@@ -284,7 +288,7 @@ func (n *Node) load() {
 
 // reload reads the disk again if that was some time ago and no member runs, since a disk that was away may be back.
 func (n *Node) reload() {
-	if n.mu.member == nil && time.Since(n.loaded) > n.cfg.Timing().call() {
+	if n.mu.member == nil && time.Since(n.loaded) > n.Timing().call() {
 		was := n.mu.stored.Log
 		n.load()
 		if !reflect.DeepEqual(was, n.mu.stored.Log) {

@@ -40,7 +40,7 @@ func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	if l.confirmedNew {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
+	ctx, cancel := context.WithTimeout(ctx, l.Timing().call())
 	defer cancel()
 	outsiders := gather(nodesOf(l.cfg.Outsiders), func(s Status) bool { return s.Roster.IsFounded() }, func(node int) (Status, error) { return l.Call(ctx, node) })
 	r := l.Roster()

@@ -18,7 +18,7 @@ import (
 
 // recoverIfDue is given a poll that found no leader for this node to follow.
 func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
-	r, t, self := l.guess(), l.cfg.Timing(), l.cfg.Self.Node
+	r, t, self := l.guess(), l.Timing(), l.cfg.Self.Node
 	for _, s := range got {
 		if own := l.Roster(); own.rejects(s.Roster) { // an administrator must choose between them
 			return twoCatalogs(own, s.Roster)
@@ -78,7 +78,7 @@ func (l *loop) overtaken(ctx context.Context, got answers, turn time.Duration) b
 	if !sleep.For(ctx, turn) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
+	ctx, cancel := context.WithTimeout(ctx, l.Timing().call())
 	defer cancel()
 	begun := func(s Status) bool { return s.Coordinating || s.Promise != got[s.From.Node].Promise }
 	return gather(slices.Collect(maps.Keys(got)), begun, func(node int) (Status, error) { return l.Call(ctx, node) }).any(begun)
@@ -177,7 +177,7 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 		l.locked(func() { l.mu.found, l.mu.foundAt = result, monotonic.Now() })
 		return errs.Unavailable.Errorf("the latest log has another roster, of nodes %v", result.Nodes())
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
+	ctx, cancel := context.WithTimeout(ctx, l.Timing().Hung())
 	defer cancel()
 	var starting sync.WaitGroup
 	for _, node := range nodesOf(seats) {
@@ -193,7 +193,7 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 
 // callFounder gives up on a founder that takes too long. The next is given twice as long, so a catalog of any size recovers in the end.
 func (l *loop) callFounder(ctx context.Context, founder int, f Founding) (Roster, error) {
-	l.patience = max(l.patience, l.cfg.Timing().founding())
+	l.patience = max(l.patience, l.Timing().founding())
 	ctx, cancel := context.WithTimeout(ctx, l.patience)
 	defer cancel()
 	result, err := l.cfg.Network.Found(ctx, founder, f)

@@ -13,7 +13,7 @@ import (
 // on the roster always has a voter, and majorities never shrink. Each step is chosen from the membership as it is now,
 // since an earlier one may have been dropped, or may take effect late.
 func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
-	call, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
+	call, cancel := context.WithTimeout(ctx, l.Timing().call())
 	defer cancel()
 	m, self, raft := l.member(), l.cfg.Self, l.cfg.Raft
 	// Read in this order, a learner that is promoted here is one that Advance will see if the roster changes.

@@ -43,7 +43,7 @@ func (n *Node) Run(ctx context.Context) {
 	n.locked(func() { n.mu.ready = true })
 	<-n.turn
 	for l := (&loop{Node: n, restoring: n.cfg.Restore != nil || n.cfg.Backup > 0, restore: n.cfg.Restore}); ctx.Err() == nil; {
-		t := n.cfg.Timing()
+		t := n.Timing()
 		busy, err := l.step(ctx)
 		l.report(ctx, err)
 		pause := t.idle()
@@ -69,7 +69,7 @@ func (n *Node) Run(ctx context.Context) {
 // report keeps a step's error for Trouble, and logs one that lasts.
 func (l *loop) report(ctx context.Context, err error) {
 	l.locked(func() { l.mu.trouble = err })
-	switch t := l.cfg.Timing(); {
+	switch t := l.Timing(); {
 	case err == nil || ctx.Err() != nil:
 		l.troubled = time.Time{}
 	case l.troubled.IsZero():
@@ -82,7 +82,7 @@ func (l *loop) report(ctx context.Context, err error) {
 
 // backOff puts off the next start of a member or of a recovery.
 func (l *loop) backOff() {
-	t := l.cfg.Timing()
+	t := l.Timing()
 	l.rest = min(max(t.tick(), 2*l.rest), t.longestRest())
 	l.resume = monotonic.Now().Add(l.rest)
 }
@@ -108,7 +108,7 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 	if m == nil && !l.restoring && !own.hasEntries() && !l.guess().Holds(l.cfg.Self.Node) {
 		return false, nil
 	}
-	if own.HasLeader && l.Settled() && r.Version == l.version && time.Since(l.checked) < l.cfg.Timing().memory() {
+	if own.HasLeader && l.Settled() && r.Version == l.version && time.Since(l.checked) < l.Timing().memory() {
 		return false, nil
 	}
 	// A leader of another catalog, or of an incarnation before this node's promise, is of no use to it.
@@ -126,7 +126,7 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 func (n *Node) guess() Roster {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if time.Since(n.mu.foundAt) < n.cfg.Timing().memory() {
+	if time.Since(n.mu.foundAt) < n.Timing().memory() {
 		return n.mu.found
 	}
 	return n.mu.roster
@@ -134,7 +134,7 @@ func (n *Node) guess() Roster {
 
 // poll greets the nodes that a recovery would ask, until one gives an answer that is enough.
 func (l *loop) poll(ctx context.Context, enough func(Status) bool) answers {
-	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
+	ctx, cancel := context.WithTimeout(ctx, l.Timing().call())
 	defer cancel()
 	r := l.guess()
 	nodes := slices.Concat(r.Nodes(), l.Roster().Nodes(), []int{l.cfg.Self.Node})

@@ -22,6 +22,8 @@ type Greeting struct {
 	Seeks []int `json:"seeks,omitempty"`
 	// Leave is the widest that the node has heard of, while it knows no catalog.
 	Leave Leave `json:"leave,omitempty"`
+	// Drag is what the node itself asks for, or 0.
+	Drag int `json:"drag,omitempty"`
 }
 
 // Status is a node's answer to a greeting, or its promise. Stored.Log is exact only in a promise.
@@ -41,6 +43,8 @@ type Status struct {
 	Unfit bool `json:"unfit,omitempty"`
 	// Saving is set in a promise, and is how long its disk took over that.
 	Saving time.Duration `json:"saving,omitempty"`
+	// Write is the least time that its disk has lately taken to replace a small file.
+	Write time.Duration `json:"write,omitempty"`
 	// Steady is set if its log is that of a member of this very process, and so can't be from an old disk.
 	Steady bool `json:"steady,omitempty"`
 	// Failure says why its last recovery or member failed, until the catalog runs.
@@ -70,6 +74,7 @@ func (s Status) overdue(t Timing) bool {
 // greeting is called with mu held.
 func (n *Node) greeting() Greeting {
 	g := Greeting{From: n.cfg.Self, Roster: n.mu.roster, Backup: n.mu.backups[n.cfg.Self.Node]}
+	g.Drag, _ = n.drags.standing(n.cfg.Self.Node)
 	if !g.Roster.IsFounded() {
 		g.Leave = n.mu.leave
 	}
@@ -84,10 +89,13 @@ func (n *Node) status() (Status, error) {
 	}
 	s := Status{Greeting: n.greeting(), Stored: n.mu.stored, Coordinating: n.mu.coordinating, Retries: n.mu.retries, Clock: monotonic.Now()}
 	s.ID, s.Failure = n.mu.unused, n.mu.failure
+	if n.mu.writes != nil {
+		s.Write = slices.Min(n.mu.writes)
+	}
 	s.Reached = slices.Max(slices.Collect(maps.Values(n.mu.backups)))
-	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
+	s.Unfit = time.Since(n.mu.failedAt) < n.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
-	if !s.hasEntries() && n.mu.roster.Version > 0 || time.Since(n.mu.damagedAt) < n.cfg.Timing().memory() {
+	if !s.hasEntries() && n.mu.roster.Version > 0 || time.Since(n.mu.damagedAt) < n.Timing().memory() {
 		s.Log = nil
 	}
 	if m := n.mu.member; m != nil {
@@ -132,7 +140,7 @@ func (n *Node) Call(ctx context.Context, node int) (Status, error) { return n.as
 
 // survey returns the answers of those of some nodes that give one soon.
 func (n *Node) survey(ctx context.Context, nodes []int) answers {
-	ctx, cancel := context.WithTimeout(ctx, n.cfg.Timing().call())
+	ctx, cancel := context.WithTimeout(ctx, n.Timing().call())
 	defer cancel()
 	return gather(nodes, func(Status) bool { return false }, func(node int) (Status, error) { return n.Call(ctx, node) })
 }
@@ -180,6 +188,7 @@ func (n *Node) hear(g Greeting) {
 	n.locked(func() {
 		if g.From.Node != n.cfg.Self.Node {
 			n.mu.backups[g.From.Node] = g.Backup
+			n.drags.note(g.From.Node, g.Drag, n.cfg.Timing().memory())
 		}
 		n.mu.leave = max(n.mu.leave, g.Leave)
 		if reflect.DeepEqual(g.Roster, n.mu.overruled) {
@@ -200,7 +209,8 @@ func (n *Node) Promise(ctx context.Context, incarnation uint64) (s Status, err e
 			return err
 		}
 		saving := time.Since(began)
-		if own, _ := n.status(); own.overdue(n.cfg.Timing()) && !n.Settled() { // it is ready during a turn
+		n.noteWrite(saving)
+		if own, _ := n.status(); own.overdue(n.Timing()) && !n.Settled() { // it is ready during a turn
 			n.locked(func() { n.mu.retries++ })
 		}
 		n.stop()

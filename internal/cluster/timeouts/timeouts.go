@@ -10,6 +10,8 @@ import "time"
 type Table struct {
 	// Slack is the factor on the catalog's timeouts: 1 below 300 nodes, and 4 at 1,000.
 	Slack int
+	// Drag is the further factor for members with slow disks: see Dragged.
+	Drag int
 	// Election is how long a member waits for its leader, at the least. A recovery's waits derive from it.
 	Election time.Duration
 	// Hedge is how long a member may take before the next is asked as well.
@@ -51,6 +53,7 @@ func For(nodes int) Table {
 	election := 500 * time.Millisecond * slack
 	return Table{
 		Slack:       int(slack),
+		Drag:        1,
 		Election:    election,
 		Hedge:       election / 2,
 		Call:        16 * election,
@@ -64,4 +67,11 @@ func For(nodes int) Table {
 		Lonely:      time.Second * square,
 		Tick:        min(LongestTick, 250*time.Millisecond*time.Duration(1+nodes/120)),
 	}
+}
+
+// Dragged lengthens the waits that include syncs of the members' disks. Raft's clock slows by the same factor.
+// Claims stay as they are, since the leader renews them without its disk.
+func (t Table) Dragged(drag int) Table {
+	t.Drag, t.Call, t.Check = drag, t.Call*time.Duration(drag), t.Check*time.Duration(drag)
+	return t
 }
