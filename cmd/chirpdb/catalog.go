@@ -36,7 +36,7 @@ func init() {
 func createCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create --dir D",
-		Short: "Let a new cluster start for the first time without one or two of its nodes",
+		Short: "Let a new cluster start over an hour after `cluster init`, or without one or two of its nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := openCluster()

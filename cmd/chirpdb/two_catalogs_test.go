@@ -111,6 +111,17 @@ func (o *observatory) reinstall() (mount func()) {
 	}
 }
 
+func TestNoCallFoundsACatalogOnOldImages(t *testing.T) {
+	t.Parallel()
+	o := newObservatory(t, 3)
+	o.found(3)
+	o.run(`sed -i.new -E 's/("created": ?")[0-9]{4}/\12020/' image/nodes/*/node.json`)
+	o.reinstall()
+	o.await("made over an hour ago", "chirpdb cluster status --dir image || cat m0.log")
+	o.run("! ls m?/node/catalog/log-*")
+	o.await("", "chirpdb catalog create --dir image || chirpdb list --via 0 --cluster image") // as after a late first start
+}
+
 func TestAnUnusedSecondCatalogGivesWayToTheFirst(t *testing.T) {
 	t.Parallel()
 	o := newObservatory(t, 3)
@@ -131,7 +142,7 @@ func TestAnUnusedSecondCatalogGivesWayToTheFirst(t *testing.T) {
 	}
 	o.await("first", "chirpdb project list")
 	o.run("ls m0/node/catalog/lost+found/log-*")
-	knownbug.Expect(t, "Reinstalled nodes can still start a second catalog", second)
+	knownbug.Expect(t, "Nodes reinstalled in a cluster's first hour can start a second catalog", second)
 }
 
 func TestANodeWithTwoUsedCatalogsKeepsBothAndRefusesToStart(t *testing.T) {

@@ -206,10 +206,13 @@ func TestANodeWhoseClusterIDHasRottedIsRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyOneNodeThatIsReplacedBeforeTheFirstStartStaysNew(t *testing.T) {
+func TestOnlyNodesThatAreReplacedBeforeTheFirstStartStayNew(t *testing.T) {
 	c := must(config.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
 	c.Dial = func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
-	for node, want := range []bool{true, false} {
+	for node, want := range []bool{true, true, false} {
+		if !want {
+			must(0, c.NoteFounded())
+		}
 		must(0, c.RemakeNode(t.Context(), node, ""))
 		fresh := false
 		must(0, must(config.OpenNode(c.NodeDir(node))).IfFresh(func() error { fresh = true; return nil }))

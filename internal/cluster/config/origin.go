@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -14,8 +13,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-// CreatePath is where a node takes leave to found a catalog while some others are silent.
+// CreatePath is where a node takes a Create.
 const CreatePath = rpc.Prefix + "create"
+
+// Create is an administrator's leave to found a catalog.
+type Create struct {
+	// IfAllAnswer is set unless some nodes may be silent.
+	IfAllAnswer bool `json:"if_all_answer,omitempty"`
+}
 
 // CreateCatalog gives that leave to the first node that answers.
 func (c *Cluster) CreateCatalog(ctx context.Context) error {
@@ -28,7 +33,7 @@ func (c *Cluster) CreateCatalog(ctx context.Context) error {
 	}
 	defer probe.Close()
 	for _, n := range c.Members() {
-		if err = probe.Call(ctx, n.ID, CreatePath, struct{}{}, nil); !errors.Is(err, errs.Unavailable) {
+		if err = probe.Call(ctx, n.ID, CreatePath, Create{}, nil); !errors.Is(err, errs.Unavailable) {
 			break
 		}
 	}
@@ -45,11 +50,11 @@ func (c *Cluster) origin() (_ trust.Origin, known bool) {
 }
 
 // staysFresh reports whether a node that is being replaced keeps its mark, as it must before the first start.
-// Only one may, so that replacing every node founds no second catalog, even from a directory that never saw the first.
+// Replaced nodes alone found no catalog without CreateCatalog, since this directory may never have seen the first.
 func (c *Cluster) staysFresh(node int) bool {
 	_, err := os.Stat(filepath.Join(c.NodeDir(node), freshFile))
 	_, founded := c.origin()
-	return err == nil && !founded && !slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.ID != node && n.lastIssued() > 0 })
+	return err == nil && !founded
 }
 
 // NoteFounded records that the catalog has answered, so that no later copy of a node's directory can found another.

@@ -22,15 +22,16 @@ type callers struct {
 
 // watchCallers has the member hand over whenever it leads and no other node reaches it
 // for half the lifetime of a claim. In that time every node sends it three renewals, itself or through a follower.
-func watchCallers(s *etcdserver.EtcdServer, self trust.Peer, claim time.Duration) *callers {
-	lonelyTicks := int(claim / 2 / tick)
+// Nodes that have yet to join call more seldom, by the drag.
+func watchCallers(s *etcdserver.EtcdServer, self trust.Peer, claim time.Duration, drag *atomic.Int64) *callers {
+	lonelyTicks := int64(claim / 2 / tick)
 	c := &callers{self: self.Name}
 	go func() {
-		silent := 0
+		var silent int64
 		for range time.Tick(tick) { // ticks, not a clock, so that a pause of its own doesn't count
 			if silent++; c.heard.Swap(false) || !leads(s) || len(s.Cluster().Members()) == 1 {
 				silent = 0
-			} else if silent == lonelyTicks {
+			} else if silent >= lonelyTicks*max(1, drag.Load()) {
 				slog.Warn("the catalog's leader hands over, because no other node reaches it", "error", s.TryTransferLeadershipOnShutdown())
 				silent = 0
 			}

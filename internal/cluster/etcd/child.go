@@ -117,7 +117,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	c.server.Store(server)
 	// A member that is removed stops. etcd waits for this before it closes the database, under calls that are still reading.
 	server.GoAttach(func() { select {} })
-	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
+	callers := watchCallers(server, id.Self(), c.Timeouts.Claim, &c.drag)
 	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
 	go func() {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,6 +33,16 @@ func sizeFiles() {
 	wal.SegmentSizeBytes = 8 << 20
 	// It maps 10 GiB of each database at once, so that it never pauses to map more. Under `ulimit -v` it must begin with less.
 	backend.InitialMmapSize = min(backend.InitialMmapSize, memory.AddressSpace()/8)
+}
+
+// RoomForAnother returns the bytes that a new member needs for a copy of the catalog in dir, or 0 if there is none.
+func RoomForAnother(dir string) int64 {
+	const forLog, block = 4 << 20, 512
+	var database syscall.Stat_t
+	if syscall.Stat(datadir.ToBackendFileName(dir), &database) != nil {
+		return 0
+	}
+	return forLog + database.Blocks*block*5/4 // its length includes a hole
 }
 
 // A draft is the files of a member that has yet to start.

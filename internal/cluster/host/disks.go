@@ -107,7 +107,7 @@ func (d *disks) awaitLock(ctx context.Context) bool {
 	}
 }
 
-func (d *disks) limit() time.Duration { return d.host.timing().Hung() }
+func (d *disks) limit() time.Duration { return d.host.node.Timing().Hung() }
 
 func (d *disks) home() *home { return d.homes()[d.current.Load()] }
 
@@ -188,12 +188,15 @@ func (d *disks) isFull(h *home) bool {
 	return last != nil && last.home == h && last.State().Full
 }
 
-// read gives nothing of a rival's home.
+// read gives nothing of a rival's home. It allows for as long as the last reading took, even one that was given up, so that a slow disk is read in the end.
 func (d *disks) read(h *home) (contents, error) {
 	if err := d.use(h, func() error { return nil }); err != nil {
 		return contents{}, err
 	}
-	return within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) })
+	return within(h, d.limit()+2*time.Duration(h.reading.Load()), func() (contents, error) {
+		defer func(began time.Time) { h.reading.Store(int64(time.Since(began))) }(monotonic.Now())
+		return h.read(d.host.cfg.Members)
+	})
 }
 
 // outranked reports whether a doubtful home has a later log than the node's own, which may be nil.
@@ -273,6 +276,11 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = d.dirOf(spec.Founding), d.host.Roster().Withdrawn
 	spec.Timeouts.Drag = d.host.node.Drag() // the client may have yet to hear of it
+	if slices.ContainsFunc(spec.Replicas, func(r recovery.Replica) bool { return r.ID == spec.ID && !r.Learner }) {
+		for _, held := range d.all() {
+			_ = d.use(held, held.release) // there may be room without it
+		}
+	}
 	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {
 		return nil, err
@@ -290,11 +298,12 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 
 // watch times a member's disk, and ends the member if that hangs, since etcd would wait for ever. If the node has another home, any failure is enough.
 func (d *disks) watch(p Process, h *home) {
-	for {
+	for took := time.Duration(0); ; {
+		hung := d.host.timing().Hung()
 		select {
 		case <-p.Done():
 			return
-		case <-time.After(d.limit() / 4):
+		case <-time.After(hung/4 + min(4*took, hung)): // a slow disk has no time to spare
 		}
 		began := monotonic.Now()
 		if err := d.use(h, func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes()) > 1 {
@@ -302,7 +311,18 @@ func (d *disks) watch(p Process, h *home) {
 			p.Stop()
 			return
 		}
-		go d.host.node.TimedWrite(d.host.life, time.Since(began))
+		took = time.Since(began)
+		go d.host.node.TimedWrite(d.host.life, took)
+		if d.host.node.Settled() {
+			d.reserveRoom()
+		}
+	}
+}
+
+// reserveRoom keeps the running member's reserve as large as the catalog.
+func (d *disks) reserveRoom() {
+	if m := d.member(); m != nil {
+		_ = d.use(m.home, func() error { return m.home.reserve(etcd.RoomForAnother(m.dir)) }) // watch tries again
 	}
 }
 
@@ -341,6 +361,7 @@ func (d *disks) Prune(restored uint64) {
 	if d.latestHome.Store(nil); keep == "" {
 		return
 	}
+	d.reserveRoom()
 	if err := d.raiseFloor(keep); err != nil {
 		slog.Warn("noting where the catalog's log ends", "error", err)
 		return

@@ -15,10 +15,10 @@ func (h *Host) followDrag(ctx context.Context) {
 	var asked time.Time
 	for sleep.For(ctx, h.catalog.Timeouts().Election) {
 		t, drag := h.catalog.Timeouts(), h.node.Drag()
-		if drag != t.Drag {
+		if drag > 1 != (t.Drag > 1) {
 			slog.Warn("the catalog's timeouts change with the speed of its members' disks", "factor", drag)
-			h.catalog.SetDrag(drag)
 		}
+		h.catalog.SetDrag(drag)
 		if m := h.disks.process.Load(); m != nil {
 			m.SetDrag(drag)
 		}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,6 +40,8 @@ type home struct {
 	readOnly bool
 	// overdue counts the operations that were given up on, and have yet to return.
 	overdue atomic.Int32
+	// reading is how long the last reading of its logs took.
+	reading atomic.Int64
 	rest    atomic.Pointer[rest]
 }
 
@@ -195,9 +198,13 @@ func (h *home) read(members Members) (c contents, err error) {
 // prune clears away every log but keep. Those from before a restore are set aside, since they may hold what it lost.
 func (h *home) prune(keep string, restored uint64) error {
 	logs, err := h.logs()
+	kept := func(l storedLog) bool { return filepath.Base(l.dir) == filepath.Base(keep) } // two homes may be one, by a link
+	if !slices.ContainsFunc(logs, kept) {
+		err = errors.Join(err, h.release())
+	}
 	for _, l := range logs {
 		switch aside := filepath.Join(h.dir, asideDir); {
-		case filepath.Base(l.dir) == filepath.Base(keep): // two homes may be one, by a link
+		case kept(l):
 		case l.end.Incarnation < restored:
 			err = errors.Join(err, disk.MkdirAll(aside, 0o700), os.Rename(l.dir, filepath.Join(aside, filepath.Base(l.dir))))
 		default:

@@ -60,6 +60,8 @@ type Config struct {
 	Listen string
 	// Nodes is the cluster when this node's settings were written, indexed by number.
 	Nodes []member.Node
+	// Made is when the cluster was made. It is zero if the node has since been replaced.
+	Made time.Time
 	// The node's pair, and the nodes' authority.
 	CertFile, KeyFile, CAFile string
 	// Identity is made of those files. The host tells it which certificates have been withdrawn.
@@ -160,7 +162,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.node = recovery.New(recovery.Config{
 		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Outsiders: outsiders(cfg.Nodes), Restore: restore, Backup: backup,
-		Timing: h.timing, Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
+		Made: cfg.Made, Timing: h.timing, Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
 	})
 	h.rosterChanged(r, h.node.Seats())
 	h.peers = rpc.NewPeers(cfg.Node, id, h.addr)

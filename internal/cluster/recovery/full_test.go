@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
-// Four of six nodes come back from a power cut with sound logs, but one has no room for a new member.
+// Four of six nodes come back from a power cut with sound logs, but another program takes all the room that one of them frees for a new member.
 func TestARecoveryEndsThoughItsMajorityNeedsAFullNode(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {
@@ -27,5 +27,5 @@ func TestARecoveryEndsThoughItsMajorityNeedsAFullNode(t *testing.T) {
 			t.Fatalf("with room again, node 1 waits for: %v", w.machines[1].process.node.Trouble())
 		}
 	})
-	knownbug.Expect(t, "A full disk blocks a recovery that needs its node for a majority", broken)
+	knownbug.Expect(t, "A disk that another program keeps full blocks a recovery that needs its node for a majority", broken)
 }

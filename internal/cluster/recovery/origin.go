@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -16,11 +17,16 @@ type Leave int
 
 // The kinds of leave, narrowest first. The zero Leave is none.
 const (
+	// IfJustMade is IfAllAnswer, but only if some founder is Status.JustMade. An administrator gives it unawares, by any call.
+	IfJustMade Leave = iota + 1
 	// IfAllAnswer needs the founders and Config.Outsiders to say that they know of no catalog.
-	IfAllAnswer Leave = iota + 1
+	IfAllAnswer
 	// DespiteSilence does without mostSilent of them.
 	DespiteSilence
 )
+
+// justMadeFor is how long a cluster counts as just made. Only their age tells its first nodes from ones that are set up again from the same images.
+const justMadeFor = time.Hour
 
 // mostSilent is how many nodes a first start can do without. A catalog that outlives a rack has more seats than this outside it.
 const mostSilent = 2
@@ -57,7 +63,10 @@ func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	case len(silent) > mostSilent || len(silent) > 0 && leave < DespiteSilence:
 		return errs.Unavailable.Errorf("a new catalog is not begun while nodes %v do not answer, since they may have one: start them. "+
 			"If the cluster is new, `chirpdb catalog create` does without %d nodes", silent, mostSilent)
-	case leave < IfAllAnswer:
+	case leave < IfAllAnswer && !founders.any(func(s Status) bool { return s.JustMade }):
+		return errs.Unavailable.Errorf("these nodes have no catalog, and begin none unasked, since the cluster was made over an hour ago or they have all been replaced. "+
+			"If it has never run, use `chirpdb catalog create`. If it has, bring back the members' disks. %s", acceptLoss)
+	case leave < IfJustMade:
 		return errs.Unavailable.Errorf("these nodes are new, and begin a catalog only when an administrator who has known none calls them, as with `chirpdb cluster status`. "+
 			"If the cluster has run before, bring back the members' disks. %s", acceptLoss)
 	}

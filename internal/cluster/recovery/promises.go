@@ -14,8 +14,7 @@ import (
 // Invariant: between giving its promise and the last being given, no node in the result has restarted or promised again.
 // Otherwise a node could forget its promise and keep the old incarnation going, or a steady majority could have founded a later one unseen.
 func (l *loop) gatherPromises(ctx context.Context, nodes []int, incarnation uint64) (_ answers, refused error) {
-	asking, cancel := context.WithTimeout(ctx, l.Timing().Hung())
-	defer cancel()
+	asking, done := l.forPromises.limit(ctx, l.Timing().Hung())
 	refusals := make([]error, len(nodes))
 	promises := gather(nodes, func(Status) bool { return false }, func(node int) (Status, error) {
 		s, err := l.cfg.Network.Promise(asking, node, incarnation)
@@ -24,6 +23,7 @@ func (l *loop) gatherPromises(ctx context.Context, nodes []int, incarnation uint
 		}
 		return s, err
 	})
+	done()
 	l.askForDrag(promises, l.guess()) // the second look tells them
 	again := l.survey(ctx, slices.Collect(maps.Keys(promises)))
 	maps.DeleteFunc(promises, func(node int, s Status) bool { return again[node].ID != s.ID })

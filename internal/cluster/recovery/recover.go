@@ -165,7 +165,9 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 		f.Replicas = append(f.Replicas, replica)
 	}
 	f.ID = promises[founder].ID
-	result, err := l.callFounder(ctx, founder, f)
+	founding, done := l.forFounder.limit(ctx, l.Timing().founding())
+	result, err := l.cfg.Network.Found(founding, founder, f)
+	done()
 	if latest, ok := promises.latest(f.Roster); ok && errors.Is(err, errs.NotFound) {
 		l.older, l.olderThan = *promises[latest].Log, f.Reached
 	}
@@ -189,16 +191,4 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 	l.cfg.Log.Info("the catalog has a new incarnation", "incarnation", f.Incarnation, "founder", founder,
 		"nodes", slices.Sorted(maps.Keys(promises)), "with_loss", f.Restore != nil, "from_backup", f.FromBackup)
 	return nil
-}
-
-// callFounder gives up on a founder that takes too long. The next is given twice as long, so a catalog of any size recovers in the end.
-func (l *loop) callFounder(ctx context.Context, founder int, f Founding) (Roster, error) {
-	l.patience = max(l.patience, l.Timing().founding())
-	ctx, cancel := context.WithTimeout(ctx, l.patience)
-	defer cancel()
-	result, err := l.cfg.Network.Found(ctx, founder, f)
-	if ctx.Err() != nil {
-		l.patience *= 2
-	}
-	return result, err
 }

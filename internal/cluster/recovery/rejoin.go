@@ -63,7 +63,7 @@ func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
 		l.locked(func() { l.mu.steady = m.incarnation })
 		l.cfg.Log.Info("the catalog member on this node votes", "incarnation", m.incarnation)
 	}
-	l.checked, l.version, l.rest = monotonic.Now(), r.Version, 0
+	l.checked, l.version, l.rest, l.forPromises = monotonic.Now(), r.Version, 0, 0
 	return false, nil
 }
 

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
@@ -35,30 +36,40 @@ func markedAfterReplacing(t *testing.T, replaced ...int) (marked [3]bool) {
 }
 
 // firstStart returns what blocks a new cluster, if anything. As on a real machine, only a marked node begins with an empty log.
-func firstStart(t *testing.T, marked [3]bool) (blocked error) {
+func firstStart(t *testing.T, leave Leave, replaced ...int) (blocked error) {
+	marked := markedAfterReplacing(t, replaced...)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, len(marked))
 		w.do(func() {
+			w.leave, w.made = leave, time.Now()
 			for node, isNew := range marked {
-				if !isNew {
+				if w.machines[node].replaced = slices.Contains(replaced, node); !isNew {
 					clear(w.machines[node].kept)
 				}
 				w.start(node)
 			}
 		})
-		if w.serves(seats(0, 1, 2)) {
-			return
-		}
-		if blocked = w.machines[2].process.node.Trouble(); !strings.Contains(fmt.Sprint(blocked), "are not new") {
-			t.Fatalf("node 2 waits for: %v", blocked)
+		if !w.serves(seats(0, 1, 2)) {
+			blocked = fmt.Errorf("node 2 waits for: %w", w.machines[2].process.node.Trouble())
 		}
 	})
 	return blocked
 }
 
 func TestANewClusterStartsAfterTwoNodesAreReplaced(t *testing.T) {
-	if err := firstStart(t, markedAfterReplacing(t, 0)); err != nil {
-		t.Fatalf("with one node replaced: %v", err)
+	for _, replaced := range [][]int{{0}, {0, 1}} {
+		if err := firstStart(t, IfJustMade, replaced...); err != nil {
+			t.Errorf("with nodes %v replaced, %v", replaced, err)
+		}
 	}
-	knownbug.Expect(t, "Replacing two nodes before the first start blocks it", firstStart(t, markedAfterReplacing(t, 0, 1)))
+}
+
+// The directory that replaced them may never have seen the catalog that they had.
+func TestReplacedNodesAloneFoundACatalogOnlyByAnOrder(t *testing.T) {
+	if err := firstStart(t, IfJustMade, 0, 1, 2); !strings.Contains(fmt.Sprint(err), "chirpdb catalog create") {
+		t.Errorf("after a mere call: %v", err)
+	}
+	if err := firstStart(t, DespiteSilence, 0, 1, 2); err != nil {
+		t.Errorf("after the order, %v", err)
+	}
 }

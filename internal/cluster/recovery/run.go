@@ -28,8 +28,8 @@ type loop struct {
 	// Nothing is started before resume. rest doubles with each failure.
 	resume time.Time
 	rest   time.Duration
-	// patience is how long a founder may take.
-	patience time.Duration
+	// These are how long a recovery waits for the nodes to read their logs, and for one to copy the latest.
+	forPromises, forFounder patience
 	// checked is when a settled member last made sure of its place, and version is the roster's at that time.
 	checked time.Time
 	version int

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 const (
@@ -33,6 +35,8 @@ type world struct {
 	outsiders []Seat
 	// leave is what each is given as it starts.
 	leave Leave
+	// made is the Config.Made of those that have not been replaced.
+	made time.Time
 	// clusters holds each incarnation's membership, and its committed log.
 	clusters map[uint64]*simCluster
 	used     map[uint64]bool
@@ -82,8 +86,9 @@ func (f files) latest() (l simLog, ok bool) {
 
 type machine struct {
 	files
-	process *process // nil while it is down
-	cut     bool
+	process  *process // nil while it is down
+	cut      bool
+	replaced bool
 	// failing has every member that joins end at once.
 	failing bool
 	// full has it found nothing.
@@ -190,9 +195,13 @@ func (w *world) start(nodes ...int) {
 				})
 			},
 		})
+		if !m.replaced {
+			p.node.cfg.Made = w.made
+		}
 		p.node.AllowFounding(w.leave)
 		m.process = p
 		w.tasks.Go(func() { p.node.Run(ctx) })
+		w.tasks.Go(func() { p.probeDisk(ctx) })
 	}
 }
 
@@ -209,7 +218,7 @@ func (p *process) alive() bool { return p.machines[p.number].process == p }
 
 // quorum returns the members that run in an incarnation, voters first, and how many of them make a commit. That is 0 if there can be no leader.
 func (w *world) quorum(c *simCluster) (members []*simMember, majority int) {
-	voters, up, led := 0, 0, false
+	voters, up, inTime, led := 0, 0, 0, false
 	for _, r := range c.Replicas {
 		if !r.Learner {
 			voters++
@@ -225,9 +234,12 @@ func (w *world) quorum(c *simCluster) (members []*simMember, majority int) {
 			members, up = slices.Insert(members, 0, m.process.member), up+1
 			log, ok := m.kept[r.ID]
 			led = led || ok && log.end == c.log.end
+			if 2*m.sync <= time.Duration(m.process.node.Timing()) { // it is silent for two syncs at a time
+				inTime++
+			}
 		}
 	}
-	if !led || up < Majority(voters) {
+	if !led || inTime < Majority(voters) {
 		return nil, 0
 	}
 	// Node 0, whose disk may be put back, is in every majority that it can be. Node 1 is in as few.
@@ -321,6 +333,17 @@ func (p *process) step(f func() error) (err error) {
 		}
 	})
 	return err
+}
+
+// probeDisk times the disk while a member runs, as a host does.
+func (p *process) probeDisk(ctx context.Context) {
+	for sleep.For(ctx, Timing(election).Hung()/4) {
+		var sync time.Duration
+		var runs bool
+		if p.do(func() { sync, runs = p.machines[p.number].sync, p.member != nil }); runs && sleep.For(ctx, 3*sync) {
+			p.node.TimedWrite(ctx, 3*sync)
+		}
+	}
 }
 
 type simDisk struct{ *process }

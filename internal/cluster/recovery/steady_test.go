@@ -18,16 +18,16 @@ func (w *world) serves(want []Seat) (yes bool) {
 	return yes
 }
 
-func TestACrashAtAnyStepOfARejoinLeavesTheRestServing(t *testing.T) {
+// crashAtEachStep has node 2 of three crash at each step in turn of what follows from begin. The other two must serve.
+func crashAtEachStep(t *testing.T, begin func(*world)) {
 	for at, struck := 1, true; struck; at++ {
 		synctest.Test(t, func(t *testing.T) {
 			w, _ := whole(t, 3)
 			w.do(func() {
 				struck = false
 				w.faultAt, w.fault = w.steps+at, func(int) { struck = true; w.crash(2) }
-				w.crash(2)
-				w.start(2)
 			})
+			begin(w)
 			time.Sleep(4 * election)
 			w.do(func() { w.faultAt = 0 })
 			if !w.serves(seats(0, 1, 2)) {
@@ -35,6 +35,18 @@ func TestACrashAtAnyStepOfARejoinLeavesTheRestServing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACrashAtAnyStepOfARejoinLeavesTheRestServing(t *testing.T) {
+	crashAtEachStep(t, func(w *world) { w.do(func() { w.crash(2); w.start(2) }) })
+}
+
+func TestAMemberThatIsMovingOutlivesTheLossOfAnother(t *testing.T) {
+	crashAtEachStep(t, func(w *world) {
+		if err := w.machines[0].process.node.Restart(w.t.Context()); err != nil {
+			w.t.Fatal(err)
+		}
+	})
 }
 
 // overtaking has node 1 promise a later incarnation, just after each promise that it gives.
@@ -110,24 +122,4 @@ func TestAVoterThatNeverGetsTheLogIsIdle(t *testing.T) {
 			t.Errorf("Raft gives node 3 a vote: %t, and nodes %v are idle", votes, idle)
 		}
 	})
-}
-
-func TestAMemberThatIsMovingOutlivesTheLossOfAnother(t *testing.T) {
-	for at, struck := 1, true; struck; at++ {
-		synctest.Test(t, func(t *testing.T) {
-			w, _ := whole(t, 3)
-			w.do(func() {
-				struck = false
-				w.faultAt, w.fault = w.steps+at, func(int) { struck = true; w.crash(2) }
-			})
-			if err := w.machines[0].process.node.Restart(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(4 * election)
-			w.do(func() { w.faultAt = 0 })
-			if !w.serves(seats(0, 1, 2)) {
-				t.Errorf("after a crash at step %d, node 0 waits for: %v", at, w.machines[0].process.node.Trouble())
-			}
-		})
-	}
 }

@@ -1,6 +1,9 @@
 package recovery
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Timing is Raft's election timeout. Every other wait of a recovery or a rejoin derives from it.
 type Timing time.Duration
@@ -34,3 +37,18 @@ func (t Timing) founding() time.Duration { return 120 * time.Duration(t) }
 
 // memory is how long a node acts on what a failed recovery showed: that its log is damaged, that it is unfit to found, or that the roster has changed.
 func (t Timing) memory() time.Duration { return 120 * time.Duration(t) }
+
+// patience is a limit that doubles whenever it is reached, so that a catalog of any size recovers in the end, on any disks.
+type patience time.Duration
+
+// limit returns the context for one try, which lasts for some time at the least. Call done as soon as the try ends.
+func (p *patience) limit(ctx context.Context, least time.Duration) (_ context.Context, done func()) {
+	*p = max(*p, patience(least))
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(*p))
+	return ctx, func() {
+		if ctx.Err() != nil {
+			*p *= 2
+		}
+		cancel()
+	}
+}

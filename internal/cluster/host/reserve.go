@@ -1,0 +1,36 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+)
+
+// A recovery gives each member a new copy of the catalog before it drops the old, and commits nothing until a majority has one.
+// So a running member holds that room in a file, which is given up only for a recovery. A rejoin can wait for room, since the catalog runs without it.
+const reserveFile = "reserve"
+
+// reserve grows the home's reserveFile to some size, unless that would leave the running member less.
+func (h *home) reserve(size int64) error {
+	path, held := filepath.Join(h.dir, reserveFile), int64(0)
+	if info, err := os.Stat(path); err == nil {
+		held = info.Size()
+	}
+	if held >= size {
+		return nil
+	}
+	if free, _, err := disk.Space(h.dir); err != nil || free+held < 2*size {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileutil.Preallocate(file, size, true), file.Close())
+}
+
+func (h *home) release() error { return os.RemoveAll(filepath.Join(h.dir, reserveFile)) }

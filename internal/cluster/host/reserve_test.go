@@ -1,0 +1,54 @@
+package host_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+const mountsEnv = "CHIRPDB_TEST_PRIVATE_MOUNTS"
+
+// Three nodes of four are up, and a commit needs them all.
+func TestARecoveryHasRoomOnADiskThatHasFilled(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(mountsEnv) == "" {
+		if err := exec.Command("unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).Run(); err != nil {
+			t.Skip("a disk can't be mounted in a namespace: ", err)
+		}
+		again := exec.Command("unshare", "--map-root-user", "--mount", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "-", must(os.Executable()), "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), mountsEnv+"=1")
+		if _, err := exec.LookPath("ip"); err != nil {
+			t.Skip(err)
+		}
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	c := newCluster(t, 4)
+	c.write(5)
+	for i := range 24 { // more than the room that etcd sets aside for its log
+		value := must(io.ReadAll(io.LimitReader(rand.Reader, 512<<10)))
+		must(c.Catalog().Commit(t.Context(), nil, catalog.Put(fmt.Sprint("bulk/", i), value)))
+	}
+	c.kill(0)
+	small, settled := c.path("disks", 0), strings.Count(c.log(0), "this node votes")
+	check(exec.Command("mount", "-t", "tmpfs", "-o", "size=100m", "tmpfs", small).Run())
+	t.Cleanup(func() { check(exec.Command("umount", "--lazy", small).Run()) })
+	c.start(0)
+	c.await("node 0 to rejoin", func() bool { return strings.Count(c.log(0), "this node votes") > settled })
+
+	c.kill(0, 1, 2)
+	ballast := must(os.Create(filepath.Join(small, "ballast")))
+	_, _ = io.Copy(ballast, rand.Reader) // until the disk is full
+	check(ballast.Close())
+	c.start(0, 1)
+	c.haveEveryKey(0, 1)
+}
