@@ -107,7 +107,9 @@ func (d *disks) awaitLock(ctx context.Context) bool {
 	}
 }
 
-func (d *disks) limit() time.Duration { return d.host.node.Timing().Hung() }
+func (d *disks) limit() time.Duration {
+	return d.host.timing().Hung() * time.Duration(d.host.catalog.Timeouts().Drag)
+}
 
 func (d *disks) home() *home { return d.homes()[d.current.Load()] }
 
