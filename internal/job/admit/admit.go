@@ -25,6 +25,8 @@ const (
 	// ownHorizon is the same for the work of a job's own user, on the nodes that it would get, unless half of its
 	// own time is more. More of one user's jobs at once end no sooner, and slow everyone's calls (journal/floods.md).
 	ownHorizon = 0.25
+	// mostPassed is how many waiting users a job may pass. The first job of each is priced again whenever anything changes.
+	mostPassed = 16
 )
 
 // Job is an unfinished job as admission sees it.
@@ -98,16 +100,17 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 	return submitted.Add(duration(DeadlineFactor * seconds))
 }
 
-// Start gives grants to queued jobs in the order of their deadlines, until one must wait.
-// None passes that one, or it might never find its memory free. But one that waits only for
-// its own user's jobs holds up only that user.
+// Start gives grants to queued jobs in the order of their deadlines, until the nodes have no time for one.
+// A job that waits for room, or for its own user's jobs, holds up that user's later ones. Other users' may pass it,
+// but take none of the nodes or disk for which it waits, or it might never find them free.
 //
 // Whenever nothing runs it starts something. So a job whose disk was taken while it waited
 // gets its turn, and fails, rather than waiting for ever.
 func Start(jobs []*Job, c Cluster) (started []*Job) {
 	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant != nil })
 	slices.SortFunc(queue, func(a, b *Job) int { return cmp.Or(a.Due.Compare(b.Due), cmp.Compare(a.ID, b.ID)) })
-	heldUp := map[string]bool{}
+	heldUp, awaited := map[string]bool{}, map[int]bool{}
+	var awaitedDisk int64
 	for _, job := range queue {
 		if heldUp[job.User] {
 			continue
@@ -117,10 +120,19 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			break
 		}
 		grant, _ := v.cheapest()
-		if v.running > 0 && !v.hasRoom(grant) {
-			break
+		v.unwritten += awaitedDisk
+		if v.running > 0 && !v.hasRoom(grant) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return awaited[id] }) {
+			heldUp[job.User], awaitedDisk = true, awaitedDisk+grant.Disk
+			for _, id := range grant.Nodes {
+				awaited[id] = true
+			}
+			if len(awaited) >= len(v.holders)+len(v.others) || len(heldUp) > mostPassed {
+				break
+			}
+			continue
 		}
-		if heldUp[job.User] = waitsForOwn(job, grant, jobs, c); heldUp[job.User] {
+		if waitsForOwn(job, grant, jobs, c) {
+			heldUp[job.User] = true
 			continue
 		}
 		job.Take(grant)

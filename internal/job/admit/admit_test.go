@@ -124,11 +124,23 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 			jobs = append(jobs, job)
 		}
 		for len(jobs) > 0 {
-			for _, started := range Start(jobs, c) {
-				mayBePassed := func(j *Job) bool { // by another user, while it waits for its own
-					return j.User != started.User && slices.ContainsFunc(jobs, func(own *Job) bool {
-						return own.User == j.User && own.Grant != nil && !own.Due.After(j.Due)
-					})
+			round := Start(jobs, c)
+			// wants returns the grant that a queued job was after when its turn came.
+			wants := func(j *Job) *Grant {
+				then := slices.Clone(jobs)
+				for i, other := range then {
+					if slices.Contains(round, other) && other.Due.After(j.Due) {
+						then[i] = &Job{User: other.User, Length: other.Length, Due: other.Due}
+					}
+				}
+				grant, _ := Place(j, then, c)
+				return grant
+			}
+			for _, started := range round {
+				mayBePassed := func(j *Job) bool { // by another user, while it waits for its own, or for other nodes
+					behindOwn := slices.ContainsFunc(jobs, func(own *Job) bool { return own != j && own.User == j.User && !own.Due.After(j.Due) })
+					meets := slices.ContainsFunc(wants(j).Nodes, func(id int) bool { return slices.Contains(started.Grant.Nodes, id) })
+					return j.User != started.User && (behindOwn || !meets)
 				}
 				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) && !mayBePassed(j) }) {
 					t.Fatalf("job %s passed one that is due earlier", started.ID)

@@ -1,12 +1,10 @@
 package admit
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -28,11 +26,9 @@ func TestAJobIsNotMadeSlowerThanIfItWaitedForAllTheOthers(t *testing.T) {
 	for user := range 60 {
 		othersEnd = max(othersEnd, ends(submit(fmt.Sprint(user), 24)))
 	}
-	var broken error
 	if large := submit("large", 30); ends(large) > othersEnd+large.Length {
-		broken = fmt.Errorf("it takes %.1f s on %d nodes, but the others end in %.1f s, and it would then take %.1f s", ends(large), len(large.Grant.Nodes), othersEnd, large.Length)
+		t.Errorf("it takes %.1f s on %d nodes, but the others end in %.1f s, and it would then take %.1f s", ends(large), len(large.Grant.Nodes), othersEnd, large.Length)
 	}
-	knownbug.Expect(t, "At full load a job may get too few nodes", broken)
 }
 
 func TestAJobThatWaitsForMemoryDoesNotHoldUpOneOnOtherNodes(t *testing.T) {
@@ -47,12 +43,10 @@ func TestAJobThatWaitsForMemoryDoesNotHoldUpOneOnOtherNodes(t *testing.T) {
 	if Start([]*Job{running, waiting, later}, c); running.Grant == nil || waiting.Grant != nil {
 		t.Fatalf("a node with memory for one job gave %v and %v", running.Grant, waiting.Grant)
 	}
-	var broken error
 	if later.Grant == nil {
-		broken = errors.New("the job waits while its node is idle")
+		t.Error("the job waits while its node is idle")
 	}
 	if Start([]*Job{running, later}, c); later.Grant == nil {
 		t.Fatal("the job waits even at the head of the queue")
 	}
-	knownbug.Expect(t, "At full load a job may wait behind one that lacks room", broken)
 }

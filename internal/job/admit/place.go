@@ -3,6 +3,7 @@ package admit
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -39,7 +40,9 @@ type view struct {
 	sending         float64 // the holders' mean
 	users           float64 // that its work would delay
 	running         int     // the other jobs that have started
-	cluster         Cluster
+	// backlog is the seconds until the other jobs would all have ended. It has no end while any is queued, since the cluster is then not keeping up.
+	backlog float64
+	cluster Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
 	unwritten, spill int64
 }
@@ -64,6 +67,8 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		}
 		if other.Grant != nil {
 			v.enter(other, !other.Due.After(job.Due))
+		} else {
+			v.backlog = math.Inf(1)
 		}
 		// A job that is due long after this one loses little by its work, and may be one of a flood.
 		soon := other.Due.Sub(job.Due).Seconds() <= DeadlineFactor*job.Length
@@ -76,6 +81,9 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		v.users += users[user]
 	}
 	v.users = max(v.users, float64(len(users))-c.Surge)
+	for _, n := range v.nodes {
+		v.backlog = max(v.backlog, n.all)
+	}
 	for _, n := range v.holders {
 		v.sending += n.sending / float64(len(v.holders))
 	}
@@ -178,7 +186,8 @@ func (v *view) delay(work float64) float64 {
 type posting struct {
 	plan.Price
 	team   []*node
-	cached []int // see Grant
+	cached []int   // see Grant
+	work   float64 // as it was priced
 }
 
 // post returns the cheapest nodes for a plan. One that reads through caches takes a set of its width
@@ -201,14 +210,14 @@ func (v *view) post(b *plan.Alternative) posting {
 			taken[id] = true
 		}
 		if price := v.price(b, team); price.Total < best.Total {
-			price.Cached, best = true, posting{team: team, cached: set}
+			price.Cached, best = true, posting{team: team, cached: set, work: b.Work}
 			best.Price = price
 		}
 	}
 	if team := v.team(b, taken); taken == nil || len(team) == width {
 		filling := b.Filling(v.alternatives.FillShare(len(v.caches)))
 		if price := v.price(&filling, team); price.Total < best.Total {
-			best = posting{Price: price, team: team}
+			best = posting{Price: price, team: team, work: filling.Work}
 		}
 	}
 	return best
@@ -231,12 +240,15 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 		return g, nil
 	}
 	mostLacking := v.cluster.lacks(v.cluster.nearestToFitting(v.alternatives))
-	var best posting
+	postings := make([]posting, len(prices))
 	for k := range prices {
-		p := v.post(&v.alternatives.Plans[k])
-		if v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking {
-			p.Total = api.Unplaceable
+		if postings[k] = v.post(&v.alternatives.Plans[k]); v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking {
+			postings[k].Total = api.Unplaceable
 		}
+	}
+	v.chargeOverruns(postings)
+	var best posting
+	for k, p := range postings {
 		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
 			g.Plan, g.Cached, best = k, p.cached, p
 		}
@@ -249,6 +261,24 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	g.Crowding, g.Wait = v.delay(float64(len(g.Nodes))), best.Wait
 	g.Memory, g.Disk, g.Spill = alt.Memory, alt.Disk, alt.Spill
 	return g, prices
+}
+
+// chargeOverruns takes away the credit for thrift from each plan that would end a horizon later than the quickest would after all the other jobs.
+// A job never widens, so such a plan would run on beside idle nodes. It is priced at no less work than the quickest.
+func (v *view) chargeOverruns(postings []posting) {
+	delay := func(k int) float64 { return v.delay(postings[k].work) }
+	seconds := func(k int) float64 { return postings[k].Total - postings[k].Wait - delay(k) }
+	quickest := 0
+	for k := range postings {
+		if seconds(k) < seconds(quickest) {
+			quickest = k
+		}
+	}
+	for k := range postings {
+		if p := &postings[k]; p.Total < api.Unplaceable && p.Wait+seconds(k) > v.backlog+horizon+seconds(quickest) {
+			p.Total += max(0, delay(quickest)-delay(k))
+		}
+	}
 }
 
 // hasTime reports whether some node could soon begin on the job.
