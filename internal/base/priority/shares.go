@@ -80,7 +80,7 @@ func longestTurn(kind Kind, bytes int64) time.Duration {
 // Invariants:
 //  1. A step waits only for steps of the same user and kind, and is never refused.
 //  2. No step begins to wait unless another user is present, and its own has more than a modest number in hand.
-//  3. No window is below its kind's least.
+//  3. No window is below its kind's least, nor below modest if a narrower one gives no relief.
 type Shares struct {
 	mu    sync.Mutex
 	users map[string]*share
@@ -96,6 +96,7 @@ type share struct {
 type lane struct {
 	kind            Kind
 	window, running int
+	relief          relief
 	waiting         []chan struct{} // in order of arrival; each is closed when its turn comes
 }
 
@@ -150,6 +151,7 @@ func InTurn(ctx context.Context, kind Kind, bytes int64, step func() error) erro
 		s.abandon(l, turn)
 		return context.Cause(ctx)
 	}
+	defer s.timeStep(l, bytes)()
 	began := monotonic.Now()
 	leave := sync.OnceFunc(func() {
 		late := time.Since(began) > prompt(bytes)
@@ -168,6 +170,25 @@ func InTurn(ctx context.Context, kind Kind, bytes int64, step func() error) erro
 	return step()
 }
 
+// timeStep is called as a step begins, and returns what notes its end in the lane's relief.
+func (s *Shares) timeStep(l *lane, bytes int64) (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	mean, began := &l.relief.wide, monotonic.Now()
+	switch t := terms[l.kind]; {
+	case l.running >= t.modest:
+	case l.running <= t.least && len(l.waiting) > 0:
+		mean = &l.relief.narrow
+	default:
+		return func() {}
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		mean.add(float64(time.Since(began)) / float64(prompt(bytes)))
+	}
+}
+
 // abandon gives up a place in line, or the turn if that has just come.
 func (s *Shares) abandon(l *lane, turn chan struct{}) {
 	s.mu.Lock()
@@ -182,7 +203,11 @@ func (s *Shares) abandon(l *lane, turn chan struct{}) {
 
 func (s *Shares) admit(l *lane) {
 	exempt := len(s.users) == 1 || l.running+len(l.waiting) <= terms[l.kind].modest
-	for len(l.waiting) > 0 && (l.running < l.window || exempt) {
+	window := l.window
+	if l.relief.isNone() {
+		window = max(window, terms[l.kind].modest+terms[l.kind].least) // which makes up for the time that it was held
+	}
+	for len(l.waiting) > 0 && (l.running < window || exempt) {
 		close(l.waiting[0])
 		l.waiting = l.waiting[1:]
 		l.running++

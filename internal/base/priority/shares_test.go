@@ -3,14 +3,11 @@ package priority
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // flood has some clients of one user repeat a step until the test ends, and counts the steps.
@@ -240,9 +237,7 @@ func TestMoreReadersOfASlowNodeGetNoLess(t *testing.T) {
 		})
 		return n
 	}
-	var broken error
 	if few, many := steps(firstWindow), steps(4*firstWindow); many < few {
-		broken = fmt.Errorf("%d readers did %d steps, and four times as many did %d", firstWindow, few, many)
+		t.Errorf("%d readers did %d steps, and four times as many did %d", firstWindow, few, many)
 	}
-	knownbug.Expect(t, "While two users call a slow node, one with over eight reads waiting there is taken for a flood", broken)
 }
