@@ -57,6 +57,7 @@ type Checkup struct {
 		seen      map[int]sighting
 		heard     map[int]heard
 		overslept []time.Duration
+		distant   [health.DistantNodes]time.Duration
 		// due has the verdicts that this node, as warden, has yet to see in the catalog.
 		due map[int][]health.Verdict
 	}
@@ -81,6 +82,7 @@ func (c *Checkup) Run(ctx context.Context) error {
 	defer c.tasks.Wait()
 	c.tasks.Go(func() { c.measure(ctx) })
 	c.tasks.Go(func() { c.publish(ctx) })
+	c.tasks.Go(func() { c.sampleDistant(ctx) })
 	watches, histories := map[process]func(){}, map[int]health.History{}
 	for ctx.Err() == nil {
 		changed, r := c.Members.Changed(), newRing(c.Members.Ring(), c.Members.Live)
@@ -104,12 +106,15 @@ func (c *Checkup) Run(ctx context.Context) error {
 // judge brings the histories of some nodes up to date, and notes which verdicts are due.
 func (c *Checkup) judge(r ring, charges []int, histories map[int]health.History) {
 	reports, due := c.neighbourhood(), map[int][]health.Verdict{}
+	c.mu.Lock()
+	distant := c.mu.distant
+	c.mu.Unlock()
 	for _, id := range charges {
 		n, standing := c.Members.Node(id), c.Members.HealthRecord(id)
 		var verdicts []health.Verdict
 		histories[id], verdicts = health.Judge(histories[id], health.Evidence{
 			At: monotonic.Now(), Node: id, Segments: n.Segments, Standing: standing,
-			Boot: c.Members.Boot(id), Maintained: n.Maintained(c.Now), Reports: reports,
+			Boot: c.Members.Boot(id), Maintained: n.Maintained(c.Now), Reports: reports, Distant: distant,
 		})
 		if !slices.Equal(verdicts, standing.Verdicts) && r.warden(id, c.Members.Health()) == c.Members.Self() {
 			due[id] = verdicts

@@ -24,6 +24,7 @@ const (
 	Prefix    = rpc.Prefix + "checkup/"
 	pingPath  = Prefix + "ping"
 	probePath = Prefix + "probe"
+	loadPath  = Prefix + "load"
 
 	// probeLasts is for how many rounds a probe counts.
 	probeLasts = 2 * health.Witnesses
@@ -63,6 +64,10 @@ func (c *Checkup) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+pingPath, rpc.JSON(func(_ context.Context, r health.Report) (health.Report, error) {
 		c.hear(r)
 		return c.report(), nil
+	}))
+	mux.Handle("POST "+loadPath, rpc.JSON(func(context.Context, struct{}) (health.Load, error) {
+		load, _ := c.Load()
+		return load, nil
 	}))
 	mux.HandleFunc("PUT "+probePath, func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body) // or the caller has gone

@@ -224,11 +224,15 @@ func (h Neighbourhood) disk(node, segment int) finding {
 }
 
 // throughput finds a node whose disks are slow at large transfers, though each operation may be quick enough.
-func (h Neighbourhood) throughput(node int) finding {
+// It goes by distant nodes if most of those are known, since a whole neighbourhood may be slow.
+func (h Neighbourhood) throughput(node int, distant [DistantNodes]time.Duration) finding {
 	own, heard := h[node]
 	if !heard {
 		return finding{}
 	}
-	peers := h.others(node, func(other int) (time.Duration, bool) { return h[other].DiskPerMiB, h[other].DiskPerMiB > 0 })
+	peers := slices.DeleteFunc(distant[:], func(took time.Duration) bool { return took == 0 })
+	if len(peers) <= DistantNodes/2 {
+		peers = h.others(node, func(other int) (time.Duration, bool) { return h[other].DiskPerMiB, h[other].DiskPerMiB > 0 })
+	}
 	return compareBy(throughputFactor, "each MiB", own.DiskPerMiB, peers, leastPerMiB)
 }

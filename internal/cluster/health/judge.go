@@ -31,6 +31,8 @@ type Evidence struct {
 	// Maintained says that it is under maintenance, so that an outage does not count against it.
 	Maintained bool
 	Reports    Neighbourhood
+	// Distant has the Load.DiskPerMiB of the witness's Distant nodes, or 0 where that is not known.
+	Distant [DistantNodes]time.Duration
 }
 
 // History is what a witness remembers of a node. It is immutable. The zero History is that of a new witness.
@@ -100,7 +102,7 @@ func Judge(before History, e Evidence) (after History, verdicts []Verdict) {
 	awaited := (restarted || before.part(nodeName, e).inOutage()) && !e.Reports.answered(e.Node, e.Boot)
 	judge(nodeName, process, !e.Live || silent || awaited, restarted)
 	judge(Verdict{Node: e.Node, Part: OfCatalog, Segment: NoSegment}, sync, false, false)
-	judge(Verdict{Node: e.Node, Part: OfThroughput, Segment: NoSegment}, e.Reports.throughput(e.Node), false, false)
+	judge(Verdict{Node: e.Node, Part: OfThroughput, Segment: NoSegment}, e.Reports.throughput(e.Node, e.Distant), false, false)
 	for _, segment := range e.Segments {
 		judge(Verdict{Node: e.Node, Part: OfDisk, Segment: segment}, e.Reports.disk(e.Node, segment), slices.Contains(e.Failed, segment), false)
 	}

@@ -1,10 +1,15 @@
 package health
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Witnesses is how many nodes watch each node. Each pings it in every round, and they take turns to probe its link.
 	Witnesses = 3
+	// DistantNodes is how many nodes stand for the whole cluster.
+	DistantNodes = 9
 	// ProbeBytes is the size of a probe of a link, each way.
 	ProbeBytes = 64 << 10
 	// KeptPings is how many pings a Sighting has.
@@ -58,6 +63,17 @@ type Load struct {
 	Computing bool `json:"computing,omitempty"`
 	// DiskPerMiB is how long one of its disks has lately been busy for each mebibyte of large transfers, or 0 if they have had few.
 	DiskPerMiB time.Duration `json:"disk_per_mib,omitempty"`
+}
+
+// ThroughputMatters reports whether the disks might not be found quick.
+func (l Load) ThroughputMatters() bool { return l.DiskPerMiB > leastPerMiB/2 }
+
+// Distant returns DistantNodes that are spread evenly round a ring, as seen from a witness. It returns none if the witness hears most of the ring anyway.
+func Distant(ring []int, witness int) (nodes []int) {
+	for k := 0; k < DistantNodes && len(ring) > DistantNodes; k++ {
+		nodes = append(nodes, ring[(slices.Index(ring, witness)+1+k*len(ring)/DistantNodes)%len(ring)])
+	}
+	return nodes
 }
 
 // Sighting is what a witness has lately seen of a node.

@@ -1,14 +1,10 @@
 package health
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 func TestDisksOfLowThroughputAreNamedOnlyBesideMuchQuickerOnes(t *testing.T) {
@@ -35,26 +31,29 @@ func TestDisksOfLowThroughputStillTakeRowsAndHideNoOtherVerdict(t *testing.T) {
 	}
 }
 
-// A node hears only its neighbours in the ring, so amid a few slow ones it takes their speed for the usual.
+// A node hears only its neighbours in the ring, and amid a few slow ones must not take their speed for the usual.
 func TestSevenNeighboursWithDisksOfLowThroughputAreNamedAmongSeventyFive(t *testing.T) {
 	const first, slow = 30, 7
 	ring := alike(75, ms/2)
+	var order []int
 	for i := range ring {
-		ring[i].DiskPerMiB = ms
+		ring[i].DiskPerMiB, order = ms, append(order, i)
 	}
 	for i := range slow {
 		ring[first+i].DiskPerMiB = 10 * ms
 	}
-	var unnamed error
 	for node := first; node < first+slow; node++ {
 		heard, witness := reports(ring), node-1
 		if _, verdicts := Judge(History{}, evidence(heard, node)); len(verdicts) == 0 {
 			t.Errorf("node %d is not named even on every node's report", node)
 		}
 		maps.DeleteFunc(heard, func(other int, _ Report) bool { return other < witness-Witnesses || other > witness+Witnesses })
-		if _, verdicts := Judge(History{}, evidence(heard, node)); len(verdicts) == 0 {
-			unnamed = errors.Join(unnamed, fmt.Errorf("node %d is not named", node))
+		e := evidence(heard, node)
+		for place, other := range Distant(order, witness) {
+			e.Distant[place] = ring[other].DiskPerMiB
+		}
+		if _, verdicts := Judge(History{}, e); len(verdicts) == 0 {
+			t.Errorf("node %d is not named", node)
 		}
 	}
-	knownbug.Expect(t, "A few nodes with slow disks may go unnamed", unnamed)
 }
