@@ -110,7 +110,7 @@ later passes it meanwhile. A running job never waits for memory: what does not f
 
 ## Two faults at full load
 
-Both are expected failures in `admit/full_test.go`.
+Both have since been [mended](bugs/jobs-at-full-load.md).
 
 **Too few nodes.** Each present user stands for one to come, however small their job, and a job never widens. Beside sixty jobs of 2^24 on 75 nodes, one of 2^30 gets 8 nodes and is priced at 5.6 s.
 The others end in 2.7 s, and it would then take 1.5. Refusing slow plans is the obvious cure, but narrow plans do less work, so it raises the p95.

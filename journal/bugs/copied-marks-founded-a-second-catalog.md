@@ -7,3 +7,10 @@
 - **Cost.** A first start with a dead node needs that command. A SQL connection can't be a new cluster's first call, though `cluster url` can. Greetings carry the leave.
 - **Other options and wrong guesses.** A separate founding command for every cluster would close the last gap, and break every script that follows the last release's manual. **That gap is open:** if all the nodes are reinstalled with their disks away, and the administrator calls by plain HTTP or from an unused directory, every input equals that of a true first start. [No log is then lost](second-catalog-replaced-the-first.md). A mark tied to a machine or a time fails as well, since a true start also uses a copy, at any later date.
 - **Tests.** `TestMarksAloneFoundNoCatalog`, `TestNeitherAPausedNodeNorAUserTakesASecondCatalogForTheFirst`. `TestAnUnusedSecondCatalogGivesWayToTheFirst` ends with the gap as an expected failure.
+
+## Only in the first hour
+
+- **Fix.** The one input that can differ is the cluster's age. A call is now leave only within an hour of `cluster init`, by the clock of some founder that has not been replaced. Later it takes `catalog create`, which the error names. `cluster start` gives that order itself.
+- **Cost.** A first start over an hour after `cluster init` needs that command.
+- **Still open** within that hour, when the inputs are still those of a true first start. Only refusing every first call would close it, and that breaks each script that follows the released manual. Setting `justMadeFor` to 0 does so.
+- **Tests.** `founding.pml` fails with `ANY_CALL` or `ALL_REPLACED`. `TestNoCallFoundsACatalogOnOldImages`, and `TestMarksAloneFoundNoCatalog`.

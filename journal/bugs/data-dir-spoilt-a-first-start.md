@@ -7,3 +7,8 @@
 - **Cost.** None.
 - **Other options and wrong guesses.** Only one node may keep it. Otherwise replacing every machine, from a directory that had never been used, could found a second catalog. After two, run `cluster init` again.
 - **Tests.** `TestANewNodeKeepsItsMarkUnderOtherOptions`, `TestOnlyOneNodeThatIsReplacedBeforeTheFirstStartStaysNew`. **Two replaced nodes still block the start**, which `TestANewClusterStartsAfterTwoNodesAreReplaced` shows as an expected failure.
+
+## Two replaced nodes
+
+Every node that is replaced before the first start now keeps its mark. In place of the limit of one, a mere call founds a catalog only if some founder has not been replaced. If all have, it takes `catalog create`.
+`TestANewClusterStartsAfterTwoNodesAreReplaced` is now an ordinary check, beside `TestReplacedNodesAloneFoundACatalogOnlyByAnOrder`.

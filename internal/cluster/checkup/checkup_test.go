@@ -42,18 +42,44 @@ func TestEveryNodeHasAWardenAndNobodyWatchesMoreThanAFew(t *testing.T) {
 	}
 }
 
-func TestANodeThatWasSilentButKeptItsLeaseIsTrustedAgain(t *testing.T) {
-	members, nets := membertest.New(t, 4, 1), rpctest.New(t, 4)
+// runAll runs the checkups of a cluster whose nodes have some loads.
+func runAll(t *testing.T, loads []health.Load) (*membertest.Cluster, []*rpctest.Node) {
+	members, nets := membertest.New(t, len(loads), 1), rpctest.New(t, len(loads))
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for node, view := range members.Views {
 		c := New(Config{
 			Members: view, Peers: nets[node].Peers, Timeouts: members.Catalogs[node].Timeouts, Now: time.Now,
-			Load: func() (health.Load, float64) { return health.Load{}, 1 }, Lags: func() health.Lags { return health.Lags{} },
+			Load: func() (health.Load, float64) { return loads[node], 1 }, Lags: func() health.Lags { return health.Lags{} },
 		})
 		c.Routes(nets[node].Mux)
 		running.Go(func() { _ = c.Run(t.Context()) })
 	}
+	return members, nets
+}
+
+func TestANodeAmidSlowNeighboursIsNamed(t *testing.T) {
+	t.Parallel()
+	const slow = 7
+	loads := slices.Repeat([]health.Load{{DiskPerMiB: time.Millisecond}}, 20)
+	for node := range slow {
+		loads[node].DiskPerMiB *= 10
+	}
+	members, _ := runAll(t, loads)
+	view, limit := members.Views[0], time.After(time.Minute)
+	for node := range slow {
+		for changed := view.Changed(); !slices.ContainsFunc(view.Health().Verdicts(node), func(v health.Verdict) bool { return v.Part == health.OfThroughput }); changed = view.Changed() {
+			select {
+			case <-changed:
+			case <-limit:
+				t.Fatalf("node %d is not named", node)
+			}
+		}
+	}
+}
+
+func TestANodeThatWasSilentButKeptItsLeaseIsTrustedAgain(t *testing.T) {
+	members, nets := runAll(t, make([]health.Load, 4))
 	await := func(want health.State) {
 		view, limit := members.Views[0], time.After(time.Minute)
 		for changed := view.Changed(); view.Health().Node(2) != want; changed = view.Changed() {
