@@ -127,11 +127,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		names = append(names, result.Signal)
 	}
 	reads.Go(func() error { return s.Store.CanPublish(ctx, caller, names...) })
-	var bytes int64
-	for _, result := range problem.Recipe.Results {
-		bytes += version.ResultBytes(result.Meta, problem.Recipe.Args.Form())
+	sizes := map[string]int64{}
+	for given, i := range problem.Recipe.OrderGiven() {
+		sizes[names[given]] = version.ResultBytes(problem.Recipe.Results[i].Meta, problem.Recipe.Args.Form())
 	}
-	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, bytes) })
+	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, sizes) })
 	var counting errgroup.Group
 	counting.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
 	ask := s.planRequest(ctx, d.record, problem)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -36,4 +37,25 @@ func TestAnOldResultKnowsItsInputThroughALoad(t *testing.T) {
 		c.refused(errs.Conflict, check(input, "1400:1404"))
 		c.must(check(input, ""))
 	}
+}
+
+func TestAnOldResultKnowsItsInputThroughAThirdCluster(t *testing.T) {
+	t.Parallel()
+	between, c := newCluster(t, 2).withProjects(), newCluster(t, 2).withProjects()
+	between.ingestTo("samples", "")
+	between.derive("made", "samples")
+	for from, name := range map[string]string{"samples": "raw", "made": "result"} {
+		head, pieces := between.dumpHere(from)
+		if head.Cluster, head.Signal.Name, head.Signal.Version = "north", name, 2; name == "result" {
+			head.Signal.Made = &api.Provenance{Release: "0.4.0.dev0", Input: signal.Ref{Name: "raw", Version: 1}}
+			head.Signal.Made.Request.Band = "1400:1404"
+		}
+		between.loadWith(ann, api.LoadOptions{}, head, pieces)
+		head, pieces = between.dumpHere(name)
+		head.Cluster = "between"
+		c.loadWith(ann, api.LoadOptions{}, head, pieces)
+	}
+	v, err := c.stores[0].Resolve(c.ctx, "result")
+	c.must(err)
+	knownbug.Expect(t, "An old result can still be remade from an older amendment of its input", errIf(c.stores[0].CheckInputsLoaded(c.ctx, &v.Record) == nil))
 }

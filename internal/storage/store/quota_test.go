@@ -42,7 +42,7 @@ func TestRacingJobsStayWithinAQuota(t *testing.T) {
 	if q, err := c.stores[2].Quota(c.ctx, ann.Name); err != nil || published.Load() != 3 || q.Used != 3*size {
 		t.Errorf("%d were published, and %d bytes are used: %v", published.Load(), q.Used, err)
 	}
-	c.must(c.stores[2].CanAfford(c.ctx, bob.Name, 4*size))
+	c.must(c.stores[2].CanAfford(c.ctx, bob.Name, map[string]int64{"new": 4 * size}))
 }
 
 // crowded is a disk with 2 GiB free, of which half is left to other programs.
@@ -89,4 +89,14 @@ func TestResultsLeaveTheRoomThatAnIngestHasYetToFill(t *testing.T) {
 	c.refused(errs.Overloaded, second(c.stores[0].LoadPiece(c.ctx, ann, c.beginLoad(head, "result"), 0, bytes.NewReader(pieces[0]))))
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "long", 0)))
 	tick(false)
+}
+
+func TestAResultUnderAnothersNameNeedsNoneOfTheAdministratorsQuota(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withProjects()
+	c.ingestTo("raw", "")
+	c.derive("hers", "raw")
+	c.must(c.stores[0].SetQuota(c.ctx, root.Name, new(int64(10))))
+	c.must(c.stores[0].CanAfford(c.ctx, root.Name, map[string]int64{"hers": 100, "new": 10}))
+	c.refused(errs.Denied, c.stores[0].CanAfford(c.ctx, root.Name, map[string]int64{"hers": 1, "new": 11}))
 }

@@ -97,9 +97,29 @@ func (s *Store) quota(ctx context.Context, user string, limit catalog.Entry) (q 
 	return q, catalog.Unchanged(spentBy(user), last), err
 }
 
-// CanAfford returns an error if results of some size would take a user past their quota.
-func (s *Store) CanAfford(ctx context.Context, user string, bytes int64) error {
-	_, err := s.affordNow(ctx, user, bytes)
+// CanAfford returns an error if results, whose sizes are given by name, would take a user past their quota. One under another's name counts against that user.
+func (s *Store) CanAfford(ctx context.Context, user string, sizes map[string]int64) error {
+	limit, err := s.Catalog.Get(ctx, quotaPrefix+user)
+	if err != nil || limit.Rev == 0 {
+		return err
+	}
+	keys := []string{catalog.RestoredKey}
+	for name := range sizes {
+		keys = append(keys, headPrefix+name)
+	}
+	entries, err := s.getMany(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	var bytes int64
+	for _, e := range entries[1:] {
+		if h, err := decodeHead(e, entries[0]); err != nil {
+			return err
+		} else if h.Latest == 0 || h.Owner == user {
+			bytes += sizes[h.name]
+		}
+	}
+	_, err = s.afford(ctx, user, limit, bytes)
 	return err
 }
 
@@ -120,7 +140,7 @@ func (s *Store) afford(ctx context.Context, user string, limit catalog.Entry, by
 		return nil, nil
 	}
 	q, unspent, err := s.quota(ctx, user, limit)
-	if err == nil && bytes > *q.Bytes-q.Used {
+	if err == nil && bytes > max(0, *q.Bytes-q.Used) {
 		err = errs.Denied.Errorf("the results need %s, and %s has used %s of a quota of %s: drop some results, or ask an administrator for more",
 			humanize.IBytes(uint64(bytes)), user, humanize.IBytes(uint64(q.Used)), humanize.IBytes(uint64(*q.Bytes)))
 	}
