@@ -3,8 +3,8 @@
 - **Found** by a model tester who wrote none of the code.
 - **How it showed.** Voltages that were delayed by 1 ms kept their gap in place, so a later filterbank had 1 ms of zeros at weight 1.
 - **Cause.** The refusal covered only one job that both filters and detects.
-- **Fix.** Such voltages have `GAPS_MOVED` in their header, and no job detects them.
-- **Cost.** That refuses a response with a slight delay too.
-- **Left.** Their own weights, and SQL's means of them, still go by the listed gaps. Moving the gaps needs the response's delays, which a recipe does not read. Older voltages have no mark.
-- **Tests.** `TestGapsAreNotWeighedThroughAComplexResponse`.
-- **Expected to fail.** `TestWeightsFollowAGapThatAResponseDelays`, which checks the weights and runs no SQL.
+- **Fix.** Such voltages have `GAPS_MOVED` in their header, and no job detects them. Nor are their weights read, so SQL and Python refuse what they would get wrong near a gap.
+- **Cost.** That refuses a response with a slight delay too, and SQL's `samples()` of its result. The samples can still be read, exported and drawn.
+- **Path not taken.** Moving the gaps needs the response's delays. A recipe does not read a response, which may have billions of bins, and a sample of them could miss a narrow passband. Older voltages have no mark.
+- **What a tester found in the fix.** `verify` and `remake` took the new key for another description, and refused every such result. And a search refused marked voltages that had no gap at all.
+- **Tests.** `TestGapsAreNotWeighedThroughAComplexResponse`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, and `test_moved_gaps.py`.

@@ -1,18 +1,19 @@
 package method_test
 
 import (
-	"fmt"
+	"errors"
 	"math"
 	"math/cmplx"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
-func TestWeightsFollowAGapThatAResponseDelays(t *testing.T) {
+func TestAGapThatAResponseDelaysGivesNoWrongWeights(t *testing.T) {
 	const samples, delay = 1 << 14, 1000
 	gap := signal.Gap{Streams: 1, From: 5000, To: 5500}
 	in, turns := scan(1, samples, gap), make([]complex64, samples)
@@ -33,9 +34,7 @@ func TestWeightsFollowAGapThatAResponseDelays(t *testing.T) {
 	if x := signal.As[complex64](made.Data); cmplx.Abs(complex128(x[empty])) > 1e-4 || cmplx.Abs(complex128(x[filled])) < 1e-2 {
 		t.Fatalf("the gap did not move: there is %v in its old place and %v in its new", x[filled], x[empty])
 	}
-	var broken error
-	if w := made.weights(t); w[empty] > 0.5 || w[filled] < 0.5 {
-		broken = fmt.Errorf("an empty sample has weight %g, and a valid one %g", w[empty], w[filled])
+	if err := weight.Apply(t.Context(), made.Meta, made.readGaps, made.Meta.Range(empty, empty+1), []float32{1}); !errors.Is(err, errs.Invalid) {
+		t.Errorf("the weight of an empty sample was given, with %v", err)
 	}
-	knownbug.Expect(t, "Weights don't follow gaps that a complex response delays", broken)
 }

@@ -126,3 +126,37 @@ func TestPolarimetryThatWouldBeAGuessIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// withCarrier adds a tone at a tenth of a cycle a sample, which is 601.6 MHz.
+func withCarrier(in flowtest.Signal, amplitude float64) flowtest.Signal {
+	for i := range signal.As[complex64](in.Data) {
+		signal.As[complex64](in.Data)[i] += complex64(cmplx.Rect(amplitude, 0.2*math.Pi*float64(i)))
+	}
+	return in
+}
+
+func TestAZappedTimeDoesNotSpreadAZappedCarrier(t *testing.T) {
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0.1}, Output: signal.Filterbank, Channels: 256, Average: 1}
+	args.ZapTime, args.ZapBand = "0.002:0.0021", "601.59:601.61"
+	made := verified(t, args, withCarrier(linearNoise(1<<16), 400))
+	powers := slices.Sorted(slices.Values(signal.As[float32](made.Data)[:int64(made.Meta.Streams())*made.Meta.Samples]))
+	if peak := powers[len(powers)-1] / powers[len(powers)/2]; peak > 15 {
+		t.Errorf("the filterbank peaks at %g times its median", peak)
+	}
+}
+
+func TestShortGapsBesideAWeakCarrierCostOnlyThemselves(t *testing.T) {
+	for amplitude, guarded := range map[float64]bool{0.3: false, 3: true} {
+		in := withCarrier(linearNoise(1<<16), amplitude)
+		var gaps []signal.Gap
+		for at := int64(100); at < in.Meta.Samples; at += 1024 {
+			gaps = append(gaps, signal.Gap{Streams: 2, From: at, To: at + 16})
+			gaps[len(gaps)-1].Clear(in.Data, in.Meta.Range(0, in.Meta.Samples), 8)
+		}
+		args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0}, Output: signal.Filterbank, Average: 1 << 16}
+		args.SK = true
+		if kept := signal.As[float32](verified(t, args, in, gaps...).Data)[1]; guarded && kept > 0.3 || !guarded && kept < 0.9 {
+			t.Errorf("beside a carrier of amplitude %g, %.2f of the input is kept", amplitude, kept)
+		}
+	}
+}

@@ -23,6 +23,9 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) error {
 	if r.Search != nil {
 		return r.Search.Filterbank.SetGaps(gaps)
 	}
+	if err := r.Input.CheckGapsUnmoved(); err != nil && r.StoresWeights() {
+		return err
+	}
 	if len(r.Args.DMs) > 0 && !r.StoresWeights() && r.Input.Dedispersed == nil && r.Args.Definition >= strictDefinition {
 		r.Emptied = gaps
 	}
@@ -36,7 +39,7 @@ func (r *Recipe) weigh(gaps signal.GapReader) (err error) {
 	}
 	if r.mayMoveSamples() && r.Args.Definition >= strictDefinition {
 		for i := range r.Results {
-			r.Results[i].Meta.Header = withKey(r.Results[i].Meta.Header, movedKey, "1")
+			r.Results[i].Meta.Header = withKey(r.Results[i].Meta.Header, signal.GapsMovedKey, "1")
 		}
 	}
 	r.remembering() // afresh
@@ -78,9 +81,6 @@ func (r *Recipe) SetWeights() error {
 // CarriesWeights reports whether the result is to store the input's weights, unchanged.
 func (r *Recipe) CarriesWeights() bool { return r.InputWeights && r.Results[0].Meta.HoldsWeights() }
 
-// movedKey is in the header of voltages whose gaps a response may have moved from where they are listed.
-const movedKey = "GAPS_MOVED"
-
 func (r *Recipe) mayMoveSamples() bool { return r.Response != nil && r.Response.Coding.Complex }
 
 // mayMoveGaps reports whether the job weighs power through a response that may have delays of its own.
@@ -88,13 +88,10 @@ func (r *Recipe) mayMoveGaps() bool {
 	return r.mayMoveSamples() && r.Results[0].Meta.Kind.Detected() && r.Args.Definition > FirstDefinition
 }
 
-// checkUnmoved refuses that, and to weigh what such a response has made.
+// checkUnmoved refuses that.
 func (r *Recipe) checkUnmoved() error {
 	if kind := r.Results[0].Meta.Kind; r.mayMoveGaps() {
 		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", kind)
-	}
-	if r.StoresWeights() && r.Input.Header[movedKey] != "" {
-		return errs.Invalid.Errorf("the signal was made by a complex response, which can have moved its gaps in time, so the weights of a %s can't be known: filter a signal that has no gaps, or use a real response", r.Args.Output)
 	}
 	return nil
 }

@@ -28,6 +28,18 @@ func (r *Recipe) ZeroesBlanks() bool {
 	return !r.DropsFrames() || r.Args.Definition >= strictDefinition
 }
 
+// GuardsEveryGap reports whether a stop band has the blocks around gaps blanked, however weak its carrier.
+func (r *Recipe) GuardsEveryGap() bool { return r.Args.Definition < strictDefinition }
+
+// GuardBlocks returns how many are blanked on each side of a break, in a cell with a stop band. Those that --sk finds
+// are as wide as their carriers are strong. One that is listed may be narrow, and then rings for longer.
+func (r *Recipe) GuardBlocks(listed bool) int64 {
+	if listed && r.Args.Definition >= strictDefinition {
+		return 4
+	}
+	return 1
+}
+
 // chooseZapBy checks Args.ZapBy, or fills it in.
 func (r *Recipe) chooseZapBy() error {
 	if r.Args.Interference == (Interference{}) { // the job leaves out only dropouts
@@ -37,9 +49,10 @@ func (r *Recipe) chooseZapBy() error {
 	case "":
 		*by = ByFrames
 		// Each ephemeris has its own DM, and one pass can't filter for some pulsars only.
-		ownDM := r.Args.Par != "" && r.Args.Definition >= strictDefinition
+		// A listed time cuts a hole in a listed band's carrier, which rings unless it is filtered.
+		mustFilter := (r.Args.Par != "" || r.Args.ZapTime != "" && r.Args.ZapBand != "") && r.Args.Definition >= strictDefinition
 		for i := range r.Results {
-			if ownDM || frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
+			if mustFilter || frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
 				*by = ByFilter
 			}
 		}

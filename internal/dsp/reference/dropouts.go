@@ -13,7 +13,7 @@ import (
 // findDropouts adds the input's dropouts to its gaps, if the job takes them for those.
 func (j *job) findDropouts(ctx context.Context) error {
 	r := *j.recipe
-	if !r.FindsDropouts() {
+	if j.inputGaps = r.Gaps; !r.FindsDropouts() {
 		return nil
 	}
 	found := make([][]signal.Gap, r.Input.NChan*int(r.Cells()))
@@ -21,12 +21,12 @@ func (j *job) findDropouts(ctx context.Context) error {
 		found[i], err = j.dropouts(ctx, i/int(r.Cells()), int64(i)%r.Cells())
 		return err
 	})
-	stored, dropouts := r.Gaps, slices.Concat(found...)
+	dropouts := slices.Concat(found...)
 	r.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
-		gaps, err := stored(ctx, box)
+		gaps, err := j.inputGaps(ctx, box)
 		return signal.ClipGaps(gaps, dropouts, box), err
 	}
-	j.recipe = &r
+	j.recipe, j.dropoutsIn = &r, found
 	return err
 }
 

@@ -32,7 +32,7 @@ func (j *job) findInterference(ctx context.Context) error {
 	if r.Zap == nil {
 		return nil
 	}
-	gaps, err := r.Gaps(ctx, r.Input.Range(-far, far))
+	gaps, err := j.inputGaps(ctx, r.Input.Range(-far, far))
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,11 @@ func (j *job) findInterference(ctx context.Context) error {
 	together := max(1, min(runtime.GOMAXPROCS(0), int(j.free.Load()/(4*valueBytes*r.Zap.Cell*int64(r.Input.NPol)))))
 	err = parallel(ctx, r.Input.NChan*int(r.Cells()), together, func(ctx context.Context, i int) error {
 		channel, cell := i/int(r.Cells()), i%int(r.Cells())
-		blanks, stops, err := j.examine(ctx, channel, int64(cell), streams[channel*r.Input.NPol:][:r.Input.NPol])
+		pols := slices.Clone(streams[channel*r.Input.NPol:][:r.Input.NPol])
+		for pol := 0; pol < len(pols) && j.dropoutsIn != nil; pol++ {
+			pols[pol].plain = union(slices.Concat(pols[pol].plain, lostIn(j.dropoutsIn[i], channel*len(pols)+pol).plain))
+		}
+		blanks, stops, err := j.examine(ctx, channel, int64(cell), pols)
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		l := &j.leftOut[channel]
@@ -104,15 +108,16 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost)
 			blanks = append(blanks, stretch{max(t.From, from), min(t.To, to)})
 		}
 	}
+	rings, reach := len(stops) > 0 || r.GuardsEveryGap(), block*r.GuardBlocks(len(stops) > 0)
 	if r.Args.SK {
 		found, err := j.test(ctx, channel, stretch{from, to}, gaps, times)
 		if err != nil {
 			return nil, nil, err
 		}
-		blanks, stops = append(blanks, found.blanks...), append(stops, found.stops...)
+		blanks, stops, rings = append(blanks, found.blanks...), append(stops, found.stops...), rings || found.rings
 	}
 	for at := from; at < to && len(stops) > 0; at += block {
-		if at == 0 || at+2*block > r.Input.Samples || nearGap(gaps, at-block, at+2*block) || len(touching(times, at-block, at+2*block)) > 0 {
+		if first, end := at-reach, at+block+reach; first < 0 || end > r.Input.Samples || rings && nearGap(gaps, first, end) || len(touching(times, first, end)) > 0 {
 			blanks = append(blanks, stretch{at, min(at+block, to)})
 		}
 	}

@@ -31,6 +31,7 @@ type findings struct {
 	stops   []stopBand
 	steady  []bool // by bin
 	carrier bool   // those have over 4/5 of some polarisation's power
+	rings   bool   // the stops have over 1/5 of it
 }
 
 // test makes the three tests of --sk on a cell.
@@ -225,7 +226,7 @@ func (j *job) condemn(found *findings, p *tested) {
 	}
 	n, blocks := j.recipe.Zap.Block, make([]int64, min(len(p.clean), 128))
 	frame, sums, squares := make([]complex128, n), make([]float64, n), make([]float64, n)
-	var total, steady float64
+	var total, steady, stopped float64
 	for i := range blocks {
 		blocks[i] = p.clean[i*len(p.clean)/len(blocks)]
 		j.hannSpectrum(frame, p.x[blocks[i]*n:])
@@ -243,10 +244,10 @@ func (j *job) condemn(found *findings, p *tested) {
 		sigmas := math.Log(max(0, (m+1)/(m-1)*(m*squares[modulo(k, n)]/(sum*sum)-1))) / deviation
 		if sum >= negligible*max(total, m*p.channelPower(n)) && (sigmas < -4 || sigmas > 6 && !isReal) {
 			found.stops = append(found.stops, stopBand{(float64(k) - 0.5) / float64(n), (float64(k) + 0.5) / float64(n)})
-			if sigmas < 0 {
+			if stopped += sum; sigmas < 0 {
 				found.steady[modulo(k, n)], steady = true, steady+sum
 			}
 		}
 	}
-	found.carrier = found.carrier || steady > 0.8*total
+	found.carrier, found.rings = found.carrier || steady > 0.8*total, found.rings || stopped > 0.2*total
 }

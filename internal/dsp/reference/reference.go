@@ -67,6 +67,8 @@ type job struct {
 	input, response Reader
 	stored          Reader           // nil unless a result is being compared
 	storedGaps      signal.GapReader // likewise, and nil unless its gaps are too
+	inputGaps       signal.GapReader // without the dropouts
+	dropoutsIn      [][]signal.Gap   // by channel and cell
 	gaps            []signal.Gap     // of the input, if they have weights
 	leftOut         []leftOut        // by input channel, if the recipe has a Zap
 	// takeChannel, if set, gets the sums of each detected channel in place of a sink, once their weights are settled.

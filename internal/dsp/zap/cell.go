@@ -161,7 +161,7 @@ func (w *surveyor) judge(c *cell) (err error) {
 			continue
 		}
 		if all == nil {
-			w.guard(c, some.why, times)
+			w.guard(c, some.why, r.GuardBlocks(len(bands) > 0), len(bands) > 0 || found.rings || r.GuardsEveryGap())
 		}
 		all = append(all, some.bands...)
 		c.stops = stopBands(all, r)
@@ -175,11 +175,12 @@ func (w *surveyor) judge(c *cell) (err error) {
 	return nil
 }
 
-// guard blanks the blocks around gaps, listed times and ends, in a cell that has a stop band. A carrier
+// guard blanks so many blocks around gaps, listed times and ends, in a cell that has a stop band. A carrier
 // that starts or stops at once spreads beyond its notch, and what a listed time holds rings through one.
-func (w *surveyor) guard(c *cell, why cause, times []span) {
+// Gaps can be many, so they are guarded only if the carrier may be strong.
+func (w *surveyor) guard(c *cell, why cause, reach int64, strong bool) {
 	block, end := w.recipe.Zap.Block, w.recipe.Input.Samples
-	near := []span{{From: c.From - block, To: c.To + 2*block}}
+	near := []span{{From: c.From - reach*block, To: c.To + (reach+1)*block}}
 	// Within a gap of one polarisation, the other is good but at the edges.
 	var valid, edges []span
 	for _, p := range c.pols {
@@ -194,9 +195,13 @@ func (w *surveyor) guard(c *cell, why cause, times []span) {
 		}
 	}
 	gaps := without(near, recipe.Joined(valid, 0))
+	guarded := slices.Concat(recipe.Meeting(w.recipe.Zap.Times, near[0].From, near[0].To), []span{{From: -1}, {From: end, To: end + 1}})
+	if strong {
+		guarded = slices.Concat(guarded, gaps, edges)
+	}
 	var guards []span
-	for _, g := range slices.Concat(gaps, edges, times, []span{{From: -1}, {From: end, To: end + 1}}) {
-		guards = append(guards, span{From: (max(g.From, 0)/block - 1) * block, To: (fft.CeilDiv(g.To, block) + 1) * block})
+	for _, g := range guarded {
+		guards = append(guards, span{From: (max(g.From, 0)/block - reach) * block, To: (fft.CeilDiv(g.To, block) + reach) * block})
 	}
 	guards = c.within(guards)
 	c.blanks = append(c.blanks, guards...)

@@ -24,6 +24,8 @@ const (
 	steadySigmas, burstSigmas = 4, 6 // of the logarithm of the kurtosis
 	// leastBin is the least share of the power that a bin must have to be tested. A noiseless tone leaves the rest only rounding.
 	leastBin = 1e-9
+	// A carrier with less than this share of the power spreads, where a gap cuts it, at most twice the noise of one bin of one block.
+	ringingCarrier = 0.2
 
 	// Statistics are taken in float32, whose rounding differs between processors. One that comes within
 	// this share of its limit is taken again in float64, so that all decide alike.
@@ -35,6 +37,7 @@ type verdict struct {
 	impulses       []span
 	steady, bursts []band
 	carrier        bool // the steady bins have over strongCarrier of some polarisation's power
+	rings          bool // the steady and bursting bins have over ringingCarrier of it
 }
 
 // spectra has the tables for the spectrum of a block.
@@ -238,8 +241,8 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 	sigma := 2 * m / math.Sqrt((m-1)*(m+2)*(m+3))
 	low, high := math.Exp(-steadySigmas*sigma), math.Exp(burstSigmas*sigma)
 	kurtosis := func(sum, squares float64) float64 { return (m + 1) / (m - 1) * (m*squares/(sum*sum) - 1) }
-	var steady float64
-	var steadyBins []int
+	var steady, stopped float64
+	var steadyBins, stoppedBins []int
 	least := leastBin * max(total, t.windowPower(c.pols[pol].level)*m*gain*gain)
 	for k, at := range t.places {
 		sum, squares := float64(t.sums[at[0]].Re[at[1]]), float64(t.sums[at[0]].Im[at[1]])
@@ -258,17 +261,23 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 		}
 		switch {
 		case sum < least:
+			continue
 		case sk < low:
 			v.steady, steadyBins, steady = append(v.steady, bin), append(steadyBins, k), steady+t.copiesOf(k)*sum
 		case sk > high && (t.coding.Complex || k%(n/2) != 0): // those two bins are real, and their noise has twice the kurtosis
 			v.bursts = append(v.bursts, bin)
+		default:
+			continue
 		}
+		stoppedBins, stopped = append(stoppedBins, k), stopped+t.copiesOf(k)*sum
 	}
-	share := steady / total
-	if math.Abs(share/strongCarrier-1) < doubt {
-		share = t.exactShare(c, pol, frames, steadyBins)
+	exceed := func(bins []int, power, limit float64) bool {
+		if share := power / total; math.Abs(share/limit-1) >= doubt {
+			return share > limit
+		}
+		return t.exactShare(c, pol, frames, bins) > limit
 	}
-	v.carrier = v.carrier || share > strongCarrier
+	v.carrier, v.rings = v.carrier || exceed(steadyBins, steady, strongCarrier), v.rings || exceed(stoppedBins, stopped, ringingCarrier)
 	return nil
 }
 

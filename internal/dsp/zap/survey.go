@@ -170,7 +170,7 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 		}
 		near, reached := box, box
 		head, tail := sweeps.Reach()
-		near.From, near.To = box.From-r.Zap.Block, box.To+2*r.Zap.Block
+		near.From, near.To = box.From-r.GuardBlocks(true)*r.Zap.Block, box.To+(r.GuardBlocks(true)+1)*r.Zap.Block
 		reached.From, reached.To = near.From-head, near.To+tail
 		gaps, err := r.Gaps(ctx, reached)
 		if err != nil {
