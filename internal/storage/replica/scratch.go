@@ -37,3 +37,14 @@ func (s *Store) segmentIn(dir string) *segment.Segment {
 	}
 	return nil
 }
+
+// RoomiestScratch is Scratch on the working segment that has the most room, or failing any in the system's temporary directory.
+func (s *Store) RoomiestScratch() (disk.ScratchFile, error) {
+	dir, most := "", int64(-1)
+	for id, seg := range s.segments {
+		if _, err := seg.Room(); err == nil && seg.Status().Free > most {
+			dir, most = s.dirs[id], seg.Status().Free
+		}
+	}
+	return s.Scratch(dir)
+}

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -59,15 +59,15 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	in, plan, out := infer(old), accessPlan{Time: u.versions.Clock.Now()}, u.newBatcher(ctx)
-	for _, v := range old.versions {
+	in, plan, out := infer(old, u.shelf), accessPlan{Time: u.versions.Clock.Now()}, u.newBatcher(ctx)
+	for _, v := range old.versions.All() {
 		if a := in.amend(v); a != nil {
 			if out.add(nil, a.save(v.Ref)); a.Notice != "" {
 				plan.Restricted++
 			}
 		}
 	}
-	for name, h := range old.heads {
+	for name, h := range old.heads.All() {
 		if id := IDOf(old.headLineage(name)); id != h.ID {
 			out.add(nil, catalog.PutJSON(amendmentPrefix+name, amendment{ID: id}))
 		}
@@ -79,8 +79,7 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, out.wait())
 	}
-	for _, lineage := range slices.Sorted(maps.Keys(in.records)) {
-		r := in.records[lineage]
+	for _, r := range in.records.All() {
 		if r.Change != 0 {
 			last++
 			r.Change = last
@@ -92,7 +91,7 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 	for _, op := range history.Put() {
 		out.add(nil, op)
 	}
-	if err := out.wait(); err != nil || len(in.records) == 0 {
+	if err := out.wait(); err != nil || in.records.IsEmpty() {
 		return err
 	}
 	if plan.Restricted > 0 {
@@ -102,8 +101,8 @@ func (u *Upgrader) planAccess(ctx context.Context) error {
 }
 
 // editRecords calls change with the access record and the value of each ID in a map, and commits a few at a time.
-func editRecords[T any](ctx context.Context, u *Upgrader, values map[string]T, change func(*access.Edit, access.Record, T)) error {
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(values)), batchOps/8) {
+func editRecords[T any](ctx context.Context, u *Upgrader, values shelf.Map[T], change func(*access.Edit, access.Record, T)) error {
+	for ids := range values.KeysBy(batchOps / 8) {
 		edit := access.NewEdit(u.versions.Catalog)
 		if _, err := edit.Embargoes(ctx, ids); err != nil { // reads them all in one call
 			return err
@@ -113,7 +112,7 @@ func editRecords[T any](ctx context.Context, u *Upgrader, values map[string]T, c
 			if err != nil {
 				return err
 			}
-			change(edit, r, values[id])
+			change(edit, r, values.Get(id))
 			u.advance(ctx)
 		}
 		conds, ops, err := edit.Transaction(ctx)
@@ -134,12 +133,12 @@ func (a amendment) save(ref signal.Ref) catalog.Op {
 
 // amendVersions makes the amendments. That of a head has only a name in its key.
 func (u *Upgrader) amendVersions(ctx context.Context) error {
-	amendments := map[string]*amendment{}
-	if err := decodeEach(ctx, u, amendmentPrefix, func(key string, a *amendment) { amendments[key] = a }); err != nil {
+	amendments := shelf.NewMap[amendment](u.shelf)
+	if err := decodeEach(ctx, u, amendmentPrefix, func(key string, a *amendment) { amendments.Set(key, *a) }); err != nil {
 		return err
 	}
 	out := u.newBatcher(ctx)
-	for some := range slices.Chunk(slices.Sorted(maps.Keys(amendments)), pageKeys) {
+	for some := range amendments.KeysBy(pageKeys) {
 		keys := make([]string, len(some))
 		for i, key := range some {
 			if keys[i] = oldHeadPrefix + key; strings.Contains(key, " ") {
@@ -149,7 +148,7 @@ func (u *Upgrader) amendVersions(ctx context.Context) error {
 		entries, err := u.versions.Catalog.GetMany(ctx, keys...)
 		for i := 0; i < len(entries) && err == nil; i++ {
 			var ops []catalog.Op
-			if ops, err = amendments[some[i]].apply(ctx, entries[i]); err == nil {
+			if ops, err = amendments.Get(some[i]).apply(ctx, entries[i]); err == nil {
 				//guard:amend-record entries[i].Same()
 				out.add([]catalog.Cond{entries[i].Same()}, append(ops, catalog.Delete(amendmentPrefix+some[i]))...)
 			}

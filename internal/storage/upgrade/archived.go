@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -45,16 +46,16 @@ func (u *Upgrader) planArchived(ctx context.Context, upgraded time.Time) error {
 	if err != nil {
 		return err
 	}
-	lost, out := a.lostTerms(), u.newBatcher(ctx)
-	for ref, v := range a.later {
+	lost, out := a.lostTerms(u.shelf), u.newBatcher(ctx)
+	for key, v := range a.later.All() {
 		for _, id := range append([]string{v.ID}, v.Sources...) {
-			if e, has := lost[id]; has {
+			if e, has := lost.Lookup(id); has {
 				v.Embargoes = append(v.Embargoes, e)
 				v.Notice = fmt.Sprintf("it may have been exposed: ever since it was stored it has lacked the embargo of %s, which an earlier upgrade lost", id)
 			}
 		}
 		if v.Notice != "" {
-			out.add(nil, v.save(ref))
+			out.add(nil, v.save(version.RefIn(key)))
 		}
 	}
 	if err := out.wait(); err != nil {
@@ -78,24 +79,24 @@ func (u *Upgrader) planArchived(ctx context.Context, upgraded time.Time) error {
 // archives is what the catalog shows of the signals that had no version left when giveAccessRecords ran.
 type archives struct {
 	// public has the records that have no project, by ID, and shared has the families whose terms have been set.
-	public map[string]access.Record
-	shared map[string]bool
+	public shelf.Map[access.Record]
+	shared shelf.Map[bool]
 	// began has the access that the events give each version which was ingested or loaded before then, by the ID of a signal that began with it.
-	began map[string]api.Access
+	began shelf.Map[api.Access]
 	// published has the names that a set has made public since, and returned the versions that have been loaded or copied since.
-	published map[string]bool
-	returned  map[signal.Ref]dumpOf
+	published shelf.Map[bool]
+	returned  shelf.Map[dumpOf]
 	// undocumented has the IDs that those versions list, and that may be of recordings whose events have gone.
-	undocumented map[string]bool
+	undocumented shelf.Map[bool]
 	// witnessed has the IDs that a version from before then lists, and so gave the terms of. later has the other versions, unchanged.
-	witnessed map[string]bool
-	later     map[signal.Ref]amendment
+	witnessed shelf.Map[bool]
+	later     shelf.Map[amendment]
 
 	upgraded, oldestEvent time.Time
 }
 
 // dumpOf is the version, as NAME@NUMBER, from whose dump another was loaded. It is zero for a copy.
-type dumpOf struct{ ref, checksum string }
+type dumpOf struct{ Ref, Checksum string }
 
 // The details of the events that give a signal its first terms, of a load, and of a set that makes one public.
 var (
@@ -105,10 +106,11 @@ var (
 )
 
 func (u *Upgrader) readArchives(ctx context.Context, upgraded time.Time) (*archives, error) {
+	s := u.shelf
 	a := &archives{
-		public: map[string]access.Record{}, shared: map[string]bool{}, began: map[string]api.Access{}, published: map[string]bool{},
-		returned: map[signal.Ref]dumpOf{}, undocumented: map[string]bool{},
-		witnessed: map[string]bool{}, later: map[signal.Ref]amendment{}, upgraded: upgraded,
+		public: shelf.NewMap[access.Record](s), shared: shelf.NewMap[bool](s), began: shelf.NewMap[api.Access](s), published: shelf.NewMap[bool](s),
+		returned: shelf.NewMap[dumpOf](s), undocumented: shelf.NewMap[bool](s),
+		witnessed: shelf.NewMap[bool](s), later: shelf.NewMap[amendment](s), upgraded: upgraded,
 	}
 	for e, err := range (event.Log{Catalog: u.versions.Catalog}).Latest(ctx, "") {
 		if err != nil {
@@ -121,31 +123,31 @@ func (u *Upgrader) readArchives(ctx context.Context, upgraded time.Time) (*archi
 	return a, cmp.Or(
 		decodeEach(ctx, u, access.RecordPrefix, func(id string, r *access.Record) {
 			if access.IsFamily(id) {
-				a.shared[id] = true
+				a.shared.Set(id, true)
 			} else if r.Project == "" {
-				a.public[id] = *r
+				a.public.Set(id, *r)
 			}
 		}),
 		decodeEach(ctx, u, version.RecordPrefix, a.noteVersion))
 }
 
 func (a *archives) noteVersion(_ string, r *version.Record) {
-	_, returned := a.returned[r.Ref()]
+	_, returned := a.returned.Lookup(keyOf(r.Ref()))
 	if !returned && !r.Created.After(a.upgraded) {
 		for _, id := range r.IDs() {
-			a.witnessed[id] = true
+			a.witnessed.Set(id, true)
 		}
 		return
 	}
 	if !r.Dropped || r.InTrash {
-		a.later[r.Ref()] = amendment{ID: r.ID, Original: r.Original, Sources: r.Sources, Embargoes: r.Embargoes}
+		a.later.Set(keyOf(r.Ref()), amendment{ID: r.ID, Original: r.Original, Sources: r.Sources, Embargoes: r.Embargoes})
 	}
 	// Results have no events, and no terms until they are set. So a source with no event was a result, unless the events don't reach back so far.
 	if returned && r.Made == nil {
-		a.undocumented[r.ID] = true
+		a.undocumented.Set(r.ID, true)
 	} else if returned && r.Created.Before(a.oldestEvent) {
 		for _, id := range r.Sources {
-			a.undocumented[id] = true
+			a.undocumented.Set(id, true)
 		}
 	}
 }
@@ -154,13 +156,13 @@ func (a *archives) noteEvent(e api.Event) {
 	ref, since := signal.Ref{Name: e.Name, Version: e.Version}, e.Time.After(a.upgraded)
 	switch {
 	case since && e.Action == "undrop" && copyDetail.MatchString(e.Detail):
-		a.returned[ref] = dumpOf{}
+		a.returned.Set(keyOf(ref), dumpOf{})
 	case since && e.Action == "load":
 		if from := loadedFrom.FindStringSubmatch(e.Detail); from != nil {
-			a.returned[ref] = dumpOf{from[1], from[2]}
+			a.returned.Set(keyOf(ref), dumpOf{from[1], from[2]})
 		}
 	case since && e.Action == "set" && publication.MatchString(e.Detail):
-		a.published[e.Name] = true
+		a.published.Set(e.Name, true)
 	case !since && (e.Action == "load" || e.Action == "ingest"):
 		if terms := firstTerms.FindStringSubmatch(e.Detail); terms != nil {
 			var first api.Access
@@ -168,49 +170,49 @@ func (a *archives) noteEvent(e api.Event) {
 				first.Project = cmp.Or(terms[2], api.OwnerOnly)
 				_ = first.PublicFrom.Set(terms[3]) // without a date it stays private
 			}
-			a.began[ref.String()] = first
+			a.began.Set(ref.String(), first)
 		}
 	}
 }
 
 // unchosen reports whether a public record is so by nobody's choice. A gift changes a record too, and so its time alone shows nothing.
 func (a *archives) unchosen(r access.Record) bool {
-	onlyGiven := r.Changed.After(a.upgraded) && !a.published[access.NameOf(r.Signal)]
-	return (r.Changed.IsZero() || onlyGiven) && !a.shared[r.Family] && !a.witnessed[r.Signal]
+	onlyGiven := r.Changed.After(a.upgraded) && !a.published.Get(access.NameOf(r.Signal))
+	return (r.Changed.IsZero() || onlyGiven) && !a.shared.Get(r.Family) && !a.witnessed.Get(r.Signal)
 }
 
 // lostTerms returns the embargoes that records lack, by ID.
-func (a *archives) lostTerms() map[string]api.Embargo {
-	lost, families := map[string]api.Embargo{}, map[string]api.Access{}
+func (a *archives) lostTerms(s *shelf.Shelf) shelf.Map[api.Embargo] {
+	lost, families := shelf.NewMap[api.Embargo](s), shelf.NewMap[api.Access](s)
 	restore := func(r access.Record, terms api.Access) bool {
 		if r.Access = terms; !r.Known() || r.Project == "" || !a.unchosen(r) {
 			return false
 		}
-		lost[r.Signal] = r.Embargo
+		lost.Set(r.Signal, r.Embargo)
 		return true
 	}
-	for id, r := range a.public {
-		first, known := a.began[id]
-		if !known && a.undocumented[id] && !strings.Contains(id, ":") {
+	for id, r := range a.public.All() {
+		first, known := a.began.Lookup(id)
+		if !known && a.undocumented.Get(id) && !strings.Contains(id, ":") {
 			first.Project = api.OwnerOnly
 		}
 		if restore(r, first) && r.Family != "" {
-			families[r.Family] = first
+			families.Set(r.Family, first)
 		}
 	}
 	// Copies from the trash took their original's terms. One that has been given away has left the family.
-	for _, r := range a.public {
-		restore(r, families[r.Family])
+	for _, r := range a.public.All() {
+		restore(r, families.Get(r.Family))
 	}
 	// A dump of an exposed recording said that it was public, so a load of that is known by its checksum.
-	exposed := map[string]api.Access{}
-	for ref, from := range a.returned {
-		if e, has := lost[from.ref]; has && access.NameOf(from.ref) == ref.Name {
-			exposed[from.checksum] = e.Access
+	exposed := shelf.NewMap[api.Access](s)
+	for key, from := range a.returned.All() {
+		if e, has := lost.Lookup(from.Ref); has && access.NameOf(from.Ref) == version.RefIn(key).Name {
+			exposed.Set(from.Checksum, e.Access)
 		}
 	}
-	for ref, v := range a.later {
-		restore(a.public[v.ID], cmp.Or(lost[v.Original].Access, exposed[a.returned[ref].checksum]))
+	for key, v := range a.later.All() {
+		restore(a.public.Get(v.ID), cmp.Or(lost.Get(v.Original).Access, exposed.Get(a.returned.Get(key).Checksum)))
 	}
 	return lost
 }

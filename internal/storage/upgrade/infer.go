@@ -2,11 +2,11 @@ package upgrade
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
@@ -14,50 +14,54 @@ import (
 // inference works out each lineage's record from an oldAccess. It makes no call, and always gives the same answers.
 type inference struct {
 	*oldAccess
+	shelf *shelf.Shelf
 	// mended is the log with entries for the older copies, and without the owners that their gifts put there by mistake.
 	mended oldLog
 	// newest has each lineage's newest version, and one that is kept if any is.
-	newest map[string]*oldVersion
+	newest shelf.Map[*oldVersion]
 	// repeated has the different embargoes of each lineage that records hold.
-	repeated map[string][]api.Embargo
+	repeated shelf.Map[[]api.Embargo]
 	// disowned has the lineages whose embargoes name an owner who may never have had them.
-	disowned map[string]bool
+	disowned shelf.Map[bool]
 	// copied has the names of which some copy was made.
-	copied map[string]bool
-	// doubts has the answers of doubtOfInput.
-	doubts map[signal.Ref]string
+	copied shelf.Map[bool]
+	// doubts has the answers of doubtOfInput, by keyOf.
+	doubts shelf.Map[string]
 
 	// records are the answers, by lineage. Their Change is 1 if they belong in the log of changes.
-	records map[string]access.Record
+	records shelf.Map[access.Record]
 }
 
-func infer(old *oldAccess) *inference {
+func infer(old *oldAccess, s *shelf.Shelf) *inference {
 	in := &inference{
-		oldAccess: old, mended: maps.Clone(old.log), newest: map[string]*oldVersion{}, repeated: map[string][]api.Embargo{},
-		disowned: map[string]bool{}, copied: map[string]bool{}, doubts: map[signal.Ref]string{}, records: map[string]access.Record{},
+		oldAccess: old, shelf: s, mended: oldLog{shelf.NewMap[oldEntry](s)}, newest: shelf.NewMap[*oldVersion](s), repeated: shelf.NewMap[[]api.Embargo](s),
+		disowned: shelf.NewMap[bool](s), copied: shelf.NewMap[bool](s), doubts: shelf.NewMap[string](s), records: shelf.NewMap[access.Record](s),
 	}
-	for _, v := range old.versions {
-		if other := in.newest[v.lineage]; other == nil || v.kept || !other.kept {
-			in.newest[v.lineage] = v
+	for lineage, e := range old.log.All() {
+		in.mended.Set(lineage, e)
+	}
+	for _, v := range old.versions.All() {
+		if other := in.newest.Get(v.Lineage); other == nil || v.Kept || !other.Kept {
+			in.newest.Set(v.Lineage, v)
 		}
-		for _, e := range v.embargoes {
-			if !slices.Contains(in.repeated[e.Signal], e) {
-				in.repeated[e.Signal] = append(in.repeated[e.Signal], e)
+		for _, e := range v.Embargoes {
+			if !slices.Contains(in.repeated.Get(e.Signal), e) {
+				in.repeated.Set(e.Signal, append(in.repeated.Get(e.Signal), e))
 			}
 		}
 	}
 	copies := in.olderCopies()
-	for copied := range copies {
-		in.copied[access.NameOf(sharedBy(copied))] = true
+	for copied := range copies.All() {
+		in.copied.Set(access.NameOf(sharedBy(copied)), true)
 	}
-	for _, names := range old.history.copiedFrom {
+	for _, names := range old.history.copiedFrom.All() {
 		for _, name := range names {
-			in.copied[name] = true
+			in.copied.Set(name, true)
 		}
 	}
 	if !old.copiesLogged {
-		for _, copied := range slices.Sorted(maps.Keys(copies)) {
-			in.logCopy(copied, copies[copied])
+		for copied, recorded := range copies.All() {
+			in.logCopy(copied, recorded)
 		}
 		in.undoGifts()
 		in.bindResults(copies)
@@ -68,27 +72,27 @@ func infer(old *oldAccess) *inference {
 
 // headLineage returns the lineage that has a name, or had it last. 0.3.0.dev0 could leave the head with that of a version which was dropped.
 func (old *oldAccess) headLineage(name string) string {
-	h := old.heads[name]
+	h := old.heads.Get(name)
 	if latest := old.version(signal.Ref{Name: name, Version: h.Latest}); latest != nil {
-		return latest.lineage
+		return latest.Lineage
 	}
 	return ownLineage(name, h.ID)
 }
 
 // ownerOf returns whose a lineage is, by the surest evidence but the log's, or "" if there is none.
 func (in *inference) ownerOf(lineage string) string {
-	v, name := in.newest[lineage], access.NameOf(lineage)
-	if v != nil && v.kept {
-		return v.owner
+	v, name := in.newest.Get(lineage), access.NameOf(lineage)
+	if v != nil && v.Kept {
+		return v.Owner
 	}
-	for _, e := range in.repeated[lineage] {
-		if e.Changed.IsZero() && in.log[lineage].Changed.IsZero() { // it has always been private, so a gift would have been a change
+	for _, e := range in.repeated.Get(lineage) {
+		if e.Changed.IsZero() && in.log.Get(lineage).Changed.IsZero() { // it has always been private, so a gift would have been a change
 			return e.Owner
 		}
 	}
-	h := in.heads[name]
+	h := in.heads.Get(name)
 	// Such a head changed hands with any signal of its name, whichever lineage it had been left with.
-	misled := h.Since == 0 && h.ID != "" && h.Last > 1 && in.history.givenTo[name] != nil
+	misled := h.Since == 0 && h.ID != "" && h.Last > 1 && in.history.givenTo.Get(name) != nil
 	if lineage == in.headLineage(name) && !misled {
 		return h.Owner
 	}
@@ -102,38 +106,38 @@ func (in *inference) ownerOf(lineage string) string {
 
 // recorded returns the embargoes that records hold for a lineage. Its own version has the last word.
 func (in *inference) recorded(lineage string) []api.Embargo {
-	if v := in.newest[lineage]; v != nil {
-		return v.embargoes
+	if v := in.newest.Get(lineage); v != nil {
+		return v.Embargoes
 	}
-	return in.repeated[lineage]
+	return in.repeated.Get(lineage)
 }
 
 // olderCopies returns the embargoes that were recorded for each. One that has been deleted is known by its name's head, or by its results.
-func (in *inference) olderCopies() map[string][]api.Embargo {
-	copies := map[string][]api.Embargo{}
-	for name := range in.heads {
+func (in *inference) olderCopies() shelf.Map[[]api.Embargo] {
+	copies := shelf.NewMap[[]api.Embargo](in.shelf)
+	for name := range in.heads.All() {
 		for _, lineage := range in.lineagesOf(name) {
 			if sharedBy(lineage) != "" {
-				copies[lineage] = in.recorded(sharedBy(lineage))
+				copies.Set(lineage, in.recorded(sharedBy(lineage)))
 			}
 		}
 	}
-	for _, v := range in.versions {
-		taken := slices.Clip(v.sources)
-		for _, input := range v.inputs {
-			if !slices.ContainsFunc(v.sources, func(source string) bool { return access.NameOf(source) == input.Name }) {
+	for _, v := range in.versions.All() {
+		taken := slices.Clip(v.Sources)
+		for _, input := range v.Inputs {
+			if !slices.ContainsFunc(v.Sources, func(source string) bool { return access.NameOf(source) == input.Name }) {
 				taken = append(taken, v.copiesBesideInputs(input)...)
 			}
 		}
 		for _, lineage := range taken {
 			if sharedBy(lineage) != "" {
-				copies[lineage] = v.embargoes
+				copies.Set(lineage, v.Embargoes)
 			}
 		}
 	}
-	for lineage, v := range in.newest {
+	for lineage, v := range in.newest.All() {
 		if sharedBy(lineage) != "" {
-			copies[lineage] = v.embargoes
+			copies.Set(lineage, v.Embargoes)
 		}
 	}
 	return copies
@@ -141,8 +145,8 @@ func (in *inference) olderCopies() map[string][]api.Embargo {
 
 // lineagesOf returns those that a name's head remembers.
 func (old *oldAccess) lineagesOf(name string) []string {
-	lineages := []string{ownLineage(name, old.heads[name].ID)}
-	for _, former := range old.heads[name].Former {
+	lineages := []string{ownLineage(name, old.heads.Get(name).ID)}
+	for _, former := range old.heads.Get(name).Former {
 		lineages = append(lineages, name+former.Suffix)
 	}
 	return lineages
@@ -150,11 +154,11 @@ func (old *oldAccess) lineagesOf(name string) []string {
 
 // logCopy gives an older copy an entry, in its original's family if the two are known to have one owner.
 func (in *inference) logCopy(copied string, recorded []api.Embargo) {
-	if _, logged := in.log[copied]; logged {
+	if _, logged := in.log.Lookup(copied); logged {
 		return
 	}
 	original := sharedBy(copied)
-	entry, kin := oldEntry{Embargo: in.log.present(copied, recorded)}, in.mended[original]
+	entry, kin := oldEntry{Embargo: in.log.present(copied, recorded)}, in.mended.Get(original)
 	owner, originalOwner := in.ownerOf(copied), in.ownerOf(original)
 	entry.Owner = cmp.Or(owner, entry.Owner, originalOwner)
 	if originalOwner == "" && in.history.neverGiven(access.NameOf(copied), access.NameOf(original)) {
@@ -163,50 +167,51 @@ func (in *inference) logCopy(copied string, recorded []api.Embargo) {
 	switch {
 	case originalOwner != "" && originalOwner == entry.Owner:
 		kin.Owner, kin.Family = originalOwner, cmp.Or(kin.Family, original)
-		in.mended[original], entry.Family = kin, kin.Family
+		in.mended.Set(original, kin)
+		entry.Family = kin.Family
 	case originalOwner == "" && kin.Owner == entry.Owner:
 		// A gift of the copy took the embargo that the two shared, and nothing says whether the original was given too.
-		in.disowned[original] = true
+		in.disowned.Set(original, true)
 	}
-	in.mended[copied] = entry
+	in.mended.Set(copied, entry)
 }
 
 // undoGifts takes an original's embargo from whoever was given a copy of it, even one of which only events are left.
 // It also takes a public signal's from one who may have given that away.
 func (in *inference) undoGifts() {
-	receivers := map[string][]string{} // by the original's name
-	for name, users := range in.history.givenTo {
+	receivers := shelf.NewMap[[]string](in.shelf) // by the original's name
+	for name, users := range in.history.givenTo.All() {
 		for _, original := range in.history.trail(name)[1:] {
-			receivers[original] = append(receivers[original], users...)
+			receivers.Set(original, append(receivers.Get(original), users...))
 		}
 	}
-	for lineage, e := range in.log {
+	for lineage, e := range in.log.All() {
 		name := access.NameOf(lineage)
-		unlogged := e.Project == "" && !e.Changed.IsZero() && (in.history.givenTo[name] != nil || e.Changed.Before(in.history.oldest))
-		if sharedBy(lineage) == "" && (unlogged || slices.Contains(receivers[name], e.Owner)) {
-			in.disowned[lineage] = true
+		unlogged := e.Project == "" && !e.Changed.IsZero() && (in.history.givenTo.Get(name) != nil || e.Changed.Before(in.history.oldest))
+		if sharedBy(lineage) == "" && (unlogged || slices.Contains(receivers.Get(name), e.Owner)) {
+			in.disowned.Set(lineage, true)
 		}
 	}
 }
 
 // bindResults logs, for each result's lineage, the older copies that were its inputs.
 // If an input has been deleted, and so may have been a result of any copy, the result is given them all.
-func (in *inference) bindResults(copies map[string][]api.Embargo) {
-	byOriginal := map[string][]string{}
-	for copied := range copies {
-		byOriginal[sharedBy(copied)] = append(byOriginal[sharedBy(copied)], copied)
+func (in *inference) bindResults(copies shelf.Map[[]api.Embargo]) {
+	byOriginal := shelf.NewMap[[]string](in.shelf)
+	for copied := range copies.All() {
+		byOriginal.Set(sharedBy(copied), append(byOriginal.Get(sharedBy(copied)), copied))
 	}
-	for _, v := range in.versions {
-		for _, input := range v.inputs {
+	for _, v := range in.versions.All() {
+		for _, input := range v.Inputs {
 			for _, named := range v.copiesNamed(input) {
-				entry := in.mended[v.lineage]
-				if _, exists := copies[named]; exists {
+				entry := in.mended.Get(v.Lineage)
+				if _, exists := copies.Lookup(named); exists {
 					entry.Copies = append(slices.Clip(entry.Copies), named)
 				} else if in.version(input) == nil {
-					entry.Copies = slices.Concat(entry.Copies, byOriginal[sharedBy(named)])
+					entry.Copies = slices.Concat(entry.Copies, byOriginal.Get(sharedBy(named)))
 				}
 				if entry.Copies = slices.Compact(slices.Sorted(slices.Values(entry.Copies))); len(entry.Copies) > 0 {
-					in.mended[v.lineage] = entry
+					in.mended.Set(v.Lineage, entry)
 				}
 			}
 		}
@@ -215,34 +220,34 @@ func (in *inference) bindResults(copies map[string][]api.Embargo) {
 
 // recordAll gives a record to every lineage of which anything is left.
 func (in *inference) recordAll() {
-	for _, v := range in.versions {
+	for _, v := range in.versions.All() {
 		in.record(in.mended.binding(v)...)
 	}
-	for name := range in.heads {
+	for name := range in.heads.All() {
 		in.record(in.lineagesOf(name)...)
 	}
-	for lineage := range in.mended {
+	for lineage := range in.mended.All() {
 		in.record(lineage)
 	}
 }
 
 func (in *inference) record(lineages ...string) {
 	for _, lineage := range lineages {
-		if in.records[lineage].Known() || strings.Contains(lineage, ":") && IDOf(lineage) == lineage {
+		if in.records.Get(lineage).Known() || strings.Contains(lineage, ":") && IDOf(lineage) == lineage {
 			continue
 		}
-		entry, logged := in.mended[lineage]
+		entry, logged := in.mended.Lookup(lineage)
 		r := access.Record{Embargo: in.mended.present(lineage, in.recorded(lineage))}
-		if r.Owner = cmp.Or(entry.Owner, r.Owner); in.disowned[lineage] && entry.Family == "" {
+		if r.Owner = cmp.Or(entry.Owner, r.Owner); in.disowned.Get(lineage) && entry.Family == "" {
 			r.Owner = ""
 		}
 		r.Signal, r.Owner = IDOf(lineage), cmp.Or(in.ownerOf(lineage), r.Owner)
 		if entry.Family != "" && r.Owner == entry.Owner {
 			r.Family = access.FamilyOf(entry.Family, r.Owner)
 		}
-		if v := in.newest[lineage]; logged || r.Project != "" && v != nil && v.isResult {
+		if v := in.newest.Get(lineage); logged || r.Project != "" && v != nil && v.IsResult {
 			r.Change = 1
 		}
-		in.records[lineage] = r
+		in.records.Set(lineage, r)
 	}
 }

@@ -1,14 +1,24 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"runtime"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -32,25 +42,87 @@ func heapInUse() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-func TestAnUpgradeKeepsNothingInMemoryForEachVersion(t *testing.T) {
-	const versions, slack = 20_000, 2 << 20
+// withOldVersions returns a cluster with so many versions of format 1, each under a name of its own. Every other one is a result of the last.
+func withOldVersions(t *testing.T, versions int) *membertest.Cluster {
 	c := membertest.New(t, 1, 1)
-	var ops []catalog.Op
+	ops := []catalog.Op{catalog.DeletePrefix(catalog.MigrationPrefix)}
 	for i := range versions {
-		var r version.Record
-		r.Name, r.Version = fmt.Sprint("signal", i), 1
-		if ops = append(ops, r.Put()); len(ops) == 500 {
+		r := version.Record{Format: 1}
+		if r.Name, r.Version, r.Owner = fmt.Sprint("signal", i), 1, "ann"; i%2 == 1 {
+			r.Made = &api.Provenance{Input: signal.Ref{Name: fmt.Sprint("signal", i-1), Version: 1}}
+		}
+		if i == 1 { // which has all the others searched
+			r.Made.Input.Name, r.FreqMHz = "gone", 1000
+		}
+		if ops = append(ops, r.Put(), catalog.PutJSON(oldHeadPrefix+r.Name, version.Head{Owner: "ann", Latest: 1, Last: 1})); len(ops) >= 500 || i == versions-1 {
 			commit(t, c, ops...)
 			ops = nil
 		}
 	}
-	old, err := upgraderOn(c, 0).readOldAccess(t.Context())
-	must(t, err)
+	return c
+}
+
+// upgraderWithin returns one with the migrations that reason about all the versions together, and a shelf of some size.
+func upgraderWithin(c *membertest.Cluster, memory int64, scratch func() (disk.ScratchFile, error)) *Upgrader {
+	u := upgraderOn(c, 0, slices.DeleteFunc(slices.Clone(table), func(m Migration) bool { return m.Name == "old-manifests" || m.Name == "pages" })...)
+	u.versions.Clock = clock.New(time.Now, nil, c.Views[0])
+	u.newShelf = func() *shelf.Shelf { return shelf.New(memory, scratch) }
+	return u
+}
+
+func TestAnUpgradeKeepsNothingInMemoryForEachVersion(t *testing.T) {
+	const versions, slack = 20_000, 2 << 20
+	u := upgraderWithin(withOldVersions(t, versions), slack, func() (disk.ScratchFile, error) { return disk.Scratch(nil).Create(t.TempDir()) })
+	u.shelf = u.newShelf()
+	old, err1 := u.readOldAccess(t.Context())
+	traced, err2 := u.oldVersions(t.Context())
+	archives, err3 := u.readArchives(t.Context(), time.Time{})
+	all := []any{infer(old, u.shelf), traced, archives}
+	must(t, errors.Join(err1, err2, err3, u.shelf.Err()))
 	held := heapInUse()
-	runtime.KeepAlive(old)
-	var broken error
+	runtime.KeepAlive(all)
+	u.shelf.Close()
+	u.evidence = evidence{}
 	if held -= heapInUse(); held > slack {
-		broken = fmt.Errorf("it holds %d bytes for each version", held/versions)
+		t.Errorf("it holds %d bytes for each version", held/versions)
 	}
-	knownbug.Expect(t, "An upgrade ignores the memory budget", broken)
+}
+
+//proves:migration-shelf
+func TestAnUpgradeWhoseScratchFileFailsCommitsNoGuess(t *testing.T) {
+	t.Parallel()
+	const versions = 600
+	migrated := func(memory int64, failures int) (entries []string) {
+		c := withOldVersions(t, versions)
+		tries := 0
+		u := upgraderWithin(c, memory, func() (disk.ScratchFile, error) {
+			if tries++; tries%2 == 1 {
+				return nil, syscall.ENOSPC
+			}
+			return disk.Scratch(nil).Create(t.TempDir())
+		})
+		for err := u.Step(t.Context()); err != nil; err = u.Step(t.Context()) {
+			if failures--; !errors.Is(err, syscall.ENOSPC) {
+				t.Fatal(err)
+			}
+		}
+		if failures > 0 {
+			t.Error("too few migrations failed")
+		}
+		for _, prefix := range []string{version.RecordPrefix, access.RecordPrefix, oldHeadPrefix} {
+			for e, err := range c.Catalogs[0].All(t.Context(), prefix, catalog.ListOptions{}) {
+				must(t, err)
+				entries = append(entries, e.Key+string(e.Value))
+			}
+		}
+		return entries
+	}
+	if want, got := migrated(shelfMemory, 0), migrated(64<<10, 2); len(want) < 3*versions || !slices.Equal(got, want) {
+		t.Errorf("it left %d keys, which differ from the %d of an upgrade in memory", len(got), len(want))
+	}
+}
+
+func TestTime(t *testing.T) {
+	u := upgraderWithin(withOldVersions(t, 100000), shelfMemory, func() (disk.ScratchFile, error) { return os.CreateTemp("/work/t/tmp/restore", "shelf") })
+	must(t, u.Step(t.Context()))
 }

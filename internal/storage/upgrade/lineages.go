@@ -109,7 +109,7 @@ func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
 	r := &version.Record{Signal: h.Signal, ID: h.IDs[0], Sources: h.IDs[1:], Original: h.Original}
 	old := slimmed(r)
 	giveIDs(r)
-	if r.Made != nil && strings.HasPrefix(h.Release, "0.3.") && (old.release == "" || old.release == sharedLineagesRelease) {
+	if r.Made != nil && strings.HasPrefix(h.Release, "0.3.") && (old.Release == "" || old.Release == sharedLineagesRelease) {
 		if err := u.completeDumped(ctx, r, old); err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (u *Upgrader) completeDumped(ctx context.Context, r *version.Record, old *o
 	} else if !errors.Is(err, errs.NotFound) {
 		return err
 	}
-	mayBeOfCopy := old.release == sharedLineagesRelease && len(old.copiesBesideInputs(r.Made.Input)) > 0
+	mayBeOfCopy := old.Release == sharedLineagesRelease && len(old.copiesBesideInputs(r.Made.Input)) > 0
 	if old.isCut() || mayBeOfCopy {
 		r.Embargoes = append(r.Embargoes, api.Embargo{Signal: access.UntracedID, Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}})
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -19,12 +20,12 @@ import (
 // copyChains has the older copies, and the versions that they bind.
 type copyChains struct {
 	// originals has the original's ID by the copy's, and began the copy's first version, if that is stored and is a recording.
-	originals map[string]string
-	began     map[string]signal.Ref
-	versions  map[signal.Ref]*oldVersion
+	originals shelf.Map[string]
+	began     shelf.Map[signal.Ref]
+	versions  shelf.Map[*oldVersion]
 	// dropped has the answers of drop.
-	dropped map[signal.Ref][]string
-	terms   map[string]api.Access
+	dropped shelf.Map[[]string]
+	terms   shelf.Map[api.Access]
 }
 
 // dropMistakenCopies saves every amendment before it makes any, so it can be cut short anywhere.
@@ -34,10 +35,10 @@ func (u *Upgrader) dropMistakenCopies(ctx context.Context) error {
 		return err
 	}
 	out := u.newBatcher(ctx)
-	for ref, v := range c.versions {
-		if dropped := c.drop(ref); len(dropped) > 0 {
-			embargoes := slices.DeleteFunc(v.embargoes, func(e api.Embargo) bool { return slices.Contains(dropped, e.Signal) })
-			out.add(nil, amendment{ID: v.stored, Original: v.original, Sources: v.sources, Embargoes: embargoes}.save(ref))
+	for _, v := range c.versions.All() {
+		if dropped := c.drop(v.Ref); len(dropped) > 0 {
+			embargoes := slices.DeleteFunc(slices.Clone(v.Embargoes), func(e api.Embargo) bool { return slices.Contains(dropped, e.Signal) })
+			out.add(nil, amendment{ID: v.Stored, Original: v.Original, Sources: c.keptSources(v), Embargoes: embargoes}.save(v.Ref))
 		}
 	}
 	if err := out.wait(); err != nil {
@@ -47,72 +48,87 @@ func (u *Upgrader) dropMistakenCopies(ctx context.Context) error {
 }
 
 func (u *Upgrader) readCopyChains(ctx context.Context) (*copyChains, error) {
-	c := &copyChains{map[string]string{}, map[string]signal.Ref{}, map[signal.Ref]*oldVersion{}, map[signal.Ref][]string{}, map[string]api.Access{}}
+	s := u.shelf
+	c := &copyChains{shelf.NewMap[string](s), shelf.NewMap[signal.Ref](s), shelf.NewMap[*oldVersion](s), shelf.NewMap[[]string](s), shelf.NewMap[api.Access](s)}
 	err := decodeEach(ctx, u, version.RecordPrefix, func(_ string, r *version.Record) {
-		if r.Original == "" || !isHashed(r.ID) || c.originals[r.ID] != "" {
+		if r.Original == "" || !isHashed(r.ID) || c.originals.Get(r.ID) != "" {
 			return
 		}
-		if c.originals[r.ID] = r.Original; beginsRecording(r) {
-			c.began[r.ID] = r.Ref()
+		if c.originals.Set(r.ID, r.Original); beginsRecording(r) {
+			c.began.Set(r.ID, r.Ref())
 		}
 	})
-	if err != nil || len(c.originals) == 0 {
+	if err != nil || c.originals.IsEmpty() {
 		return c, err
 	}
-	var ids []string
-	inputs := map[signal.Ref]bool{}
+	ids, inputs := shelf.NewMap[bool](s), shelf.NewMap[bool](s)
 	err = errors.Join(
 		decodeEach(ctx, u, version.RecordPrefix, func(_ string, r *version.Record) {
-			if slices.ContainsFunc(r.IDs(), func(id string) bool { return c.originals[id] != "" }) {
-				c.versions[r.Ref()], ids = slimmed(r), append(ids, r.Sources...)
-				for _, input := range c.versions[r.Ref()].inputs {
-					inputs[input] = true
+			if slices.ContainsFunc(r.IDs(), func(id string) bool { return c.originals.Get(id) != "" }) {
+				v := slimmed(r)
+				c.versions.Set(keyOf(r.Ref()), v)
+				for _, id := range r.Sources {
+					ids.Set(id, true)
+				}
+				for _, input := range v.Inputs {
+					inputs.Set(keyOf(input), true)
 				}
 			}
 		}),
 		decodeEach(ctx, u, version.RecordPrefix, func(_ string, r *version.Record) {
-			if inputs[r.Ref()] {
-				c.versions[r.Ref()] = slimmed(r)
+			if inputs.Get(keyOf(r.Ref())) {
+				c.versions.Set(keyOf(r.Ref()), slimmed(r))
 			}
 		}))
-	embargoes, unread := access.NewEdit(u.versions.Catalog).Embargoes(ctx, slices.Compact(slices.Sorted(slices.Values(ids))))
-	for _, e := range embargoes {
-		c.terms[e.Signal] = e.Access
+	if err != nil {
+		return nil, err
 	}
-	return c, errors.Join(err, unread)
+	for some := range ids.KeysBy(pageKeys) {
+		embargoes, err := access.NewEdit(u.versions.Catalog).Embargoes(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range embargoes {
+			c.terms.Set(e.Signal, e.Access)
+		}
+	}
+	return c, nil
 }
 
-// drop takes the wrong IDs from a version's sources, after its inputs', and returns them.
+// keptSources returns a version's sources without those that drop does.
+func (c *copyChains) keptSources(v *oldVersion) []string {
+	dropped := c.drop(v.Ref)
+	return slices.DeleteFunc(slices.Clone(v.Sources), func(id string) bool { return slices.Contains(dropped, id) })
+}
+
+// drop returns the wrong IDs that are to be taken from a version's sources.
 func (c *copyChains) drop(ref signal.Ref) []string {
-	v := c.versions[ref]
-	if dropped, done := c.dropped[ref]; done || v == nil {
+	v := c.versions.Get(keyOf(ref))
+	if dropped, done := c.dropped.Lookup(keyOf(ref)); done || v == nil {
 		return dropped
 	}
-	c.dropped[ref] = nil // a dump may name any input
+	c.dropped.Set(keyOf(ref), nil) // a dump may name any input
 	wrong := c.wrongSources(v)
-	right := slices.DeleteFunc(slices.Clone(v.sources), func(id string) bool { return slices.Contains(wrong, id) })
-	v.sources = slices.DeleteFunc(v.sources, func(id string) bool {
-		covered := c.terms[id].Project == "" || slices.ContainsFunc(right, func(other string) bool { return c.terms[other] == c.terms[id] })
-		if covered && slices.Contains(wrong, id) {
-			c.dropped[ref] = append(c.dropped[ref], id)
-			return true
-		}
-		return false
+	right := slices.DeleteFunc(slices.Clone(v.Sources), func(id string) bool { return slices.Contains(wrong, id) })
+	dropped := slices.DeleteFunc(slices.Clone(v.Sources), func(id string) bool {
+		covered := c.terms.Get(id).Project == "" || slices.ContainsFunc(right, func(other string) bool { return c.terms.Get(other) == c.terms.Get(id) })
+		return !covered || !slices.Contains(wrong, id)
 	})
-	return c.dropped[ref]
+	c.dropped.Set(keyOf(ref), dropped)
+	return dropped
 }
 
 // wrongSources returns the IDs that one of a version's inputs gave it by mistake, and that the other can't have given it.
 func (c *copyChains) wrongSources(v *oldVersion) (wrong []string) {
 	var needed []string
-	for _, ref := range v.inputs {
-		if input := c.versions[ref]; input != nil && slices.Contains(v.sources, input.stored) {
-			wrong = slices.Concat(wrong, c.drop(ref), []string{c.originals[input.stored]})
-			needed = slices.Concat(needed, input.sources, []string{input.stored})
+	for _, ref := range v.Inputs {
+		if input := c.versions.Get(keyOf(ref)); input != nil && slices.Contains(v.Sources, input.Stored) {
+			wrong = slices.Concat(wrong, c.drop(ref), []string{c.originals.Get(input.Stored)})
+			needed = slices.Concat(needed, c.keptSources(input), []string{input.Stored})
 			continue
 		}
-		for _, id := range v.sources {
-			if first := c.began[id]; first.Name == ref.Name && first.Version > ref.Version {
+		for _, id := range v.Sources {
+			if first := c.began.Get(id); first.Name == ref.Name && first.Version > ref.Version {
 				wrong = append(wrong, id)
 			} else {
 				needed = append(needed, id)

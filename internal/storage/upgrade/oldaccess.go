@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -32,56 +32,56 @@ const (
 
 // oldAccess is what the catalog shows of lineages.
 type oldAccess struct {
-	versions     []*oldVersion // in order of name and number
-	byName       map[string][]*oldVersion
-	heads        map[string]oldHead
-	log          oldLog
-	copiesLogged bool
-	history      copyHistory
-	jobs         jobInputs
+	// versions has all, by keyOf, and appends has those that continue another.
+	versions, appends shelf.Map[*oldVersion]
+	heads             shelf.Map[oldHead]
+	log               oldLog
+	copiesLogged      bool
+	history           copyHistory
+	jobs              jobInputs
 }
 
 // oldVersion is the little of a record that bears on access, since there may be millions.
 type oldVersion struct {
-	signal.Ref
-	// stored is the lineage as the record has it, and lineage as 0.3.0 read it.
-	stored, lineage, original, owner string
-	sources                          []string
-	embargoes                        []api.Embargo
-	// kept is set if it is live or in the trash.
-	kept     bool
-	isResult bool
-	// scan counts the ingests before a recording's.
-	scan int64
-	// inputs, release and reachesRecording are from a result's provenance.
-	inputs           []signal.Ref
-	release          string
-	reachesRecording bool
+	Ref signal.Ref
+	// Stored is the lineage as the record has it, and Lineage as 0.3.0 read it.
+	Stored, Lineage, Original, Owner string
+	Sources                          []string
+	Embargoes                        []api.Embargo
+	// Kept is set if it is live or in the trash.
+	Kept     bool
+	IsResult bool
+	// Scan counts the ingests before a recording's.
+	Scan int64
+	// Inputs, Release and ReachesRecording are from a result's provenance.
+	Inputs           []signal.Ref
+	Release          string
+	ReachesRecording bool
 }
 
 func slimmed(r *version.Record) *oldVersion {
 	v := &oldVersion{
-		Ref: r.Ref(), stored: r.ID, lineage: ownLineage(r.Name, r.ID), original: r.Original, owner: r.Owner,
-		sources: r.Sources, embargoes: r.Embargoes, kept: !r.Dropped || r.InTrash,
+		Ref: r.Ref(), Stored: r.ID, Lineage: ownLineage(r.Name, r.ID), Original: r.Original, Owner: r.Owner,
+		Sources: r.Sources, Embargoes: r.Embargoes, Kept: !r.Dropped || r.InTrash,
 	}
 	if r.Ingest != nil {
-		v.scan = int64(r.Ingest.Scan)
+		v.Scan = int64(r.Ingest.Scan)
 	}
 	if made := r.Made; made != nil {
-		v.inputs = slices.DeleteFunc([]signal.Ref{made.Input, made.Response}, func(input signal.Ref) bool { return input.Name == "" })
-		v.isResult, v.release, v.reachesRecording = true, made.Release, made.RecordingStart != nil
+		v.Inputs = slices.DeleteFunc([]signal.Ref{made.Input, made.Response}, func(input signal.Ref) bool { return input.Name == "" })
+		v.IsResult, v.Release, v.ReachesRecording = true, made.Release, made.RecordingStart != nil
 	}
 	return v
 }
 
 // isCut reports whether a result's chain passes through a version of format 1 that had gone before any release traced it.
 func (v *oldVersion) isCut() bool {
-	return !v.reachesRecording && (isOldLineage(v.lineage) || slices.ContainsFunc(v.sources, isOldLineage))
+	return !v.ReachesRecording && (isOldLineage(v.Lineage) || slices.ContainsFunc(v.Sources, isOldLineage))
 }
 
 // copiesNamed returns the lineages that one of a result's inputs would have, were it an older copy of one of the result's sources.
 func (v *oldVersion) copiesNamed(input signal.Ref) (lineages []string) {
-	for _, source := range v.sources {
+	for _, source := range v.Sources {
 		if access.NameOf(source) != input.Name && !strings.ContainsAny(source, " (:") {
 			lineages = append(lineages, ownLineage(input.Name, source))
 		}
@@ -92,7 +92,7 @@ func (v *oldVersion) copiesNamed(input signal.Ref) (lineages []string) {
 // copiesBesideInputs is copiesNamed, without the sources that the other input accounts for.
 func (v *oldVersion) copiesBesideInputs(input signal.Ref) []string {
 	return slices.DeleteFunc(v.copiesNamed(input), func(copied string) bool {
-		return slices.ContainsFunc(v.inputs, func(other signal.Ref) bool { return other.Name == access.NameOf(sharedBy(copied)) })
+		return slices.ContainsFunc(v.Inputs, func(other signal.Ref) bool { return other.Name == access.NameOf(sharedBy(copied)) })
 	})
 }
 
@@ -118,16 +118,16 @@ type oldEntry struct {
 }
 
 // oldLog has the entries by lineage.
-type oldLog map[string]oldEntry
+type oldLog struct{ shelf.Map[oldEntry] }
 
 func (u *Upgrader) readOldLog(ctx context.Context, log *oldLog) error {
-	*log = oldLog{}
-	return decodeEach(ctx, u, oldLogPrefix+"/", func(_ string, e *oldEntry) { (*log)[e.Signal] = *e })
+	log.Map = shelf.NewMap[oldEntry](u.shelf)
+	return decodeEach(ctx, u, oldLogPrefix+"/", func(_ string, e *oldEntry) { log.Set(e.Signal, *e) })
 }
 
 // present returns the latest embargo of a lineage, among the log's and some that records repeat.
 func (log oldLog) present(lineage string, repeated []api.Embargo) api.Embargo {
-	entry, logged := log[lineage]
+	entry, logged := log.Lookup(lineage)
 	latest := entry.Embargo
 	if shared := sharedBy(lineage); shared != "" && !logged {
 		latest = log.present(shared, repeated)
@@ -143,10 +143,10 @@ func (log oldLog) present(lineage string, repeated []api.Embargo) api.Embargo {
 
 // binding returns the lineages whose embargoes bind a version, its own first.
 func (log oldLog) binding(v *oldVersion) []string {
-	lineages := slices.DeleteFunc(append([]string{v.lineage}, v.sources...), isMark)
+	lineages := slices.DeleteFunc(append([]string{v.Lineage}, v.Sources...), isMark)
 	for _, lineage := range lineages {
-		for _, copied := range log[lineage].Copies {
-			if slices.Contains(v.sources, sharedBy(copied)) {
+		for _, copied := range log.Get(lineage).Copies {
+			if slices.Contains(v.Sources, sharedBy(copied)) {
 				lineages = append(lineages, copied)
 			}
 		}
@@ -157,7 +157,7 @@ func (log oldLog) binding(v *oldVersion) []string {
 // embargoes returns those by which a version's readers were checked.
 func (log oldLog) embargoes(v *oldVersion) (embargoes []api.Embargo) {
 	for _, lineage := range log.binding(v) {
-		if e := log.present(lineage, v.embargoes); e.Project != "" {
+		if e := log.present(lineage, v.Embargoes); e.Project != "" {
 			embargoes = append(embargoes, e)
 		}
 	}
@@ -166,17 +166,13 @@ func (log oldLog) embargoes(v *oldVersion) (embargoes []api.Embargo) {
 
 // version returns nil if the version has gone.
 func (old *oldAccess) version(ref signal.Ref) *oldVersion {
-	versions := old.byName[ref.Name]
-	if i, found := slices.BinarySearchFunc(versions, ref.Version, func(v *oldVersion, n int64) int { return cmp.Compare(v.Version, n) }); found {
-		return versions[i]
-	}
-	return nil
+	return old.versions.Get(keyOf(ref))
 }
 
 // decodeEach calls take, in order, with each value under a prefix and the rest of its key. It decodes several pages at once.
 func decodeEach[T any](ctx context.Context, u *Upgrader, prefix string, take func(string, *T)) error {
 	var decoders errgroup.Group
-	decoders.SetLimit(runtime.GOMAXPROCS(0))
+	decoders.SetLimit(pagesAtOnce)
 	taken := make(chan struct{}) // is closed once every page so far has been taken
 	close(taken)
 	decode := func(page []catalog.Entry) {
@@ -213,22 +209,26 @@ func decodeEach[T any](ctx context.Context, u *Upgrader, prefix string, take fun
 // readOldAccess reads the events and the jobs only if there is something that they may explain.
 func (u *Upgrader) readOldAccess(ctx context.Context) (*oldAccess, error) {
 	logged, err := u.versions.Catalog.Get(ctx, copiesLoggedKey)
-	old := &oldAccess{byName: map[string][]*oldVersion{}, heads: map[string]oldHead{}, copiesLogged: logged.Rev != 0}
+	old := &oldAccess{versions: shelf.NewMap[*oldVersion](u.shelf), heads: shelf.NewMap[oldHead](u.shelf), copiesLogged: logged.Rev != 0}
+	old.appends = shelf.NewMap[*oldVersion](u.shelf)
 	needsJobs, needsEvents := false, false
 	err = cmp.Or(err,
 		decodeEach(ctx, u, version.RecordPrefix, func(_ string, r *version.Record) {
 			v := slimmed(r)
-			old.versions, old.byName[v.Name] = append(old.versions, v), append(old.byName[v.Name], v)
-			needsJobs, needsEvents = needsJobs || v.isResult && (v.stored == "" || v.isCut()), needsEvents || v.release == sharedLineagesRelease
+			if old.versions.Set(keyOf(v.Ref), v); v.Scan > 0 {
+				old.appends.Set(keyOf(v.Ref), v)
+			}
+			needsJobs, needsEvents = needsJobs || v.IsResult && (v.Stored == "" || v.isCut()), needsEvents || v.Release == sharedLineagesRelease
 		}),
 		decodeEach(ctx, u, oldHeadPrefix, func(name string, h *oldHead) {
-			old.heads[name], needsEvents = *h, needsEvents || h.Since == 0 && h.ID != ""
+			old.heads.Set(name, *h)
+			needsEvents = needsEvents || h.Since == 0 && h.ID != ""
 		}),
 		u.readOldLog(ctx, &old.log))
 	if err == nil && needsJobs {
 		old.jobs, err = u.madeByJobs(ctx)
 	}
-	if err == nil && (needsEvents || len(old.log) > 0 && !old.copiesLogged) {
+	if err == nil && (needsEvents || !old.log.IsEmpty() && !old.copiesLogged) {
 		old.history, err = u.readCopyHistory(ctx)
 	}
 	return old, err
@@ -237,7 +237,7 @@ func (u *Upgrader) readOldAccess(ctx context.Context) (*oldAccess, error) {
 // copyHistory is what the events say, by name. Release 0.3.0.dev0 logged a gift of a copy as if it were of the
 // original, and no gift of a public signal at all. So only the events can show that two signals had one owner.
 type copyHistory struct {
-	copiedFrom, givenTo map[string][]string
+	copiedFrom, givenTo shelf.Map[[]string]
 	// oldest is the time of the first event that remains.
 	oldest time.Time
 }
@@ -249,7 +249,7 @@ var (
 )
 
 func (u *Upgrader) readCopyHistory(ctx context.Context) (copyHistory, error) {
-	h := copyHistory{map[string][]string{}, map[string][]string{}, u.versions.Clock.Now()}
+	h := copyHistory{shelf.NewMap[[]string](u.shelf), shelf.NewMap[[]string](u.shelf), u.versions.Clock.Now()}
 	for e, err := range (event.Log{Catalog: u.versions.Catalog}).Latest(ctx, "") {
 		if err != nil {
 			return h, err
@@ -259,11 +259,11 @@ func (u *Upgrader) readCopyHistory(ctx context.Context) (copyHistory, error) {
 		case e.Kind != event.Signal:
 		case e.Action == "undrop":
 			if from := copyDetail.FindStringSubmatch(e.Detail); from != nil {
-				h.copiedFrom[e.Name] = append(h.copiedFrom[e.Name], from[1])
+				h.copiedFrom.Set(e.Name, append(h.copiedFrom.Get(e.Name), from[1]))
 			}
 		case e.Action == "set":
 			if owners := setDetail.FindStringSubmatch(e.Detail); owners != nil && owners[1] != owners[2] {
-				h.givenTo[e.Name] = append(h.givenTo[e.Name], owners[1])
+				h.givenTo.Set(e.Name, append(h.givenTo.Get(e.Name), owners[1]))
 			}
 		}
 	}
@@ -274,7 +274,7 @@ func (u *Upgrader) readCopyHistory(ctx context.Context) (copyHistory, error) {
 func (h copyHistory) trail(name string) []string {
 	names := []string{name}
 	for i := 0; i < len(names); i++ {
-		for _, from := range h.copiedFrom[names[i]] {
+		for _, from := range h.copiedFrom.Get(names[i]) {
 			if !slices.Contains(names, from) {
 				names = append(names, from)
 			}
@@ -288,6 +288,6 @@ func (h copyHistory) trail(name string) []string {
 func (h copyHistory) neverGiven(copied, original string) bool {
 	names := h.trail(copied)
 	return slices.Contains(names, original) && !slices.ContainsFunc(names, func(name string) bool {
-		return h.givenTo[name] != nil || name != original && h.copiedFrom[name] == nil
+		return h.givenTo.Get(name) != nil || name != original && h.copiedFrom.Get(name) == nil
 	})
 }

@@ -7,12 +7,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// A migration reads pageKeys keys at a time, and has up to commitsAtOnce transactions under way, of about batchBytes each.
+// A migration reads pageKeys keys at a time, decodes up to pagesAtOnce of those pages, and has up to commitsAtOnce transactions under way, of about batchBytes each.
 const (
 	pageKeys      = 1000
+	pagesAtOnce   = 4
 	commitsAtOnce = 4
 	batchBytes    = catalog.MaxBytes / 8
 	batchOps      = catalog.MaxOps / 8
@@ -20,6 +22,10 @@ const (
 
 // commit is a transaction of the running migration. It fails once another node has taken that over.
 func (u *Upgrader) commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
+	//guard:migration-shelf u.shelf.Err() => error(nil)
+	if err := u.shelf.Err(); err != nil { // the changes may rest on entries that only seemed to be absent
+		return errs.Unavailable.Errorf("the upgrade needs a scratch file on a working disk of node %d, of up to 2 GiB for each million versions: %w", u.versions.Node, err)
+	}
 	//guard:migration-fence u.fence
 	_, err := u.versions.Catalog.Commit(ctx, append(slices.Clip(conds), u.fence), ops...)
 	return err

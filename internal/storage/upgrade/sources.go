@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"regexp"
 	"slices"
 
@@ -47,7 +46,7 @@ func (u *Upgrader) traceSources(ctx context.Context, r *version.Record) (err err
 // dropSuccessors frees a result from the recordings that only took the name of one of its sources, which an earlier conversion
 // did not tell apart. One that has an embargo stays, since its owner may be relying on that to keep the result private.
 func (u *Upgrader) dropSuccessors(ctx context.Context, r *version.Record) error {
-	log, err := u.evidence.log.get(ctx, func(log *oldLog) error { return u.readOldLog(ctx, log) })
+	log, err := u.evidence.log.get(func(log *oldLog) error { return u.readOldLog(ctx, log) })
 	if err != nil {
 		return err
 	}
@@ -152,8 +151,8 @@ func (t *tracing) responses(ctx context.Context, r *version.Record) error {
 		return err
 	}
 	for _, lineage := range r.Sources {
-		for _, v := range old.byName[lineage] {
-			if v.Kind.Detected() || !old.isCut(v) || !slices.Contains(r.Sources, v.Made.Input.Name) {
+		for _, v := range ofName(old.undetected, lineage) {
+			if !old.isCut(v) || !slices.Contains(r.Sources, v.Made.Input.Name) {
 				continue
 			}
 			if err := t.follow(ctx, v.Ref(), nil); err != nil {
@@ -188,8 +187,8 @@ func (t *tracing) follow(ctx context.Context, ref signal.Ref, heir *version.Reco
 	made, err := t.madeByJobs(ctx)
 	if err != nil {
 		return err
-	} else if from, ok := made[ref.Name][ref.Version]; ok {
-		return errors.Join(t.follow(ctx, from.input, heir), t.follow(ctx, from.response, nil))
+	} else if from, ok := made.Lookup(keyOf(ref)); ok {
+		return errors.Join(t.follow(ctx, from.Input, heir), t.follow(ctx, from.Response, nil))
 	}
 	return t.suspect(ctx, ref, heir)
 }
@@ -205,8 +204,11 @@ func (t *tracing) followName(ctx context.Context, name string, heir *version.Rec
 	if err != nil {
 		return err
 	}
-	known := slices.Collect(maps.Keys(made[name]))
-	for _, r := range old.byName[name] {
+	var known []int64
+	for key := range ofName(made, name) {
+		known = append(known, version.RefIn(key).Version)
+	}
+	for _, r := range ofName(old.all, name) {
 		known = append(known, r.Version)
 	}
 	known = slices.Compact(slices.Sorted(slices.Values(known)))
@@ -228,8 +230,10 @@ func (t *tracing) hasRecordingOf(ctx context.Context, heir *version.Record) (boo
 		return false, err
 	}
 	for lineage := range t.sources {
-		if slices.ContainsFunc(old.byName[lineage], func(r *version.Record) bool { return r.Made == nil && !isResponse(r) && mayHaveGiven(r, heir) }) {
-			return true, nil
+		for _, r := range ofName(old.recordings, lineage) {
+			if !isResponse(r) && mayHaveGiven(r, heir) {
+				return true, nil
+			}
 		}
 	}
 	return false, nil
@@ -251,16 +255,16 @@ func (t *tracing) suspect(ctx context.Context, gone signal.Ref, heir *version.Re
 	if done, err := t.hasRecordingOf(ctx, heir); err != nil || done {
 		return err
 	}
-	suspects := old.undetected
+	suspects := old.undetectedReach
 	if heir.Header[signal.DetectedKey] != "" {
-		suspects = old.all
+		suspects = old.allReach
 	}
-	for _, r := range suspects {
+	for r := range old.around(heir, suspects) {
 		if !mayHaveGiven(r, heir) || old.descends(r, gone) {
 			continue
 		}
 		t.add(cmp.Or(r.ID, r.Name))
-		for _, response := range old.responses {
+		for _, response := range old.responses.All() {
 			if mayHaveFiltered(response, r) {
 				t.add(cmp.Or(response.ID, response.Name))
 			}
@@ -287,11 +291,8 @@ func namedAfter(name string) (inputs []string) {
 // mayHaveGiven reports whether a chain of jobs may lead from a version to a result.
 // Jobs stay within their input's time and band, and those of format 1 kept its header.
 func mayHaveGiven(r, heir *version.Record) bool {
-	const slack = 1e-6 // of seconds, and of MHz
-	switch offset := heir.Start.Sub(r.Start); {
-	case offset < -slack, offset > slack && offset >= r.Seconds():
-		return false
-	case math.Abs(heir.FreqMHz-r.FreqMHz) > math.Abs(r.BWMHz)/2+slack:
+	switch {
+	case !reachOf(r).has(heir):
 		return false
 	case r.Dedispersed != nil && heir.Dedispersed == nil:
 		return false

@@ -5,6 +5,7 @@ import (
 	"context"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -33,24 +34,24 @@ func isHashed(id string) bool { return !strings.Contains(id, "@") && !access.IsF
 
 // readDoubts returns them by ID. Release 0.2.0 took any signal of the right length as a response, and kept no description
 // of a deleted one. So all of its signals are suspects but the detected results, and so are the older copies.
-func (u *Upgrader) readDoubts(ctx context.Context) (map[string]access.Doubt, error) {
-	doubts := map[string]access.Doubt{}
+func (u *Upgrader) readDoubts(ctx context.Context) (shelf.Map[access.Doubt], error) {
+	doubts := shelf.NewMap[access.Doubt](u.shelf)
 	noteRecord := func(id string, r *access.Record) {
 		// This ID stands for the earlier signals of format 1 that had the name. It sorts after that of the last.
-		_, isEarlier := doubts[IDOf(strings.TrimSuffix(id, "@1"))]
-		if _, noted := doubts[id]; !noted && (isHashed(id) || isEarlier) {
-			doubts[id] = access.Doubt{Suspect: true}
+		_, isEarlier := doubts.Lookup(IDOf(strings.TrimSuffix(id, "@1")))
+		if _, noted := doubts.Lookup(id); !noted && (isHashed(id) || isEarlier) {
+			doubts.Set(id, access.Doubt{Suspect: true})
 		}
 		if r.Withheld != "" {
-			doubts[r.Withheld] = access.Doubt{Untraced: true}
+			doubts.Set(r.Withheld, access.Doubt{Untraced: true})
 		}
 	}
 	noteVersion := func(_ string, r *version.Record) {
-		d, noted := doubts[r.ID]
+		d, noted := doubts.Lookup(r.ID)
 		if mayBeSource := r.Made == nil || !r.Kind.Detected(); noted && r.Version == 1 {
-			doubts[r.ID] = access.Doubt{Suspect: mayBeSource, Made: r.Created}
+			doubts.Set(r.ID, access.Doubt{Suspect: mayBeSource, Made: r.Created})
 		} else if noted && mayBeSource {
-			doubts[r.ID] = access.Doubt{Suspect: true, Made: d.Made}
+			doubts.Set(r.ID, access.Doubt{Suspect: true, Made: d.Made})
 		}
 		if r.Made == nil {
 			return
@@ -58,12 +59,12 @@ func (u *Upgrader) readDoubts(ctx context.Context) (map[string]access.Doubt, err
 		// The load of such a result's dump gave it an ID under its own name, with no mark.
 		mayBeUntraced := r.Made.Release == "" && r.Made.RecordingStart == nil || r.Made.Release == sharedLineagesRelease
 		for _, id := range r.Sources {
-			d := doubts[id]
+			d := doubts.Get(id)
 			if d.Untraced || mayBeUntraced && isHashed(id) && access.NameOf(id) == r.Name && id != IDOf(r.Name) && id != r.ID {
 				if r.Created.After(d.Made) {
 					d.Made = r.Created
 				}
-				doubts[id] = access.Doubt{Untraced: true, Made: d.Made}
+				doubts.Set(id, access.Doubt{Untraced: true, Made: d.Made})
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -20,19 +21,25 @@ import (
 // migratorName is the name that the node which runs the migrations holds.
 const migratorName = "migrator"
 
+// shelfMemory fits the least budget that a node can have, since no job or ingest runs during a migration.
+const shelfMemory = 64 << 20
+
 // Upgrader does one node's part of the migrations.
 type Upgrader struct {
 	// Jobs yields the jobs that are still kept. Set it before the first use.
 	Jobs func(context.Context) iter.Seq2[api.Job, error]
 
 	table    []Migration
+	newShelf func() *shelf.Shelf
 	versions *version.Store
-	evidence evidence
 	// listedInLost returns a version's pieces as a manifest in lost+found lists them, or nil.
 	listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)
 
 	// fence holds until another node takes over the migration that this one is running.
-	fence    catalog.Cond
+	fence catalog.Cond
+	// shelf has whatever that migration knows of each version or signal, since there may be millions.
+	shelf    *shelf.Shelf
+	evidence evidence
 	progress progress
 	retry    retry
 }
@@ -40,8 +47,7 @@ type Upgrader struct {
 // New returns an Upgrader without asking the catalog.
 func New(versions *version.Store, listedInLost func(context.Context, *version.Record) ([]replica.Piece, error)) *Upgrader {
 	u := &Upgrader{table: table, versions: versions, listedInLost: listedInLost}
-	u.evidence.old.reading, u.evidence.jobs.reading = make(chan struct{}, 1), make(chan struct{}, 1)
-	u.evidence.log.reading = make(chan struct{}, 1)
+	u.newShelf = func() *shelf.Shelf { return shelf.New(shelfMemory, versions.Files.RoomiestScratch) }
 	return u
 }
 
@@ -116,7 +122,8 @@ func (u *Upgrader) run(ctx context.Context, m Migration) error {
 	if record.Rev, err = cat.Commit(ctx, []catalog.Cond{record.Same()}, catalog.PutMigration(m.Name, catalog.MigrationBegun)); err != nil {
 		return err
 	}
-	u.fence = record.Same()
+	u.fence, u.shelf, u.evidence = record.Same(), u.newShelf(), evidence{}
+	defer u.shelf.Close()
 	u.progress.begin(m.Name)
 	// A large drop that was cut short has staged records of the old form.
 	if err := u.versions.SettleDrops(ctx); err != nil {
