@@ -128,7 +128,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	//guard:close-epoch version.InEpoch(v.Groups)
 	conds := []catalog.Cond{v.Same, h.Same, live, v.Held.Same, version.InEpoch(v.Groups)}
 	v.Samples, v.Open, h.Open = end, false, false
-	if err := v.Finish(b); err != nil {
+	if err := v.Finish(b, s.Clock.Now()); err != nil {
 		return err
 	}
 	if want := v.Ingest.Checksum; want != "" && v.Checksum != want {

@@ -2,6 +2,7 @@ package segment_test
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -80,5 +81,31 @@ func TestALinkIsIndexedWhicheverStepOfItsMakingFails(t *testing.T) {
 				t.Errorf("after a failure at step %d, the index lacks %s", step, name.As(owner))
 			}
 		}
+	}
+}
+
+func TestLinksCountOnce(t *testing.T) {
+	disk, name := segment.Dir(t.TempDir()), segment.Name{Owner: 5, Serial: 7}
+	s := open(disk)
+	must(t, write(t, s, name, noise(100)), write(t, s, segment.Name{Owner: 6, Serial: 7}, noise(10)))
+	names := []segment.Name{name, name.As(2), name.As(9)}
+	must(t, s.Link(name, 9), s.Link(name, 2))
+	for ; len(names) > 0; names = names[1:] {
+		for _, mount := range []bool{false, true} {
+			if mount {
+				s = open(disk)
+			}
+			s.Owners() // waits for the index
+			if bytes := s.Status().Bytes; bytes != 110 {
+				t.Errorf("with %v, %d bytes count", names, bytes)
+			}
+		}
+		if got := s.NamesOf(name.As(3), 100); !slices.Equal(got, names) {
+			t.Errorf("its names are %v, not %v", got, names)
+		}
+		must(t, s.Remove(t.Context(), names[0]))
+	}
+	if s.Owners(); s.Status().Bytes != 10 {
+		t.Errorf("%d bytes count at the end", s.Status().Bytes)
 	}
 }

@@ -137,7 +137,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		return err
 	}
 	if ops = append(ops, grown...); !v.Open {
-		if err := v.Finish(w.Builder); err != nil {
+		if err := v.Finish(w.Builder, u.versions.Clock.Now()); err != nil {
 			return err
 		}
 		if v.Checksum != o.Checksum || v.Rows != o.Rows {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -74,13 +75,18 @@ func (r *Record) claim() access.Claim {
 // Withhold marks a record as one from lost+found, whose copy must be private.
 func (r *Record) Withhold() { r.withheld = true }
 
-// FoundOwner returns whose a version in lost+found is. No gift rewrites its page, so one that the catalog has, and that came after the version, outranks that.
+// FoundOwner returns whose a version in lost+found is. No gift rewrites its page, so one that the catalog has, and that came after the page, outranks that.
 func (s *Store) FoundOwner(ctx context.Context, found *Record) (string, error) {
 	r, err := access.NewEdit(s.Catalog).Get(ctx, found.ID)
-	if r.Gift.Time.After(found.Created) {
+	restored, unread := s.Catalog.Get(ctx, catalog.RestoredKey)
+	paged := cmp.Or(found.Paged, found.Created)
+	if found.Paged.IsZero() && found.Owner != r.Gift.From { // a move may have written it for a later owner, at any time until the restore
+		paged = slices.MaxFunc([]time.Time{paged, time.UnixMicro(catalog.LastRestore(restored))}, time.Time.Compare)
+	}
+	if err := cmp.Or(err, unread); err != nil || r.Gift.Time.After(paged) {
 		return r.Owner, err
 	}
-	return found.Owner, err
+	return found.Owner, nil
 }
 
 // PublishCopy is Publish for a record that was another version's, and is to be the first of a copy under a name that h has just taken.

@@ -218,7 +218,7 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 		}
 		v, conds, ops, err := s.prepareLoad(ctx, l)
 		if err == nil {
-			err = v.Finish(b)
+			err = v.Finish(b, s.Clock.Now())
 		}
 		if err != nil {
 			return err

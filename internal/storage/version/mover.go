@@ -246,7 +246,7 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalog.Cond, []catalog.Op, error) {
 	v.Holding = HoldingID{Owner: w.Owner}
 	counted := v.Bytes
-	if err := v.Finish(w.Builder); err != nil {
+	if err := v.Finish(w.Builder, w.store.Clock.Now()); err != nil {
 		return nil, nil, nil, err
 	}
 	v.Seal, v.Spare, v.SpareIsLeft = w.seal, w.spare, w.seal != nil && w.LeavesSpare

@@ -299,7 +299,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if err := r.list(b); err != nil {
 		return nil, nil, err
 	}
-	return v, changes, v.Finish(b)
+	return v, changes, v.Finish(b, s.Clock.Now())
 }
 
 // Add gives the result a piece, which has some gaps.

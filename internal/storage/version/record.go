@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -53,6 +54,8 @@ type Record struct {
 	Charge  Charge `json:"charge,omitzero"`
 	// Common is set if the record's polyco and header are kept once for all of a job's results.
 	Common *CommonRef `json:"common,omitempty"`
+	// Paged is set only in a top page, to when that was written. An earlier release's lacks it.
+	Paged time.Time `json:"paged,omitzero"`
 	// Since and PlacedSince are set only for saving, by OnlyMoved and OnlyRebased.
 	Since       int64 `json:"since,omitempty"`
 	PlacedSince int64 `json:"placed_since,omitempty"`
@@ -129,7 +132,7 @@ func Count(sig *api.Signal, t manifest.Totals) {
 
 // Finish writes the top page of a version whose pieces b has been given, and sets the record's counts and root.
 // The page repeats the record, so that a version which the catalog has lost can be brought back.
-func (r *Record) Finish(b *manifest.Builder) error {
+func (r *Record) Finish(b *manifest.Builder, now time.Time) error {
 	r.Format, r.Root, r.Common = Format, manifest.Child{}, nil
 	r.Seal, r.Spare, r.SpareIsLeft = nil, HoldingID{}, false // those of any manifest that it had before
 	Count(&r.Signal, b.Totals())
@@ -139,7 +142,9 @@ func (r *Record) Finish(b *manifest.Builder) error {
 	}
 	// A record that could be written but not read, such as one that starts after
 	// the year 9999, could never be dropped, and would stop every listing.
+	r.Paged = time.Time{}
 	free := *r
+	free.Paged = now
 	free.Charge = Charge{} // a copy that is brought back was never charged for
 	free.Rows = listed     // so that lost+found looks for no others
 	note, err := json.Marshal(&free)
