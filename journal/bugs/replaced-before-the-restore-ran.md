@@ -15,3 +15,8 @@ This fix has since been [replaced](../given-up-nodes.md).
   and so belongs on no node, and the earlier release's steps would stop working. Refusing `replace` while no node answers: the command can't tell this restore from a stopped cluster of three that has lost a node, which needs it.
 - **Cost.** `restore --without` writes `cluster.json`, and waits for any other command that holds the directory.
 - **Tests.** `TestANodeIsReplacedBetweenARestoreAndTheStart`. `TestANodeIsReplacedBeforeTheStartOfARestoreThatWasNotShownTheDirectory` is expected to fail.
+
+## Why it stays open
+
+A later reading found no sound fix, and built none. Unless the restore is shown the directory, "replace, then restore" and "restore, then replace" leave the same files but for their times.
+The first must withdraw the new certificate, since its machine is the one that is given up, and the second must keep it. So only the clocks of two stopped machines could decide, and a wrong one would let that machine back in.

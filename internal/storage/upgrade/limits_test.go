@@ -3,7 +3,6 @@ package upgrade
 import (
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"syscall"
@@ -120,9 +119,4 @@ func TestAnUpgradeWhoseScratchFileFailsCommitsNoGuess(t *testing.T) {
 	if want, got := migrated(shelfMemory, 0), migrated(64<<10, 2); len(want) < 3*versions || !slices.Equal(got, want) {
 		t.Errorf("it left %d keys, which differ from the %d of an upgrade in memory", len(got), len(want))
 	}
-}
-
-func TestTime(t *testing.T) {
-	u := upgraderWithin(withOldVersions(t, 100000), shelfMemory, func() (disk.ScratchFile, error) { return os.CreateTemp("/work/t/tmp/restore", "shelf") })
-	must(t, u.Step(t.Context()))
 }

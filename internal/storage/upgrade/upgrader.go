@@ -21,7 +21,7 @@ import (
 // migratorName is the name that the node which runs the migrations holds.
 const migratorName = "migrator"
 
-// shelfMemory fits the least budget that a node can have, since no job or ingest runs during a migration.
+// shelfMemory is a small part of a node's budget, which no job or ingest uses during a migration.
 const shelfMemory = 64 << 20
 
 // Upgrader does one node's part of the migrations.
