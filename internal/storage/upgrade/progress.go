@@ -40,7 +40,7 @@ func (u *Upgrader) reportFailure(ctx context.Context, err error) {
 }
 
 func (u *Upgrader) saveProgress(ctx context.Context) {
-	_ = u.commit(ctx, nil, catalog.PutJSON(progressKey, u.progress.Migration)) // the migration's own commits meet any error
+	_, _ = u.versions.Catalog.Commit(ctx, []catalog.Cond{u.fence}, catalog.PutJSON(progressKey, u.progress.Migration)) // the migration's own commits meet any error
 	u.progress.saved = monotonic.Now()
 }
 
