@@ -170,7 +170,7 @@ func (f *filler) addRecording(name string, pieces int, batchBytes int64, open bo
 	}
 	if !open {
 		v.Samples = int64(pieces) * samples
-		check(v.Finish(b))
+		check(v.Finish(b, v.Created))
 	}
 	held := v.NewHolding()
 	if open {
