@@ -27,6 +27,8 @@ type source struct {
 	groups *placement.Groups
 	id     string // in the list of lost+found
 
+	// isFound says that it is in lost+found, and not in the trash.
+	isFound bool
 	// leftOut has the pieces in lost+found, of an ingest that never closed, that are too far beyond the rest to be joined to them.
 	leftOut []replica.Piece
 }
@@ -182,10 +184,13 @@ func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *source, na
 // errNoStripes says that a copy's rows must be written afresh.
 var errNoStripes = errors.New("they are not all in sound stripes")
 
-// shareStripes publishes links to a source's stripes, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
+// shareStripes publishes links to the stripes of a source in lost+found, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
 func (k *Keeper) shareStripes(ctx context.Context, src *source, publish func(*version.Mover) error) (err error) {
+	if !src.isFound || src.Open {
+		return errNoStripes
+	}
 	m := k.newMover(segment.Job, new(atomic.Int64))
-	if m.code, err = k.codeAt(ctx, src, src.Samples-1); err != nil || src.Open || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
+	if m.code, err = k.codeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
 		return cmp.Or(err, errNoStripes)
 	}
 	return k.versions.AsMover(ctx, func(w *version.Mover) error {

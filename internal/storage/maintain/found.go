@@ -152,7 +152,7 @@ func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, er
 		return nil, errs.NotFound.Errorf("it lists only a part of an earlier release's ingest")
 	}
 	groups, err := k.versions.Groups(ctx)
-	return &source{Record: *record, page: top, groups: groups}, err
+	return &source{Record: *record, page: top, groups: groups, isFound: true}, err
 }
 
 // missingRows counts the rows of which no copy can be found, those under a missing page included.

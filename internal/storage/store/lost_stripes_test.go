@@ -161,13 +161,20 @@ func TestStripesInLostAndFoundHoldUpNoDrain(t *testing.T) {
 
 //proves:copy-stripes-read
 func TestStripesThatHaveRottedDoNotComeBackAsTheyAre(t *testing.T) {
-	c, src := withSealed(t, 8, 4)
-	members := c.fullStripe().Members
-	c.must(c.dropping("x")(c.ctx))
-	c.rot(members[0].Copy, 0)
-	c.must(c.undropping("x", "y")(c.ctx))
-	c.lose(members[1:3]...)
-	c.must(errors.Join(errIf(c.record("y").Seal != nil), c.reads("y", src)))
+	t.Parallel()
+	c := newCluster(t, 8).sealsUnasked(false)
+	backup := c.backup()
+	src := c.ingestSmall("x", 4, api.Distribution{})
+	c.sealAndFree("x")
+	member := c.fullStripe().Members[0]
+	c.acceptLoss(backup)
+	c.awaitAdoption()
+	for node := range c.stores {
+		c.halt(node)
+	}
+	c.rot(c.inLost(member.Copy)[0], 0)
+	c.comesBack("x", src)
+	c.must(errIf(c.record("x.back").Seal != nil))
 }
 
 func TestAFirstIngestThatWasOpenAtTheBackupTakesUpItsStripes(t *testing.T) {

@@ -127,6 +127,28 @@ func TestTheUpgradeRestrictsAndListsWhatAnEarlierOneExposed(t *testing.T) {
 	}
 }
 
+func TestTheUpgradeRestrictsLoadsOfAnExposedRecordingsAppend(t *testing.T) {
+	t.Parallel()
+	for _, erased := range [][]string{nil, {"raw", "first"}} {
+		c, load, mend := withArchives(t)
+		c.must(errors.Join(load["raw, unheeded"](ann), load["shown"](ann)))
+		more := tiny(3)
+		r := more.appending()
+		r.Name = "raw"
+		c.send(more, r)
+		for _, step := range [][2]string{{"raw", "first"}, {"first", "second"}, {"shown", "open"}} {
+			head, pieces := c.dumpHere(step[0])
+			c.loadWith(ann, api.LoadOptions{Name: step[1]}, head, pieces)
+		}
+		for _, name := range erased {
+			c.erase(name)
+		}
+		c.awaitPurges()
+		mend()
+		c.expectReaders(eve, map[string]bool{"second": false, "open": true})
+	}
+}
+
 func TestAnExposedSignalWithNoEventIsKeptToItsOwnerUnlessShePublishedIt(t *testing.T) {
 	t.Parallel()
 	for _, published := range []bool{false, true} {

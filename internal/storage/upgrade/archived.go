@@ -91,6 +91,8 @@ type archives struct {
 	// witnessed has the IDs that a version from before then lists, and so gave the terms of. later has the other versions, unchanged.
 	witnessed shelf.Map[bool]
 	later     shelf.Map[amendment]
+	// checksums has those of the later versions, and ids has each ID by the version with which it began.
+	checksums, ids shelf.Map[string]
 
 	upgraded, oldestEvent time.Time
 }
@@ -111,6 +113,7 @@ func (u *Upgrader) readArchives(ctx context.Context, upgraded time.Time) (*archi
 		public: shelf.NewMap[access.Record](s), shared: shelf.NewMap[bool](s), began: shelf.NewMap[api.Access](s), published: shelf.NewMap[bool](s),
 		returned: shelf.NewMap[dumpOf](s), undocumented: shelf.NewMap[bool](s),
 		witnessed: shelf.NewMap[bool](s), later: shelf.NewMap[amendment](s), upgraded: upgraded,
+		checksums: shelf.NewMap[string](s), ids: shelf.NewMap[string](s),
 	}
 	for e, err := range (event.Log{Catalog: u.versions.Catalog}).Latest(ctx, "") {
 		if err != nil {
@@ -124,7 +127,12 @@ func (u *Upgrader) readArchives(ctx context.Context, upgraded time.Time) (*archi
 		decodeEach(ctx, u, access.RecordPrefix, func(id string, r *access.Record) {
 			if access.IsFamily(id) {
 				a.shared.Set(id, true)
-			} else if r.Project == "" {
+				return
+			}
+			if first, err := access.ParseID(id); err == nil && first.Version > 0 && !a.returned.IsEmpty() {
+				a.ids.Set(keyOf(first), id)
+			}
+			if r.Project == "" {
 				a.public.Set(id, *r)
 			}
 		}),
@@ -140,6 +148,7 @@ func (a *archives) noteVersion(_ string, r *version.Record) {
 		return
 	}
 	if !r.Dropped || r.InTrash {
+		a.checksums.Set(keyOf(r.Ref()), r.Checksum)
 		a.later.Set(keyOf(r.Ref()), amendment{ID: r.ID, Original: r.Original, Sources: r.Sources, Embargoes: r.Embargoes})
 	}
 	// Results have no events, and no terms until they are set. So a source with no event was a result, unless the events don't reach back so far.
@@ -204,15 +213,54 @@ func (a *archives) lostTerms(s *shelf.Shelf) shelf.Map[api.Embargo] {
 	for _, r := range a.public.All() {
 		restore(r, families.Get(r.Family))
 	}
-	// A dump of an exposed recording said that it was public, so a load of that is known by its checksum.
+	// A dump of an exposed recording said that it was public, so a load of that is known by its checksum. That may have been dumped in turn.
 	exposed := shelf.NewMap[api.Access](s)
-	for key, from := range a.returned.All() {
-		if e, has := lost.Lookup(from.Ref); has && access.NameOf(from.Ref) == version.RefIn(key).Name {
-			exposed.Set(from.Checksum, e.Access)
+	for more := true; more; {
+		more = false
+		for key, from := range a.returned.All() {
+			if e, has := lost.Lookup(a.dumped(from, version.RefIn(key).Name)); has {
+				exposed.Set(from.Checksum, e.Access)
+			}
+		}
+		for key, from := range a.returned.All() {
+			id := a.signalOf(version.RefIn(key))
+			if _, known := lost.Lookup(id); !known {
+				more = restore(a.public.Get(id), cmp.Or(lost.Get(a.later.Get(key).Original).Access, exposed.Get(from.Checksum))) || more
+			}
 		}
 	}
-	for key, v := range a.later.All() {
-		restore(a.public.Get(v.ID), cmp.Or(lost.Get(v.Original).Access, exposed.Get(a.returned.Get(key).Checksum)))
+	for _, v := range a.later.All() { // whose events may have gone
+		restore(a.public.Get(v.ID), lost.Get(v.Original).Access)
 	}
 	return lost
+}
+
+// signalOf returns the ID of a version that was stored after the first upgrade. If it has gone, that is the last to have begun under its name by then.
+func (a *archives) signalOf(ref signal.Ref) (id string) {
+	if v, stored := a.later.Lookup(keyOf(ref)); stored {
+		return v.ID
+	}
+	for key, began := range ofName(a.ids, ref.Name) {
+		if version.RefIn(key).Version > ref.Version {
+			break
+		}
+		id = began
+	}
+	return id
+}
+
+// dumped returns the ID of the signal whose dump was loaded under a name, or "" if that dump may as well be another cluster's.
+func (a *archives) dumped(from dumpOf, name string) string {
+	ref, err := signal.ParseRef(from.Ref)
+	if checksum, stored := a.checksums.Lookup(keyOf(ref)); err != nil || stored && checksum != from.Checksum {
+		return ""
+	} else if stored || ref.Name == name {
+		return a.signalOf(ref)
+	}
+	for key, first := range ofName(a.returned, ref.Name) {
+		if version.RefIn(key).Version <= ref.Version && (first.Ref != from.Ref || first.Checksum == from.Checksum) { // so it was here to be dumped
+			return a.signalOf(ref)
+		}
+	}
+	return ""
 }
