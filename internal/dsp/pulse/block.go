@@ -115,11 +115,18 @@ func (s *Searcher) NoiseHash(block int64) uint64 {
 	return xxh3.Hash(signal.As[byte](s.undispersed[block-first : min(block+recipe.SearchBlock, s.Samples)-first]))
 }
 
-// Unseen returns a bit for each whole slot of a block in which the undispersed series is empty.
+// Unseen returns a bit for each whole slot of a block in which the undispersed series is empty, or lies so far
+// under its baseline that it would cancel a pulse as long as the slot, at the threshold.
 func (s *Searcher) Unseen(block int64) (slots uint64) {
+	const leastDeviations = 7 // which noise never gives
 	first, _ := s.NeedsUndispersed()
+	sunk := -max(s.Sigma, leastDeviations) * s.deviation(len(s.Delays), recipe.SearchSlot)
 	for at := block; at >= 0 && at+recipe.SearchSlot <= min(block+recipe.SearchBlock, s.Samples); at += recipe.SearchSlot {
-		if !slices.ContainsFunc(s.undispersed[at-first:][:recipe.SearchSlot], func(sum int32) bool { return sum != 0 }) {
+		var all, bits int64
+		for _, sum := range s.undispersed[at-first:][:recipe.SearchSlot] {
+			all, bits = all+int64(sum), bits|int64(sum)
+		}
+		if bits == 0 || float64(all) < sunk && !s.ZeroDM {
 			slots |= 1 << ((at - block) / recipe.SearchSlot)
 		}
 	}

@@ -19,33 +19,29 @@ const (
 // Channel is some samples of one channel, with all that is needed to make their levels.
 type Channel struct {
 	Power
-	// Cells has the moments of the cells from FirstCell on. They include those of the samples, and any neighbours of those.
-	Cells     []Moments
-	FirstCell int64
-	Levels    []int16
+	// Cells has the moments of a Grid's cells. Those of the samples, and their neighbours, are whole.
+	Cells  []Moments
+	Levels []int16
 }
 
 // live returns a cell's moments, and whether it exists and is not dead.
-func (c *Channel) live(s *recipe.PulseSearch, cell int64) (Moments, bool) {
-	if cell < 0 || cell >= s.Cells() {
+func (c *Channel) live(g Grid, cell int) (Moments, bool) {
+	if cell < 0 || cell >= len(g.Cells) {
 		return Moments{}, false
 	}
-	m := c.Cells[cell-c.FirstCell]
-	enough := !thin(s, cell, m) || s.Strict && m.Weight >= max(leastThinWeight, leastCellWeight*m.Count)
-	return m, enough && m.Mean > s.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
+	m := c.Cells[cell]
+	enough := !g.Cells[cell].thin(m) || g.Strict && m.Weight >= max(leastThinWeight, leastCellWeight*m.Count)
+	return m, enough && m.Mean > g.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
 }
 
 // thin reports whether a cell with some moments has lost so much that its mean is too rough to give a baseline its slope.
-func thin(s *recipe.PulseSearch, cell int64, m Moments) bool {
-	from, to := s.CellSamples(cell)
-	return m.Weight < leastCellWeight*float64(to-from)
-}
+func (c Cell) thin(m Moments) bool { return m.Weight < leastCellWeight*float64(c.To-c.From) }
 
-// slope returns that of the baseline in one half of a live cell, given the nearer of its neighbours.
-func (c *Channel) slope(s *recipe.PulseSearch, cell, nearer int64) float64 {
-	own := c.Cells[cell-c.FirstCell]
-	for _, other := range []int64{nearer, 2*cell - nearer} {
-		if m, ok := c.live(s, other); ok && !thin(s, other, m) && !thin(s, cell, own) {
+// slope returns that of the baseline in one half of a live cell, given the nearer of its neighbours. None crosses a step.
+func (c *Channel) slope(g Grid, cell, nearer int) float64 {
+	own := c.Cells[cell]
+	for _, other := range []int{nearer, 2*cell - nearer} {
+		if m, ok := c.live(g, other); ok && !g.Cells[other].thin(m) && !g.Cells[cell].thin(own) && g.Cells[max(cell, other)].Edge != stepEdge {
 			return (m.Mean - own.Mean) / (m.Time - own.Time)
 		}
 	}
@@ -54,12 +50,12 @@ func (c *Channel) slope(s *recipe.PulseSearch, cell, nearer int64) float64 {
 
 // MakeLevels fills the Levels of every channel, given the number of their first sample, and their marks. It sets
 // undispersed to their sum at each time, before any mean is subtracted.
-func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, marks []byte, undispersed []int32) error {
+func MakeLevels(g Grid, channels []Channel, first int64, marks []byte, undispersed []int32) error {
 	clear(undispersed)
 	for from, n := int64(0), int64(len(undispersed)); from < n; {
 		// Take what lies in one half of one cell.
-		cell := s.CellOf(first + from)
-		start, end := s.CellSamples(cell)
+		cell := g.Find(first + from)
+		start, end := g.Cells[cell].From, g.Cells[cell].To
 		nearer := cell + 1
 		if middle := (start + end) / 2; first+from < middle {
 			end, nearer = middle, cell-1
@@ -68,12 +64,12 @@ func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, marks []
 		var live []Channel
 		for _, c := range channels {
 			c.Power, c.Levels = c.Part(from, to), c.Levels[from:to]
-			own, ok := c.live(s, cell)
+			own, ok := c.live(g, cell)
 			if !ok {
 				clear(c.Levels)
 				continue
 			}
-			slope := c.slope(s, cell, nearer)
+			slope := c.slope(g, cell, nearer)
 			if err := c.quantise(own.Mean+slope*(float64(first+from)-own.Time), slope, recipe.LevelsPerDeviation/own.deviation()); err != nil {
 				return err
 			}
@@ -81,11 +77,11 @@ func MakeLevels(s *recipe.PulseSearch, channels []Channel, first int64, marks []
 				clearMarked(c.Levels, marks[from:to], own.Without)
 			}
 			addUp(undispersed[from:to], c.Levels)
-			if s.ZeroDM {
+			if g.ZeroDM {
 				live = append(live, c)
 			}
 		}
-		if s.ZeroDM {
+		if g.ZeroDM {
 			subtractMean(live, undispersed[from:to])
 		}
 		from = to

@@ -35,12 +35,12 @@ const (
 )
 
 // Disturbed returns the channels that may have samples to mark in a cell. It looks only at moments.
-func Disturbed(s *recipe.PulseSearch, channels []Channel, cell int64) (disturbed []int) {
+func Disturbed(g Grid, channels []Channel, cell int) (disturbed []int) {
 	live := 0
 	for i := range channels {
-		if m, ok := channels[i].live(s, cell); ok {
+		if m, ok := channels[i].live(g, cell); ok {
 			live++
-			if spread := m.deviation() / m.Mean; spread*spread*s.Shape > excessVariance {
+			if spread := m.deviation() / m.Mean; spread*spread*g.Shape > excessVariance {
 				disturbed = append(disturbed, i)
 			}
 		}
@@ -52,10 +52,15 @@ func Disturbed(s *recipe.PulseSearch, channels []Channel, cell int64) (disturbed
 }
 
 // Silent reports whether a cell holds only what transforms leave amid zeros. Cells must reach the search's Echo on either side.
-func (c *Channel) Silent(s *recipe.PulseSearch, cell int64) bool {
-	own := c.Cells[cell-c.FirstCell].Mean
-	near := c.Cells[max(0, cell-s.Echo)-c.FirstCell : min(cell+s.Echo+1, s.Cells())-c.FirstCell]
-	return slices.ContainsFunc(near, func(m Moments) bool { return own < silentShare*m.Mean && !flooded(s, m) })
+func (c *Channel) Silent(g Grid, cell int) bool {
+	for _, step := range []int{-1, 1} {
+		for other := cell + step; 0 <= other && other < len(g.Cells) && int64(step)*(g.home(other)-g.home(cell)) <= g.Echo && g.Echo > 0; other += step {
+			if m := c.Cells[other]; c.Cells[cell].Mean < silentShare*m.Mean && !flooded(g.PulseSearch, m) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // flooded reports whether a cell varies more than noise would in a quarter of it. Its mean is then that of a burst or a spike, and not of its noise.
@@ -65,7 +70,7 @@ func flooded(s *recipe.PulseSearch, m Moments) bool {
 }
 
 // Mark marks the dropouts and sparks among some samples. They are in one cell, and begin so far into the channels' Power.
-func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell, from int64, marks []byte) {
+func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell int, from int64, marks []byte) {
 	for run := range slices.Chunk(marks, runSamples) {
 		// Means over the channels: of the power over its usual, and of the deviations in each part.
 		var shares [runSamples]float64
@@ -74,7 +79,7 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell, from
 			some := disturbed[part*len(disturbed)/bandParts : (part+1)*len(disturbed)/bandParts]
 			for _, i := range some {
 				c := &channels[i]
-				m, power := c.Cells[cell-c.FirstCell], c.Part(from, from+int64(len(run)))
+				m, power := c.Cells[cell], c.Part(from, from+int64(len(run)))
 				if power.Weights == nil {
 					power.Weights = ones
 				}
@@ -105,11 +110,11 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell, from
 }
 
 // Remeasure is Measure for some samples in one cell of a disturbed channel, without dropouts. They begin so far into its Power.
-func (c *Channel) Remeasure(s *recipe.PulseSearch, first, from int64, marks []byte) (all Moments, quiet Quiet) {
-	cell := s.CellOf(first)
-	start, end := s.CellSamples(cell)
-	mean := c.Cells[cell-c.FirstCell].Mean
-	deviation := mean / math.Sqrt(s.Shape)
+func (c *Channel) Remeasure(g Grid, first, from int64, marks []byte) (all Moments, quiet Quiet) {
+	cell := g.Find(first)
+	start, end := g.Cells[cell].From, g.Cells[cell].To
+	mean := c.Cells[cell].Mean
+	deviation := mean / math.Sqrt(g.Shape)
 	limit := float32(mean + peakDeviations*deviation)
 	all.Without, quiet.NoPeaks.Without, quiet.NoSparks.Without = dropout, dropout, dropout|spark
 	var weights, noPeaks, noSparks [runSamples]float32

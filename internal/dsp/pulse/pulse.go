@@ -1,6 +1,7 @@
 // Package pulse finds dispersed pulses in a filterbank, by the definition below.
 //
-// Each channel's noise is measured in cells (moments.go) without sparks and dropouts (marks.go), and its power becomes small whole numbers, the
+// Each channel's noise is measured in cells (moments.go) that end at steps in gain (outline.go, steps.go, grid.go), without
+// trains of impulses (trains.go), sparks and dropouts (marks.go). Its power becomes small whole numbers, the
 // levels (levels.go). Every later sum is of integers, so it is the same however the work is cut and whichever
 // kernels run. Levels are summed along each trial DM in two stages (plan.go, series.go). The boxcars of a series that pass
 // the threshold are its hits (block.go). Those that aren't interference (interference.go) are sifted to one for each pulse,
@@ -15,11 +16,12 @@
 // count as gaps (recipe/dropouts.go). A batch is up to 512 of those trials, whose sweeps differ by at most 8,192 samples.
 //
 // Step 2: Cells. A channel's cells have 4,096 samples, or 16 widest boxcars if that is more. The last takes what is
-// left over. Each has a weighted mean, centre and deviation. It is thin if its mean weight is under 1/4, and
+// left over. They are cut again at steps in gain, and impulses get no weight, by the rules in steps.go and trains.go.
+// Each has a weighted mean, centre and deviation. It is thin if its mean weight is under 1/4, and
 // flooded if it varies more than noise in a quarter of it would. It is dead if it is constant, if its weights add up to
 // under 32 or those over 0 average under 1/4, or if its mean is under 0.001 of a count's square or, in floats, a
 // millionth of that of an unflooded cell within a transform's reach. Each half's baseline runs through the cell's mean
-// and its nearer live neighbour's, if neither is thin, or else is flat. Channels
+// and its nearer live neighbour's, if neither is thin and no step parts them, or else is flat. Channels
 // with 1.1 times the variance of noise are disturbed. If they are 8 or more, and an eighth of the live ones, they are
 // measured again, without:
 //   - dropouts, in which they have under 1% of their mean power, unless they are flooded;

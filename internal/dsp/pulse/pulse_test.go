@@ -101,49 +101,85 @@ func (f filterbank) levels(t testing.TB, each int64) reference.Levels {
 }
 
 func (f filterbank) fillLevels(t testing.TB, l reference.Levels, each int64) {
-	// measure fills the cells, from parts of at most each samples.
-	measure := func(cells []Moments, cell int64, part func(from, to int64) Moments) {
-		cells[cell] = Moments{}
-		for from, end := f.CellSamples(cell); from < end; from += each {
-			cells[cell].Add(part(from, min(end, from+each)))
-		}
-	}
-	first, channels, marks := make([]Channel, len(f.power)), make([]Channel, len(f.power)), make([]byte, f.Samples)
-	for c, p := range f.power {
-		first[c] = Channel{Power: p, Cells: make([]Moments, f.Cells())}
-		for cell := range f.Cells() {
-			measure(first[c].Cells, cell, func(from, to int64) Moments { return Measure(p.Part(from, to), from) })
-		}
+	g, first := f.measured(each)
+	channels, marks := make([]Channel, len(f.power)), make([]byte, f.Samples)
+	for c := range channels {
 		channels[c].Cells = slices.Clone(first[c].Cells)
 	}
-	for cell := range f.Cells() {
-		disturbed := Disturbed(f.PulseSearch, first, cell)
-		if from, to := f.CellSamples(cell); len(disturbed) > 0 {
-			Mark(f.PulseSearch, first, disturbed, cell, from, marks[from:to])
+	for cell, samples := range g.Cells {
+		disturbed := Disturbed(g, first, cell)
+		if len(disturbed) > 0 {
+			Mark(f.PulseSearch, first, disturbed, cell, samples.From, marks[samples.From:samples.To])
 		}
 		for c := range f.power {
-			if first[c].Silent(f.PulseSearch, cell) {
+			if first[c].Silent(g, cell) {
 				channels[c].Cells[cell] = Moments{}
 			} else if slices.Contains(disturbed, c) {
 				var quiet Quiet
-				measure(channels[c].Cells, cell, func(from, to int64) Moments {
-					all, part := first[c].Remeasure(f.PulseSearch, from, from, marks[from:to])
+				all := inParts(samples, each, func(from, to int64) Moments {
+					all, part := first[c].Remeasure(g, from, from, marks[from:to])
 					quiet.Add(part)
 					return all
 				})
-				channels[c].Cells[cell] = quiet.Noise(channels[c].Cells[cell])
+				channels[c].Cells[cell] = quiet.Noise(all)
 			}
 		}
 	}
 	for from := int64(0); from < f.Samples; from += each {
 		to := min(from+each, f.Samples)
-		for c, p := range f.power {
-			channels[c].Power, channels[c].Levels = p.Part(from, to), l.Channels[c][from:to]
+		for c := range channels {
+			channels[c].Power, channels[c].Levels = first[c].Part(from, to), l.Channels[c][from:to]
 		}
-		if err := MakeLevels(f.PulseSearch, channels, from, marks[from:to], l.Undispersed[from:to]); err != nil {
+		if err := MakeLevels(g, channels, from, marks[from:to], l.Undispersed[from:to]); err != nil {
 			t.Fatal(err)
 		}
 	}
+}
+
+// inParts measures a cell in parts of at most each samples.
+func inParts(c Cell, each int64, part func(from, to int64) Moments) (all Moments) {
+	for from := c.From; from < c.To; from += each {
+		all.Add(part(from, min(c.To, from+each)))
+	}
+	return all
+}
+
+func (f filterbank) measure(g Grid, blanks []uint16, each int64) []Channel {
+	channels := make([]Channel, len(f.power))
+	for c, p := range f.power {
+		channels[c].Power = p
+	}
+	Blank(f.PulseSearch, channels, blanks, dirty)
+	for i := range channels {
+		c := &channels[i]
+		for _, cell := range g.Cells {
+			c.Cells = append(c.Cells, inParts(cell, each, func(from, to int64) Moments { return Measure(c.Part(from, to), from) }))
+		}
+	}
+	return channels
+}
+
+// trouble returns that of all the cells together.
+func (f filterbank) trouble(each int64) Trouble {
+	s, all := f.PulseSearch, Trouble{Blanks: make([]uint16, f.Samples)}
+	regular := Cut(s, 0, f.Samples, nil)
+	channels := f.measure(regular, nil, each)
+	for cell := range f.Cells() {
+		from, to := OutlineSamples(s, cell)
+		o := NewOutline(s, from, make([]Point, Strips(s)*int(to-from)))
+		o.Draw(regular, channels, int(cell), from)
+		found := o.Trouble(s, cell)
+		all.Steps = append(all.Steps, found.Steps...)
+		copy(all.Blanks[regular.Cells[cell].From:], found.Blanks)
+	}
+	return all
+}
+
+// measured returns the cells, and the channels as they are first measured in those.
+func (f filterbank) measured(each int64) (Grid, []Channel) {
+	found := f.trouble(each)
+	g := Cut(f.PulseSearch, 0, f.Samples, found.Steps)
+	return g, f.measure(g, found.Blanks, each)
 }
 
 func dirty(bytes int) []byte { return fft.AlignedCopy(slices.Repeat([]byte{0x55}, bytes)) }
@@ -237,7 +273,14 @@ func awkward(t *testing.T) map[string]filterbank {
 		}
 		return 1
 	})
+	stepped := troubled(recipe.Args{DMRange: "0:200:4", Channels: 64, Average: 64, Searching: recipe.Searching{MaxWidth: 0.001, ZeroDM: true}}, 17000)
+	stepped.step(4090, 1.5, 0, 64)
+	stepped.step(4400, 0.8, 0, 64)
+	stepped.step(10000, 1.2, 40, 56)
+	stepped.train(12000, 170, 2, 200, 16, 35)
+	stepped.train(11000, 230, 5, 200, 44, 48)
 	return map[string]filterbank{
+		"steps and trains":       stepped,
 		"sparks and a dropout":   sparks,
 		"plain":                  troubled(recipe.Args{DMRange: "0:200:2", Channels: 64, Average: 64, Searching: recipe.Searching{MaxWidth: 0.004}}, 13000),
 		"zero DM":                troubled(recipe.Args{DMRange: "0:60:1.5", Channels: 128, Average: 16, Searching: recipe.Searching{MaxWidth: 0.001, ZeroDM: true}}, 8301),
@@ -253,7 +296,7 @@ func awkward(t *testing.T) map[string]filterbank {
 func TestLevelsAreTheRoundedOnesOfFloat64(t *testing.T) {
 	for name, f := range awkward(t) {
 		f.ZeroDM = false
-		got, marker := f.levels(t, 1000), reference.NewMarker(f.PulseSearch)
+		got, outliner := f.levels(t, 1000), reference.NewOutliner(f.PulseSearch)
 		each := func(take func(c int, power, weights []float64)) {
 			for c, p := range f.power {
 				power, weights := make([]float64, f.Samples), slices.Repeat([]float64{1}, int(f.Samples))
@@ -265,6 +308,9 @@ func TestLevelsAreTheRoundedOnesOfFloat64(t *testing.T) {
 				take(c, power, weights)
 			}
 		}
+		each(outliner.Add)
+		outliner.Find()
+		marker := reference.NewMarker(outliner)
 		each(marker.Measure)
 		if marker.Disturbed() {
 			each(marker.Add)
@@ -404,7 +450,7 @@ func TestInterferenceGivesNoPulseAndHidesNone(t *testing.T) {
 			spoil(f)
 			f.add(3000, 200, 8, 15, 0, channels)
 			got, unlisted := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
-			if len(got) != 1 || got[0].DM != 200 || got[0].SNR < 10 || unlisted.CrowdedBlocks > 0 || unlisted.Rejected > 0 == (name == "none") {
+			if len(got) != 1 || got[0].DM != 200 || got[0].SNR < 10 || unlisted.CrowdedBlocks > 0 || unlisted.Rejected > 0 == (name == "none" || name == "a step in gain") {
 				t.Errorf("found %+v and %+v, want only the burst", got, unlisted)
 			}
 		})
@@ -485,27 +531,25 @@ func TestStrongOrLongInterferenceLeavesOnlyTheBurst(t *testing.T) {
 	}
 }
 
-func TestWhatBrightNeighboursStillHide(t *testing.T) {
-	for bug, spoil := range map[string]func(filterbank){
-		"trains of impulses in different bands hide faint pulses": func(f filterbank) {
+func TestBrightNeighboursHideNoFaintPulse(t *testing.T) {
+	for name, spoil := range map[string]func(filterbank){
+		"trains of impulses in different bands": func(f filterbank) {
 			for start := 0; start < 8000; start += 156 {
 				f.add(start, 0, 2, 400, 0, 32)
 				f.add(start+70, 0, 2, 400, 32, 64)
 			}
 		},
-		"a step in gain hides faint pulses near it": func(f filterbank) {
+		"a step in gain": func(f filterbank) {
 			f.scale(func(_, t int) float64 { return map[bool]float64{true: 1.7, false: 1}[t > 3100] })
 		},
 	} {
-		t.Run(bug, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			f := noise(newSearch(t, recipe.Args{DMRange: "0:300:2", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 8192), 5)
 			spoil(f)
 			f.add(3000, 200, 8, 15, 0, 64)
-			var wrong error
 			if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); !slices.ContainsFunc(got, func(p signal.Pulse) bool { return p.DM == 200 && p.SNR < 20 }) {
-				wrong = fmt.Errorf("found %+v, without the faint burst", got)
+				t.Errorf("found %+v, without the faint burst", got)
 			}
-			knownbug.Expect(t, bug, wrong)
 		})
 	}
 }

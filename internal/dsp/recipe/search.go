@@ -83,10 +83,12 @@ type PulseSearch struct {
 	LeastMean float64
 	// Echo is how many cells away a transform may carry the rounding of real samples. It is 0 if LeastMean tells that from noise.
 	Echo int64
-	// Strict is false for the first definition of a search, in which a thin cell was dead and a flooded one's mean stood for its noise.
+	// Strict is false for the first definition of a search, in which all cells were regular, a thin one was dead, and a flooded one's mean stood for its noise.
 	Strict bool
 	// MarksSparks says that bright, undispersed samples are left out.
 	MarksSparks bool
+	// WidestImpulse is the most samples that one may have, in a train that is left out of a part of the band.
+	WidestImpulse int64
 	// Lead is how long before the first sample boxcars start, so that a pulse whose sweep began earlier is found. It is whole blocks.
 	Lead int64
 	Noise
@@ -104,7 +106,7 @@ func (r *Recipe) FeedsSearch() bool { return r.Args.searched }
 // Batch is the trials [From, To), which share a coherent DM and whose hits are sifted together.
 type Batch struct{ Coherent, From, To int }
 
-// Cells returns how many cells a channel has.
+// Cells returns how many regular cells a channel has. Package pulse cuts them again at steps in gain.
 func (s *PulseSearch) Cells() int64 { return max(1, s.Samples/s.Cell) }
 
 // CellOf returns the cell that holds a sample.
@@ -231,6 +233,9 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 	if sweep := int64(s.highestDM() * s.Delays[whole.NChan-1]); args.Output == signal.Pulses {
 		// With a shorter sweep, no trial could tell a wide pulse from a spark.
 		s.MarksSparks = !s.KeepInterference && sweep >= int64(s.Widest)
+		if s.Strict && !s.KeepInterference {
+			s.WidestImpulse = sweep
+		}
 		s.Lead = (sweep + SearchBlock - 1) / SearchBlock * SearchBlock
 	}
 	asked, from, to, err := s.selected(args, whole)

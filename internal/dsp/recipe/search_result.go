@@ -58,7 +58,7 @@ type Unlisted struct {
 	CrowdedBlocks int64 `json:"crowded_blocks"`
 	// Rejected counts the candidates that were taken for interference. One burst of it can give many.
 	Rejected int64 `json:"rejected"`
-	// Unseen lists the first stretches in which no channel could be searched, as FROM:TO in seconds from the table's start.
+	// Unseen lists the first stretches in which no channel could be searched, or the baseline was far too high, as FROM:TO in seconds from the table's start.
 	Unseen string `json:"unseen,omitempty"`
 	// Warning puts the first two in words. It is empty if the search met no limit.
 	Warning string `json:"warning,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -42,10 +43,9 @@ func measureCell(s *recipe.PulseSearch, power, weights []float64, from, to int64
 	return c
 }
 
-func measureCells(s *recipe.PulseSearch, power, weights []float64) (cells []cellNoise) {
-	for i := range s.Cells() {
-		from, to := s.CellSamples(i)
-		c := measureCell(s, power, weights, from, to)
+func measureCells(s *recipe.PulseSearch, grid []searchCell, power, weights []float64) (cells []cellNoise) {
+	for _, cell := range grid {
+		c := measureCell(s, power, weights, cell.from, cell.to)
 		c.live = c.live && c.mean > s.LeastMean
 		cells = append(cells, c)
 	}
@@ -56,23 +56,25 @@ func measureCells(s *recipe.PulseSearch, power, weights []float64) (cells []cell
 func (m *Marker) UnroundedLevels(channel int, power, weights []float64) (levels []float64, live []bool) {
 	s, first := m.search, m.cells[channel]
 	weights = m.unmarked(channel, weights)
-	cells := slices.Concat([]cellNoise{{}}, measureCells(s, power, m.withoutPeaks(channel, power, weights)), []cellNoise{{}}) // with a dead one at each end
+	cells := slices.Concat([]cellNoise{{}}, measureCells(s, m.grid, power, m.withoutPeaks(channel, power, weights)), []cellNoise{{}}) // with a dead one at each end
 	// The reference's one transform spreads its own rounding over the whole signal, where a job has zeros.
 	rounding := 1e-9 * slices.MaxFunc(first, func(a, b cellNoise) int { return cmp.Compare(a.mean, b.mean) }).mean
 	if s.Strict { // zeros have no weight
 		rounding = 0
 	}
+	home := func(i int) int64 { return s.CellOf((m.grid[i].from + m.grid[i].to) / 2) }
+	firstAt := func(least int64) int { return sort.Search(len(first), func(i int) bool { return home(i) >= least }) }
 	for i, own := range first {
-		if own.mean < rounding || slices.ContainsFunc(within(first, i-int(s.Echo), i+int(s.Echo)+1), func(c cellNoise) bool { return own.mean < 1e-6*c.mean && !c.flooded }) {
+		if own.mean < rounding || s.Echo > 0 && slices.ContainsFunc(first[firstAt(home(i)-s.Echo):firstAt(home(i)+s.Echo+1)], func(c cellNoise) bool { return own.mean < 1e-6*c.mean && !c.flooded }) {
 			cells[i+1].live = false
 		}
 	}
 	levels = make([]float64, len(power))
-	for i := range s.Cells() {
-		from, to := s.CellSamples(i)
+	for i, cell := range m.grid {
+		from, to := cell.from, cell.to
 		before, own, after := cells[i], cells[i+1], cells[i+2]
 		live = append(live, own.live)
-		before.live, after.live = before.live && !before.thin && !own.thin, after.live && !after.thin && !own.thin
+		before.live, after.live = before.live && !before.thin && !own.thin && !cell.stepped, after.live && !after.thin && !own.thin && !m.grid[i+1].stepped
 		for t := from; t < to && own.live; t++ {
 			other, baseline := after, own.mean
 			if before.live && (t < (from+to)/2 || !after.live) {
@@ -97,7 +99,7 @@ func eachChannel(ctx context.Context, s *recipe.PulseSearch, coherent int, input
 	}
 	const markerBytes = 72 // for each sample
 	m, d := j.result.Meta, j.result.Detection
-	if bytes := (2*int64(m.NChan) + markerBytes) * m.Samples; j.free.Add(-bytes) < 0 {
+	if bytes := (2*int64(m.NChan) + markerBytes + outlineBytes*int64(stripsOf(s))) * m.Samples; j.free.Add(-bytes) < 0 {
 		return errs.Invalid.Errorf("the reference of this search takes %d MiB, which is more than half of the free memory: verify a search of a part, made with --from and --duration", bytes>>20)
 	}
 	j.takeChannel = func(channel int, sums *channelSums) {
@@ -114,27 +116,35 @@ func eachChannel(ctx context.Context, s *recipe.PulseSearch, coherent int, input
 	return j.run(ctx, nil)
 }
 
-// searchLevels returns the levels at one coherent DM. If any cell is disturbed, it works out the filterbank three times.
+// searchLevels returns the levels at one coherent DM. It works out the filterbank again if that has steps or trains, and twice more if any cell is disturbed.
 func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, input Reader) (Levels, error) {
-	m, marker := s.Filterbank.Results[coherent].Meta, NewMarker(s)
+	outliner := NewOutliner(s)
+	m, marker := s.Filterbank.Results[coherent].Meta, NewMarker(outliner)
 	l := Levels{Channels: make([][]int16, m.NChan), Undispersed: make([]int32, m.Samples)}
 	live, lowered := make([][]bool, m.NChan), make([][][]float64, m.NChan) // by cell; weights are kept only where some are not 1
 	level := func(channel int, power, weights []float64) {
 		marker.Measure(channel, power, weights)
 		var unrounded []float64
 		unrounded, live[channel] = marker.UnroundedLevels(channel, power, weights)
-		l.Channels[channel], lowered[channel] = make([]int16, m.Samples), make([][]float64, s.Cells())
+		l.Channels[channel], lowered[channel] = make([]int16, m.Samples), make([][]float64, len(marker.grid))
 		for t, z := range unrounded {
 			l.Channels[channel][t] = int16(math.RoundToEven(z))
 		}
-		for cell := range s.Cells() {
-			from, to := s.CellSamples(cell)
-			if weights := weights[from:to]; s.ZeroDM && live[channel][cell] && slices.Min(weights) < 1 {
+		weights = outliner.blanked(channel, weights)
+		for cell, c := range marker.grid {
+			if weights := weights[c.from:c.to]; s.ZeroDM && live[channel][cell] && slices.Min(weights) < 1 {
 				lowered[channel][cell] = slices.Clone(weights)
 			}
 		}
 	}
-	err := eachChannel(ctx, s, coherent, input, level)
+	err := eachChannel(ctx, s, coherent, input, func(channel int, power, weights []float64) {
+		outliner.Add(channel, power, weights)
+		level(channel, power, weights)
+	})
+	if err == nil && outliner.Find() {
+		marker = NewMarker(outliner)
+		err = eachChannel(ctx, s, coherent, input, level)
+	}
 	if err == nil && marker.Disturbed() {
 		var mu sync.Mutex
 		err = eachChannel(ctx, s, coherent, input, func(channel int, power, weights []float64) {
@@ -149,8 +159,8 @@ func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, inpu
 	if err != nil {
 		return l, err
 	}
-	for cell := range s.Cells() {
-		from, to := s.CellSamples(cell)
+	for cell, c := range marker.grid {
+		from, to := c.from, c.to
 		var levels [][]int16
 		var weights [][]float64
 		for channel, z := range l.Channels {

@@ -9,10 +9,12 @@ import (
 
 // Marker finds the sparks and dropouts in a search's filterbank. It is given every channel twice, so that it need hold none.
 type Marker struct {
-	search *recipe.PulseSearch
-	cells  [][]cellNoise // by channel, with no sample left out
+	search   *recipe.PulseSearch
+	outliner *Outliner
+	grid     []searchCell
+	cells    [][]cellNoise // by channel, with no sample left out
 	// disturbed has the cells that are, by number.
-	disturbed map[int64]*disturbedCell
+	disturbed map[int]*disturbedCell
 }
 
 // disturbedCell has sums over the disturbed channels, at each of its samples.
@@ -25,19 +27,19 @@ type disturbedCell struct {
 	train   bool         // of sparks
 }
 
-// NewMarker returns one that has been given no channel.
-func NewMarker(s *recipe.PulseSearch) *Marker {
-	return &Marker{s, make([][]cellNoise, len(s.Delays)), map[int64]*disturbedCell{}}
+// NewMarker returns one that has been given no channel. It goes by the steps and trains that have been found so far.
+func NewMarker(o *Outliner) *Marker {
+	return &Marker{o.search, o, o.cells, make([][]cellNoise, len(o.search.Delays)), map[int]*disturbedCell{}}
 }
 
 // Measure is the first pass. Calls for different channels may run together.
 func (m *Marker) Measure(channel int, power, weights []float64) {
-	m.cells[channel] = measureCells(m.search, power, weights)
+	m.cells[channel] = measureCells(m.search, m.grid, power, m.outliner.blanked(channel, weights))
 }
 
 // Disturbed ends the first pass, and reports whether a second can mark anything.
 func (m *Marker) Disturbed() bool {
-	for cell := range m.search.Cells() {
+	for cell := range m.grid {
 		var uneven []int
 		live := 0
 		for channel, cells := range m.cells {
@@ -51,7 +53,7 @@ func (m *Marker) Disturbed() bool {
 		if len(uneven) < 8 || 8*len(uneven) < live {
 			continue
 		}
-		from, to := m.search.CellSamples(cell)
+		from, to := m.grid[cell].from, m.grid[cell].to
 		d := &disturbedCell{part: map[int]int{}, heights: make([][8]float64, to-from), shares: make([]float64, to-from)}
 		for part := range d.sizes {
 			for _, channel := range uneven[part*len(uneven)/8 : (part+1)*len(uneven)/8] {
@@ -66,8 +68,9 @@ func (m *Marker) Disturbed() bool {
 
 // Add is the second pass, and takes one channel at a time.
 func (m *Marker) Add(channel int, power, weights []float64) {
+	weights = m.outliner.blanked(channel, weights)
 	for cell, d := range m.disturbed {
-		from, to := m.search.CellSamples(cell)
+		from, to := m.grid[cell].from, m.grid[cell].to
 		c := m.cells[channel][cell]
 		part, disturbed := d.part[channel]
 		for t := from; t < to && disturbed; t++ {
@@ -84,7 +87,7 @@ func (m *Marker) Add(channel int, power, weights []float64) {
 // Mark ends the second pass.
 func (m *Marker) Mark() {
 	for cell, d := range m.disturbed {
-		from, to := m.search.CellSamples(cell)
+		from, to := m.grid[cell].from, m.grid[cell].to
 		var sparks []int64
 		for t := from; t < to; t++ {
 			mean, even := 0.0, true
@@ -117,7 +120,7 @@ func isTrain(samples []int64, from, to int64) bool {
 
 // unmarked returns a channel's weights, with 0 for the samples that are marked in it so far.
 func (m *Marker) unmarked(channel int, weights []float64) []float64 {
-	weights = slices.Clone(weights)
+	weights = m.outliner.blanked(channel, weights)
 	for _, d := range m.disturbed {
 		if _, disturbed := d.part[channel]; disturbed {
 			for _, t := range d.marked {
@@ -135,7 +138,7 @@ func (m *Marker) withoutPeaks(channel int, power, weights []float64) []float64 {
 		if _, disturbed := d.part[channel]; !disturbed || d.train {
 			continue
 		}
-		from, to := m.search.CellSamples(cell)
+		from, to := m.grid[cell].from, m.grid[cell].to
 		var peaks []int64
 		for t := from; t < to; t++ {
 			if height := (power[t]/m.cells[channel][cell].mean - 1) * math.Sqrt(m.search.Shape); height > 8 && weights[t] > 0 {

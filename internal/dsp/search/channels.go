@@ -8,31 +8,28 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/pulse"
 )
 
-// Tasks of the mark and level stages each have every channel of one stretch, at one coherent DM, and the moments of the cells around it.
+// Tasks of the stages from outline to level each have every channel of one stretch, at one coherent DM, and the moments of the cells around it.
 
 // stretchTask returns a task of one of those stages.
 func (p *program) stretchTask(stage, stretch, coherent int) flow.Task {
 	return flow.Task{Stage: stage, Index: stretch*p.coherentDMs() + coherent}
 }
 
-// cellsAround returns the cells [first, end) of a stretch, with some more on either side.
-func (p *program) cellsAround(stretch int, more int64) (first, end int64) {
-	first, end = p.cellsOver(p.stretch(stretch))
-	return max(0, first-more), min(end+more, p.Cells())
+// stretchNeed is for the stretches [first, end) of one of those stages.
+func (p *program) stretchNeed(stage, first, end, coherent int) flow.Need {
+	return flow.Need{Stage: stage, From: p.stretchTask(stage, first, coherent).Index, To: p.stretchTask(stage, end-1, coherent).Index + 1}
 }
 
-// stretchesAround returns the stretches [first, end) that have parts of those cells.
-func (p *program) stretchesAround(stretch int, more int64) (first, end int) {
-	firstCell, endCell := p.cellsAround(stretch, more)
-	from, _ := p.CellSamples(firstCell)
-	_, to := p.CellSamples(endCell - 1)
-	return p.stretchesOver(from, to)
+// samplesOf returns those of the regular cells [first, end).
+func (p *program) samplesOf(first, end int64) (from, to int64) {
+	from, _ = p.CellSamples(first)
+	_, to = p.CellSamples(end - 1)
+	return from, to
 }
 
-// momentsAround bounds the bytes of those stretches' moments, and of their sums.
-func (p *program) momentsAround(more int64) int64 {
-	_, moments := p.keptBytes()
-	return 2 * int64(p.channels()) * moments * min((2*more+3)*p.Cell/p.longestStretch()+3, int64(p.regions.TimeCuts))
+// mostStretches bounds those that have any of one stretch, or of so many samples around it.
+func (p *program) mostStretches(around int64) int64 {
+	return min(around/p.longestStretch()+3, int64(p.regions.TimeCuts))
 }
 
 // allMoments returns about how many bytes of moments a stage keeps.
@@ -51,12 +48,11 @@ func (p *program) powerNeed(first, end, coherent int) flow.Need {
 	return flow.Need{Stage: p.powerStage, From: p.powerTask(first, coherent, 0).Index, To: p.powerTask(end-1, coherent+1, 0).Index}
 }
 
-// newChannels returns channels with room for the cellsAround a stretch.
-func (p *program) newChannels(stretch int, more int64) []pulse.Channel {
-	first, end := p.cellsAround(stretch, more)
+// newChannels returns channels with room for the cells of a grid.
+func (p *program) newChannels(g pulse.Grid) []pulse.Channel {
 	channels := make([]pulse.Channel, p.channels())
 	for i := range channels {
-		channels[i].Cells, channels[i].FirstCell = make([]pulse.Moments, end-first), first
+		channels[i].Cells = make([]pulse.Moments, len(g.Cells))
 	}
 	return channels
 }
@@ -76,21 +72,15 @@ func (p *program) fetchPower(ctx context.Context, env flow.Env, channels []pulse
 	return err
 }
 
-// eachPart visits those of a region's moments that are of the cells that the channels have. It gives a cell's place among those.
-func (p *program) eachPart(channels []pulse.Channel, box signal.Box, visit func(channel int, cell, part int64)) {
-	first, end := p.cellsOver(box.From, box.To)
-	for i := range box.Streams {
-		channel := p.Stream(box.Stream + i)
-		c := &channels[channel]
-		for cell := max(first, c.FirstCell); cell < min(end, c.FirstCell+int64(len(c.Cells))); cell++ {
-			visit(channel, cell-c.FirstCell, int64(i)*(end-first)+cell-first)
+// addMoments adds a region's, which are of some parts of cells, to those of the cells that a grid has.
+func (p *program) addMoments(g pulse.Grid, channels []pulse.Channel, box signal.Box, parts []pulse.Cell, moments []pulse.Moments) {
+	for k, part := range parts {
+		if cell := g.Find(part.From); cell < len(g.Cells) && part.From >= g.Cells[0].From {
+			for i := range box.Streams {
+				channels[p.Stream(box.Stream+i)].Cells[cell].Add(moments[i*len(parts)+k])
+			}
 		}
 	}
-}
-
-// addMoments adds those of a region to the cells that the channels have.
-func (p *program) addMoments(channels []pulse.Channel, box signal.Box, moments []pulse.Moments) {
-	p.eachPart(channels, box, func(channel int, cell, part int64) { channels[channel].Cells[cell].Add(moments[part]) })
 }
 
 // setPower gives the channels of a region their parts of its tiles.

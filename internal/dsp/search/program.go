@@ -1,15 +1,17 @@
 // Package search runs a search for pulses as a job. Package pulse has its arithmetic.
 //
 // The program is that of the search's filterbank, whose last stage keeps its power as tiles in place of
-// storing it (power.go), and four more stages:
+// storing it (power.go), and six more stages:
 //
-//	mark    Measure one stretch of the power at one coherent DM again, if it has sparks or dropouts (mark.go).
+//	outline Add up one stretch of the power, at one coherent DM, in a few strips of the band (outline.go).
+//	measure Find steps in gain and trains of impulses in those, and measure the stretch's cells (measure.go).
+//	mark    Measure that stretch again, if it has sparks or dropouts (mark.go).
 //	level   Turn that stretch into levels (level.go).
 //	search  Find the pulses of some blocks, at some trials of one coherent DM (search.go).
 //	sift    Sift the pulses of all blocks, and store the table (sift.go).
 //
 // All but the last lie along the signal, so their tiles are freed as the job goes, and a section saves only pulses.
-// Marks and pulses each depend on seconds of the signal around them, so a second node keeps those.
+// Measures, marks and pulses each depend on seconds of the signal around them, so a second node keeps those.
 // Every tile is sealed, so the table can't miss a task's pulses.
 package search
 
@@ -38,7 +40,7 @@ type program struct {
 	seed    uint64
 	stages  []flow.Stage
 	// The numbers of the filterbank's last stage, and of those after it.
-	powerStage, markStage, levelStage, searchStage int
+	powerStage, outlineStage, measureStage, markStage, levelStage, searchStage int
 	// A task of the search stage has so many starts, and one of these bundles of consecutive batches.
 	taskSamples int64
 	bundles     [][]recipe.Batch
@@ -51,15 +53,15 @@ func New(r *recipe.Recipe, shape flow.Shape, filterbank flow.Program, regions de
 	n := len(filterbank.Stages())
 	p := &program{
 		PulseSearch: r.Search, args: r.Args, filterbank: filterbank, regions: regions, seed: shape.Seed, storesSeries: r.Args.Output == signal.Series,
-		stages: slices.Clone(filterbank.Stages()), powerStage: n - 1, markStage: n, levelStage: n + 1, searchStage: n + 2,
+		stages: slices.Clone(filterbank.Stages()), powerStage: n - 1, outlineStage: n, measureStage: n + 1, markStage: n + 2, levelStage: n + 3, searchStage: n + 4,
 	}
 	p.describePower(&p.stages[p.powerStage])
 	p.cutSearch(shape)
-	p.stages = append(p.stages, p.describeMark(), p.describeLevel(), p.describeSearch())
-	for stage := p.powerStage - 1; stage <= p.levelStage; stage++ { // the sums, the power, the marks and the levels
+	p.stages = append(p.stages, p.describeOutline(), p.describeMeasure(), p.describeMark(), p.describeLevel(), p.describeSearch())
+	for stage := p.powerStage - 1; stage <= p.levelStage; stage++ { // from the sums to the levels
 		p.stages[stage].Transient = true
 	}
-	p.stages[p.markStage].Backed, p.stages[p.searchStage].Backed = true, !p.storesSeries
+	p.stages[p.measureStage].Backed, p.stages[p.markStage].Backed, p.stages[p.searchStage].Backed = true, true, !p.storesSeries
 	if !p.storesSeries {
 		p.stages = append(p.stages, p.describeSift())
 	}
@@ -78,6 +80,10 @@ func (p *program) Needs(t flow.Task) []flow.Need {
 	switch {
 	case t.Stage <= p.powerStage:
 		return p.filterbank.Needs(p.inner(t))
+	case t.Stage == p.outlineStage:
+		return p.outlineNeeds(t.Index)
+	case t.Stage == p.measureStage:
+		return p.measureNeeds(t.Index)
 	case t.Stage == p.markStage:
 		return p.markNeeds(t.Index)
 	case t.Stage == p.levelStage:
@@ -101,6 +107,10 @@ func (p *program) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proo
 		return p.filterbank.Run(ctx, t, env)
 	case t.Stage == p.powerStage:
 		return p.filterbank.Run(ctx, p.inner(t), &keeper{Env: env, program: p, task: t})
+	case t.Stage == p.outlineStage:
+		return nil, p.outline(ctx, t, env)
+	case t.Stage == p.measureStage:
+		return nil, p.measure(ctx, t, env)
 	case t.Stage == p.markStage:
 		return nil, p.mark(ctx, t, env)
 	case t.Stage == p.levelStage:
@@ -114,7 +124,7 @@ func (p *program) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proo
 }
 
 func (p *program) Check(proofs [][]flow.Proof) error {
-	inner := slices.Clone(proofs[:p.markStage])
+	inner := slices.Clone(proofs[:p.outlineStage])
 	inner[p.powerStage] = make([]flow.Proof, len(proofs[p.powerStage]))
 	for i, one := range proofs[p.powerStage] {
 		inner[p.powerStage][p.inner(flow.Task{Stage: p.powerStage, Index: i}).Index] = one

@@ -34,6 +34,13 @@ func TestASearchFindsItsBurstsAndAgreesWithFloat64(t *testing.T) {
 	gapped.lose(0.45, 0.4501)
 	dropped, early := record(1, 2, bursts...), burst{-0.002, 70, 256e-6, 6}
 	dropped.lose(0.12, 0.385)
+	stepped, trains := record(4, 2, bursts...).floats(), record(4, 2, bursts...).floats()
+	stepped.amplify(0.101, 0.263, 1.5, 0, 4)
+	stepped.amplify(0.402, 0.41, 2, 0, 4)
+	for at := 0.0; at < 0.5; at += 0.007 {
+		trains.amplify(at, at+1e-4, 9, 0, 1)
+		trains.amplify(at+0.002, at+0.0021, 9, 1, 4)
+	}
 	for name, c := range map[string]struct {
 		*recording
 		change func(*recipe.Args)
@@ -51,6 +58,8 @@ func TestASearchFindsItsBurstsAndAgreesWithFloat64(t *testing.T) {
 		"sparks":                     {record(4, 2, slices.Concat(bursts, sparks)...), nil, bursts},
 		"zeros in floats":            {dropped.floats(), nil, []burst{bursts[0], bursts[2]}},
 		"a sweep that began earlier": {record(1, 2, early), nil, []burst{early}},
+		"steps in gain":              {stepped, nil, bursts},
+		"trains in two bands":        {trains, nil, bursts},
 		"noise":                      {record(1, 2), nil, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -128,6 +137,30 @@ func TestTheTableIsTheSameHoweverTheJobIsCut(t *testing.T) {
 			t.Error("sections give other bytes than the whole job")
 		}
 	}
+}
+
+func TestStepsAndTrainsAreFoundHoweverTheJobIsCut(t *testing.T) {
+	r := record(4, 2, bursts...).floats()
+	r.amplify(0.13, 0.39, 1.5, 0, 4)
+	for at := 0.2; at < 0.5; at += 0.007 {
+		r.amplify(at, at+1e-4, 9, 1, 3)
+	}
+	job := r.resolve(t, usual(nil))
+	table := r.run(t, job, flow.Shape{Tasks: 64, TaskMemory: 6 << 20, Seed: 2}).Results[0]
+	r.expect(t, table, bursts...)
+	check(t, r.verify(t, job, table))
+}
+
+func TestAFewSparksThatACoherentDMSpreadsHideNoBurst(t *testing.T) {
+	faint := burst{0.2621, 71, 1e-3, 0.3}
+	r := record(4, 2, faint).floats()
+	for at := 0.01; at < 0.5; at += 0.045 {
+		r.amplify(at, at+1e-4, 30, 0, 4)
+	}
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.Channels, a.Average, a.DMRange = 16, 8, "60:80:0.5" }))
+	table := r.run(t, job, usualShape).Results[0]
+	r.expect(t, table, faint)
+	check(t, r.verify(t, job, table))
 }
 
 func TestADamagedTileFailsTheJob(t *testing.T) {

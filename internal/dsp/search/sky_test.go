@@ -85,6 +85,16 @@ func (r *recording) floats() *recording {
 	return &recording{Signal: flowtest.Signal{Meta: m, Data: signal.As[byte](values)}}
 }
 
+// amplify multiplies the floats of the channels [first, end), between two times.
+func (r *recording) amplify(from, to float64, gain float32, first, end int64) {
+	for channel := first; channel < end; channel++ {
+		x := signal.As[complex64](r.Data)[channel*r.Meta.Samples:]
+		for i := int(from * r.Meta.Rate); i < int(to*r.Meta.Rate); i++ {
+			x[i] *= complex(gain, 0)
+		}
+	}
+}
+
 func (r *recording) resolve(t testing.TB, args recipe.Args) *recipe.Recipe {
 	t.Helper()
 	args.Op = recipe.Search

@@ -11,7 +11,7 @@ import (
 // mostUnseen bounds the stretches that a table's record lists.
 const mostUnseen = 16
 
-// unseen has, in order and apart, the first of the selected stretches in which no channel has a level.
+// unseen has, in order and apart, the first of the selected stretches that the search could not see.
 type unseen []recipe.Range[int64]
 
 // add takes the pulse.Searcher.Unseen of a block, given its first sample.

@@ -49,7 +49,7 @@ func TestASearchGoesOnFromItsSavedPulses(t *testing.T) {
 func TestASearchFindsAgainThePulsesThatALostNodeHeld(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, searchMemory)
-	const searchStage = 5
+	const searchStage = 7
 	searchers, sifting, killed := make(chan int, 1), make(chan struct{}), make(chan struct{})
 	arrive := sync.OnceFunc(func() { close(sifting) })
 	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {

@@ -1,0 +1,170 @@
+package pulse
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// A step in gain (steps.go) or a train of impulses (trains.go) can be slight in each channel, and yet shift the sum of many. So both
+// are sought in a cell's outline, which has one series for each strip of the band. It goes on for half a cell on either side.
+
+const (
+	mostStrips = 16
+	// outlineFloor is added to a power over its mean, as is the LeastMean to the power, so that 0 has a logarithm.
+	outlineFloor = 1e-30
+	// A strip's usual height is a median of usualPicks samples, in each of a cell's usualSpans. Its noise is measured on noisePicks.
+	usualSpans, usualPicks, noisePicks = 8, 63, 1023
+	// medianDifference is the median distance between two Gaussian samples, in deviations.
+	medianDifference = 0.9539
+)
+
+// Strips returns how many the band is cut into. It is a power of two.
+func Strips(s *recipe.PulseSearch) int { return min(mostStrips, 1<<(bits.Len(uint(len(s.Delays)))-1)) }
+
+func stripOf(s *recipe.PulseSearch, channel int) int { return channel * Strips(s) / len(s.Delays) }
+
+// Point is one sample of a strip.
+type Point struct {
+	Sum    float32 // over its live channels, of the weight times the logarithm of the power over the cell's mean
+	Weight float32 // the sum of those weights
+}
+
+func (p Point) height() float64 { return float64(p.Sum) / float64(p.Weight) }
+
+// Outline has the points of each strip, from one sample on.
+type Outline struct {
+	From   int64
+	Strips [][]Point
+}
+
+// OutlineSamples returns those that the outline of a regular cell has.
+func OutlineSamples(s *recipe.PulseSearch, cell int64) (from, to int64) {
+	from, to = s.CellSamples(cell)
+	return max(0, from-s.Cell/2), min(to+s.Cell/2, s.Samples)
+}
+
+// NewOutline returns the outline that some points hold, strip after strip.
+func NewOutline(s *recipe.PulseSearch, from int64, points []Point) Outline {
+	return Outline{from, slices.Collect(slices.Chunk(points, len(points)/Strips(s)))}
+}
+
+// Draw fills a part of the outline of one of the grid's cells. It begins so far into the channels' Power.
+func (o Outline) Draw(g Grid, channels []Channel, cell int, from int64) {
+	for _, points := range o.Strips {
+		clear(points)
+	}
+	for i := range channels {
+		m, live := channels[i].live(g, cell)
+		if !live {
+			continue
+		}
+		points := o.Strips[stripOf(g.PulseSearch, i)]
+		perMean, floor := float32(1/m.Mean), float32(g.LeastMean/m.Mean+outlineFloor)
+		for at, run := range channels[i].Part(from, from+int64(len(points))).runs() {
+			addLogarithms(points[at:min(at+len(run.Values), len(points))], run, perMean, floor)
+		}
+	}
+}
+
+// addLogarithms takes them to base 2, and straight between the powers of 2, which is what a float's bits are.
+func addLogarithms(points []Point, p Power, perMean, floor float32) {
+	const one, octave = 127 << 23, 1 << 23
+	values, weights := p.Values[:len(points)], p.Weights[:len(points)]
+	for t := range points {
+		points[t].Sum += weights[t] * (float32(int32(math.Float32bits(values[t]*perMean+floor))-one) * (1.0 / octave))
+		points[t].Weight += weights[t]
+	}
+}
+
+// strip is one series of a whole outline, without the samples that no strip has.
+type strip struct {
+	points []Point
+	// noise is the deviation of a point's height, times the root of its weight. It is 0 if the strip is of no use.
+	noise float64
+	// usual has, for each span of points, the least and the greatest median of it and its neighbours. So a step lies within it.
+	usual []recipe.Range[float64]
+	span  int
+}
+
+// strips returns those of a whole outline, and the number of each sample that they have.
+func (o Outline) strips(s *recipe.PulseSearch) (all []strip, times []int64) {
+	for t := range o.Strips[0] {
+		if slices.ContainsFunc(o.Strips, func(points []Point) bool { return points[t].Weight > 0 }) {
+			times = append(times, o.From+int64(t))
+		}
+	}
+	room := make([]float64, 0, len(times))
+	for _, points := range o.Strips {
+		for i, t := range times {
+			points[i] = points[t-o.From]
+		}
+		all = append(all, newStrip(points[:len(times)], int(s.Cell/usualSpans), room))
+	}
+	return all, times
+}
+
+func newStrip(points []Point, span int, room []float64) strip {
+	s, differences := strip{points: points, span: span}, room
+	for t := 1; t < len(points); t++ {
+		if a, b := points[t-1], points[t]; a.Weight > 0 && b.Weight > 0 {
+			differences = append(differences, math.Abs(a.height()-b.height())*math.Sqrt(float64(min(a.Weight, b.Weight))))
+		}
+	}
+	if len(differences) >= leastThinWeight {
+		s.noise = roughMedian(differences, noisePicks) / medianDifference
+	}
+	s.usual = slices.Repeat([]recipe.Range[float64]{{From: math.Inf(1), To: math.Inf(-1)}}, (len(points)+span-1)/span)
+	for i := range s.usual {
+		heights := room
+		for _, p := range points[i*span : min((i+1)*span, len(points))] {
+			if p.Weight > 0 {
+				heights = append(heights, p.height())
+			}
+		}
+		if len(heights) == 0 {
+			continue
+		}
+		median := roughMedian(heights, usualPicks)
+		for near := max(0, i-1); near < min(i+2, len(s.usual)); near++ {
+			s.usual[near] = recipe.Range[float64]{From: min(s.usual[near].From, median), To: max(s.usual[near].To, median)}
+		}
+	}
+	return s
+}
+
+// roughMedian returns that of so many of some values. It picks them by the golden ratio, with which no train keeps time.
+func roughMedian(values []float64, picks int) float64 {
+	const golden, whole = 40503, 1 << 16
+	picked := make([]float64, picks)
+	for i := range picked {
+		picked[i] = values[i*golden%whole*len(values)/whole]
+	}
+	slices.Sort(picked)
+	return picked[picks/2]
+}
+
+// Trouble is what the outline of a regular cell shows.
+type Trouble struct {
+	// Steps has the first sample after each step in gain. Those near its ends may be a neighbour's too.
+	Steps []int64
+	// Blanks has a bit for each strip that is left out of each of its samples. It is nil if the search keeps them all.
+	Blanks []uint16
+}
+
+// TroubleMemory bounds the bytes of a whole outline, and of what Trouble makes from it.
+func TroubleMemory(s *recipe.PulseSearch) int64 {
+	const perPoint, perTotal, perSample = 8, 24, 32
+	from, to := OutlineSamples(s, s.Cells()-1)
+	samples, strips := min(s.Samples, max(2*s.Cell, to-from)), int64(Strips(s))
+	return samples * (perSample + perPoint*strips + perTotal*(strips+1)/int64(grain(s)))
+}
+
+// Trouble reads the whole outline of a regular cell, and spoils it.
+func (o Outline) Trouble(s *recipe.PulseSearch, cell int64) Trouble {
+	strips, times := o.strips(s)
+	from, to := s.CellSamples(cell)
+	return Trouble{findSteps(s, strips, times, from, to), findTrains(s, strips, times, from, to)}
+}

@@ -1,0 +1,127 @@
+package pulse
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// step multiplies the power of the channels [first, end), from a sample on.
+func (f filterbank) step(at int, gain float32, first, end int) {
+	for _, p := range f.power[first:end] {
+		for t := at; t < len(p.Values); t++ {
+			p.Values[t] *= gain
+		}
+	}
+}
+
+// train adds undispersed impulses to the channels [first, end), from a sample on.
+func (f filterbank) train(from, period, width int, snr float64, first, end int) {
+	for at := from; at < int(f.Samples); at += period {
+		f.add(at, 0, width, snr, first, end)
+	}
+}
+
+// quiet is three cells of noise, across whose 64 channels a DM of 1 sweeps 6 samples.
+func quiet(t *testing.T, dms string) filterbank {
+	return noise(newSearch(t, recipe.Args{DMRange: dms, Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.008, CoherentStep: 400}}, 3*4096), 5)
+}
+
+func TestStepsAndTrainsLeaveAPulseItsBrightness(t *testing.T) {
+	for name, spoil := range map[string]func(filterbank){
+		"a step of 3%":            func(f filterbank) { f.step(5200, 1.03, 0, 64) },
+		"a step of 70%":           func(f filterbank) { f.step(5200, 1.7, 0, 64) },
+		"a fall to a 300th":       func(f filterbank) { f.step(4900, 1.0/300, 0, 64) },
+		"a step amid its sweep":   func(f filterbank) { f.step(5090, 3, 0, 64) },
+		"a step at a cell's edge": func(f filterbank) { f.step(4097, 0.5, 0, 64) },
+		"a step in a sixth":       func(f filterbank) { f.step(5200, 1.7, 21, 32) },
+		"up and soon down":        func(f filterbank) { f.step(5300, 2, 0, 64); f.step(5600, 0.5, 0, 64) },
+		"a step in a gap":         func(f filterbank) { f.step(6000, 2, 0, 64); f.weigh(5400, 6800, 0, 0, 64) },
+		"one train":               func(f filterbank) { f.train(0, 156, 2, 400, 0, 64) },
+		"trains in three bands": func(f filterbank) {
+			f.train(0, 156, 2, 200, 0, 21)
+			f.train(9, 211, 9, 200, 21, 42)
+			f.train(70, 133, 1, 200, 42, 64)
+		},
+		"trains in narrow bands": func(f filterbank) {
+			for first := 0; first < 64; first += 8 {
+				f.train(first, 150+first, 2, 100, first, first+4)
+			}
+		},
+		"a step amid trains": func(f filterbank) {
+			f.train(0, 156, 2, 300, 0, 32)
+			f.train(70, 156, 2, 300, 32, 64)
+			f.step(5200, 1.3, 0, 64)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dms := "0:60:2"
+			if name == "one train" { // whose highest sweep is under the widest boxcar
+				dms = "0:30:2"
+			}
+			f := quiet(t, dms)
+			f.add(5000, 24, 16, 15, 0, 64)
+			want, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+			spoil(f)
+			got, _ := search(t, f.PulseSearch, f.levels(t, 1000), 8, dirty)
+			if len(got) != 1 || got[0].DM != 24 || math.Abs(float64(got[0].SNR-want[0].SNR)) > 1 {
+				t.Errorf("found %+v, want %+v", got, want)
+			}
+		})
+	}
+}
+
+func TestPulsesAndDriftsAreNeitherStepsNorTrains(t *testing.T) {
+	pulsar := func(dm float64, width int, snr float64) func(filterbank) {
+		return func(f filterbank) {
+			for at := -900; at < int(f.Samples); at += 300 {
+				f.add(at, dm, width, snr, 0, 64)
+			}
+		}
+	}
+	for name, add := range map[string]func(filterbank){
+		"a drift":                     func(f filterbank) { f.scale(func(_, t int) float64 { return 1 + 2e-5*float64(t) }) },
+		"the widest pulse":            func(f filterbank) { f.add(5000, 56, 256, 200, 0, 64) },
+		"a pulse four times as wide":  func(f filterbank) { f.add(5000, 160, 1000, 200, 0, 64) },
+		"a giant with a short sweep":  func(f filterbank) { f.add(5000, 3, 16, 3000, 0, 64) },
+		"a pulsar with a short sweep": pulsar(1, 4, 200),
+		"a pulsar of narrow giants":   pulsar(160, 4, 1000),
+	} {
+		f := quiet(t, "0:400:8")
+		add(f)
+		if found := f.trouble(4096); len(found.Steps) > 0 || slices.Max(found.Blanks) > 0 {
+			t.Errorf("%s has steps at %v, or blanks", name, found.Steps)
+		}
+	}
+}
+
+func TestWhereTheBaselineIsFarTooHighIsUnseen(t *testing.T) {
+	f := quiet(t, "0:30:2")
+	unseen := func() uint64 {
+		return searcher(Work{f.PulseSearch, f.Batches[0], 4096, 8192}, f.levels(t, 4096), dirty).Unseen(4096)
+	}
+	if slots := unseen(); slots != 0 {
+		t.Errorf("the slots %b of noise are unseen", slots)
+	}
+	f.scale(func(_, t int) float64 { return 1 + 0.1*math.Sin(float64(t)*math.Pi/64) })
+	if slots := unseen(); slots != 0xaaaa_aaaa_aaaa_aaaa {
+		t.Errorf("the slots %b are unseen, want the troughs", slots)
+	}
+}
+
+func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
+	f := quiet(t, "0:400:4")
+	for first := 0; first < 64; first += 4 {
+		f.train(first, 120+first*37%100, 2, 100, first, first+4)
+	}
+	var broken error
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) > 0 {
+		broken = fmt.Errorf("found %d pulses", len(got))
+	}
+	knownbug.Expect(t, "Many trains of impulses at once can give a false row", broken)
+}
