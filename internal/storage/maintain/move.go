@@ -163,10 +163,11 @@ func (k *Keeper) rewriting(ctx context.Context, old *version.Version, work func(
 }
 
 // racedOr returns ErrRaced in place of an error that may have come from the moving of a version's files.
+// Another node may have done the reading, and then only the kind of its error is known.
 func (k *Keeper) racedOr(ctx context.Context, old *version.Version, err error) error {
 	if err != nil && ctx.Err() == nil {
 		now, unread := k.versions.Load(ctx, old.Ref())
-		if errors.Is(unread, errs.NotFound) || unread == nil && (now.FilesKey() != old.FilesKey() || errors.Is(err, replica.ErrNoCopy) && now.Groups.Epoch != old.Groups.Epoch) {
+		if errors.Is(unread, errs.NotFound) || unread == nil && (now.FilesKey() != old.FilesKey() || errors.Is(err, errs.Unavailable) && now.Groups.Epoch != old.Groups.Epoch) {
 			return version.ErrRaced
 		}
 	}

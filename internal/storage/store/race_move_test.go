@@ -2,6 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -142,4 +145,26 @@ func TestWhatAcceptingALossDependsOn(t *testing.T) {
 		c.remove(c.pieces("x")[0].Copies...)
 		return c.pause(changing(version.RecordPrefix), func(ctx context.Context) error { return second(c.stores[0].AcceptLoss(ctx, ann, "x")) })
 	}, keyOfX(version.RecordPrefix, 1), "table/name/")
+}
+
+func TestAMoveBeginsAgainIfAGroupLeavesBeforeAnotherNodeReadsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.ingest("x", tiny(1), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	reached, moved := make(chan struct{}), make(chan struct{})
+	hold := sync.OnceFunc(func() { close(reached); <-moved })
+	c.refuse(4, "/node/replica/recopy", func() bool { hold(); return false })
+	ended := make(chan error, 1)
+	go func() { ended <- c.moving("x", api.Distribution{OnSegments: []int{9}, Mirrors: api.Paired})(c.ctx) }()
+	<-reached
+	old := c.pieces("x")[0].Copies
+	c.beginMove(0, 5)
+	c.chores()
+	for file := range c.onDisk() { // an old home may have kept its file as the third copy
+		if slices.Contains(old, file) {
+			c.remove(file)
+		}
+	}
+	close(moved)
+	c.must(errors.Join(<-ended, c.reads("x", tiny(1))))
 }
