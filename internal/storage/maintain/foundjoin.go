@@ -70,12 +70,29 @@ func (s *memberSearch) find(ctx context.Context, join *api.Signal, m api.Member)
 // bestOf returns one of some versions that the join could read as a member, and if it can one outside the trash.
 func (s *memberSearch) bestOf(ctx context.Context, join *api.Signal, m api.Member, refs ...signal.Ref) (best *version.Version, _ error) {
 	for _, ref := range refs {
+		if best != nil && !best.InTrash {
+			break
+		}
 		v, err := s.versions.Load(ctx, ref)
+		whole := false
+		if err == nil && version.CheckMember(join, m, &v.Record) == nil {
+			whole, err = s.isWhole(ctx, v)
+		}
 		if err != nil && !errors.Is(err, errs.NotFound) {
 			return nil, err
-		} else if err == nil && version.CheckMember(join, m, &v.Record) == nil && (best == nil || best.InTrash) {
+		} else if whole {
 			best = v
 		}
 	}
 	return best, nil
+}
+
+// isWhole reports whether all a version's rows are within reach, or all its members'. A restored catalog lists some whose files have gone.
+func (s *memberSearch) isWhole(ctx context.Context, v *version.Version) (bool, error) {
+	for _, m := range v.Members {
+		if member, err := s.bestOf(ctx, &v.Signal, m, m.Ref); member == nil {
+			return false, err
+		}
+	}
+	return v.IsJoin() || s.isInReach(ctx, v), nil
 }

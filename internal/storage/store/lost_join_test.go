@@ -51,3 +51,17 @@ func TestAnAmendmentAndAJoinOfItComeBackFromLostAndFound(t *testing.T) {
 	}
 	c.must(errors.Join(c.reads("both", bands()), c.reads("right", band(1)), errIf(c.record("wrong").FreqMHz != 5)))
 }
+
+func TestAJoinDoesNotComeBackOverAMemberWhoseFilesHaveGone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2).withBands()
+	backup := c.backup()
+	c.must(errors.Join(c.moving("a", api.Distribution{Key: api.ByStream})(c.ctx), c.joining(ann, "j", "a", "b")(c.ctx)))
+	c.chores()
+	c.acceptLoss(backup)
+	c.must(errIf(c.found()["j"].MissingRows == 0))
+	c.bringBack("a", "a.back")
+	c.bringBack("j", "j.back")
+	c.purge("a")
+	c.must(c.reads("j.back", bands()))
+}
