@@ -7,3 +7,4 @@
 - **What remains.** `0.120 1` with a plain space is a value and a flag, to every program.
 - **Cost.** A value of three or five decimals whose uncertainty is a bare whole number, with no flag, is refused too.
 - **Tests.** `TestALineThatTempo2WouldCutShortIsRefused`, `TestACommentWithASmallCIsHiddenFromTempo2`.
+- **What a second tester found.** A last group of one digit before an exponent, groups of four or six, seconds of an angle after a space, and two different `UNITS` were still taken. They are refused too (`TestTwoTimeScalesAreRefused`).

@@ -65,6 +65,8 @@ def test_singlepulse_spares_the_inf_of_a_series(cluster, db, table, name, tmp_pa
     own = (tmp_path / "y.inf").read_text()
     (tmp_path / "y.inf").write_text(own.replace("(MJD)", "(MJD) of another list"))
     cluster.run("export", table.ref, "-o", tmp_path / "y.singlepulse")
+    with pytest.raises(AssertionError, match="takes its epoch"):
+        cluster.run("export", name, "-o", tmp_path / "y.dat", "--start", 100)
     assert (tmp_path / "y.inf").read_text() == own
 
 

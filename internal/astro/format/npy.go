@@ -1,11 +1,14 @@
 package format
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -63,6 +66,7 @@ type npyReader struct {
 	length     int64
 	fortran    bool
 	bigEndian  bool
+	double     bool         // its values are float64
 	weighted   bool         // as in description
 	gaps       []signal.Gap // that an export listed after the array
 }
@@ -97,7 +101,7 @@ func openNPY(r *Recording) (sampleReader, error) {
 		return nil, err
 	}
 	o.applyHeader(m)
-	if err := n.readGaps(); err != nil {
+	if err := cmp.Or(n.readGaps(), n.checkNotAllTiny()); err != nil {
 		return nil, err
 	}
 	r.MostBatchSamples = mostBatchSamples(n.gaps, n.length)
@@ -135,6 +139,7 @@ func (n *npyReader) parse() error {
 		return n.errorf("NumPy type %q cannot be read; convert the array with astype('complex64') or astype('float32')", descr[2])
 	}
 	n.bigEndian, n.fortran = string(descr[1]) == ">", string(order[1]) == "True"
+	n.double = string(descr[2]) == "f8" || string(descr[2]) == "c16"
 
 	axes := strings.FieldsFunc(string(shape[1]), func(r rune) bool { return r == ',' || r == ' ' })
 	sizes, limits := []int64{0, 1, 1}, []int64{maxSamples, maxChannels, 2}
@@ -154,6 +159,30 @@ func (n *npyReader) parse() error {
 		return n.errorf("an array in Fortran order cannot come through a pipe; use numpy.ascontiguousarray")
 	}
 	return nil
+}
+
+// checkNotAllTiny refuses a file of float64 of which float32 would keep nothing. It reads only as far as the first value that is large enough.
+func (n *npyReader) checkNotAllTiny() error {
+	if n.pipe || !n.double {
+		return nil
+	}
+	const smallestNormal = 0x1p-126
+	values := bufio.NewReader(io.NewSectionReader(n.file, n.headerSize, min(n.length, n.input.size/n.stepBytes())*n.stepBytes()))
+	var value [8]byte
+	for tiny := false; ; {
+		if _, err := io.ReadFull(values, value[:]); err != nil && tiny {
+			return n.errorf("all the array's values are too small for float32; scale it up")
+		} else if err != nil {
+			return nil //nolint:nilerr // reading the samples will meet any failure
+		}
+		if n.bigEndian {
+			slices.Reverse(value[:])
+		}
+		size := math.Abs(math.Float64frombits(binary.LittleEndian.Uint64(value[:])))
+		if tiny = tiny || size > 0; !(size < smallestNormal) {
+			return nil
+		}
+	}
 }
 
 func (n *npyReader) stepBytes() int64 {

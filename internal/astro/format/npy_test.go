@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 func TestNPYOfAnyTypeAndOrder(t *testing.T) {
@@ -65,4 +67,13 @@ func TestWhatFollowsAnArrayIsNoted(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnArrayThatFloat32MakesAllZerosIsRefused(t *testing.T) {
+	file := func(values ...float64) []string {
+		return save(t, npyBytes("<f8", "3,", false, signal.As[byte](values)))
+	}
+	wantRefusal(t, file(0, 1e-50, -1e-60), Overrides{}, "too small")
+	readAll(t, file(1e-50, 0, 1), Overrides{}, 8)
+	readAll(t, file(0, 0, 0), Overrides{}, 8)
 }

@@ -33,6 +33,9 @@ func prestoOutput(_ context.Context, e *exporting) (output, error) {
 	described := m
 	described.NChan = cmp.Or(e.summedChannels, m.NChan)
 	info := func() []byte { return prestoInfo(described, site, filepath.Base(base), &e.filled) }
+	if err := checkListKeepsEpoch(base, info()); err != nil {
+		return output{}, err
+	}
 	return output{samples: m.Samples, stepBytes: 4, sidecar: info, sidecarPath: base + ".inf",
 		encode: func(dst []byte, src rowsOf) {
 			sum, total := signal.As[float32](dst), make([]float32, src.n)

@@ -55,6 +55,17 @@ const infoOfPulses = "    This describes a list of pulses.\n\n"
 
 var infoEpoch = regexp.MustCompile(`Epoch of observation.*`)
 
+func sameEpoch(a, b []byte) bool { return bytes.Equal(infoEpoch.Find(a), infoEpoch.Find(b)) }
+
+// checkListKeepsEpoch refuses a new .inf that would misdate a list of pulses with the same name.
+func checkListKeepsEpoch(base string, info []byte) error {
+	_, noList := os.Stat(base + ".singlepulse")
+	if other, err := os.ReadFile(base + ".inf"); noList == nil && err == nil && !sameEpoch(other, info) {
+		return errs.Exists.Errorf("%[1]s.singlepulse takes its epoch from %[1]s.inf, which this series would change; give the series another name, or remove the list", base)
+	}
+	return nil
+}
+
 // writeSinglePulse also writes the .inf from which PRESTO takes the epoch, unless one of that name already describes a series.
 func (t PulseTable) writeSinglePulse(path string) error {
 	e, base := &exporting{Export: Export{Meta: t.Filterbank}}, strings.TrimSuffix(path, filepath.Ext(path))
@@ -66,7 +77,7 @@ func (t PulseTable) writeSinglePulse(path string) error {
 		paths = append(paths, base+".inf")
 	case err != nil:
 		return err
-	case !bytes.Equal(infoEpoch.Find(other), infoEpoch.Find(info)):
+	case !sameEpoch(other, info):
 		return errs.Exists.Errorf("%s.inf describes a series with another epoch, by which PRESTO would misdate these pulses; give the list another name", base)
 	}
 	for i, path := range paths {

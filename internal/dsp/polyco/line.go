@@ -14,7 +14,12 @@ import (
 var splitExponent = regexp.MustCompile(`^([DdEe][+-]?\d+|[x*](10.*)?)$`)
 
 // groupedDigits matches the start of a number such as 59 000.1 or 473.708 218. In 473.708 1 the last word is a flag, but not after a thin space.
-var groupedDigits = regexp.MustCompile(`^[+-]?(\d{1,3} \d{3}\b|[\d:]*\.\d{3}(\d\d)? ([3-9]($| )|\d{2,}($|[^\d.])))`)
+var groupedDigits = regexp.MustCompile(`^[+-]?(` + strings.Join([]string{
+	`\d{1,3} \d{3}\b`,
+	`[\d:]*\.\d{3}(\d\d)? ([3-9]($| )|\d[DdEe(]|\d\d($|[^\d.]))`,
+	`[\d:]*\.\d+ \d{3,}($|[^\d.])`,
+	`\d+:\d+ \d\d`, // seconds of an angle
+}, "|") + `)`)
 
 // smallComment matches a line that begins with the word c. tempo2 takes only a capital for a comment.
 var smallComment = regexp.MustCompile(`^\s*c\s`)

@@ -11,10 +11,19 @@ func TestALineThatTempo2WouldCutShortIsRefused(t *testing.T) {
 		"POSEPOCH 59\u00a0000.1": true, "POSEPOCH 59 000": true, "RAJ 18:00:02.200 5": true,
 		"PX 1\u2028PMRA 2": true, "# a note\rPMRA 2": true, "PX 1\vPMRA 2": true,
 		"PX 0.120 1": false, "PX 0.120\u00a01": false, "PX 0.120 1 0.05": false, "PX 0.120 0.05": false, "PX 0.120 12.5": false,
-		"PX 0.120 5e-2": false, "PX 30 5": false, "PX 1\r": false,
+		"PX 1.206 6e-1": true, "PX 0.040 4(1)": true, "PX 0.7082 1896 5958": true, "PX 0.708218 965958": true, "DECJ -24:00 37.7": true,
+		"PX 0.1201 5e-2": false, "PX 30 5": false, "PX 1\r": false,
 	} {
 		if _, err := ForTempo2(lonePulsar + line + "\n"); (err != nil) != refused || refused && !strings.Contains(err.Error(), "misread") {
 			t.Errorf("%+q: got %v", line, err)
+		}
+	}
+}
+
+func TestTwoTimeScalesAreRefused(t *testing.T) {
+	for second, refused := range map[string]bool{"UNITS TCB\n": true, "UNITS TDB\n": false, "# UNITS TCB\n": false} {
+		if _, err := ForTempo2(lonePulsar + "UNITS TDB\n" + second); (err != nil) != refused {
+			t.Errorf("%q: got %v", second, err)
 		}
 	}
 }

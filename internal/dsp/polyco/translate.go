@@ -51,6 +51,9 @@ func CheckReading(par string) error {
 		if err := checkLine(line); err != nil {
 			return err
 		}
+		if f := strings.Fields(line); len(f) > 1 && parameterName(f[0]) == "UNITS" && !strings.EqualFold(f[1], e["UNITS"]) {
+			return errs.Invalid.Errorf("the ephemeris has both UNITS %.20s and UNITS %.20s: take out the line that is untrue", f[1], e["UNITS"])
+		}
 	}
 	return cmp.Or(e.checkPosition(), e.checkOrbit())
 }
