@@ -81,7 +81,10 @@ func TestACloseKeepsEveryBatchThatWasAcknowledgedToAKilledCommand(t *testing.T) 
 		}
 	}
 	succeed(t, cmd.Process.Kill())
-	for <-ended; len(acknowledged) > 0; {
+	if <-ended == nil {
+		t.Fatal("the ingest ended without its second batch")
+	}
+	for len(acknowledged) > 0 {
 		batches = append(batches, <-acknowledged)
 	}
 	s.run(true, "close", "cut")
