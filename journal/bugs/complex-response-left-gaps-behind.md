@@ -8,3 +8,4 @@
 - **Path not taken.** Moving the gaps needs the response's delays. A recipe does not read a response, which may have billions of bins, and a sample of them could miss a narrow passband. Older voltages have no mark.
 - **What a tester found in the fix.** `verify` and `remake` took the new key for another description, and refused every such result. And a search refused marked voltages that had no gap at all.
 - **Tests.** `TestGapsAreNotWeighedThroughAComplexResponse`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, and `test_moved_gaps.py`.
+- **What a second tester found.** A cut-out could hold the moved zeros and no listed gap, and an append dropped the mark. So the mark alone refuses a detection after all, and an append or join compares it.

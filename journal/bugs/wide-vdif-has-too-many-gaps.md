@@ -10,3 +10,4 @@
   Spreading the gaps as they are read would store them, and then exhaust the nodes of any job.
 - **Cost.** The migration `alternate-gaps`, which rewrites nothing. Earlier releases refuse a dump or `.npy` that has such a gap. Go's `GapReader` returns them.
 - **Tests.** `TestTheGapsOfWideVDIFFramesFitABatch`, which had been expected to fail, `TestAnAlternateGapIsOnlyEverInItsOwnPolarisation`, and `test_lost_frames.py`.
+- **What a tester found in the fix.** One frame with a validity mask made every lost frame 64 gaps, so the bug stood there; the Python test's file now has one. And `plot` went through all the gaps for each stream of each read, and took over a minute for 64 MiB. It now takes only those near the read. That has no test but the tester's script, since tests assert no speeds.

@@ -18,11 +18,14 @@ def lost(cluster, tmp_path_factory):
     with path.open("wb") as file:
         for step, pol in np.argwhere(~lost).tolist():
             shape, coding = 8 << 24 | (32 + 2 * CHANNELS) // 8, 1 << 31 | 7 << 26 | pol << 16
-            file.write(struct.pack("<4I16x", 5220000, 40 << 24 | step, shape, coding))
+            valid = 2**64 - 1 - (step == pol == 0)  # a bit for each four channels
+            file.write(struct.pack("<6IQ", 5220000, 40 << 24 | step, shape, coding, 0x4400000, 0xACABFEED, valid))
             file.write(random.integers(64, 192, 2 * CHANNELS, np.uint8).tobytes())
     for name, freq, bw in ("wide", 600, 100), ("wide_lower", 700, -100):
         cluster.run("ingest", name, path, "--freq", freq, "--bw", bw, "--sample-rate", 390625, "--npol", 2)
-    return np.repeat(lost[:, None], CHANNELS, axis=1)
+    gaps = np.repeat(lost[:, None], CHANNELS, axis=1)
+    gaps[0, :4, 0] = True
+    return gaps
 
 
 def listed(signal):
@@ -56,7 +59,7 @@ def test_every_kind_of_copy_keeps_them(db, cluster, lost, tmp_path):
 
 def test_a_join_keeps_them_in_their_polarisation(db, cluster, lost):
     cluster.run("join", "wide_join", "wide", "wide_lower")
-    assert (listed(db["wide_join"]) == np.concatenate([lost, lost], axis=1)).all()
+    assert (listed(db["wide_join"]) == np.concatenate([lost, lost[:, ::-1]], axis=1)).all()
 
 
 @pytest.mark.parametrize("options", [(), ("--output", "filterbank", "--average", 16, "--products", 4)])

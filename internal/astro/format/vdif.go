@@ -271,18 +271,19 @@ func (v *vdifReader) findGaps(b *batch, present []bool, masks map[int64]vdifMask
 	report(func(step int64) bool { return !anyThread[step] }, signal.Gap{Streams: v.Meta.Streams()})
 	for slot := range v.threads {
 		line, w := present[int64(slot)*steps:][:steps], v.threadWeave(slot)
-		together := w.members // channels, which no mask parts
-		if len(masks) > 0 {
-			together = max(1, w.members/maxMaskParts)
-		}
-		for member := 0; member < w.members; member += together {
-			g := signal.Gap{Stream: w.first/w.step + member, Streams: together}
+		channels := func(member, n int) signal.Gap {
+			g := signal.Gap{Stream: w.first/w.step + member, Streams: n}
 			if w.step == 2 {
-				g = g.InPol(w.first % 2)
+				return g.InPol(w.first % 2)
 			}
+			return g
+		}
+		report(func(step int64) bool { return anyThread[step] && !line[step] }, channels(0, w.members))
+		together := max(1, w.members/maxMaskParts) // no mask parts so many
+		for member := 0; member < w.members && len(masks) > 0; member += together {
 			report(func(step int64) bool {
-				return anyThread[step] && !line[step] || masks[int64(slot)*steps+step].lacks(int64(member), int64(w.members))
-			}, g)
+				return masks[int64(slot)*steps+step].lacks(int64(member), int64(w.members))
+			}, channels(member, together))
 		}
 	}
 }

@@ -211,6 +211,7 @@ func (s Signal) sumsOf(ctx context.Context, g grid, box signal.Box, rows int, ro
 func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g grid, box signal.Box, rowOf rowFunc, first, count int) error {
 	from, n := g.from+int64(first)*g.width+(g.width-g.taken)/2, int64(count)*g.taken
 	box.From, box.To = from, from+n
+	gaps = gaps.Near(box) // which every stream goes through
 	coding := s.Coding.Plain()
 	data := make([]byte, coding.Bytes(n)*int64(box.Streams))
 	if err := s.Read(ctx, box, data); err != nil {

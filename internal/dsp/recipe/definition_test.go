@@ -131,8 +131,7 @@ func TestGapsAreNotWeighedThroughAComplexResponse(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 		if c.output == signal.Voltage {
-			next := mustResolve(t, Args{Op: Dedisperse, DMs: []float64{0}, Output: signal.Filterbank}, r.Results[0].Meta)
-			if err := next.SetGaps(noGaps); !refused(err, "real response") {
+			if _, err := Resolve(Args{Op: Dedisperse, DMs: []float64{0}, Output: signal.Filterbank}, r.Results[0].Meta, nil); !refused(err, "real response") {
 				t.Errorf("in two jobs: %v", err)
 			}
 		}

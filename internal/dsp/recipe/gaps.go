@@ -23,9 +23,6 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) error {
 	if r.Search != nil {
 		return r.Search.Filterbank.SetGaps(gaps)
 	}
-	if err := r.Input.CheckGapsUnmoved(); err != nil && r.StoresWeights() {
-		return err
-	}
 	if len(r.Args.DMs) > 0 && !r.StoresWeights() && r.Input.Dedispersed == nil && r.Args.Definition >= strictDefinition {
 		r.Emptied = gaps
 	}
@@ -94,6 +91,14 @@ func (r *Recipe) checkUnmoved() error {
 		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", kind)
 	}
 	return nil
+}
+
+// checkWeighable refuses to detect what such a response has made. A part of that may hold a gap's zeros, and list no gap.
+func (r *Recipe) checkWeighable() error {
+	if !r.StoresWeights() {
+		return nil
+	}
+	return r.Input.CheckGapsUnmoved()
 }
 
 // Sweeps returns, for the channels of a box, the chirps of all the dispersion that has been

@@ -45,6 +45,14 @@ func GapsOf(ctx context.Context, m signal.Meta, read signal.GapReader, box signa
 	return found, err
 }
 
+// Near returns those that lower the weights of a smaller box.
+func (s Gaps) Near(box signal.Box) Gaps {
+	head, tail := s.sweeps.Reach()
+	box.From, box.To = box.From-head, box.To+tail
+	s.plain, s.swept = signal.ClipGaps(nil, s.plain, box), signal.ClipGaps(nil, s.swept, box)
+	return s
+}
+
 // Losses yields what each of some passbands of a stream loses, with the passband's index.
 // A passband's losses are apart, so they add up.
 func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] {
