@@ -49,6 +49,9 @@ func (s *sorter) step(ctx context.Context) (failure error) {
 				}
 			}
 		}
+		if err == nil { // this marks the disk as sorted. A restart before that would have lost+found take what has been written since
+			_, err = seg.Unsorted(catalog.LastRestore(s.restored))
+		}
 		failure = errors.Join(failure, err)
 	}
 	s.sortedOnce.Store(true)
