@@ -10,4 +10,5 @@
   While three nodes are late, adoption waits for them, until they count as lost. A drain that leaves too few nodes for a code doubles lost+found's stripes, as before.
 - **Tried or left.** A key for each writer of a holding of stripes was designed and dropped, since the index made it needless. Twice the new lookups copied rows out of stripes before they were taken up:
   through a read's report of damage, and through the conversion's own read. A recording with a stripe beyond its parity still takes up none.
+  A model tester found that `seal` panicked on an ingest that had taken up stripes while open: a walk of its chain expected one holding for each version.
 - **Test.** `store/lost_stripes_test.go`, from `TestARestoreTakesUpStripesWhereTheyLie` on. They check that no file of a piece's size is written.

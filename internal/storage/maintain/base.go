@@ -15,8 +15,8 @@ func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *ver
 	unshown := owners{}
 	own := &version.Holding{Ref: v.Ref(), Parent: v.Holding}
 	for held, err := range m.versions.Chain(ctx, base) {
-		// Both chains go back through the versions of one name.
-		for err == nil && own.Ref.Version > held.Ref.Version && own.Parent != (version.HoldingID{}) {
+		// Both chains go back through the versions of one name. One that took up stripes while it was open has two holdings.
+		for err == nil && own.ID != held.ID && own.Ref.Version >= held.Ref.Version && own.Parent != (version.HoldingID{}) {
 			own, err = m.versions.Holding(ctx, own.Parent)
 		}
 		if err != nil || own.ID == held.ID || m.shown[held.ID.Owner] {

@@ -301,10 +301,8 @@ func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBa
 	if m.Owner, err = k.versions.FoundOwner(ctx, &m.Record); err != nil {
 		return api.Signal{}, err
 	}
-	if lacking, err := (&memberSearch{Keeper: k}).rejoin(ctx, &m.Record); err != nil {
-		return api.Signal{}, err
-	} else if len(lacking) > 0 {
-		return api.Signal{}, errs.Conflict.Errorf("%s can't be read without its member %s: first start any node that is down, or bring that back from lost+found or the trash", m.Ref(), lacking[0].Ref)
+	if m.IsJoin() {
+		return k.bringBackJoin(ctx, caller, m, r.Into)
 	}
 	m.Withhold()
 	return k.copyAs(ctx, caller, m, r.Into, "lost+found")

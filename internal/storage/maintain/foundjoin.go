@@ -96,3 +96,29 @@ func (s *memberSearch) isWhole(ctx context.Context, v *version.Version) (bool, e
 	}
 	return v.IsJoin() || s.isInReach(ctx, v), nil
 }
+
+// bringBackJoin is BringBack's last step for a join. An amendment becomes a recording with rows of its own, as it does from the trash.
+func (k *Keeper) bringBackJoin(ctx context.Context, caller api.Caller, src *source, into string) (api.Signal, error) {
+	amends := src.IsAmendment()
+	if lacking, err := (&memberSearch{Keeper: k}).rejoin(ctx, &src.Record); err != nil {
+		return api.Signal{}, err
+	} else if len(lacking) > 0 {
+		return api.Signal{}, errs.Conflict.Errorf("%s can't be read without its member %s: first start any node that is down, or bring that back from lost+found or the trash", src.Ref(), lacking[0].Ref)
+	}
+	if amends {
+		unpin, err := k.versions.Pin(ctx, src.Members[0].Ref)
+		if err != nil {
+			return api.Signal{}, err
+		}
+		defer unpin()
+		v, err := k.versions.Load(ctx, src.Members[0].Ref)
+		if err != nil {
+			return api.Signal{}, err
+		}
+		v.Name, v.Version, v.Owner, v.ID, v.Original, v.Embargoes = src.Name, src.Version, src.Owner, src.ID, src.Original, src.Embargoes
+		v.Meta, v.Derived, v.Created = src.Meta, src.Derived, src.Created
+		src = &source{Record: v.Record, page: v.All(), groups: v.Groups, isFound: true}
+	}
+	src.Withhold()
+	return k.copyAs(ctx, caller, src, into, "lost+found")
+}

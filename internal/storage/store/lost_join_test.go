@@ -49,7 +49,7 @@ func TestAnAmendmentAndAJoinOfItComeBackFromLostAndFound(t *testing.T) {
 	for i, v := range found.Versions {
 		c.must(second(c.stores[0].BringBack(c.ctx, root, api.BringBackRequest{ID: v.ID, Into: []string{"low", "high", "wrong", "right", "both"}[i]})))
 	}
-	c.must(errors.Join(c.reads("both", bands()), c.reads("right", band(1)), errIf(c.record("wrong").FreqMHz != 5)))
+	c.must(errors.Join(c.reads("both", bands()), c.reads("right", band(1)), errIf(c.record("wrong").FreqMHz != 5 || c.record("wrong").IsJoin())))
 }
 
 func TestAJoinDoesNotComeBackOverAMemberWhoseFilesHaveGone(t *testing.T) {

@@ -178,8 +178,9 @@ func TestStripesThatHaveRottedDoNotComeBackAsTheyAre(t *testing.T) {
 }
 
 func TestAFirstIngestThatWasOpenAtTheBackupTakesUpItsStripes(t *testing.T) {
-	for _, sent := range []int{5, 8} {
-		t.Run(fmt.Sprint(sent), func(t *testing.T) {
+	for i, sent := range []int{5, 8, 5, 8} {
+		sealsAgain := i >= 2
+		t.Run(fmt.Sprint(sent, sealsAgain), func(t *testing.T) {
 			t.Parallel()
 			c, src := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 1, 8<<13)
 			c.useLeaf(2)
@@ -194,6 +195,9 @@ func TestAFirstIngestThatWasOpenAtTheBackupTakesUpItsStripes(t *testing.T) {
 			c.eventually(func() error { return second(c.stores[0].Check(c.ctx, "x")) })
 			if c.send(src, r); sent == 8 {
 				c.must(noneWritten())
+			}
+			if sealsAgain {
+				c.must(errors.Join(c.sealing("x", true)(c.ctx), c.isSealed("x", narrow, false)))
 			}
 			c.must(c.reads("x", src))
 			c.deleteLost()
