@@ -8,3 +8,4 @@
 - **The tester's script** still finds one value of 13 times the noise, where it allows 12. That has a weight of 0.054, and is the same with no carrier.
 - **Cost.** 768 more samples on each side of a break, in such channels. A carrier that is not left out, or `--zap-by frames`, still rings as it does at any gap.
 - **Test.** `TestAZappedTimeDoesNotSpreadAZappedCarrier`.
+- **What a tester found in the fix.** With 3% lost in short packets, four blocks a side took 64% of a search, and all its bursts. Where a cell has many gaps, each has one block again, as in definition 3 (`TestAListedBandLeavesMostOfARecordingWithManyGaps`). A very bright carrier still rings beside those. Going by the band's measured power would be better, but only `--sk` measures it.

@@ -160,3 +160,15 @@ func TestShortGapsBesideAWeakCarrierCostOnlyThemselves(t *testing.T) {
 		}
 	}
 }
+
+func TestAListedBandLeavesMostOfARecordingWithManyGaps(t *testing.T) {
+	var gaps []signal.Gap
+	for at := int64(100); at < 1<<17; at += 2048 {
+		gaps = append(gaps, signal.Gap{Streams: 2, From: at, To: at + 64})
+	}
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0}, Output: signal.Filterbank, Average: 1 << 17}
+	args.ZapBand = "601:601.02"
+	if kept := signal.As[float32](verified(t, args, linearNoise(1<<17), gaps...).Data)[1]; kept < 0.55 {
+		t.Errorf("%.2f of the input is kept", kept)
+	}
+}

@@ -40,6 +40,9 @@ func (r *Recipe) GuardBlocks(listed bool) int64 {
 	return 1
 }
 
+// ManyGaps reports whether so many in a polarisation of a cell are to have one such block, since more would take a tenth of it.
+func (z *Zap) ManyGaps(n int) bool { return int64(n) > z.Cell/z.Block/100 }
+
 // chooseZapBy checks Args.ZapBy, or fills it in.
 func (r *Recipe) chooseZapBy() error {
 	if r.Args.Interference == (Interference{}) { // the job leaves out only dropouts

@@ -116,8 +116,12 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost)
 		}
 		blanks, stops, rings = append(blanks, found.blanks...), append(stops, found.stops...), rings || found.rings
 	}
+	ofGaps := reach
+	if slices.ContainsFunc(gaps, func(l lost) bool { return r.Zap.ManyGaps(len(touching(l.plain, from, to))) }) {
+		ofGaps = block
+	}
 	for at := from; at < to && len(stops) > 0; at += block {
-		if first, end := at-reach, at+block+reach; first < 0 || end > r.Input.Samples || rings && nearGap(gaps, first, end) || len(touching(times, first, end)) > 0 {
+		if first, end := at-reach, at+block+reach; first < 0 || end > r.Input.Samples || rings && nearGap(gaps, at-ofGaps, at+block+ofGaps) || len(touching(times, first, end)) > 0 {
 			blanks = append(blanks, stretch{at, min(at+block, to)})
 		}
 	}

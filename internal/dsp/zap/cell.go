@@ -195,13 +195,18 @@ func (w *surveyor) guard(c *cell, why cause, reach int64, strong bool) {
 		}
 	}
 	gaps := without(near, recipe.Joined(valid, 0))
-	guarded := slices.Concat(recipe.Meeting(w.recipe.Zap.Times, near[0].From, near[0].To), []span{{From: -1}, {From: end, To: end + 1}})
-	if strong {
-		guarded = slices.Concat(guarded, gaps, edges)
-	}
 	var guards []span
-	for _, g := range guarded {
-		guards = append(guards, span{From: (max(g.From, 0)/block - reach) * block, To: (fft.CeilDiv(g.To, block) + reach) * block})
+	add := func(breaks []span, reach int64) {
+		for _, g := range breaks {
+			guards = append(guards, span{From: (max(g.From, 0)/block - reach) * block, To: (fft.CeilDiv(g.To, block) + reach) * block})
+		}
+	}
+	add(slices.Concat(recipe.Meeting(w.recipe.Zap.Times, near[0].From, near[0].To), []span{{From: -1}, {From: end, To: end + 1}}), reach)
+	if slices.ContainsFunc(c.pols, func(p polarisation) bool { return w.recipe.Zap.ManyGaps(len(recipe.Meeting(p.gaps, c.From, c.To))) }) {
+		reach = 1
+	}
+	if strong {
+		add(slices.Concat(gaps, edges), reach)
 	}
 	guards = c.within(guards)
 	c.blanks = append(c.blanks, guards...)

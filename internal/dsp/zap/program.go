@@ -42,6 +42,7 @@
 //     also blanks each block within B samples of a gap, a listed time or an end, or within 4B if the channel has a listed
 //     band. Of a gap that spares a polarisation, only the ends count, and a dropout counts only in its own cell. With no
 //     listed band, gaps count only if the bins that test 2 stops have over a fifth of some polarisation's power.
+//     Gaps always take B if a polarisation has more of them in the cell than a hundredth of a usual cell's blocks.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
 //   - In a filterbank or profile, a stop band takes the share of a channel's noise that the response removes from its
 //     window. That loss is spread evenly over the part of the channel's band that it covers, measured in noise.
