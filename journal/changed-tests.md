@@ -305,7 +305,7 @@ Neither run reached `faults/nemesis`.
 
 ## Twenty-four tests that were eased before 7ae9a93a
 
-A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825: one is as strict, ten are restored, and thirteen are still weaker.
+A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825, and another judged the weaker ones again at a1571fe9. One is as strict, fourteen are restored, and nine are still weaker: 5, 7, 8, 9, 10, 13, 15, 19 and 20.
 **It did not itself read the 264 commits of de4f56ff..7ae9a93a**, but for these changes; the section above is another model's. Verdicts come from reading, unless a run is named. Nobody else has checked its own changes, in 29d82bf5.
 
 | # | Test | Verdict |
@@ -314,7 +314,7 @@ A model tester listed these from reading c9599387..7ae9a93a. A model checker tha
 | 2 | A job with two homes away | **Restored**, as `seal-rebuild-job`. Any fault still excuses a hold-up. |
 | 3 | A purge just after a restore | **Restored**, as two `TestAPurgeJustAfterARestore…` that count links. 25 runs passed, and both fail without `collect-linked`. |
 | 4 | A checkpoint that vanishes | **Restored** with its fix, as `TestSavedProgressIsMendedThoughNothingReadsIt`. |
-| 5 | `filesLeftBy` collects three times | Weaker. With one collection 34 runs passed, none under the race detector. The retry stays, since the late copies are untraced. Trace them, and count once. |
+| 5 | `filesLeftBy` collects three times | Weaker in part. The nodes must now reach the count unaided, within a minute. But the test ends when they first do, so it misses late copies, which are still untraced. Require that the count stays. |
 | 6 | A refusal by full disks | **Restored** in kind: only "being deleted to make room" may precede `Overloaded`. 25 runs passed. The immediate check met that error in 2 of 17 runs even `withTwoCopies`, where pages still have third copies. |
 | 7 | Claims after a leader's pause | Weaker. With one try, no claim failed in 20 runs. But one run, badly starved, kept only 33 of 40 leases, so that was not landed. Trace that, and then allow one try. |
 | 8 | Simulated nodes start at once | Weaker. Add a late start as a fault. |
@@ -322,18 +322,18 @@ A model tester listed these from reading c9599387..7ae9a93a. A model checker tha
 | 10 | Seats in uneven racks | Weaker, by a trade that the manual states. Have the status name such a layout, and test that. |
 | 11 | The simulation's sample | **Restored.** Every scenario runs, with an enumerated case. |
 | 12 | A result's commit beside a drain; the second janitor's error | **Restored**, on four nodes. 25 runs passed. The first also passes without `publish-looks-again`, so it is no proof of that guard. |
-| 13 | Shared bytes count once; a replacement before a start by hand | Weaker. Both are still expected failures, and need fixes. |
-| 14 | Third copies after a restore; a read after a second one | Weaker. Keep the margin in lost+found, and read at once. |
+| 13 | Shared bytes count once; a replacement before a start by hand | Weaker in part. The first is fixed, and an ordinary check. The second is still an expected failure. |
+| 14 | Third copies after a restore; a read after a second one | **Restored** with [their fix](bugs/a-restore-took-third-copies-and-delayed-reads.md). The two cases that it leaves have no test. |
 | 15 | `crowdOut` | Weaker in part. The worker really forgets its run, so the fault can't go unheard. It still needs a deadline, and the restart before a task. |
 | 16 | A slow node's tasks | **Restored.** All are counted, and the strays are bounded. |
 | 17 | Limits of flapping and lag | **Restored.** Both sides of each are tested: returns of 2 and 12 s, and waking 75 and 76 ms late. So are a drain and a rebuild that need a marked node. |
-| 18 | The simulation's check for leaks | Weaker. Check lost+found before its purge, and excuse a load's keys by kind. |
+| 18 | The simulation's check for leaks | **Restored.** Lost+found is checked before its purge, and a load's keys are excused by kind. Any file of a name that changed after the backup is excused. |
 | 19 | Health under faults | Weaker. Aim faults at its calls, and require the verdict on real processes. |
-| 20 | Two tests that don't always fail without their fixes | Weaker, and not measured again. Trace the first, and make the second's step exact. |
-| 21 | Three tests with two copies only | Weaker. One has gained a form with three, `TestAThirdCopyServesRowsBehindAnEmptyDiskDuringMaintenance`, which passed 25 runs. The others need one. |
+| 20 | Two tests that don't always fail without their fixes | Weaker in part. By its author's runs, the first failed 400 of 400 without its guard. The second's new scenario, `cut-in-audit`, catches its bug in only 4 of 10. |
+| 21 | Three tests with two copies only | **Restored.** Each has a form with three copies. That of sparing a node leaves out a damaged copy. |
 | 22 | 300 calls with a tick of a minute | As strict. Its subject is one connection whose calls end apart, and both checks stand. Resending has its own tests. |
 | 23 | A wait for surplus copies | **Restored.** The wait has gone. 42 runs passed, 22 of them on crowded cores. |
-| 24 | Acknowledged batches at a kill | Weaker. It needs a test that records the command's acknowledgements, kills it, closes and reads each. |
+| 24 | Acknowledged batches at a kill | **Restored**, as `TestACloseKeepsEveryBatchThatWasAcknowledgedToAKilledCommand`. |
 
 ## Changes since 7ae9a93a
 
@@ -364,3 +364,37 @@ The same checker read every hunk that alters a test or harness of 7ae9a93a, and 
 | Bugs 220 and 225 | Sound. They state no feeds, which is now rightly refused. Copies that differ only by `FD_POLN=LIN` were run, and both were `kept`. |
 | Bug 192 | Sound. It was run, and stops at "nothing was lost", which means that the version read back right unaided. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` covers the ingest, but neither reads the join. |
 | A gap that a complex response leaves behind | Sound, but not run. It accepts a refusal of its first job, and the refusal comes at its second, as `TestGapsAreNotWeighedThroughAComplexResponse` checks. So its look at SQL's `power` is never reached. |
+
+## Changes since 434cf011
+
+A model checker that had written none of them read every hunk that alters a test, model or harness of 434cf011, **as far as a1571fe9**, and most later changes to new test files.
+No stored record or fault case's seed was changed. Verdicts come from reading, unless a run is named.
+
+| Tests | Verdict |
+|---|---|
+| `TestATallyOfStripesHoldsOnlySomeOfTheirGaps` | **Weaker, and its bug stands.** Its gaps now merge in pairs, so a limit of half allows all. It holds 131,073 with the look-ahead or without, and passes. With gaps that don't meet, as before, it holds 245,760 of 278,528. `addPage` settles at each child's start and ignores `ahead`. Heeding that gave 73,729 and 81,920. Do so, and allow three eighths. An earlier release's interleaved gaps are still all held, with no expected failure. |
+| `TestAnyQueueDrainsInOrderAndWithinMemory` | **Weaker.** It rightly lets a job pass on other nodes, but no longer checks that it leaves the disk for which the other waits. With `awaitedDisk` ignored, all of `admit`'s tests passed. Add three users' jobs on three nodes, needing 600, 600 and 300 of 1,000: only one may start. That passed, and failed without the rule. |
+| `TestLostRowsHoldUpNoDrainThatNeedsANarrowerCode` | **Narrower** than when it was added: cd3e2203 dropped its cases with no append. They passed two runs. Put them back. |
+| `filesLeftBy` | See row 5 above. |
+| `TestGapsAreNotReportedAsInterference` | Another promise. Its ceiling rose from 3% to 4.06%, with the recorded cost of wider guards, and its range is narrower. A run gave 3.29%. |
+| `expectBound` | Another promise. A possible source now hides an untraced result until it is published again. A likely one must bind even then, which is stricter. |
+| `TestAnotherNodeFinishesGivingAccessRecords`; `binned.gift.f` in the messy clusters | Sound. They asserted that a copy's result follows the original. The original's results stay private, and readers are compared exactly. |
+| A delayed gap's weights; a doubtful time scale; a foreign dump's owner | Sound. A refusal replaces a wrong answer, and is required. |
+| A rounded header; an old result's `remake`; a second catalog; a full disk in a recovery | Sound. Each bug is narrowed, and the rest has an expected failure and a known issue. |
+| Backups by an older command; nodes replaced before the first start; a negative margin; the room of links; a step in gain | Sound. Each asserted a bug or its effect, and checks the new outcome as closely. |
+| `TestADrainNamesTheVersionThatLostRowsKeepFromBeingNarrowed` | Sound. Its old damage no longer holds up a drain, which has its own test. |
+| `TestAnUpgradeKeepsNothingInMemoryForEachVersion` | As strict, over more migrations. It measures only Go's heap. |
+| The simulation of `recovery`, and the models | As strict or stricter. The simulation stands in for the host's timing of its disk. |
+| The other expected failures that became checks | As strict or stricter, with their conditions kept. |
+| The rest | As strict: new signatures, shared helpers, a renamed guard and added cases. |
+
+### Earlier changes that nobody had checked
+
+| Change | Verdict |
+|---|---|
+| `make guards` tries a removal three times | **Weaker**: it reruns until it passes. A test that catches a removal half the time is accepted seven times in eight, and a chance failure has three tries to count as proof. Allow one try, and mend any test that then passes. |
+| `TestNoRowsOfAnAppendBecomeGapsWhileTheirSpareIsOutOfReach` | Stricter. In ten runs it passed with its guard, and failed at the first try without it. |
+| A package may take 20 minutes | As strict. That only ends a hang, and no test's own limit changed. |
+| `internal/cluster/host` runs alone | As strict, with the same limits and ten minutes in all. It no longer meets the chance load of other packages, so row 7's lost leases are less likely to show. |
+| The script of [bug 194](bugs/a-rebalance-counted-spares-twice.md) | The script is wrong: it compares bytes, and the manual of 7ae9a93a already promised "equally full". The author's figures are within 1% by fullness. It was not run again. |
+| `TestARebalanceCountsOnceWhatASpareSharesWithItsStripes`, in its place | **Weaker** than the promise. It allows three pieces, or 18%, where the promise is two. Nor does it check the spread that is reported, which was the wrong answer. In 15 runs the nodes were one piece apart, and it rightly reported 6%. Allow two, and compare the report with the disks. |
