@@ -47,6 +47,8 @@ type routes struct {
 	// another is lost, its callers have somewhere to go without a handshake.
 	first, own int
 	heard      time.Time
+	// refused is when another node's member last said that it has no leader.
+	refused time.Time
 	// proven is when the first became so, or last answered a call.
 	proven time.Time
 	// current ends when another member becomes the first, which moves the watches.
@@ -211,6 +213,22 @@ func (c *Catalog) Heard() time.Time {
 	return c.routes.heard
 }
 
+// noteRefusal takes in a member's error. The node's own member is no proof that it can hear.
+func (c *Catalog) noteRefusal(by Member, err error) {
+	if by.Node != c.cfg.Node && errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
+		c.routes.mu.Lock()
+		defer c.routes.mu.Unlock()
+		c.routes.refused = monotonic.Now()
+	}
+}
+
+// mayBeDeaf reports whether the node has had neither an answer nor a refusal for the lifetime of a claim.
+func (c *Catalog) mayBeDeaf() bool {
+	c.routes.mu.Lock()
+	defer c.routes.mu.Unlock()
+	return min(time.Since(c.routes.heard), time.Since(c.routes.refused)) > c.Timeouts().Claim
+}
+
 // inTouch reports whether a member has answered within half the lifetime of a claim.
 func (c *Catalog) inTouch() bool { return time.Since(c.Heard()) < c.Timeouts().Claim/2 }
 
@@ -292,6 +310,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 			if err := refusal(a.err); err != nil {
 				return none, err
 			}
+			c.noteRefusal(a.from.Member, a.err)
 			if failed = true; race.Err() == nil {
 				troubles[a.from.Member] = trouble(a.err)
 			}

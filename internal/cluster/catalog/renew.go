@@ -28,7 +28,7 @@ func (c *Catalog) keep(s *session) {
 		lifetime := l.lifetime
 		wait = lifetime / renewals
 		// A node that can send but not hear would otherwise keep its claims, and do nothing with them.
-		if time.Since(c.Heard()) > c.Timeouts().Claim && !c.hears(lifetime/2) {
+		if c.mayBeDeaf() && !c.hears(lifetime/2) {
 			wait = retryAfter
 			continue
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // claim has a new client keep a lease, with one key under it. The client dials only the given nodes.
-func (c *cluster) claim(key string, through ...int) *catalog.Catalog {
+func (c *cluster) claim(key string, oneTry bool, through ...int) *catalog.Catalog {
 	var members []catalog.Member
 	for _, node := range through {
 		members = append(members, catalog.Member{Node: node, Addr: c.nodes[node].CatalogAddr})
@@ -21,6 +21,9 @@ func (c *cluster) claim(key string, through ...int) *catalog.Catalog {
 	c.t.Cleanup(client.Close)
 	c.await("a claim", func() bool { // the members may be electing or recovering
 		_, err := client.Claim(c.t.Context(), nil, key, true)
+		if err != nil && oneTry {
+			c.t.Fatal(err)
+		}
 		return err == nil
 	})
 	return client
@@ -35,7 +38,7 @@ func TestAPauseOfTheLeaderEndsOnlyTheLeasesThatAreNotKeptUp(t *testing.T) {
 			c.lead(0)
 			const holders = 40 // etcd would revoke 16 at a time
 			for i := range holders {
-				c.claim(fmt.Sprint("kept/", i), 0, 1, 2, 3)
+				c.claim(fmt.Sprint("kept/", i), false, 0, 1, 2, 3)
 			}
 			c.lead(0) // a claim may have waited out an election
 			for _, node := range paused {
@@ -55,7 +58,7 @@ func TestAPauseOfTheLeaderEndsOnlyTheLeasesThatAreNotKeptUp(t *testing.T) {
 			}
 			// Two lifetimes outlast any revocation that the pause has held up.
 			for range 2 {
-				check(c.claim("abandoned", 3).SetMembers([]catalog.Member{{Addr: freeAddr()}}))
+				check(c.claim("abandoned", true, 3).SetMembers([]catalog.Member{{Addr: freeAddr()}}))
 				c.await("a lease that is not renewed to run out", func() bool { return count("abandoned") == 0 })
 			}
 			if kept := count("kept/"); kept != holders {
