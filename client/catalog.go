@@ -23,6 +23,8 @@ type CatalogStatus struct {
 	// Incarnation is 0 until the first restore with loss, and then the time of the last, in microseconds since 1970.
 	Incarnation uint64        `json:"incarnation"`
 	Seats       []CatalogSeat `json:"seats"`
+	// NeededRacks names the racks whose loss would stop it.
+	NeededRacks []string `json:"needed_racks,omitempty"`
 }
 
 // CatalogStatus returns where the catalog is kept.

@@ -235,8 +235,8 @@ func (p *process) intercept(next http.Handler) http.Handler {
 		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: machineAt(r.RemoteAddr), callee: p}
 		if path, public := strings.CutPrefix(r.URL.Path, "/v1/"); public {
 			s.name = strings.ToLower(r.Method) + ":" + kindOf(path)
-		} else if s.caller == outside || strings.HasPrefix(r.URL.Path, checkup.Prefix) {
-			// The harness is looking, or it is a ping. Those change nothing, and would use up the drawn faults.
+		} else if s.caller == outside || strings.HasPrefix(r.URL.Path, checkup.Prefix) && s.name != p.Step {
+			// The harness is looking, or it is a ping at which no fault is aimed. Those would use up the drawn faults.
 			next.ServeHTTP(w, r)
 			return
 		}

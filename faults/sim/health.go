@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -47,8 +48,9 @@ func beside(part api.Component, state api.Condition, within time.Duration, affli
 	}
 }
 
+// ifUndisturbed counts one fault at a ping or a probe as none, since that must change no verdict.
 func (s *stage) ifUndisturbed(look func(*client.Client) error) {
-	if s.Fault == "" && s.Drawn == 0 {
+	if (s.Fault == "" || strings.HasPrefix(s.Step, "call:checkup.")) && s.Drawn == 0 {
 		s.Administer("looking", look)
 	}
 }

@@ -62,6 +62,18 @@ var repairScenarios = map[string]scenario{
 		s.Ingest("b")
 		late()
 	},
+	"late-start": func(s *stage) { // one machine takes a few seconds longer to boot, and joins amid the work
+		s.Ingest("a")
+		late := s.down(true, int(s.Seed)%s.nodes())
+		up := s.down(true, s.running()...)
+		s.begin()
+		up()
+		s.faults.pending.Go(func() {
+			time.Sleep(time.Duration(1+s.Seed%5) * time.Second)
+			late()
+		})
+		s.Ingest("b")
+	},
 	"rot": func(s *stage) {
 		victim := s.stock()
 		s.rot(victim)

@@ -241,6 +241,15 @@ func TestDefectsAreCaught(t *testing.T) {
 	}
 }
 
+func TestAFaultAtAPingOrAProbeChangesNoVerdict(t *testing.T) {
+	for i, f := range []Fault{Fail, Lose, Late, Stall} {
+		c := Case{Scenario: []string{"slow-link", "slow-disk"}[i%2], Seed: uint64(i), Fault: f, Step: []string{"call:checkup.ping", "call:checkup.probe"}[i/2], Nth: 20}
+		if run(t, c).Struck == 0 {
+			t.Errorf("%s met no fault", c)
+		}
+	}
+}
+
 // These scenarios check the verdicts only if no other fault is done.
 func TestOnlyThePartThatAilsIsNamedAndAvoided(t *testing.T) {
 	for i, name := range []string{"slow-link", "slow-disk", "flap"} {

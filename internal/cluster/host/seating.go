@@ -127,3 +127,16 @@ func readdress(seats []recovery.Seat, nodes []standing) []recovery.Seat {
 	}
 	return seats
 }
+
+// NeededRacks returns the named racks without any one of which a roster has no majority.
+func NeededRacks(r recovery.Roster, nodes []member.Node) (racks []string) {
+	seats, spare := map[string]int{}, len(r.Seats)-recovery.Majority(len(r.Seats))
+	for _, n := range nodes {
+		if n.Rack != "" && slices.ContainsFunc(r.Seats, func(s recovery.Seat) bool { return s.Node == n.ID }) {
+			if seats[n.Rack]++; seats[n.Rack] == spare+1 {
+				racks = append(racks, n.Rack)
+			}
+		}
+	}
+	return racks
+}

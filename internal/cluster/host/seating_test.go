@@ -95,7 +95,7 @@ func TestSeatsInRacksOfKnownSizes(t *testing.T) {
 	}
 }
 
-func TestSeatsEndUpSpreadSoThatAnyRackMayBeLost(t *testing.T) {
+func TestSeatsEndUpSpreadSoThatAnyRackMayBeLostOrIsNamed(t *testing.T) {
 	for seed := range uint64(20000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		nodes, r := randomCluster(random)
@@ -118,6 +118,16 @@ func TestSeatsEndUpSpreadSoThatAnyRackMayBeLost(t *testing.T) {
 		}
 		if staying > api.MinNodes && len(r.Seats)-1 < recovery.NeededToRecover(len(r.Seats)) {
 			t.Fatalf("seed %d: the seats %v of %d nodes can't recover without one", seed, seats, staying)
+		}
+		var records []member.Node
+		for _, n := range nodes {
+			records = append(records, n.Node)
+		}
+		named := NeededRacks(r, records)
+		for _, n := range nodes {
+			if needed := len(r.Seats)-seats[rackOf(n)] < recovery.Majority(len(r.Seats)); needed != slices.Contains(named, n.Rack) {
+				t.Fatalf("seed %d: with seats %v, racks %q are named", seed, seats, named)
+			}
 		}
 		outsideLargest := staying - slices.Max(slices.Collect(maps.Values(racks)))
 		if len(racks) >= 3 && (outsideLargest >= 3 || staying == api.MinNodes) && (most > 2 || len(r.Seats)-most < recovery.Majority(len(r.Seats))) {

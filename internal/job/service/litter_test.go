@@ -23,21 +23,33 @@ func TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem(t *testing.T) {
 	t.Parallel()
 	t.Run("whole", func(t *testing.T) {
 		t.Parallel()
-		crowdOut(t, (*testCluster).request, 0, 0)
+		crowdOut(t, (*testCluster).request, 0, afterTask, 0)
+	})
+	t.Run("between calls", func(t *testing.T) {
+		t.Parallel()
+		crowdOut(t, (*testCluster).longRequest, 0, beforeTask, 0)
 	})
 	t.Run("with a checkpoint", func(t *testing.T) {
 		t.Parallel()
-		crowdOut(t, (*testCluster).longRequest, 1, 0)
+		crowdOut(t, (*testCluster).longRequest, 1, afterTask, 0)
 	})
 }
 
 func TestAJobThatGaveUpItsCheckpointStillWaitsForDisksThatOthersHaveFilled(t *testing.T) {
 	t.Parallel()
-	crowdOut(t, (*testCluster).longRequest, 1, stallLimit+2*longestPause)
+	crowdOut(t, (*testCluster).longRequest, 1, afterTask, stallLimit+2*longestPause)
 }
 
+// restartTime is when a worker restarts.
+type restartTime int
+
+const (
+	afterTask  restartTime = iota // it has stored rows, and yet to say so
+	beforeTask                    // at its first task after it has said so
+)
+
 // crowdOut has the worker restart in a section, or a later one. The disks stay full for a while after the job's files have gone.
-func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section int, stayFull time.Duration) {
+func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section int, when restartTime, stayFull time.Duration) {
 	c := newCluster(t, 3, smallMemory)
 	type task struct {
 		worker.Run
@@ -45,8 +57,18 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 	}
 	var first atomic.Pointer[task] // to store rows. Each worker that does so for it restarts, so no spare can end the section.
 	fillDisks := sync.OnceFunc(func() { c.disksFull.Store(true) })
+	stored := make([]atomic.Bool, len(c.nodes))
 	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
 		run, reply := orderIn(r).Run, httptest.NewRecorder()
+		restart := func() {
+			c.restartWorker(node, run)
+			fillDisks()
+			httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
+		}
+		if when == beforeTask && stored[node].Load() && first.CompareAndSwap(nil, &task{Run: run}) {
+			restart()
+			return
+		}
 		next.ServeHTTP(reply, r)
 		var outcome worker.Outcome
 		_ = json.Unmarshal(reply.Body.Bytes(), &outcome)
@@ -54,18 +76,20 @@ func crowdOut(t *testing.T, request func(*testCluster) api.JobRequest, section i
 			if run.Section < section || len(o.Report.Stored) == 0 {
 				continue
 			}
-			if this := (task{run, o.Report.Task}); first.CompareAndSwap(nil, &this) || *first.Load() == this {
-				c.restartWorker(node, run)
-				fillDisks()
-				httperr.Write(w, errs.NotFound.Errorf("node %d has restarted", node))
+			stored[node].Store(true)
+			if this := (task{run, o.Report.Task}); when == afterTask && (first.CompareAndSwap(nil, &this) || *first.Load() == this) {
+				restart()
 				return
 			}
 		}
 		w.WriteHeader(reply.Code)
 		_, _ = reply.Body.WriteTo(w)
 	})
-	job := c.submit(request(c))
+	job, deadline := c.submit(request(c)), time.Now().Add(5*time.Minute)
 	for id, gone := job.ID, false; !job.State.Ended(); job, _ = c.nodes[0].Wait(t.Context(), id, 100*time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the job is still %s, with %d files, and the disks are full: %t", job.State, c.filesOf(id), c.disksFull.Load())
+		}
 		if gone || !c.disksFull.Load() || c.filesOf(id) > 0 {
 			continue
 		}

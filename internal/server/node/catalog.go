@@ -66,7 +66,7 @@ func (s *services) catalogSeats(c *call) (any, error) {
 	for _, held := range roster.All() {
 		seats = append(seats, seat{held, true, slices.Contains(voters, held.Node)})
 	}
-	return map[string]any{"incarnation": roster.Restored, "seats": seats}, err
+	return map[string]any{"incarnation": roster.Restored, "seats": seats, "needed_racks": append([]string{}, host.NeededRacks(roster, s.members.Nodes())...)}, err
 }
 
 // memberOn asks a node about its member of the catalog.
