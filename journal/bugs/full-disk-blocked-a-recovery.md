@@ -10,7 +10,8 @@
 
 ## A full node that a majority needs
 
-- **Fix.** A running member holds room for its successor in the file `reserve`: a quarter more than its database, and 4 MiB. It gives that up only for a recovery.
+- **Fix.** A running member holds room for its successor in the file `reserve`: a quarter more than its database, and 4 MiB. It gives that up as the next member starts.
+- **Wrong guess.** At first only a recovery got the room. A model tester saw that a restarted node could then not rejoin on a disk with room for just two copies, which `TestARejoinHasRoomOnADiskThatHasFilled` shows.
 - **Cost.** That room, which the manual already asked for, is no longer shown as free.
 - **Still open** if another program takes each byte as it is freed, as the script's does every 50 ms with `--rack`. That node can then store nothing, so it is a third failure of six. Leaving it out of the new incarnation's voters was tried in the model, as `FULL_LEFT_OUT`, and loses a commit. Having it also abstain from later recoveries was not built: after a second power cut, the same four nodes could then not recover even with room.
 - **Test.** `TestARecoveryHasRoomOnADiskThatHasFilled`, on a small mount. The simulation's test remains as the expected failure.

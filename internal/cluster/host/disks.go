@@ -278,10 +278,8 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = d.dirOf(spec.Founding), d.host.Roster().Withdrawn
 	spec.Timeouts.Drag = d.host.node.Drag() // the client may have yet to hear of it
-	if slices.ContainsFunc(spec.Replicas, func(r recovery.Replica) bool { return r.ID == spec.ID && !r.Learner }) {
-		for _, held := range d.all() {
-			_ = d.use(held, held.release) // there may be room without it
-		}
+	for _, held := range d.all() {
+		_ = d.use(held, held.release) // there may be room without it
 	}
 	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {

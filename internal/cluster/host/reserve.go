@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
-// A recovery gives each member a new copy of the catalog before it drops the old, and commits nothing until a majority has one.
-// So a running member holds that room in a file, which is given up only for a recovery. A rejoin can wait for room, since the catalog runs without it.
+// A recovery or a rejoin gives a member a new copy of the catalog before it drops the old.
+// So a running member holds that room in a file, which is given up as the next member starts.
 const reserveFile = "reserve"
 
 // reserve grows the home's reserveFile to some size, unless that would leave the running member less.

@@ -17,6 +17,13 @@ const mountsEnv = "CHIRPDB_TEST_PRIVATE_MOUNTS"
 
 // Three nodes of four are up, and a commit needs them all.
 func TestARecoveryHasRoomOnADiskThatHasFilled(t *testing.T) {
+	fillDiskOfFirst(t, []int{0, 1, 2}, []int{0, 1})
+}
+
+func TestARejoinHasRoomOnADiskThatHasFilled(t *testing.T) { fillDiskOfFirst(t, []int{0}, []int{0}) }
+
+// fillDiskOfFirst fills node 0's disk while some nodes are down. Those that start again must come to have the catalog.
+func fillDiskOfFirst(t *testing.T, killed, started []int) {
 	t.Parallel()
 	if os.Getenv(mountsEnv) == "" {
 		if err := exec.Command("unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).Run(); err != nil {
@@ -45,10 +52,10 @@ func TestARecoveryHasRoomOnADiskThatHasFilled(t *testing.T) {
 	c.start(0)
 	c.await("node 0 to rejoin", func() bool { return strings.Count(c.log(0), "this node votes") > settled })
 
-	c.kill(0, 1, 2)
+	c.kill(killed...)
 	ballast := must(os.Create(filepath.Join(small, "ballast")))
 	_, _ = io.Copy(ballast, rand.Reader) // until the disk is full
 	check(ballast.Close())
-	c.start(0, 1)
-	c.haveEveryKey(0, 1)
+	c.start(started...)
+	c.haveEveryKey(started...)
 }
