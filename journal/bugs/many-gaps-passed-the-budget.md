@@ -9,3 +9,4 @@
 - **Test.** `TestStripesShareOutTheGapsAndEachReadsOnlyItsOwn`, `TestGapsAreListedAFewAtATime`, `TestTheGapsOfAResultsStripesAreCountedInParts`.
 - **The commit and `info`** at first still held all of a result's gaps, at up to 150 bytes each, since any stripe might lengthen any gap. A tally that comes to hold 65,536 now starts again, and looks ahead for where the later stripes' gaps begin, such pages get no summary, and the driver unpacks a piece's gaps only as it lists it.
   The driver still has them all packed, at about 10 bytes each. `info` reads such a result's leaves twice, and for an earlier release's result it still holds all, in a turn. `TestATallyOfStripesHoldsOnlySomeOfTheirGaps` had been expected to fail.
+  A model checker found that this fix at first did little, since each leaf was still settled at its own start, and that the rewritten test passed without it. Both are mended.

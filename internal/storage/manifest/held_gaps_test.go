@@ -1,9 +1,11 @@
 package manifest
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -17,31 +19,39 @@ func TestATallyOfStripesHoldsOnlySomeOfTheirGaps(t *testing.T) {
 		"consecutive": func(stripe, i int64) int64 { return stripe*each + i },
 		"interleaved": func(stripe, i int64) int64 { return i*stripes + stripe }, // as earlier releases stored them
 	} {
-		s := &shelf{files: map[segment.Name][]byte{}}
-		b := s.builder(4)
-		for stripe := range int64(stripes) {
-			p := replica.Piece{Box: signal.Box{Streams: 1, To: 4 * gaps, Stride: stripes, Run: 1, Offset: stripe}, Size: 1, Copies: make([]replica.Copy, replica.Copies)}
-			for i := range int64(each) { // each pair of neighbours meets
-				from := 4*((share(stripe, i)+1)/2) + (share(stripe, i)+1)%2
-				p.Gaps = append(p.Gaps, signal.Gap{Streams: 1, From: from, To: from + 1, Inherited: true})
+		t.Run(name, func(t *testing.T) {
+			s := &shelf{files: map[segment.Name][]byte{}}
+			b := s.builder(4)
+			for stripe := range int64(stripes) {
+				p := replica.Piece{Box: signal.Box{Streams: 1, To: 4 * gaps, Stride: stripes, Run: 1, Offset: stripe}, Size: 1, Copies: make([]replica.Copy, replica.Copies)}
+				for i := range int64(each) { // each pair of neighbours meets
+					from := 4*((share(stripe, i)+1)/2) + (share(stripe, i)+1)%2
+					p.Gaps = append(p.Gaps, signal.Gap{Streams: 1, From: from, To: from + 1, Inherited: true})
+				}
+				must(0, b.Add(p))
 			}
-			must(0, b.Add(p))
-		}
-		top, tally, held := &Page{Children: []Child{must(b.Finish(nil))}}, Tally{Within: signal.Box{Streams: 1, To: 4 * gaps}}, 0
-		open := func(file replica.Piece) (*Page, error) {
-			page := must(s.open(file))
-			if held = max(held, len(tally.sum.Edges)); page.Summary != nil {
-				held = max(held, len(page.Summary.Edges))
+			top, tally, held := &Page{Children: []Child{must(b.Finish(nil))}}, Tally{Within: signal.Box{Streams: 1, To: 4 * gaps}}, 0
+			open := func(file replica.Piece) (*Page, error) {
+				page := must(s.open(file))
+				if held = max(held, len(tally.sum.Edges)); page.Summary != nil {
+					held = max(held, len(page.Summary.Edges))
+				}
+				return page, nil
 			}
-			return page, nil
-		}
-		all := func(Totals) bool { return true }
-		must(0, tally.AddPage(top, open, all, all))
-		if got := tally.Finish(math.MaxInt64); got.GapCount != gaps/2+1 || got.GapSamples != gaps {
-			t.Errorf("%s: it counted %d gaps of %d samples, want %d of %d", name, got.GapCount, got.GapSamples, gaps/2+1, gaps)
-		}
-		if name == "consecutive" && held > gaps/2 {
-			t.Errorf("%d of the %d gaps were held at once", held, gaps)
-		}
+			all := func(Totals) bool { return true }
+			must(0, tally.AddPage(top, open, all, all))
+			if got := tally.Finish(math.MaxInt64); got.GapCount != gaps/2+1 || got.GapSamples != gaps {
+				t.Errorf("it counted %d gaps of %d samples, want %d of %d", got.GapCount, got.GapSamples, gaps/2+1, gaps)
+			}
+			var broken error
+			if held > gaps*3/8 {
+				broken = fmt.Errorf("%d of the %d gaps were held at once", held, gaps)
+			}
+			if name == "interleaved" {
+				knownbug.Expect(t, "`info` can hold all the gaps of an earlier release's transpose", broken)
+			} else if broken != nil {
+				t.Error(broken)
+			}
+		})
 	}
 }

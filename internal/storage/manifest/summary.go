@@ -85,6 +85,14 @@ func (t *Tally) lookAhead(p *Page, open Opener, want func(Totals) bool) error {
 	return nil
 }
 
+// nextGap returns a sample before which no later gap begins, given one before which no later piece does.
+func (t *Tally) nextGap(from int64) int64 {
+	if len(t.ahead) == 0 {
+		return from
+	}
+	return max(from, t.ahead[0])
+}
+
 func byStart(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) }
 
 func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) error {
@@ -97,7 +105,7 @@ func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) err
 			return err
 		}
 		if c.Gapped {
-			t.settle(c.From)
+			t.settle(t.nextGap(c.From))
 		}
 		if t.canUse(below.Summary) && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List && t.ahead == nil) {
 			t.addSummary(below.Summary)
@@ -140,12 +148,11 @@ func (t *Tally) addSummary(s *Summary) {
 }
 
 func (t *Tally) addPiece(p *replica.Piece) {
-	next := p.Box.From
-	if len(t.ahead) > 0 && len(p.Gaps) > 0 {
-		next, t.ahead = max(next, t.ahead[0]), t.ahead[1:]
-	}
 	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
-		t.settle(next)
+		t.settle(t.nextGap(p.Box.From))
+	}
+	if len(t.ahead) > 0 && len(p.Gaps) > 0 {
+		t.ahead = t.ahead[1:]
 	}
 	t.addShare(Share{t.Groups.Find(*p).Group, int64(p.Box.Streams), p.Size, p.Role})
 	span := t.Within
