@@ -305,7 +305,7 @@ Neither run reached `faults/nemesis`.
 
 ## Twenty-four tests that were eased before 7ae9a93a
 
-A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825, and another judged the weaker ones again at a1571fe9. One is as strict, fourteen are restored, and nine are still weaker: 5, 7, 8, 9, 10, 13, 15, 19 and 20.
+A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825, and another judged the weaker ones again at a1571fe9. One is as strict, fourteen are restored, and nine are still weaker: 5, 7, 8, 9, 10, 13, 15, 19 and 20. The remedy for 5 has since been applied.
 **It did not itself read the 264 commits of de4f56ff..7ae9a93a**, but for these changes; the section above is another model's. Verdicts come from reading, unless a run is named. Nobody else has checked its own changes, in 29d82bf5.
 
 | # | Test | Verdict |
@@ -314,7 +314,7 @@ A model tester listed these from reading c9599387..7ae9a93a. A model checker tha
 | 2 | A job with two homes away | **Restored**, as `seal-rebuild-job`. Any fault still excuses a hold-up. |
 | 3 | A purge just after a restore | **Restored**, as two `TestAPurgeJustAfterARestore…` that count links. 25 runs passed, and both fail without `collect-linked`. |
 | 4 | A checkpoint that vanishes | **Restored** with its fix, as `TestSavedProgressIsMendedThoughNothingReadsIt`. |
-| 5 | `filesLeftBy` collects three times | Weaker in part. The nodes must now reach the count unaided, within a minute. But the test ends when they first do, so it misses late copies, which are still untraced. Require that the count stays. |
+| 5 | `filesLeftBy` collects three times | Weaker in part. The nodes must now reach the count unaided, within a minute. But the test ends when they first do, so it misses late copies, which are still untraced. Require that the count stays. **Applied:** it must be the same three of the collectors' rounds later. Ten runs passed. |
 | 6 | A refusal by full disks | **Restored** in kind: only "being deleted to make room" may precede `Overloaded`. 25 runs passed. The immediate check met that error in 2 of 17 runs even `withTwoCopies`, where pages still have third copies. |
 | 7 | Claims after a leader's pause | Weaker. With one try, no claim failed in 20 runs. But one run, badly starved, kept only 33 of 40 leases, so that was not landed. Trace that, and then allow one try. |
 | 8 | Simulated nodes start at once | Weaker. Add a late start as a fault. |
@@ -372,10 +372,10 @@ No stored record or fault case's seed was changed. Verdicts come from reading, u
 
 | Tests | Verdict |
 |---|---|
-| `TestATallyOfStripesHoldsOnlySomeOfTheirGaps` | **Weaker, and its bug stands.** Its gaps now merge in pairs, so a limit of half allows all. It holds 131,073 with the look-ahead or without, and passes. With gaps that don't meet, as before, it holds 245,760 of 278,528. `addPage` settles at each child's start and ignores `ahead`. Heeding that gave 73,729 and 81,920. Do so, and allow three eighths. An earlier release's interleaved gaps are still all held, with no expected failure. |
-| `TestAnyQueueDrainsInOrderAndWithinMemory` | **Weaker.** It rightly lets a job pass on other nodes, but no longer checks that it leaves the disk for which the other waits. With `awaitedDisk` ignored, all of `admit`'s tests passed. Add three users' jobs on three nodes, needing 600, 600 and 300 of 1,000: only one may start. That passed, and failed without the rule. |
-| `TestLostRowsHoldUpNoDrainThatNeedsANarrowerCode` | **Narrower** than when it was added: cd3e2203 dropped its cases with no append. They passed two runs. Put them back. |
-| `filesLeftBy` | See row 5 above. |
+| `TestATallyOfStripesHoldsOnlySomeOfTheirGaps` | **Weaker, and its bug stands.** Its gaps now merge in pairs, so a limit of half allows all. It holds 131,073 with the look-ahead or without, and passes. With gaps that don't meet, as before, it holds 245,760 of 278,528. `addPage` settles at each child's start and ignores `ahead`. Heeding that gave 73,729 and 81,920. Do so, and allow three eighths. An earlier release's interleaved gaps are still all held, with no expected failure. **Applied** in 6e69e617, with that expected failure. Its gaps still meet in pairs. |
+| `TestAnyQueueDrainsInOrderAndWithinMemory` | **Weaker.** It rightly lets a job pass on other nodes, but no longer checks that it leaves the disk for which the other waits. With `awaitedDisk` ignored, all of `admit`'s tests passed. Add three users' jobs on three nodes, needing 600, 600 and 300 of 1,000: only one may start. That passed, and failed without the rule. **Applied**, as `TestNoJobTakesTheDiskThatAnEarlierOneWaitsFor`. |
+| `TestLostRowsHoldUpNoDrainThatNeedsANarrowerCode` | **Narrower** than when it was added: cd3e2203 dropped its cases with no append. They passed two runs. Put them back. **Applied.** Ten runs passed. |
+| `filesLeftBy` | See row 5 above. **Applied.** |
 | `TestGapsAreNotReportedAsInterference` | Another promise. Its ceiling rose from 3% to 4.06%, with the recorded cost of wider guards, and its range is narrower. A run gave 3.29%. |
 | `expectBound` | Another promise. A possible source now hides an untraced result until it is published again. A likely one must bind even then, which is stricter. |
 | `TestAnotherNodeFinishesGivingAccessRecords`; `binned.gift.f` in the messy clusters | Sound. They asserted that a copy's result follows the original. The original's results stay private, and readers are compared exactly. |
@@ -397,4 +397,4 @@ No stored record or fault case's seed was changed. Verdicts come from reading, u
 | A package may take 20 minutes | As strict. That only ends a hang, and no test's own limit changed. |
 | `internal/cluster/host` runs alone | As strict, with the same limits and ten minutes in all. It no longer meets the chance load of other packages, so row 7's lost leases are less likely to show. |
 | The script of [bug 194](bugs/a-rebalance-counted-spares-twice.md) | The script is wrong: it compares bytes, and the manual of 7ae9a93a already promised "equally full". The author's figures are within 1% by fullness. It was not run again. |
-| `TestARebalanceCountsOnceWhatASpareSharesWithItsStripes`, in its place | **Weaker** than the promise. It allows three pieces, or 18%, where the promise is two. Nor does it check the spread that is reported, which was the wrong answer. In 15 runs the nodes were one piece apart, and it rightly reported 6%. Allow two, and compare the report with the disks. |
+| `TestARebalanceCountsOnceWhatASpareSharesWithItsStripes`, in its place | **Weaker** than the promise. It allows three pieces, or 18%, where the promise is two. Nor does it check the spread that is reported, which was the wrong answer. In 15 runs the nodes were one piece apart, and it rightly reported 6%. Allow two, and compare the report with the disks. **Applied**, to within 0.01. Ten runs passed. |

@@ -50,3 +50,15 @@ func TestAJobThatWaitsForMemoryDoesNotHoldUpOneOnOtherNodes(t *testing.T) {
 		t.Fatal("the job waits even at the head of the queue")
 	}
 }
+
+func TestNoJobTakesTheDiskThatAnEarlierOneWaitsFor(t *testing.T) {
+	c := Cluster{Memory: map[int]int64{0: 100, 1: 100, 2: 100}, Disk: 1000}
+	var jobs []*Job
+	for node, disk := range []int64{600, 600, 300} {
+		a := &plan.Alternatives{Holders: []int{node}, Plans: []plan.Alternative{{Holders: 1, Work: 0.01, Speed: 1, Seconds: 0.01, Memory: 1, Disk: disk}}}
+		jobs = append(jobs, &Job{ID: fmt.Sprint(node), User: fmt.Sprint(node), Length: a.Length(), Alternatives: a, Due: epoch.Add(time.Duration(node) * time.Second)})
+	}
+	if started := Start(jobs, c); len(started) != 1 {
+		t.Errorf("%d jobs started, but the second must wait for disk, and the third behind it", len(started))
+	}
+}

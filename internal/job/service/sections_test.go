@@ -95,8 +95,15 @@ func (c *testCluster) countFiles(job string) (n int) {
 }
 
 // filesLeftBy waits until the nodes, with no help, have left a job that has ended no more files than expected.
+// The count must then stay the same for several of their collectors' rounds, so that a late copy is not missed.
 func (c *testCluster) filesLeftBy(job string, expected int) (n int) {
+	c.t.Helper()
 	c.await("the job's files were collected", func() bool { n = c.countFiles(job); return n <= expected })
+	const rounds = 3
+	time.Sleep(rounds * c.nodes[0].Store.Pace * time.Duration(c.members.Catalogs[0].Timeouts().Slack))
+	if later := c.countFiles(job); later != n {
+		c.t.Errorf("the job had %d files left, and %d after %d more rounds of collection", n, later, rounds)
+	}
 	return n
 }
 

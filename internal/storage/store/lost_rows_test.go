@@ -134,23 +134,29 @@ func TestPartialStripesDoNotWaitForALostNodeAndKeepWhatItHas(t *testing.T) {
 }
 
 func TestLostRowsHoldUpNoDrainThatNeedsANarrowerCode(t *testing.T) {
-	for _, code := range []placement.Code{{}, {K: 3, M: 2}} {
-		t.Run(code.String(), func(t *testing.T) {
-			c := newChain(t, 8).withLostStripe()
-			c.append()
-			left := 5
-			if !code.IsCopies() {
-				c.inThreeRacks()
-				left = 7
-			}
-			c.run()
-			for node := 7; node >= left; node-- {
-				c.drainAndRemove(node)
-			}
-			c.must(errors.Join(c.keepsTheRest("x@1", 3, max(1, code.M)), c.resend(c.ctx)))
-			c.soon(func() error { return errors.Join(c.isSealed("x@1", code, false), c.settled(), c.healthy()) })
-			c.must(errors.Join(c.reads("x@1", c.first), c.reads("x", c.whole)))
-		})
+	for _, appended := range []bool{false, true} {
+		for _, code := range []placement.Code{{}, {K: 3, M: 2}} {
+			t.Run(fmt.Sprint(code, ", appended=", appended), func(t *testing.T) {
+				c := newChain(t, 8).withLostStripe()
+				if appended {
+					c.append()
+				}
+				left := 5
+				if !code.IsCopies() {
+					c.inThreeRacks()
+					left = 7
+				}
+				c.run()
+				for node := 7; node >= left; node-- {
+					c.drainAndRemove(node)
+				}
+				c.must(errors.Join(c.keepsTheRest("x@1", 3, max(1, code.M)), c.resend(c.ctx)))
+				c.soon(func() error { return errors.Join(c.isSealed("x@1", code, false), c.settled(), c.healthy()) })
+				if c.must(c.reads("x@1", c.first)); appended {
+					c.must(c.reads("x", c.whole))
+				}
+			})
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/bits"
 	"net/http"
 	"slices"
@@ -599,11 +600,19 @@ func TestARebalanceCountsOnceWhatASpareSharesWithItsStripes(t *testing.T) {
 	c.must(c.sealing("x", false)(c.ctx))
 	_, before := c.stored()
 	grow()
-	c.run().rebalance()
+	done := c.run().rebalance()
 	c.soon(c.settled)
 	bytes, after := c.stored()
-	if len(after) > len(before) || slices.Max(bytes)-slices.Min(bytes) > 3*smallBatch {
+	apart := slices.Max(bytes) - slices.Min(bytes)
+	if len(after) > len(before) || apart > 2*smallBatch {
 		t.Errorf("the nodes have %v bytes, in %d files where there were %d", bytes, len(after), len(before))
+	}
+	var mean float64
+	for _, n := range bytes {
+		mean += float64(n) / float64(len(bytes))
+	}
+	if want := float64(apart) / mean; !(math.Abs(done.Spread-want) <= 0.01) {
+		t.Errorf("the rebalance reports a spread of %.3f, but the nodes have %v bytes, a spread of %.3f", done.Spread, bytes, want)
 	}
 	c.must(c.reads("x", src))
 }
