@@ -12,3 +12,4 @@
   through a read's report of damage, and through the conversion's own read. A recording with a stripe beyond its parity still takes up none.
   A model tester found that `seal` panicked on an ingest that had taken up stripes while open: a walk of its chain expected one holding for each version.
 - **Test.** `store/lost_stripes_test.go`, from `TestARestoreTakesUpStripesWhereTheyLie` on. They check that no file of a piece's size is written.
+- **Open.** `TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost` is expected to fail. It keeps its promise if the stripe loses no more than its parity.

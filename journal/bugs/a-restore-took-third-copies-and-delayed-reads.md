@@ -6,3 +6,4 @@
 - **Fix.** Adoption lists the other copies as further ones. After a restore with loss, a user's read that misses a name takes any link to that file on the same disk.
 - **Left.** A third copy on a node that starts after the adoption is still deleted. Rows that had moved to other disks still wait for the janitor.
 - **Test.** `TestLostAndFoundKeepsThirdCopies`, `TestANewerBackupsRowsAreReadBeforeTheyAreLinkedBack`, `TestASecondRestoreLosesNeitherHistory`.
+- **Open.** `TestLostAndFoundKeepsTheThirdCopiesOfANodeThatStartsLate` is expected to fail. It keeps its promise if the node starts with the others.
