@@ -201,6 +201,6 @@ func TestASearchOnUnevenMachinesMakesItsFilterbankOnce(t *testing.T) {
 		c.Nodes, c.Log2, c.Search, c.Layout, c.Rough, c.Users, c.Repeats = 75, 33, "0:2000:0.13", "even", true, 1, 1
 		results = append(results, must(simulate(c))...)
 	}
-	hold(t, results, measure{"wire bytes a sample", func(r *Result) float64 { return r.Wire }}, 4.4, 4.8)
+	hold(t, results, measure{"wire bytes a sample", func(r *Result) float64 { return r.Wire }}, 6.4, 6.8) // of which the outlines take 2
 	hold(t, results, measure{"share redone", func(r *Result) float64 { return r.Redone }}, 0, 0)
 }
