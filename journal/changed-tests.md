@@ -398,3 +398,12 @@ No stored record or fault case's seed was changed. Verdicts come from reading, u
 | `internal/cluster/host` runs alone | As strict, with the same limits and ten minutes in all. It no longer meets the chance load of other packages, so row 7's lost leases are less likely to show. |
 | The script of [bug 194](bugs/a-rebalance-counted-spares-twice.md) | The script is wrong: it compares bytes, and the manual of 7ae9a93a already promised "equally full". The author's figures are within 1% by fullness. It was not run again. |
 | `TestARebalanceCountsOnceWhatASpareSharesWithItsStripes`, in its place | **Weaker** than the promise. It allows three pieces, or 18%, where the promise is two. Nor does it check the spread that is reported, which was the wrong answer. In 15 runs the nodes were one piece apart, and it rightly reported 6%. Allow two, and compare the report with the disks. **Applied**, to within 0.01. Ten runs passed. |
+
+## Two figures that follow fixes
+
+A model checker that wrote neither change read both, in "Record the cost of finding steps and trains, and list five open bugs". It ran nothing: the measurements are the author's.
+
+| Test | Verdict |
+|---|---|
+| `TestASearchOnUnevenMachinesMakesItsFilterbankOnce` | As strict, about a recorded cost. 06d15bfa raised the wire bytes a sample from 3.99, 4.02 and 4.02 to 5.95, 6.07 and 6.07. Both limits rose by 2, so their margins fell from 0.38 and 0.78 to 0.33 and 0.73. The seeds and cases are the same, and still nothing may be redone. |
+| `test_voltages_keep_what_was_blanked_as_gaps` | As strict. It still allows 0.001 either way. Its centre rose by 0.00293 for the four-block guards of 55b495d3, to 0.04795, and it obtains 0.04763. Two thirds of that rise follow from the rule. The third for the ends is an estimate. |
