@@ -11,3 +11,15 @@ Found by a model tester that had written none of the code.
 **Cost.** A listing of over 16 jobs takes more calls to the catalog. A large job can be told to retry before its user has 100 queued.
 
 **Test.** `TestTheQueueIsBoundedInBytes` and `TestOnlyOneLargeListingIsHeldAtATime`, in `job/service`.
+
+## The admitter's copy was outside the budget
+
+The script failed once more, on a crowded machine: the admitter's node reached 1,346 MiB, where the manual allows 1,326. It had 1,294 before anyone listed anything.
+
+**Wrong guess.** Its jobs list both times and bands, and such jobs had just begun to be zapped by `filter`. But the filter's memory is counted, and a heap profile showed none of it.
+
+**Cause.** Three quarters of that node's heap was the admitter's copy of the queue: 100 MB, which the collector's headroom made 280. It was bounded, but lay on top of the budget. So the script failed whenever jobs also filled the budget in time.
+
+**Fix.** The admitter sets aside twice its records' bytes, as SQL does for its results, up to a quarter of the jobs' memory. **Cost:** that node runs fewer tasks at once while over 2 MiB is queued.
+
+**Test.** `TestTheAdmittersCopyOfTheQueueComesOutOfItsBudget`, which fails without the fix.

@@ -28,6 +28,7 @@ type admitter struct {
 	*Service
 	fence  catalog.Cond
 	nudged chan struct{} // has room for one
+	aside  int64         // of the budget, for its copy of the queue
 
 	mu struct {
 		sync.Mutex
@@ -84,10 +85,12 @@ func (a *admitter) follow(ctx context.Context, supervise func(record)) error {
 	}
 	for ctx.Err() == nil {
 		changed := queue.Changed()
-		due, overdue := a.step(queue.Entries(), read)
+		active := queue.Entries()
+		due, overdue := a.step(active, read)
 		for _, r := range due {
 			supervise(r)
 		}
+		a.makeRoomFor(active)
 		if a.admitter.Store(a); overdue && time.Since(read) > promiseLasts {
 			break
 		}
@@ -110,6 +113,7 @@ func (a *admitter) nudge() {
 
 func (a *admitter) retire() {
 	a.admitter.Store(nil)
+	a.makeRoomFor(nil)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, e := range a.mu.jobs {

@@ -7,11 +7,12 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // A job's record is a few kB, or up to a megabyte with long lists, a polyco or many DMs. The admitter holds every
-// unfinished one, and a listing all that it returns, outside the budget. So both are bounded in bytes.
+// unfinished one, and a listing all that it returns. So both are bounded in bytes, and the first comes out of the budget.
 
 const (
 	// A job of up to usualBulk is bounded by the queue's counts alone. The larger ones that are queued may
@@ -21,6 +22,10 @@ const (
 	mostQueuedEach = 32 << 20
 	// bulkRetry is how long a job that is refused for its bulk is told to wait.
 	bulkRetry = 10 * time.Second
+
+	// The queue takes the admitter's budget in steps of queueStep, so a usual one takes none. It leaves jobs all but 1/queueShare.
+	queueStep  = 4 << 20
+	queueShare = 4
 
 	// A node makes one listing of over usualListing at a time. The turn lasts until it has been sent, or for longestTurn.
 	usualListing = 4 << 20
@@ -64,6 +69,18 @@ func (q queuedBulk) check(user string, bytes int) error {
 		return errs.Retry(bulkRetry, "the lists, polycos and DMs of the queued jobs take %d MiB, which is the limit; retry in %v", mostQueued>>20, bulkRetry)
 	}
 	return nil
+}
+
+// makeRoomFor sets aside what the admitter's copy of some records takes. Go's heap grows to twice what is in use.
+func (a *admitter) makeRoomFor(active []catalog.Entry) {
+	var bytes int64
+	for _, stored := range active {
+		bytes += 2 * int64(len(stored.Value))
+	}
+	if bytes = min(bytes/queueStep*queueStep, a.Memory/queueShare); bytes != a.aside {
+		a.SetAside(bytes - a.aside)
+		a.aside = bytes
+	}
 }
 
 // takeLargeListing waits for the turn, which ends with ctx.

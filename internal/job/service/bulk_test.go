@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,32 @@ func TestTheQueueIsBoundedInBytes(t *testing.T) {
 	if err := (queuedBulk{"a": mostQueued}).check("b", 2*usualBulk); !errors.Is(err, errs.Overloaded) {
 		t.Errorf("with the whole queue full: got %v", err)
 	}
+}
+
+func TestTheAdmittersCopyOfTheQueueComesOutOfItsBudget(t *testing.T) {
+	const memory, each, jobs = 128 << 20, 512 << 10, 8
+	c := newCluster(t, 2, memory)
+	c.on(drivePath, func(_ int, _ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
+	var s *Service
+	c.await("a node admits jobs", func() bool {
+		for _, node := range c.nodes {
+			if node.admitter.Load() != nil {
+				s = node
+			}
+		}
+		return s != nil
+	})
+	var deletes []catalog.Op
+	for i := range jobs {
+		r := record{Job: api.Job{ID: fmt.Sprintf("%04d", i), User: alice.Name, State: api.Running, Driver: 1 - s.Peers.Self()}}
+		r.Request.ZapTime = strings.Repeat("1", each)
+		c.must(s.save(t.Context(), &r))
+		deletes = append(deletes, catalog.Delete(activePrefix+r.ID))
+	}
+	c.await("the records count as memory in use", func() bool { return s.Monitor.Report().MemoryUsed == 2*jobs*each })
+	_, err := s.Catalog.Commit(t.Context(), nil, deletes...)
+	c.must(err)
+	c.await("the memory is given back", func() bool { return s.Monitor.Report().MemoryUsed == 0 })
 }
 
 func TestOnlyOneLargeListingIsHeldAtATime(t *testing.T) {
