@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test test-sim test-others test-go test-python test-alone sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test test-scenarios test-sim test-go test-python test-alone sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -38,15 +38,16 @@ ALONE := ./internal/cluster/host ./faults/nemesis
 PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
 # The timeout is only there to end a hang. On a busy machine faults/sim, which runs one case at a time, can take ten minutes.
 TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
+# The simulation's two halves and Python's tests take a core or two each, so with enough cores they run beside the packages.
+PARTS ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : 4)))
 test: build
-	$(MAKE) -j2 --keep-going test-sim test-others; status=$$?; $(MAKE) test-alone && exit $$status
+	$(MAKE) -j$(PARTS) --keep-going test-scenarios test-go test-sim test-python; status=$$?; $(MAKE) test-alone && exit $$status
 
-# The simulation takes the place of one package, for as long as all the others and Python's tests take.
+test-scenarios:
+	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -run '^TestScenarios$$'
+
 test-sim:
-	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim
-
-test-others:
-	MAKEFLAGS= $(MAKE) --keep-going test-go test-python PACKAGES=$(PACKAGES) TIMEOUT=$(TIMEOUT)
+	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -skip '^TestScenarios$$'
 
 test-go:
 	$(GO) test -vet=off -p $$(($(PACKAGES) > 1 ? $(PACKAGES) - 1 : 1)) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -vxF "$$($(GO) list ./faults/sim $(ALONE))")

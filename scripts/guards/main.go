@@ -22,9 +22,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// mostRuns is how often a test may run to fail without its guards. Rows are placed at random, so another check may happen to stand in for one.
-const mostRuns = 3
-
 var verbose = flag.Bool("v", false, "show how each test fails")
 
 func main() {
@@ -72,17 +69,22 @@ func build(dir string, guards []guard, proofs []proof) (programs, error) {
 		return nil, err
 	}
 	tests := programs{}
+	var group errgroup.Group
 	for _, p := range proofs {
 		folder := filepath.Dir(p.at.Filename)
 		if tests[folder] != "" {
 			continue
 		}
-		tests[folder] = filepath.Join(dir, strings.ReplaceAll(folder, "/", "-")+".test")
-		if output, err := exec.Command("go", "test", "-vet=off", "-c", "-overlay", overlay, "-o", tests[folder], "./"+folder).CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("building the tests of %s: %w\n%s", folder, err, output)
-		}
+		program := filepath.Join(dir, strings.ReplaceAll(folder, "/", "-")+".test")
+		tests[folder] = program
+		group.Go(func() error {
+			if output, err := exec.Command("go", "test", "-vet=off", "-c", "-overlay", overlay, "-o", program, "./"+folder).CombinedOutput(); err != nil {
+				return fmt.Errorf("building the tests of %s: %w\n%s", folder, err, output)
+			}
+			return nil
+		})
 	}
-	return tests, nil
+	return tests, group.Wait()
 }
 
 // tryAll returns an error for each proof that does not hold.
@@ -113,10 +115,6 @@ func (tests programs) tryAll(proofs []proof) error {
 func (tests programs) try(p proof) error {
 	names := strings.Join(p.guards, " and ")
 	output, err := tests.run(p, p.guards)
-	for n := 1; err == nil && n < mostRuns; n++ {
-		fmt.Printf("weak %-44s %s passed once without it\n", names, p.test)
-		output, err = tests.run(p, p.guards)
-	}
 	if err == nil {
 		return fmt.Errorf("%s: %s passes without %s", p.at, p.test, names)
 	} else if !strings.Contains(output, "--- FAIL: "+p.test+" ") {
