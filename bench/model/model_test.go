@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 // sample runs those of a suite's first cases that are quick to simulate.
@@ -61,8 +62,14 @@ func TestACrashCostsAboutOneNodesShare(t *testing.T) {
 	hold(t, results, redoneFed, one, one)
 	hold(t, results, overOneShare, 1.1, math.Inf(1))
 	hold(t, results, overOneNode, one, one)
-	// Only where the last copy of the node's rows is behind a slow link can no schedule make up for it.
-	hold(t, slices.DeleteFunc(results, func(r Result) bool { return r.Case.Load == "link" }), overOneShare, 1.1, 2)
+	// Only where the last copy of the node's rows is behind a slow link can no schedule make up for it. It then costs their sending too.
+	behindSlowLink := func(r Result) bool { return r.Case.Load == "link" }
+	for _, r := range results {
+		if most := r.Unharmed/(1-1/float64(r.Nodes)) + r.Resending; behindSlowLink(r) && r.Seconds > most {
+			t.Errorf("the lost share and its bytes allow %.2f s: %v", most, r)
+		}
+	}
+	hold(t, slices.DeleteFunc(results, behindSlowLink), overOneShare, 1.1, 2)
 }
 
 func TestLaterJobsOnAPackedSignalGainByItsCache(t *testing.T) {
@@ -173,13 +180,25 @@ func TestThePlannersChoiceIsAboutAsQuickAsAnyForcedPlan(t *testing.T) {
 	}
 }
 
+// Plans whose prices are within a tenth may come in either order, so a move that ties is allowed.
+func TestThePlannerMovesNoRowsAtALoss(t *testing.T) {
+	results := must(runSuite("forced", 1, 160, false, func(c *Case) bool { c.Rivals = false; return c.Log2 <= 29 }))
+	results = slices.DeleteFunc(results, func(r Result) bool { return strings.HasPrefix(r.Plan, plan.Stay) })
+	for i := range results {
+		stays := results[i].Case
+		stays.Placement = plan.Stay
+		results[i].Rival = &must(simulate(stays))[0]
+	}
+	hold(t, results, overRival, 1, 1.15)
+}
+
 func TestSlowLinksDoNotMisleadThePlanner(t *testing.T) {
 	results := must(runSuite("forced", 1, 160, false, func(c *Case) bool { return c.Load == "link" && c.Log2 <= 29 && c.Nodes >= 32 }))
 	var broken error
 	if worst := overRival.worst(results, 1)[0]; overRival.of(&worst) > 1.2 {
 		broken = fmt.Errorf("%v", worst)
 	}
-	knownbug.Expect(t, "Beside slow nodes, a forced plan can beat the planner's", broken)
+	knownbug.Expect(t, "Beside slow nodes, the planner can miss a quicker plan", broken)
 }
 
 func TestRepeatedJobsOnASealedSignalCacheTheirTwinsRows(t *testing.T) {
