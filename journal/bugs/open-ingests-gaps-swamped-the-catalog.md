@@ -5,6 +5,6 @@
 - **Cause.** Batches stayed in the catalog until 512 had come, as JSON of about 55 bytes a gap, and every reader decoded them all.
 - **Fix.** A batch's record is in a page's form, as a load's was. The tail is folded after 2^18 gaps as well as by count, and a fold reads only the head of it. A listing keeps no gaps. Nothing beyond a missing batch can be folded, so a batch may lead by at most 512 with the most gaps, and further with fewer.
 - **Wrong guesses, and paths not taken.** Giving a gappy batch a leaf of its own would bound that too. But lost+found takes a page's children for the folded prefix, so it would change what a restore depends on.
-- **Cost.** A new limit, which the clients' own order of sending does not meet. A tail with a missing batch can still hold 8 million gaps or more, which is 60 MB in the catalog and 330 MB in a node that reads or closes it.
+- **Cost.** A new limit, which the clients' own order of sending does not meet. A tail with a missing batch can still hold 8 million gaps or more, which is 60 MB in the catalog and 330 MB in a node that reads or closes it. **That is open**, as `TestAReaderOfAnOpenIngestHoldsNoGapsBeyondAMissingBatch` shows. The clients lead by up to 256 batches, so the limit can't fall far. Leaving those gaps out of `Load` was not tried: repair, moves and lost+found write back what it returns.
 - **Test.** `TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog`.
 - **What a tester found in the fix.** It folded at every 16th batch if that one had the most gaps, so never if gaps came in every other batch. A batch's turn now goes by the golden ratio.

@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -16,21 +18,41 @@ func TestAnOpenIngestKeepsFewOfItsGapsInTheCatalog(t *testing.T) {
 	t.Run("in every other", func(t *testing.T) { keepsFewGaps(t, 2) })
 }
 
-// keepsFewGaps gives one batch in every few the most gaps. Each of those takes about 140 KiB.
-func keepsFewGaps(t *testing.T, every int64) {
-	const size, batches = 2 * api.MaxBatchGaps, 17
-	c := newCluster(t, 2)
+// beginGappy opens an ingest of x. put sends it a batch with so many gaps.
+func (c *cluster) beginGappy() (_ signal.Ref, put func(index int64, gaps int) error) {
+	const size = 2 * api.MaxBatchGaps
 	c.useLeaf(1024)
 	meta := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, NChan: 1, NPol: 1, Rate: 1, Samples: 1000 * size}
 	in, err := c.stores[0].BeginIngest(c.ctx, ann, api.IngestRequest{Name: "x", Source: "x", Meta: meta, MostBatchSamples: size})
 	c.must(err)
-	put := func(index int64, gaps int) error {
+	return in.Ref, func(index int64, gaps int) error {
 		b := api.Batch{Ref: in.Ref, Index: index, Samples: size}
 		for from := index * size; len(b.Gaps) < gaps; from += 2 {
 			b.Gaps = append(b.Gaps, signal.Gap{Streams: 1, From: from, To: from + 1})
 		}
 		return c.stores[0].PutBatch(c.ctx, ann, b, bytes.NewReader(make([]byte, 8*size)))
 	}
+}
+
+func TestAReaderOfAnOpenIngestHoldsNoGapsBeyondAMissingBatch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	_, put := c.beginGappy()
+	for _, index := range []int64{0, 2, 3} {
+		c.must(put(index, api.MaxBatchGaps))
+	}
+	var broken error
+	if gaps := version.GapsIn(c.record("x").All().Pieces); gaps > api.MaxBatchGaps {
+		broken = fmt.Errorf("a reader of one batch holds %d gaps", gaps)
+	}
+	knownbug.Expect(t, "An open ingest that lacks an early batch can take a node past its budget", broken)
+}
+
+// keepsFewGaps gives one batch in every few the most gaps. Each of those takes about 140 KiB.
+func keepsFewGaps(t *testing.T, every int64) {
+	const batches = 17
+	c := newCluster(t, 2)
+	ref, put := c.beginGappy()
 	for index := range int64(batches) {
 		c.must(put(index, api.MaxBatchGaps*int(1-index%every)))
 	}
@@ -48,7 +70,7 @@ func keepsFewGaps(t *testing.T, every int64) {
 	c.refusedFor(errs.Overloaded, "batch 17 is missing", put(900, api.MaxBatchGaps))
 	c.must(put(900, 100))
 
-	closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true, Discard: true})
+	closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: ref, Prefix: true, Discard: true})
 	if c.must(err); closed.GapSamples != (batches+every-1)/every*api.MaxBatchGaps {
 		t.Errorf("%d samples are in gaps, want %d", closed.GapSamples, (batches+every-1)/every*api.MaxBatchGaps)
 	}
