@@ -204,24 +204,33 @@ func (t batchTotals) add(p replica.Piece) {
 	if p.Box.From >= t.base {
 		t.sums[t.batchAt(p.Box.From)] += p.Sum
 	}
-	t.count(p.Box, 1)
-	for stream := range p.Box.Streams {
-		row := signal.Box{Stream: p.Box.Stream + stream, Streams: 1, From: p.Box.From, To: p.Box.To}
-		for _, g := range disjoint(signal.ClipGaps(nil, p.Gaps, row)) {
-			if !g.Inherited {
-				t.count(g.Box(), -1)
+	for index, part := range t.parts(p.Box) {
+		t.samples[index] += int64(part.Streams) * part.Len()
+	}
+	gaps := map[int64][]signal.Gap{}
+	for _, g := range signal.ClipGaps(nil, p.Gaps, p.Box) {
+		for index, part := range t.parts(g.Box()) {
+			if g.From, g.To = part.From, part.To; !g.Inherited {
+				gaps[index] = append(gaps[index], g)
 			}
 		}
 	}
+	for index, some := range gaps {
+		t.samples[index] -= signal.Covered(some)
+	}
 }
 
-// count adds a box's samples, times sign, to the counts of the batches that they lie in.
-func (t batchTotals) count(box signal.Box, sign int64) {
-	for from := max(box.From, t.base); from < box.To; {
-		index := t.batchAt(from)
-		to := min(box.To, t.base+(index+1)*t.step)
-		t.samples[index] += sign * int64(box.Streams) * (to - from)
-		from = to
+// parts yields those of a box that lie in each batch, by its index.
+func (t batchTotals) parts(box signal.Box) iter.Seq2[int64, signal.Box] {
+	return func(yield func(int64, signal.Box) bool) {
+		for from := max(box.From, t.base); from < box.To; {
+			index := t.batchAt(from)
+			to := min(box.To, t.base+(index+1)*t.step)
+			if !yield(index, signal.Box{Stream: box.Stream, Streams: box.Streams, From: from, To: to}) {
+				return
+			}
+			from = to
+		}
 	}
 }
 
