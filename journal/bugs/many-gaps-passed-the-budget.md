@@ -10,3 +10,6 @@
 - **The commit and `info`** at first still held all of a result's gaps, at up to 150 bytes each, since any stripe might lengthen any gap. A tally that comes to hold 65,536 now starts again, and looks ahead for where the later stripes' gaps begin, such pages get no summary, and the driver unpacks a piece's gaps only as it lists it.
   The driver still has them all packed, at about 10 bytes each. `info` reads such a result's leaves twice, and for an earlier release's result it still holds all, in a turn. `TestATallyOfStripesHoldsOnlySomeOfTheirGaps` had been expected to fail.
   A model checker found that this fix at first did little, since each leaf was still settled at its own start, and that the rewritten test passed without it. Both are mended.
+- **An earlier release's transpose** deals its gaps to the stripes in turn, so looking ahead told nothing, and `info` held them all. Its inner pages also list every gap under them as an edge, which each reader decoded.
+  The second pass now sorts: it puts each stripe's gaps on a `shelf` in runs of 64, and takes the runs back by where they start. That replaced the look ahead. A summary with over 65,536 edges is passed over as it is decoded.
+  Beyond some hundreds of thousands of gaps `info` needs a scratch file, of about 15 bytes a gap. Not chosen: a pass over the leaves for each window of time, which is quadratic. The test's interleaved case is now an ordinary check, and has such a page.

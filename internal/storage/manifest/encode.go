@@ -78,22 +78,28 @@ func (c *codec) page(p *Page) {
 	if c.reading && len(c.data) > 0 {
 		p.Summary = &Summary{}
 	}
-	if p.Summary != nil {
-		c.summary(p.Summary)
+	if p.Summary != nil && !c.summary(p.Summary) {
+		p.Summary = nil
 	}
 }
 
-func (c *codec) summary(s *Summary) {
+// summary reports false if it has passed over one with too many edges to hold. An earlier release's has all the gaps of a transpose's stripes.
+func (c *codec) summary(s *Summary) bool {
 	for i := range list(c, &s.Shares, 7) {
 		c.share(&s.Shares[i])
 	}
 	integers(c, &s.GapCount, &s.GapSamples, &s.LastFrom)
+	if edges, _ := binary.Varint(c.data); c.reading && edges > mergedAtOnce {
+		c.data = nil
+		return false
+	}
 	c.gaps(&s.Edges)
 	if c.reading && len(c.data) == 0 { // the first summaries had no flags, and some added up their gaps' sizes
 		s.Overcounts = s.GapSamples > 0
 	} else if s.GapSamples > 0 {
 		c.flags(&s.Overcounts)
 	}
+	return true
 }
 
 // share codes two homes, and then the generation. The bytes above that count the further homes and the other

@@ -14,13 +14,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// shelf keeps pages in memory, and counts the reads.
-type shelf struct {
+// pageFiles keeps pages in memory, and counts the reads.
+type pageFiles struct {
 	files  map[segment.Name][]byte
 	opened int
 }
 
-func (s *shelf) builder(leaf int) *Builder {
+func (s *pageFiles) builder(leaf int) *Builder {
 	return &Builder{Leaf: leaf, Open: s.open, Write: func(data []byte, _ bool) (replica.Piece, error) {
 		file, name := replica.Blob(int64(len(data))), segment.Name{Owner: 7, Serial: uint64(len(s.files))}
 		file.Copies, s.files[name] = []replica.Copy{{File: name}, {File: name}}, data
@@ -28,7 +28,7 @@ func (s *shelf) builder(leaf int) *Builder {
 	}}
 }
 
-func (s *shelf) open(file replica.Piece) (*Page, error) {
+func (s *pageFiles) open(file replica.Piece) (*Page, error) {
 	s.opened++
 	return Decode(s.files[file.Copies[0].File])
 }
@@ -70,7 +70,7 @@ func collect(pieces iter.Seq2[replica.Piece, error]) (all []replica.Piece) {
 // TestTreesListWhatTheyWereGiven builds by any mix of appends and flushes, and compares with a plain list.
 func TestTreesListWhatTheyWereGiven(t *testing.T) {
 	for seed := range uint64(30) {
-		random, s := rand.New(rand.NewPCG(seed, 0)), &shelf{files: map[segment.Name][]byte{}}
+		random, s := rand.New(rand.NewPCG(seed, 0)), &pageFiles{files: map[segment.Name][]byte{}}
 		var all []replica.Piece
 		var tree []Child
 		for range 1 + random.IntN(60) {
@@ -103,7 +103,7 @@ func TestTreesListWhatTheyWereGiven(t *testing.T) {
 }
 
 func TestGapsEndALeafEarly(t *testing.T) {
-	s := &shelf{files: map[segment.Name][]byte{}}
+	s := &pageFiles{files: map[segment.Name][]byte{}}
 	b, p := s.builder(1024), randomPiece(rand.New(rand.NewPCG(1, 0)), 0)
 	p.Gaps = make([]signal.Gap, leafGaps)
 	must(0, b.Add(p, p, p))
@@ -144,7 +144,7 @@ func FuzzDecode(f *testing.F) {
 func TestSummariesCountASampleInSeveralGapsOnce(t *testing.T) {
 	const streams = 37
 	for seed := range uint64(20) {
-		random, s := rand.New(rand.NewPCG(seed, 1)), &shelf{files: map[segment.Name][]byte{}}
+		random, s := rand.New(rand.NewPCG(seed, 1)), &pageFiles{files: map[segment.Name][]byte{}}
 		b, lost := s.builder(2), map[[2]int64]bool{}
 		for from, n := int64(0), 0; n < 700; from, n = from+random.Int64N(8), n+1 {
 			p := randomPiece(random, from)
@@ -173,7 +173,7 @@ func TestSummariesCountASampleInSeveralGapsOnce(t *testing.T) {
 func TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce(t *testing.T) {
 	const pieces, covered, added = 3 * Fanout, 5, 6 // the last two are the samples in each piece's gaps
 	count := func(earlier bool) int64 {
-		random, s := rand.New(rand.NewPCG(1, 1)), &shelf{files: map[segment.Name][]byte{}}
+		random, s := rand.New(rand.NewPCG(1, 1)), &pageFiles{files: map[segment.Name][]byte{}}
 		b := s.builder(1)
 		for from := int64(0); from < 10*pieces; from += 10 {
 			p := randomPiece(random, from)
@@ -205,7 +205,7 @@ func TestAnEarlierReleasesSummaryCountsASampleInSeveralGapsOnce(t *testing.T) {
 func TestSummariesGiveWhatThePiecesWould(t *testing.T) {
 	const pieces, listed = 700, 5
 	for seed := range uint64(20) {
-		random, s := rand.New(rand.NewPCG(seed, 1)), &shelf{files: map[segment.Name][]byte{}}
+		random, s := rand.New(rand.NewPCG(seed, 1)), &pageFiles{files: map[segment.Name][]byte{}}
 		b, shares := s.builder(2), map[placement.Group]Share{}
 		var gaps []signal.Gap
 		for from, n := int64(0), 0; n < pieces; from, n = from+random.Int64N(8), n+1 {

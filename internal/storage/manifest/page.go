@@ -61,7 +61,7 @@ type Page struct {
 	Note     []byte // in a top page, the version's record
 	Children []Child
 	Pieces   []replica.Piece
-	Summary  *Summary // in an inner page, unless a child was out of reach when it was written
+	Summary  *Summary // in an inner page, unless a child was out of reach when it was written, or it has too many edges
 }
 
 // Totals adds up everything in and under the page.

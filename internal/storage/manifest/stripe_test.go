@@ -29,7 +29,7 @@ func sealedPieces(random *rand.Rand, stripes, k, m int) (pieces []replica.Piece)
 
 func TestStripesMayStraddlePagesAndTheirFilesAreListedOnce(t *testing.T) {
 	for _, leaf := range []int{1, 7, 1024} {
-		random, s := rand.New(rand.NewPCG(1, 0)), &shelf{files: map[segment.Name][]byte{}}
+		random, s := rand.New(rand.NewPCG(1, 0)), &pageFiles{files: map[segment.Name][]byte{}}
 		pieces, b := append(sealedPieces(random, 5, 9, 3), randomPiece(random, 1000)), s.builder(leaf)
 		must(0, b.Add(pieces...))
 		root := &Page{Children: []Child{must(b.Finish(nil))}}

@@ -3,9 +3,12 @@ package manifest
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -32,8 +35,12 @@ type Share struct {
 	Role        int
 }
 
-// mergedAtOnce is about how many gaps a Tally works on together.
-const mergedAtOnce = 1 << 16
+const (
+	// mergedAtOnce is about how many gaps a Tally works on together.
+	mergedAtOnce = 1 << 16
+	// A Tally sorts the gaps of a transpose's stripes in runs of runGaps, and keeps to about runsMemory bytes for those.
+	runGaps, runsMemory = 64, 16 << 20
+)
 
 // Tally adds up pieces and summaries, which must come in order of time.
 type Tally struct {
@@ -44,15 +51,18 @@ type Tally struct {
 	// Listed has the first gaps, up to List of them.
 	List   int
 	Listed []signal.Gap
+	// Scratch makes a file for the gaps of a transpose's stripes, if there are millions.
+	Scratch func() (disk.ScratchFile, error)
 
 	sum     Summary
 	shares  map[Share]Share // by their groups and roles alone
 	earlier int64           // where the pieces before the first end, if there are any
 	hasPast bool
 	left    int // how many edges there were when they were last merged
-	// ahead has, for each piece with gaps that is yet to be added, where the first gap starts in it or any later one.
+	// runs, if it is set, takes the pieces' gaps, and gives them back by where each run starts.
 	// Only a transpose's stripes need it, which all span the same time.
-	ahead []int64
+	runs    *shelf.Map[PackedGaps]
+	shelved int
 }
 
 // AddPage gives an empty tally the pieces of a page that want accepts. want must accept a child as Search's does,
@@ -63,35 +73,24 @@ func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) err
 		return err
 	}
 	*t = empty
-	if err := t.lookAhead(p, open, want); err != nil {
+	store := shelf.New(runsMemory, t.Scratch)
+	defer store.Close()
+	t.runs = new(shelf.NewMap[PackedGaps](store))
+	if err := t.addPage(p, open, want, whole); err != nil {
 		return err
 	}
-	return t.addPage(p, open, want, whole)
-}
-
-// errUnsettled stops a tally that has not looked ahead, once it holds too many gaps that a later stripe might lengthen.
-var errUnsettled = errors.New("the stripes have too many gaps to hold")
-
-func (t *Tally) lookAhead(p *Page, open Opener, want func(Totals) bool) error {
-	for piece, err := range p.Search(open, func(t Totals) bool { return t.Gapped && want(t) }) {
+	for _, run := range t.runs.All() {
+		gaps, err := run.Unpack()
 		if err != nil {
 			return err
 		}
-		t.ahead = append(t.ahead, slices.MinFunc(piece.Gaps, byStart).From)
+		t.addGaps(gaps[0].From, gaps, t.Within)
 	}
-	for i := len(t.ahead) - 2; i >= 0; i-- {
-		t.ahead[i] = min(t.ahead[i], t.ahead[i+1])
-	}
-	return nil
+	return store.Err()
 }
 
-// nextGap returns a sample before which no later gap begins, given one before which no later piece does.
-func (t *Tally) nextGap(from int64) int64 {
-	if len(t.ahead) == 0 {
-		return from
-	}
-	return max(from, t.ahead[0])
-}
+// errUnsettled stops a tally that does not sort its gaps, once it holds too many that a later stripe might lengthen.
+var errUnsettled = errors.New("the stripes have too many gaps to hold")
 
 func byStart(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) }
 
@@ -105,9 +104,9 @@ func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) err
 			return err
 		}
 		if c.Gapped {
-			t.settle(t.nextGap(c.From))
+			t.settle(c.From)
 		}
-		if t.canUse(below.Summary) && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List && t.ahead == nil) {
+		if t.canUse(below.Summary) && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List && t.runs == nil) {
 			t.addSummary(below.Summary)
 		} else if err := t.addPage(below, open, want, whole); err != nil {
 			return err
@@ -117,7 +116,7 @@ func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) err
 		if want(totalsOf(&p.Pieces[i])) {
 			t.addPiece(&p.Pieces[i])
 		}
-		if t.left > mergedAtOnce && t.ahead == nil && p.Pieces[i].Box.Stride > 0 {
+		if t.left > mergedAtOnce && p.Pieces[i].Box.Stride > 0 {
 			return errUnsettled
 		}
 	}
@@ -126,7 +125,7 @@ func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) err
 
 func (t *Tally) canUse(s *Summary) bool {
 	hasSplit := func(share Share) bool { return len(t.Groups.Parts(share.Group)) > 1 }
-	return s != nil && !s.Overcounts && !slices.ContainsFunc(s.Shares, hasSplit)
+	return s != nil && !s.Overcounts && t.left <= mergedAtOnce && !slices.ContainsFunc(s.Shares, hasSplit)
 }
 
 func (t *Tally) addShare(s Share) {
@@ -148,16 +147,27 @@ func (t *Tally) addSummary(s *Summary) {
 }
 
 func (t *Tally) addPiece(p *replica.Piece) {
-	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
-		t.settle(t.nextGap(p.Box.From))
-	}
-	if len(t.ahead) > 0 && len(p.Gaps) > 0 {
-		t.ahead = t.ahead[1:]
-	}
 	t.addShare(Share{t.Groups.Find(*p).Group, int64(p.Box.Streams), p.Size, p.Role})
 	span := t.Within
 	span.From, span.To = p.Box.From, min(p.Box.To, span.To)
-	t.sum.Edges, t.sum.LastFrom = signal.ClipGaps(t.sum.Edges, p.Gaps, span), p.Box.From
+	if t.sum.LastFrom = p.Box.From; t.runs == nil {
+		t.addGaps(p.Box.From, p.Gaps, span)
+		return
+	}
+	gaps := signal.ClipGaps(nil, p.Gaps, span)
+	slices.SortFunc(gaps, byStart)
+	for run := range slices.Chunk(gaps, runGaps) {
+		t.runs.Set(fmt.Sprintf("%016x%x", run[0].From, t.shelved), PackGaps(run))
+		t.shelved++
+	}
+}
+
+// addGaps adds the parts of some that lie in a box, given a sample before which no gap of these or any later ones starts.
+func (t *Tally) addGaps(from int64, gaps []signal.Gap, within signal.Box) {
+	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
+		t.settle(from)
+	}
+	t.sum.Edges = signal.ClipGaps(t.sum.Edges, gaps, within)
 }
 
 // settle counts the gaps that end before a sample, which no later piece can lengthen.

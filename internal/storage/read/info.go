@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// smallInfo is the bytes of pages beyond which Info waits for a turn. It may hold all the gaps of an earlier release's transpose at once.
+// smallInfo is the bytes of pages beyond which Info waits for a turn. It may then sort the gaps of a transpose's stripes.
 const smallInfo = 2 << 20
 
 // Info describes a version and its placement.
@@ -45,7 +45,7 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 	defer allowance.End()
 	for {
 		at := snap.current.Load()
-		tally := manifest.Tally{Within: snap.Range(0, snap.Samples), Groups: *at.groups, List: api.GapsInInfo}
+		tally := manifest.Tally{Within: snap.Range(0, snap.Samples), Groups: *at.groups, List: api.GapsInInfo, Scratch: snap.store.Files.RoomiestScratch}
 		open := func(file replica.Piece) (*manifest.Page, error) {
 			if err := allowance.Spend(ctx, int(file.Size)); err != nil {
 				return nil, err
