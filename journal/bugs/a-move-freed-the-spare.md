@@ -8,5 +8,8 @@
 - **Tried or left.** Keeping the spare alone would have undone a job's rebalance for a week, since jobs plan by the spare's nodes.
 - **Test.** `TestAMoveKeepsTheSpareForItsWeekButJobsGoByTheNewPlaces`.
 - **What it missed.** An append's spare continues the old stripes of its base, and any other code there made it due at once. Another model tester showed that. Now only stripes that must go do: see `TestAnAppendKeepsItsSpareThoughItsBaseHadAnotherCode`.
-- **Still open.** A drain that narrows the code still frees such a spare, once the new stripes are proven and whole. Its manifest lists the wide stripes, for which the cluster no longer has nodes.
-  A new holding could link its copies to the new base, but under other names, which no earlier backup knows. That was not built. `TestAnAppendKeepsItsSpareThroughANarrowerCode` is expected to fail.
+- **And then.** A drain that narrowed the code still freed such a spare, once the new stripes were proven and whole, since its manifest lists the wide ones. Now the janitor cuts the spare from them at that moment.
+  It gives up its parent, and keeps its own copies, their names and its date. Spares that continue each other are cut from the newest down, and none while a version continues it.
+- **Cost of the cut.** A backup from between the append and its seal no longer finds the earlier rows under that spare, as before, and takes up the stripes from lost+found.
+- **What else was weighed.** A new holding could link the copies to the new base, but the new stripes already name the old files, and a base that has been purged has no new holding. New pages under the old owner would race with the collector.
+- **Test.** `TestAnAppendKeepsItsSpareThroughANarrowerCode`, and the rest of `cut_spare_test.go`.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -68,7 +67,7 @@ func (in *Ingester) healSpare(ctx context.Context, v *version.Version, p replica
 	if err != nil {
 		return
 	}
-	for old, err := range (&manifest.Page{Children: spare.Tree}).During(in.versions.Opener(ctx, segment.Interactive, v.Groups), p.Box.From, p.Box.To) {
+	for old, err := range spare.During(in.versions.Opener(ctx, segment.Interactive, v.Groups), p.Box.From, p.Box.To) {
 		if err == nil && old.Stripe != nil && old.Box == p.Box && old.Sum == p.Sum {
 			_ = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, old, data) })
 		}

@@ -130,7 +130,8 @@ func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, w
 		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); errors.Is(err, errMoving) {
 			return nil
 		} else if err != nil {
-			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !errors.Is(err, errOpen) && !errors.Is(err, errUnasked) {
+			expected := errors.Is(err, errOpen) || errors.Is(err, errUnasked) || errors.Is(err, version.ErrSpareShared)
+			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !expected {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil

@@ -3,9 +3,9 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -85,18 +85,19 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 	if err != nil {
 		return false
 	}
-	trees := []*manifest.Page{f.of.All()}
+	open := f.versions.Opener(ctx, segment.Background, groups)
+	lists := []iter.Seq2[replica.Piece, error]{f.of.All().During(open, p.Box.From, p.Box.To)}
 	//guard:loss-spare f.of.HasSpare()
 	if f.of.HasSpare() {
 		spare, err := f.versions.Holding(ctx, f.of.Spare)
 		if err != nil {
 			return false
 		}
-		trees = append(trees, &manifest.Page{Children: spare.Tree})
+		lists = append(lists, spare.During(open, p.Box.From, p.Box.To))
 	}
 	isRows := false // and not a page or parity
-	for _, tree := range trees {
-		for old, err := range tree.During(f.versions.Opener(ctx, segment.Background, groups), p.Box.From, p.Box.To) {
+	for _, pieces := range lists {
+		for old, err := range pieces {
 			if err != nil {
 				return false
 			}
@@ -157,7 +158,7 @@ func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost repl
 	return k.versions.AskReseal(ctx, v.Name, version.HoldingID{Owner: lost.Copies[0].File.Owner})
 }
 
-// freeCrampedSpare gives up a spare that holds up a drain, if the version's stripes lack only rows that the spare lacks too.
+// freeCrampedSpare gives up the stripes of a spare that hold up a drain, if the version's own lack only rows that the spare lacks too.
 // Any other spare of such a version stays, for the sake of an old disk that may be put back.
 func (k *Keeper) freeCrampedSpare(ctx context.Context, v *version.Version) error {
 	spare, err := k.versions.StripesUnder(ctx, v.Spare)
@@ -166,7 +167,14 @@ func (k *Keeper) freeCrampedSpare(ctx context.Context, v *version.Version) error
 	}
 	former := &formerFiles{Keeper: k, of: v}
 	//guard:cramped-spare-whole k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
-	if err := k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse); err != nil {
+	showWhole := func() error { return k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse) }
+	if must, err := k.versions.MustCutSpare(ctx, &v.Record); err != nil {
+		return err
+	} else if must {
+		_, err = k.versions.CutSpare(ctx, v, showWhole)
+		return err
+	}
+	if err := showWhole(); err != nil {
 		return err
 	}
 	return k.versions.FreeSpareUnproven(ctx, v)

@@ -143,6 +143,32 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) er
 	if err != nil || !v.HasSpare() {
 		return err
 	}
+	if err := k.showChain(ctx, v, shown); err != nil {
+		return err
+	}
+	return k.versions.FreeSpare(ctx, v)
+}
+
+// cutSpares cuts the spare of a version that is proven, if it must be, and then each earlier one that was waiting for that.
+func (k *Keeper) cutSpares(ctx context.Context, ref signal.Ref) error {
+	shown := owners{}
+	for at := ref; ; {
+		v, err := k.versions.Load(ctx, at)
+		if err != nil {
+			return k.unlessPurged(ctx, at, err)
+		}
+		//guard:cut-after-proof v.IsUnproven()
+		if must, err := k.versions.MustCutSpare(ctx, &v.Record); err != nil || !must || v.IsUnproven() {
+			return err
+		}
+		if at, err = k.versions.CutSpare(ctx, v, func() error { return k.showChain(ctx, v, shown) }); err != nil {
+			return err
+		}
+	}
+}
+
+// showChain is showWhole for all the files of a version, but those of some owners. It adds the others to those.
+func (k *Keeper) showChain(ctx context.Context, v *version.Version, shown owners) error {
 	met := owners{}
 	unshown := func(p replica.Piece) bool {
 		met[p.Copies[0].File.Owner] = true
@@ -154,7 +180,7 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) er
 		return k.racedOr(ctx, v, err)
 	}
 	maps.Copy(shown, met)
-	return k.versions.FreeSpare(ctx, v)
+	return nil
 }
 
 // showWhole returns nil if each of some files of a version is as safe as it was made to be: a stripe has every member, and anything else

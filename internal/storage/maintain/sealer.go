@@ -71,8 +71,10 @@ func (s *sealer) markAll(ctx context.Context) error {
 		}
 		due := r.Sealable() && r.Seal == nil && !r.Dropped && !now.Best().IsCopies()
 		if !due && now.CrampsAny() {
-			has, err := s.versions.StripesOf(ctx, r)
-			if due = has.MustGo(now.Room) || errors.Is(err, version.ErrRaced); err != nil && !due {
+			has, unread := s.versions.StripesOf(ctx, r)
+			uncut, err := s.versions.MustCutSpare(ctx, r)
+			err = cmp.Or(unread, err)
+			if due = has.MustGo(now.Room) || uncut || errors.Is(err, version.ErrRaced); err != nil && !due {
 				return err
 			}
 		}
@@ -122,7 +124,9 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 		return s.choose(v, has)
 	})
 	if err == nil || errors.Is(err, errEnough) {
-		err = s.prove(ctx, ref)
+		if err = s.prove(ctx, ref); err == nil {
+			err = s.cutSpares(ctx, ref)
+		}
 	} else if errors.Is(err, errUnasked) && unproven {
 		err = cmp.Or(s.prove(ctx, ref), err)
 	}

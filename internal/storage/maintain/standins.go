@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -21,7 +20,7 @@ import (
 type standIns struct {
 	*Keeper
 	of    *version.Version
-	trees []*manifest.Page // nil until they are needed
+	trees []*version.Holding // nil until they are needed
 }
 
 // readTrees finds the holdings of the version's name that no other of them continues.
@@ -44,9 +43,7 @@ func (s *standIns) readTrees(ctx context.Context) error {
 	for _, held := range maps.Clone(all) {
 		delete(all, held.Parent)
 	}
-	for _, held := range all {
-		s.trees = append(s.trees, &manifest.Page{Children: held.Tree})
-	}
+	s.trees = slices.Collect(maps.Values(all))
 	return nil
 }
 

@@ -467,7 +467,7 @@ func TestTheSpareOfAnAppendDoesNotKeepStripesThatAreTooWide(t *testing.T) {
 	for node := 11; node < 14; node++ {
 		c.drain(node)
 	}
-	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), second(c.safe(11, 12, 13))) })
+	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, true), second(c.safe(11, 12, 13))) })
 	c.must(c.reads("x", whole))
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -30,17 +29,6 @@ func TestAnAppendKeepsItsSpareThoughItsBaseHadAnotherCode(t *testing.T) {
 	c.heard(8, member.Active)
 	c.append()
 	c.must(errors.Join(c.sealing("x", false)(c.ctx), c.isSealed("x", narrow, true), c.keepsSpare("x@1"), c.keepsSpare("x")))
-}
-
-func TestAnAppendKeepsItsSpareThroughANarrowerCode(t *testing.T) {
-	c := newChain(t, 8)
-	c.inThreeRacks()
-	c.must(c.sealing("x", false)(c.ctx))
-	c.append()
-	c.must(c.sealing("x", false)(c.ctx))
-	c.drain(7)
-	c.must(errors.Join(c.sealing("x", false)(c.ctx), c.keepsSpare("x@1")))
-	knownbug.Expect(t, "A drain that narrows the code can free an append's spare early", c.keepsSpare("x"))
 }
 
 func TestTheStaleNoticeOfANodeThatHasJustStartedFreesNoSpare(t *testing.T) {

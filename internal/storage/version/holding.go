@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -36,6 +37,8 @@ type Holding struct {
 	Refs int `json:"refs"`
 	// Parent is the holding of the version that an append continues, or of what a job's results have in common.
 	Parent HoldingID `json:"parent,omitzero"`
+	// CutAt is set in a spare that has given up its parent. Its tree still lists the samples before that, but their files have gone.
+	CutAt int64 `json:"cut_at,omitempty"`
 	// OnSegments is the version's, for the repair of its groups.
 	OnSegments []int `json:"on_segments,omitempty"`
 	// Code is that of its stripes, if all the rows that it lists are in some.
@@ -118,6 +121,11 @@ func (h *Holding) Keeps(name segment.Name) bool {
 
 // Totals adds up the pieces in its tree, with those of its parents.
 func (h *Holding) Totals() manifest.Totals { return (&manifest.Page{Children: h.Tree}).Totals() }
+
+// During yields the pieces that it or its parents keep, whose span of time meets [from, to).
+func (h *Holding) During(open manifest.Opener, from, to int64) iter.Seq2[replica.Piece, error] {
+	return (&manifest.Page{Children: h.Tree}).Search(open, func(t manifest.Totals) bool { return max(t.From, h.CutAt) < to && t.To > max(from, h.CutAt) })
+}
 
 // Put saves the holding.
 func (h *Holding) Put() catalog.Op { return catalog.PutJSON(h.ID.key(holdingPrefix), h) }

@@ -82,7 +82,8 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 		return err
 	}
 	//guard:mover-base-held w.base.Refs == 0
-	if w.base.Refs == 0 {
+	//guard:mover-base-uncut w.base.CutAt > 0
+	if w.base.Refs == 0 || w.base.CutAt > 0 {
 		return ErrRaced
 	}
 	if !w.Code.IsCopies() && w.base.Code != w.Code {

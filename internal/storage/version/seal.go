@@ -20,7 +20,7 @@ import (
 )
 
 // A seal gives a version a holding of stripes, and the version keeps its reference to the old one, which is then its spare.
-// That stays an ordinary holding, so it is repaired and drained as before, and a backup from before the seal finds it whole.
+// That stays an ordinary holding, so it is repaired and drained as before, and a backup from before the seal finds it whole, unless it has been cut (cut.go).
 //
 // Invariants:
 //  1. A spare is freed only once every stripe of its version is proven and whole, or when nothing needs those any more.
@@ -142,9 +142,7 @@ func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *
 	//guard:move-holding held.Same
 	conds, ops := []catalog.Cond{old.Same, held.Same}, []catalog.Op{with}
 	if !w.Code.IsCopies() {
-		if err := w.chooseSpare(ctx, &old.Record); err != nil {
-			return err
-		}
+		w.chooseSpare(&old.Record)
 	}
 	if w.spare == held.ID {
 		ops = append(ops, held.Put())
@@ -179,7 +177,7 @@ func (w *Mover) SpareFor(old *Record) HoldingID {
 }
 
 // chooseSpare settles the spare of the stripes that replace a version's files, and how long that stays.
-func (w *Mover) chooseSpare(ctx context.Context, old *Record) error {
+func (w *Mover) chooseSpare(old *Record) {
 	now := w.store.Clock.Now()
 	w.seal = &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: now.Add(spareTime)}
 	if w.SpareFor(old) == old.Spare {
@@ -187,11 +185,6 @@ func (w *Mover) chooseSpare(ctx context.Context, old *Record) error {
 	} else if old.Seal != nil || w.TakesUp { // older stripes, or the remains of copies, speed no job
 		w.seal.SpareUntil = now
 	}
-	kept, err := w.store.StripesUnder(ctx, w.spare)
-	if kept.MustGo(w.store.RoomForStripes()) { // they would hold up a drain, or lack files for ever
-		w.seal.SpareUntil = now
-	}
-	return err
 }
 
 // Prove runs a proof of all the stripes of a sealed version, and records its success.
@@ -210,9 +203,13 @@ func (s *Store) Prove(ctx context.Context, v *Version, proof func() error) error
 	if v.HasSpare() {
 		ops = append(ops, catalog.Put(spareKey(next), nil))
 	}
-	// The mark also asks for narrower stripes. If it may mean that, it is left for the janitor.
+	uncut, err := s.MustCutSpare(ctx, &v.Record)
+	if err != nil {
+		return err
+	}
+	// The mark also asks for narrower stripes, or for a cut of the spare. If it may mean that, it is left for the janitor.
 	//guard:prove-keeps-cramped !s.RoomForStripes().Cramps(v.Code()) => true
-	if !s.RoomForStripes().Cramps(v.Code()) {
+	if !uncut && !s.RoomForStripes().Cramps(v.Code()) {
 		//guard:prove-mark mark.Same()
 		if err := s.Commit(ctx, append(conds, mark.Same()), append(ops, catalog.Delete(mark.Key))...); !errors.Is(err, ErrRaced) {
 			return err
