@@ -136,7 +136,7 @@ func TestPartialStripesThatOnlyAnAppendHasAreSealedAfresh(t *testing.T) {
 	c.purge("x@1")
 	c.must(c.stores[0].Tidy(c.ctx))
 	c.upgrade()
-	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, false), c.settled()) })
+	c.run().soon(func() error { return errors.Join(c.isSealed("x", narrow, true), c.settled()) })
 	c.must(errors.Join(c.survives("x", 2), c.reads("x", c.whole)))
 }
 
