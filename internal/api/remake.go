@@ -15,7 +15,7 @@ import (
 )
 
 // RemakeRequest returns the request that makes a result again, to be kept for as long. It refuses if describe shows that
-// a source is no longer what it was made from, as when the result was loaded from another cluster's dump.
+// a source is no longer what it was made from, as when the result was loaded from another cluster's dump. It describes each source once, the input first.
 func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRequest, error) {
 	made := s.Made
 	if made == nil {
@@ -27,7 +27,11 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 		r.Response, checksums[made.Response] = made.Response.String(), made.ResponseChecksum
 	}
 	sources := map[signal.Ref]*Signal{}
-	for ref, was := range checksums {
+	for _, ref := range []signal.Ref{made.Input, made.Response} {
+		was, isSource := checksums[ref]
+		if !isSource || sources[ref] != nil {
+			continue
+		}
 		now, err := describe(ref)
 		if err != nil {
 			return JobRequest{}, fmt.Errorf("%s can't be made again without %s: %w", s.Ref(), ref, err)

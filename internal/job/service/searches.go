@@ -41,15 +41,17 @@ func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input sig
 
 // RemakeRequest is the result's own. That works the job out again, and so waits for a turn to plan it.
 func (s *Service) RemakeRequest(ctx context.Context, result *api.Signal, describe func(signal.Ref) (api.Signal, error)) (api.JobRequest, error) {
-	if made := result.Made; made != nil {
-		// An input that can't be described is refused below, with the cause.
-		if input, err := describe(made.Input); err == nil {
-			planned, err := s.awaitPlanning(ctx, made.Request.Args, input.Meta)
-			if err != nil {
-				return api.JobRequest{}, err
-			}
-			defer planned()
+	planned := func() {}
+	defer func() { planned() }()
+	return result.RemakeRequest(func(source signal.Ref) (api.Signal, error) {
+		sig, err := describe(source)
+		if err != nil || source != result.Made.Input {
+			return sig, err
 		}
-	}
-	return result.RemakeRequest(describe)
+		done, err := s.awaitPlanning(ctx, result.Made.Request.Args, sig.Meta)
+		if err == nil {
+			planned = done
+		}
+		return sig, err
+	})
 }

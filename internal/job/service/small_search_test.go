@@ -45,9 +45,11 @@ func TestFoldsOfMillionsOfTurnsArePlannedOneAtATime(t *testing.T) {
 
 func TestTheRequestToRemakeAFoldOfMillionsOfTurnsWaitsItsTurn(t *testing.T) {
 	s := &Service{planning: semaphore.NewWeighted(planningTurns)}
-	fold := &api.Signal{Made: &api.Provenance{Request: api.JobRequest{Args: recipe.Args{Period: 1e-3, Turns: 1}}}}
-	alone := false
-	_, err := s.RemakeRequest(t.Context(), fold, func(signal.Ref) (api.Signal, error) {
+	made := &api.Provenance{Release: "0.3.0", Input: signal.Ref{Name: "raw", Version: 1}, Response: signal.Ref{Name: "h", Version: 1}}
+	made.Request.Args = recipe.Args{Period: 1e-3, Turns: 1}
+	alone, described := false, 0
+	_, err := s.RemakeRequest(t.Context(), &api.Signal{Made: made}, func(signal.Ref) (api.Signal, error) {
+		described++
 		if alone = !s.planning.TryAcquire(1); !alone {
 			s.planning.Release(1)
 		}
@@ -55,5 +57,8 @@ func TestTheRequestToRemakeAFoldOfMillionsOfTurnsWaitsItsTurn(t *testing.T) {
 	})
 	if err != nil || !alone || !s.planning.TryAcquire(planningTurns) {
 		t.Errorf("it ended with %v, and was worked out alone: %v; or it kept its turn", err, alone)
+	}
+	if described != 2 {
+		t.Errorf("its two sources were described %d times", described)
 	}
 }
