@@ -20,8 +20,8 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 	if !strings.Contains(o.path, api.InputName) {
 		return errs.Invalid.Errorf("every result would be written to %s: put %s in that to stand for its name", o.path, api.InputName)
 	}
-	found, err := listAll(ctx, c, client.ListRequest{Versions: true, Where: client.Where{Label: o.label, Owner: c.User()}})
-	found = slices.DeleteFunc(found, func(s client.Signal) bool { return cmp.Or(s.Maker, c.User()) != c.User() })
+	found, err := listAll(ctx, c, client.ListRequest{Versions: true, Where: client.Where{Label: o.label}})
+	found = slices.DeleteFunc(found, func(s client.Signal) bool { return s.LabelUser(cmp.Or(s.Maker, s.Owner)) != c.User() })
 	if err != nil || len(found) == 0 {
 		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), o.label))
 	}

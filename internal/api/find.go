@@ -110,6 +110,14 @@ func (w Where) Compile() (func(*Signal) bool, error) {
 	}, failure
 }
 
+// LabelUser returns the user whose label a result has, given its maker. That is nobody once it has changed hands.
+func (s *Signal) LabelUser(maker string) string {
+	if maker != s.Owner {
+		return ""
+	}
+	return cmp.Or(s.LabelledBy, maker)
+}
+
 // Label returns that of the job which made the version, if any.
 func (s *Signal) Label() string {
 	if s.Made == nil {

@@ -49,6 +49,8 @@ type Signal struct {
 	Maker string `json:"maker,omitempty"`
 	// RunBy is the administrator who made a result or a join under another user's name, if one did.
 	RunBy string `json:"run_by,omitempty"`
+	// LabelledBy is the administrator whose label such a result has. It is empty if the label is its maker's, as one that a remake kept is.
+	LabelledBy string `json:"labelled_by,omitempty"`
 	// Seal is nil unless its rows are in stripes.
 	Seal *Seal `json:"seal,omitempty"`
 	// Withheld marks the description of a private result that is ForOutsiders. It is never stored.

@@ -41,10 +41,10 @@ func unloadable(snapshot *read.Snapshot, cause error) error {
 // headOf returns the head of a version's dump, or why a load would refuse it.
 func headOf(snapshot *read.Snapshot, cluster string) (dump.Head, error) {
 	head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, IDs: snapshot.IDs, Original: snapshot.Original, Cluster: cluster, Release: api.Release}
-	head.Signal.Seal = nil                      // which says only how this cluster keeps it now
-	head.Signal.Bins = max(0, head.Signal.Bins) // earlier releases took any number
-	head.Signal.RunBy = ""                      // no load keeps it, and earlier releases would refuse it
-	head.Signal.Members = nil                   // an amendment's dump has the rows themselves
+	head.Signal.Seal = nil                             // which says only how this cluster keeps it now
+	head.Signal.Bins = max(0, head.Signal.Bins)        // earlier releases took any number
+	head.Signal.RunBy, head.Signal.LabelledBy = "", "" // no load keeps them, and earlier releases would refuse them
+	head.Signal.Members = nil                          // an amendment's dump has the rows themselves
 	if in := snapshot.Ingest; in != nil {
 		head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}
 	}

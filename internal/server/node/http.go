@@ -46,7 +46,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal))
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
 	s.forUsers("POST /v1/seal", withBody(s.store.Seal))
-	s.forUsers("POST /v1/ingest", urgently(withBody(asIngestStep(s.store.BeginIngest))))
+	s.forUsers("POST /v1/ingest", urgently(s.beginIngest))
 	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch))
 	s.forUsers("POST /v1/ingest/close", withBody(asIngestStep(s.store.CloseIngest)))
 	s.forUsers("GET /v1/dump", s.listDump)

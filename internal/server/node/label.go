@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// dropResults removes what the caller's jobs with a label have made, as far as that is still the caller's.
+// dropResults removes what the caller's jobs with a label have made, as far as that has not changed hands.
 func (s *services) dropResults(c *call) (any, error) {
 	label := c.query.Get("label")
 	if label == "" {
@@ -30,7 +30,7 @@ func (s *services) dropResults(c *call) (any, error) {
 	} else if len(active) > 0 {
 		return nil, errs.Conflict.Errorf("%d jobs with this label have not ended, so nothing is dropped: see `chirpdb jobs --label %s`, with --wait or --cancel", len(active), label)
 	}
-	refs, err := s.resultsOf(seen, c.caller.Name, label)
+	refs, err := s.resultsOf(seen, c, label)
 	if err != nil {
 		return nil, err
 	}
@@ -46,20 +46,20 @@ func (s *services) dropResults(c *call) (any, error) {
 	return reply, s.store.DropTogether(c.ctx, c.caller, doomed, outcome...)
 }
 
-func (s *services) resultsOf(ctx context.Context, user, label string) ([]signal.Ref, error) {
-	refs := []signal.Ref{}
+func (s *services) resultsOf(ctx context.Context, c *call, label string) ([]signal.Ref, error) {
+	refs, user := []signal.Ref{}, c.caller.Name
 	for request := (api.ListRequest{Versions: true}); ; {
 		page, err := s.store.List(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		for _, sig := range page.Signals {
-			if sig.Owner != user || sig.Label() != label {
+			if sig.Label() != label || sig.Owner != user && (sig.LabelledBy != user || !c.caller.Admin || c.mayBeEarlierCommand()) {
 				continue
 			}
 			if maker, err := s.makerOf(ctx, sig); err != nil {
 				return nil, err
-			} else if maker == user {
+			} else if sig.LabelUser(maker) == user {
 				refs = append(refs, sig.Ref())
 			}
 		}

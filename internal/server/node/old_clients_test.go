@@ -27,7 +27,7 @@ func TestOnlyAnOlderCommandIsRefusedWhatItWouldGetWrong(t *testing.T) {
 		if err := c.checkCanTime(profile(2.05)); (err == nil) != client.times || c.checkCanTime(profile(1.5)) != nil {
 			t.Errorf("%s, reading a profile, gets %v", name, err)
 		}
-		if c.savesOnlyKnownBackups() == client.savesAny {
+		if c.mayBeEarlierCommand() == client.savesAny {
 			t.Errorf("%s gets the wrong form of backup", name)
 		}
 	}

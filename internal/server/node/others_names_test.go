@@ -2,21 +2,24 @@ package node_test
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 func TestResultsUnderOtherNames(t *testing.T) {
 	c, ctx := clustertest.Start(t, 3, 1), t.Context()
-	annClient, eveClient := c.User("ann"), c.User("eve")
+	annClient := c.User("ann")
+	c.User("eve")
 	ingestSpike(t, annClient, "spike", 1, "2020-01-01T00:00:00Z")
 	ann, eve := newPerson(t, c, "ann", owners, 0), newPerson(t, c, "eve", users, 2)
 	must(ann.sql.Exec(ctx, "ALTER SIGNAL spike SET (project = none)"))
@@ -27,40 +30,89 @@ func TestResultsUnderOtherNames(t *testing.T) {
 	}
 
 	t.Run("a private load leads no outsider to its DM", func(t *testing.T) {
-		leak := func(made, loaded string) error {
-			dedisperse(made)
+		load := func(dumped, name string) {
 			var dump bytes.Buffer
-			must(annClient.Dump(ctx, made, &dump, nil))
-			must(annClient.Drop(ctx, made))
-			must(annClient.Load(ctx, &dump, client.LoadOptions{Name: loaded}, nil))
-			must(annClient.Set(ctx, client.SetRequest{Signal: loaded, Project: new(api.OwnerOnly)}))
-			if by := must(eveClient.Info(ctx, loaded)).Made; by != nil && by.Job != "" {
-				if _, job, _ := eve.request(t, "GET", "/v1/jobs/"+by.Job, ""); strings.Contains(job, dm) {
-					return fmt.Errorf("%s names a job that shows eve its DM", loaded)
+			must(annClient.Dump(ctx, dumped, &dump, nil))
+			must(annClient.Drop(ctx, dumped))
+			must(annClient.Load(ctx, &dump, client.LoadOptions{Name: name}, nil))
+		}
+		for _, names := range [][]string{{"same", "same"}, {"burst", "again"}, {"first", "second", "third"}} {
+			job, last := dedisperse(names[0]).Made.Job, names[len(names)-1]
+			for i, name := range names[1:] {
+				load(names[i], name)
+			}
+			expect := func(shown bool) {
+				t.Helper()
+				if _, reply, _ := eve.request(t, "GET", "/v1/jobs/"+job, ""); strings.Contains(reply, dm) != shown {
+					t.Errorf("after the loads %v, eve is to see the DM: %v, and gets %s", names, shown, reply)
 				}
 			}
-			return nil
+			expect(true)
+			must(annClient.Set(ctx, client.SetRequest{Signal: last, Project: new(api.OwnerOnly)}))
+			expect(false)
+			must(annClient.Set(ctx, client.SetRequest{Signal: last, Project: new(api.NoProject)}))
+			expect(true)
 		}
-		must(0, leak("same", "same"))
-		knownbug.Expect(t, "A result that is loaded under another name and made private leaves its job public", leak("burst", "again"))
+	})
+
+	t.Run("an earlier command may not store what may be a private export", func(t *testing.T) {
+		// begin follows every release's command, and has a later one learn its catalog from the first reply.
+		begin := func(p person, learns bool, name, more string) (status int) {
+			origin := ""
+			for last := int64(0); ; {
+				body := fmt.Sprintf(`{"name": %q, "source": "s", "last": %d, "meta": {"kind": "voltage", "nchan": 1, "npol": 1, "sample_rate_hz": 1, "coding": %s}`, name, last, more)
+				request := must(http.NewRequestWithContext(ctx, "POST", "https://"+string(p.http.address)+"/v1/ingest", strings.NewReader(body)))
+				request.Header = http.Header{"Chirpdb-Call": {rand.Text()}, "Chirpdb-Origin": {origin}}
+				reply := must(p.http.Do(request))
+				var begun api.Ingest
+				must(0, errors.Join(json.NewDecoder(reply.Body).Decode(&begun), reply.Body.Close()))
+				if reply.StatusCode != http.StatusOK || begun.Version != 0 {
+					return reply.StatusCode
+				}
+				if last = begun.Last; learns {
+					origin = reply.Header.Get("Chirpdb-Origin")
+				}
+			}
+		}
+		const floats = `{"bits": 32}}`
+		must(annClient.Set(ctx, client.SetRequest{Signal: dedisperse("secret").Name, Project: new(api.OwnerOnly)}))
+		if status := begin(ann, false, "export", floats); status != http.StatusBadRequest {
+			t.Errorf("it gets %d", status)
+		}
+		for name, status := range map[string]int{
+			"a later command":              begin(ann, true, "later", floats),
+			"a user with nothing private":  begin(eve, false, "eves", floats),
+			"a recording of 8 bits":        begin(ann, false, "bytes", `{"bits": 8}}`),
+			"an ingest that has a project": begin(ann, false, "chosen", floats+`, "project": "none"`),
+			"a header that has one":        begin(ann, false, "marked", `{"bits": 32}, "header": {"CHIRPDB_PROJECT": "@owner"}}`),
+		} {
+			if status != http.StatusOK {
+				t.Errorf("%s gets %d", name, status)
+			}
+		}
 	})
 
 	t.Run("an administrator's label covers what its job made", func(t *testing.T) {
 		admin, request := c.Client(), dedisperse("hers").Made.Request
-		request.Key, request.Label = "", "night"
-		for _, request.Into = range []string{"hers", "his"} {
-			must(admin.Run(ctx, request, nil))
+		run := func(by *client.Client, into string) client.Ref {
+			request.Key, request.Label, request.Into = "", "night", into
+			must(by.Run(ctx, request, nil))
+			return must(by.Info(ctx, into)).Ref()
 		}
-		hers, his := must(admin.Info(ctx, "hers@2")).Ref(), must(admin.Info(ctx, "his")).Ref()
-		dropped := must(admin.DropLabel(ctx, request.Label))
-		if !slices.Contains(dropped, his) {
-			t.Fatalf("the label dropped %v, and not %s", dropped, his)
+		admins := []client.Ref{run(admin, "hers"), run(admin, "hers"), run(admin, "his")}
+		anns := []client.Ref{run(annClient, "remade"), run(admin, "remade")} // as a remake keeps her label
+		must(annClient.Drop(ctx, anns[0].String()))
+		if dropped := must(admin.DropLabel(ctx, "night")); !slices.Equal(dropped, admins) {
+			t.Errorf("his label dropped %v, and not %v", dropped, admins)
+		}
+		run(admin, "hers")
+		if dropped := must(annClient.DropLabel(ctx, "night")); !slices.Equal(dropped, anns[1:]) {
+			t.Errorf("her label dropped %v, and not %v", dropped, anns[1:])
 		}
 		must(annClient.Info(ctx, "hers@1"))
-		var broken error
-		if !slices.Contains(dropped, hers) {
-			broken = errors.New("the label left the version that its job added to ann's result")
+		must(annClient.Set(ctx, client.SetRequest{Signal: "hers", Owner: "eve"}))
+		if dropped := must(admin.DropLabel(ctx, "night")); len(dropped) > 0 {
+			t.Errorf("his label dropped %v, which has changed hands", dropped)
 		}
-		knownbug.Expect(t, "An administrator's label misses results that went under another user's name", broken)
 	})
 }

@@ -26,6 +26,8 @@ type Changes struct {
 		last    int64
 		// named has its IDs by the names under which they began.
 		named map[string][]string
+		// loads has the IDs that are a LoadOf each.
+		loads map[string][]string
 		// suspected has the IDs of its suspects.
 		suspected []string
 		suspects  suspects
@@ -35,7 +37,7 @@ type Changes struct {
 // NewChanges returns an empty copy, without a call.
 func NewChanges(c *catalog.Catalog) *Changes {
 	log := &Changes{catalog: c, loading: make(chan struct{}, 1)}
-	log.mu.records, log.mu.named = records{}, map[string][]string{}
+	log.mu.records, log.mu.named, log.mu.loads = records{}, map[string][]string{}, map[string][]string{}
 	return log
 }
 
@@ -73,6 +75,9 @@ func (log *Changes) reach(ctx context.Context, number int64) error {
 	for _, r := range later {
 		if name := NameOf(r.Signal); !log.mu.records[r.Signal].Known() {
 			log.mu.named[name] = append(log.mu.named[name], r.Signal)
+			if r.LoadOf != "" {
+				log.mu.loads[r.LoadOf] = append(log.mu.loads[r.LoadOf], r.Signal)
+			}
 		}
 		if r.Suspect && !log.mu.records[r.Signal].Suspect {
 			log.mu.suspected = append(log.mu.suspected, r.Signal)
@@ -105,6 +110,22 @@ func (log *Changes) Apply(ids []string, repeated []api.Embargo) (embargoes []api
 		}
 	}
 	return embargoes, latest
+}
+
+// loadsOf returns the IDs of the signals that are loads of a job's results, or of such loads.
+func (log *Changes) loadsOf(job api.Job) (ids []string) {
+	log.mu.RLock()
+	defer log.mu.RUnlock()
+	for _, id := range job.Signals {
+		isResult := func(r api.JobResult) bool { return r.Signal == NameOf(id) }
+		if loads := log.mu.loads[id]; len(loads) > 0 && slices.ContainsFunc(job.Results, isResult) {
+			ids = append(ids, loads...)
+		}
+	}
+	for i := 0; i < len(ids); i++ { // a load is newer than its original, so there is no cycle
+		ids = append(ids, log.mu.loads[ids[i]]...)
+	}
+	return ids
 }
 
 // Named returns the embargoes that the copy has for any signal that has had a name.

@@ -93,7 +93,7 @@ func (e *Edit) Create(terms api.Embargo) {
 // Put changes a record that Get has read, or makes one, and logs it.
 func (e *Edit) Put(r Record) {
 	was := e.records.present(r.Signal)
-	r.Change, r.Doubt, r.ChosenAt = was.Change, was.Doubt, 0
+	r.Change, r.Doubt, r.ChosenAt, r.LoadOf = was.Change, was.Doubt, 0, cmp.Or(was.LoadOf, r.LoadOf)
 	if (r.Untraced || r.Suspect) && r.chosen().Equal(was.chosen()) && (r.Untraced || r.Access == was.Access) {
 		r.ChosenAt = e.records.chosenAt(r.Signal)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // A family is an original and its copies from the trash or lost+found. Each has its own ID, so that its results stay with it
@@ -70,6 +71,22 @@ func (e *Edit) join(terms api.Embargo, kin Record) Record {
 	}
 	e.Put(r)
 	return r
+}
+
+// fetchFamily fetches a family's members, and returns their IDs. It reads the whole log, in which joining has put each of them.
+func (e *Edit) fetchFamily(ctx context.Context, family string) (ids []string, _ error) {
+	if family == "" {
+		return nil, nil
+	}
+	for entry, err := range e.catalog.All(ctx, changePrefix, catalog.ListOptions{}) {
+		var r Record
+		if err := cmp.Or(err, entry.Decode(&r)); err != nil {
+			return nil, err
+		} else if r.Family == family {
+			ids = append(ids, r.Signal)
+		}
+	}
+	return ids, e.fetch(ctx, ids)
 }
 
 // Claim is what a version's top page or dump says of its signal. It may be out of date.

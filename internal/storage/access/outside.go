@@ -39,12 +39,37 @@ func (r Record) Duplicated(outside api.Embargo, now time.Time) api.Access {
 	return outside.Access
 }
 
-// Tighten has a record that Get has read heed an embargo from outside.
-func (e *Edit) Tighten(r Record, outside api.Embargo, now time.Time) {
-	if heeded := r.heeding(outside, now); heeded != r.Access {
-		r.Access = heeded
-		e.Put(r)
+// Tighten has a signal heed an embargo that its owner brings from outside, and its family too, since the forgotten change was theirs as well.
+// Each member heeds it by itself, because one record for all could loosen a copy from lost+found.
+func (e *Edit) Tighten(ctx context.Context, r Record, outside api.Embargo, now time.Time) error {
+	if !r.Known() || r.heeding(outside, now) == r.Access {
+		return nil
 	}
+	kin, err := e.fetchFamily(ctx, r.Family)
+	if err != nil {
+		return err
+	}
+	for _, id := range append(kin, r.Signal) {
+		if member := e.present(id); member.heeding(outside, now) == member.Access {
+			continue
+		}
+		member, err := e.Get(ctx, id)
+		if err != nil {
+			return err
+		}
+		member.Access = member.heeding(outside, now)
+		e.Put(member)
+	}
+	return nil
+}
+
+// TightenOriginal is Tighten for the original of a copy whose own record a restore has lost.
+func (e *Edit) TightenOriginal(ctx context.Context, of Claim, outside api.Embargo, now time.Time) error {
+	original, err := e.Get(ctx, of.Original)
+	if err != nil || original.Owner != of.Owner || outside.Project == foundProject { // which no set gives
+		return err
+	}
+	return e.Tighten(ctx, original, outside, now)
 }
 
 // Supplement gives a new ID to each embargo from outside that its signal's record falls short of, and returns those IDs.

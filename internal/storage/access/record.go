@@ -28,6 +28,8 @@ type Record struct {
 	Family string `json:"family,omitempty"`
 	// Withheld is the ID of a record by which an upgrade keeps the signal private. It is in the signal's family, and goes with it in a gift.
 	Withheld string `json:"withheld,omitempty"`
+	// LoadOf is the ID of the result whose dump its owner loaded to begin this signal. It never changes.
+	LoadOf string `json:"load_of,omitempty"`
 	// Gift is the last change of owner, if there has been one.
 	Gift Gift `json:"gift,omitzero"`
 	// Change is the number of its entry in the log, or 0 if it has none.

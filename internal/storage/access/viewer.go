@@ -140,7 +140,7 @@ func (v *Viewer) Job(ctx context.Context, job api.Job) api.Job {
 	return job
 }
 
-// admitsToJob applies the terms that a job's inputs had at its submission, and every change since to those and to its results'.
+// admitsToJob applies the terms that a job's inputs had at its submission, and every change since to those, to its results' and to their loads'.
 func (v *Viewer) admitsToJob(ctx context.Context, job api.Job) (_ bool, err error) {
 	if v.caller.Owns(job.User) {
 		return true, nil
@@ -153,7 +153,7 @@ func (v *Viewer) admitsToJob(ctx context.Context, job api.Job) (_ bool, err erro
 	if v.present.Closed || len(job.Signals) == 0 && v.present.EverPrivate { // an earlier release did not record them
 		return false, err
 	}
-	embargoes, _ := v.present.Changes.Apply(job.Signals, nil)
+	embargoes, _ := v.present.Changes.Apply(append(v.present.Changes.loadsOf(job), job.Signals...), nil)
 	for _, result := range job.Results {
 		if result.Version == 0 { // it has no ID until its commit
 			embargoes = append(embargoes, v.present.Changes.Named(result.Signal)...)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -62,6 +64,15 @@ func CheckHead(h dump.Head, name string) error {
 	return dump.Damaged("it does not describe the search that made it")
 }
 
+// passedOn reports whether a dump may be of a result that its cluster did not make. A load from elsewhere has no maker, and only IDs of its own name.
+func passedOn(h dump.Head) bool {
+	sig := h.Signal
+	return sig.Made != nil && sig.Maker == "" && !slices.ContainsFunc(h.IDs, func(id string) bool {
+		name := access.NameOf(id)
+		return name == sig.Made.Input.Name && name != sig.Name
+	})
+}
+
 // BeginLoad reads the first two lines of a dump, and opens a load for its pieces.
 func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.LoadOptions, body io.Reader) (api.Load, error) {
 	s := in.versions
@@ -75,7 +86,7 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 		return api.Load{}, err
 	}
 	if v.LoadedFrom.Ref = h.Signal.Ref(); h.Cluster != in.Cluster {
-		v.LoadedFrom.Cluster = h.Cluster
+		v.LoadedFrom.Cluster, v.LoadedFrom.PassedOn = h.Cluster, passedOn(h)
 	}
 	holder := ""
 	if !caller.Admin {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestAnOldResultKnowsItsInputThroughALoad(t *testing.T) {
@@ -57,5 +57,35 @@ func TestAnOldResultKnowsItsInputThroughAThirdCluster(t *testing.T) {
 	}
 	v, err := c.stores[0].Resolve(c.ctx, "result")
 	c.must(err)
-	knownbug.Expect(t, "An old result can still be remade from an older amendment of its input", errIf(c.stores[0].CheckInputsLoaded(c.ctx, &v.Record) == nil))
+	c.refused(errs.Conflict, c.stores[0].CheckInputsLoaded(c.ctx, &v.Record))
+
+	for _, name := range []string{"raw", "result"} { // as an earlier release left its loads
+		v, err = between.stores[0].Resolve(c.ctx, name)
+		c.must(err)
+		v.LoadedFrom = version.Dumped{}
+		between.commit(v.Put())
+	}
+	c.refused(errs.Conflict, between.stores[0].CheckInputsLoaded(c.ctx, &v.Record))
+}
+
+func TestAnOldResultWithNoMakerKnowsItsInputByItsID(t *testing.T) {
+	t.Parallel()
+	home, c := newCluster(t, 2).withProjects(), newCluster(t, 2).withProjects()
+	home.ingestTo("raw", "")
+	home.derive("result", "raw")
+	v, err := home.stores[0].Resolve(c.ctx, "result")
+	c.must(err)
+	v.Maker, v.Made = "", &api.Provenance{Input: signal.Ref{Name: "raw", Version: 1}}
+	v.Made.Request.Band = "1400:1404"
+	home.commit(v.Put())
+	c.must(home.stores[0].CheckInputsLoaded(c.ctx, &v.Record))
+
+	for _, name := range []string{"raw", "result"} {
+		head, pieces := home.dumpHere(name)
+		head.Cluster = "home"
+		c.loadWith(ann, api.LoadOptions{}, head, pieces)
+	}
+	v, err = c.stores[0].Resolve(c.ctx, "result")
+	c.must(err)
+	c.must(c.stores[0].CheckInputsLoaded(c.ctx, &v.Record))
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -179,6 +180,40 @@ func TestADumpBindsItsSignalUnlessASetCameLater(t *testing.T) {
 		c.erase("raw")
 		c.must(load(ann))
 		c.expectReaders(eve, map[string]bool{"raw": true})
+	}
+}
+
+func TestAPrivateDumpBindsItsOriginalsResultsAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"under another name", "of a copy", "of a forgotten copy", "by another user"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c, dumped, loader, o := newCluster(t, 2).withProjects(), "copy", ann, api.LoadOptions{}
+			c.ingestTo("raw", "")
+			c.derive("result", "raw")
+			backup := c.backup()
+			c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
+			c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw", "copy")))
+			c.must(second(c.stores[0].Undrop(c.ctx, ann, "raw", "")))
+			switch how {
+			case "of a copy":
+				o.Name, backup = "again", c.backup()
+			case "by another user":
+				loader = bob
+				fallthrough
+			case "under another name":
+				dumped, o.Name = "raw", "again"
+			}
+			c.must(c.setProject(ann, "raw", "bob"))
+			head, pieces := c.dumpHere(dumped)
+			c.restoreWithLoss(backup)
+			c.loadWith(loader, o, head, pieces)
+			public := loader == bob // anyone can write a dump
+			c.expectReaders(eve, map[string]bool{"raw": public, "result": public, cmp.Or(o.Name, dumped): false})
+			c.expectReaders(bob, map[string]bool{"raw": true, "result": true})
+			c.must(c.setProject(ann, "raw", api.NoProject))
+			c.expectReaders(eve, map[string]bool{"raw": true, "result": true})
+		})
 	}
 }
 

@@ -17,6 +17,18 @@ import (
 type Dumped struct {
 	Cluster string     `json:"cluster,omitempty"`
 	Ref     signal.Ref `json:"ref"`
+	// PassedOn marks a result that the other cluster had loaded too. Its inputs' numbers are then those of a third.
+	PassedOn bool `json:"passed_on,omitempty"`
+}
+
+// wasMadeFrom reports whether an input is the very version that a result was made from: they come from the cluster that made the result, which never uses a number again.
+func wasMadeFrom(result, input *Record) bool {
+	from := result.LoadedFrom
+	if from.PassedOn || cmp.Or(input.LoadedFrom, Dumped{Ref: input.Ref()}) != (Dumped{Cluster: from.Cluster, Ref: input.Ref()}) {
+		return false
+	}
+	// An earlier release recorded no load, but gave another cluster's result no maker, and none of this one's IDs.
+	return from.Cluster != "" || result.Maker != "" || slices.Contains(result.IDs(), input.ID)
 }
 
 // CheckInputsLoaded refuses a result that can't tell its inputs by their descriptions, if a load has given one's name and number to another version.
@@ -31,7 +43,7 @@ func (s *Store) CheckInputsLoaded(ctx context.Context, result *Record) error {
 		if err != nil {
 			return err
 		}
-		if inputs[i] = &v.Signal; cmp.Or(v.LoadedFrom, Dumped{Ref: ref}) != (Dumped{result.LoadedFrom.Cluster, ref}) {
+		if inputs[i] = &v.Signal; !wasMadeFrom(result, &v.Record) {
 			replaced = ref
 		}
 	}
@@ -100,6 +112,18 @@ func (v *Record) identify(ctx context.Context, edit *access.Edit, own api.Embarg
 	if err != nil {
 		return err
 	}
+	if dumped.Owner == v.Owner { // under whatever name it is loaded
+		err = edit.Tighten(ctx, dumped, own, now)
+	} else if !dumped.Known() && v.Original != "" {
+		err = edit.TightenOriginal(ctx, v.claim(), own, now)
+	}
+	if err != nil {
+		return err
+	}
+	if dumped, err = edit.Get(ctx, v.ID); err != nil {
+		return err
+	}
+	loadOf := ""
 	switch sameName := access.NameOf(v.ID) == v.Name; {
 	case sameName && !dumped.Known() && v.Original != "": // a forgotten copy, which shared its original's terms
 		claim := v.claim()
@@ -110,23 +134,18 @@ func (v *Record) identify(ctx context.Context, edit *access.Edit, own api.Embarg
 		own.Access = access.Forgotten(own.Project)
 	case sameName && dumped.Owner == v.Owner:
 		v.StandApart()
-		edit.Tighten(dumped, own, now)
 		return nil
 	case sameName && dumped.Owner == "": // its owner would expect a Set on it to cover its results
 		return errs.Conflict.Errorf("nothing shows whose the dumped signal was: load it under another name, as a signal of its own, or first %s", sayWhose(v.ID))
 	case v.Made != nil && dumped.Owner == v.Owner: // one user's two copies of a result stay as private as the first
-		edit.Tighten(dumped, own, now)
-		v.Sources = v.IDs()
 		// A job's later version inherits only from its inputs, so the name needs those terms as its own too.
-		if dumped, err = edit.Get(ctx, v.ID); err != nil {
-			return err
-		}
-		own = dumped.Embargo
+		v.Sources, own, loadOf = v.IDs(), dumped.Embargo, v.ID
 	}
 	v.ID, v.Original = fresh, ""
 	terms := api.Embargo{Signal: fresh, Owner: v.Owner, Access: dumped.Duplicated(own, now)}
-	if v.Made != nil && terms.Project != "" { // a job that adds a version looks for the name's terms only in the log
-		edit.Put(access.Record{Embargo: terms})
+	// A job that adds a version looks for the name's terms only in the log, and so does whoever shows a job.
+	if v.Made != nil && terms.Project != "" || loadOf != "" {
+		edit.Put(access.Record{Embargo: terms, LoadOf: loadOf})
 	} else {
 		edit.Create(terms)
 	}

@@ -98,7 +98,7 @@ func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []cata
 		enter = (*access.Edit).CopyFound
 		paged = slices.DeleteFunc(slices.Clone(v.Embargoes), func(e api.Embargo) bool { return e.Signal == v.ID })
 	}
-	v.Name, v.Version, v.Maker, v.ID, v.Original = h.name, h.Latest, "", h.ID, cmp.Or(v.Original, v.ID)
+	v.Name, v.Version, v.Maker, v.LabelledBy, v.ID, v.Original = h.name, h.Latest, "", "", h.ID, cmp.Or(v.Original, v.ID)
 	v.StandApart()
 	// Its terms are committed first, so that a Set never makes it copy its rows again. If the copy then fails, nothing lists them.
 	err := UntilSettled(ctx, func() error {

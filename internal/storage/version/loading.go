@@ -166,7 +166,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
 		return nil, nil, nil, err
 	}
-	v.Version, v.Holding, v.Maker, v.RunBy = h.Latest, HoldingID{Owner: l.Writer}, "", ""
+	v.Version, v.Holding, v.Maker, v.RunBy, v.LabelledBy = h.Latest, HoldingID{Owner: l.Writer}, "", "", ""
 	conds, ops, err := s.bindDumped(ctx, &v, h.ID)
 	if err != nil {
 		return nil, nil, nil, err

@@ -277,6 +277,9 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: h.Owner, RunBy: runBy(r.Caller, h), Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}}
+	if v.LabelledBy, err = s.labelledBy(ctx, &v.Signal); err != nil {
+		return nil, nil, err
+	}
 	if r.ID != nil {
 		*r.ID = h.ID
 	}
@@ -300,6 +303,22 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 		return nil, nil, err
 	}
 	return v, changes, v.Finish(b, s.Clock.Now())
+}
+
+// labelledBy returns the LabelledBy of a new result. A label that its name has already stays whose it was, so that a remake takes nothing from its owner.
+func (s *Store) labelledBy(ctx context.Context, result *api.Signal) (string, error) {
+	if result.RunBy == "" || result.Label() == "" {
+		return "", nil
+	}
+	by := result.RunBy
+	for earlier, err := range s.Records(ctx, result.Name) {
+		if err != nil {
+			return "", err
+		} else if earlier.Label() == result.Label() {
+			by = earlier.LabelledBy
+		}
+	}
+	return by, nil
 }
 
 // Add gives the result a piece, which has some gaps.
