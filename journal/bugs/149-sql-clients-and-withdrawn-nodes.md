@@ -53,3 +53,6 @@ A second model checked the argument, and it holds while the user's files stay as
 
 - **A decoy password where asyncpg looks first, and a certificate beside it.** The string with a password is for machines that have no key, so asyncpg could not log in there.
 - **Have the command rewrite `ca.pem` when it learns of a withdrawal.** It lacks the authority's key and the sound nodes' certificates, which JDBC needs. The cluster would have to hand out the file, which is a new protocol, and helps nobody who runs only SQL.
+
+The script was also run with each of these added to the old string, on asyncpg 0.31.0: `require_auth=scram-sha-256`, `channel_binding=require`, `target_session_attrs`, `gsslib`, `ssl_min_protocol_version`, and the user's certificate.
+The stub got the password every time. asyncpg takes the first two for settings of the server.

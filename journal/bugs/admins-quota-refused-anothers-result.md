@@ -4,6 +4,11 @@
 - **How it showed.** An administrator's `remake` of Ann's result was refused by his own quota.
 - **Cause.** The commit charged the name's owner, but the check at submission still charged the caller.
 - **Fix.** That check reads the names' heads, if the caller has a quota.
-- **Left as it is.** His `drop --label` and `export --label` don't take such a result. A remake keeps its label, so they would take Ann's remade results if she had used the same word.
 - **Test.** `TestAResultUnderAnothersNameNeedsNoneOfTheAdministratorsQuota`.
-- **Open.** `TestResultsUnderOtherNames/an_administrator's_label_covers_what_its_job_made` is expected to fail.
+
+## His label missed such results
+
+- **Cause.** `drop --label` and `export --label` went by the owner. Going by who ran the job would have let him drop Ann's remade results, since a remake keeps her label.
+- **Fix.** The commit records whose the label is, as `labelled_by`: his, unless a version of the name has that label already. Working it out at the drop fails once Ann has dropped the damaged original.
+- **Cost.** Such a commit reads the name's records. Results stored earlier keep their owner's label, since nothing shows which were remakes. An earlier command's drop spares them, as its export does.
+- **Tests.** `TestResultsUnderOtherNames/an_administrator's_label_covers_what_its_job_made`, and `night.txtar`.

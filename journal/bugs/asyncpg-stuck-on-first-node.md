@@ -11,5 +11,7 @@
 - **That fault is the driver's.** It shows with no ChirpDB: a socket that drops every packet, and then a mock server. asyncpg 0.31.0 has one timeout round its whole loop over the hosts (`connect_utils._connect`).
   It still waited for the first host after 20 s with each of `connect_timeout`, `tcp_user_timeout`, `timeout`, `keepalives_idle`, `load_balance_hosts` and `target_session_attrs` in the string.
   With `timeout=200` in the call it reached the second after 134 s, when the kernel gave up. Shuffling the string's hosts would only change whose silence matters.
+- **What the string can do.** `cluster url` puts first a node that has just answered it. With one of four machines silent, none of 16 new strings began with it, and asyncpg connected by all 16.
+  So only a string that was saved before the fault waits. Ordering the other hosts too would help only with two faults at once.
 - **Cost.** One more read of the catalog for each connection. Most drivers do not show the text of an error that comes before TLS. A client that is given only one node fails after 5 s of a pause, where it used to wait. The port offers no multipath TCP.
 - **Tests.** `TestANodeWithoutTheCatalogTurnsClientsAwayBeforeTLS`, `TestOnlyAConnectionThatIsNotAcceptedIsReset` and `TestAsyncpgPassesOverAPausedNode`, whose case of a silent machine is expected to fail.

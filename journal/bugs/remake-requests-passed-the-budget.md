@@ -6,3 +6,4 @@
 - **Fix.** It waits for the same turns. No other request of a node resolves a job.
 - **Cost.** Such calls run one at a time on each node.
 - **Test.** `TestTheRequestToRemakeAFoldOfMillionsOfTurnsWaitsItsTurn`.
+- **Later.** That fix described the input twice, once to size the turn. The turn is now taken when the input is described.

@@ -15,6 +15,12 @@
 - **Fix.** If its description could hide a difference, an old result takes only the very version that it came from. A load now records the cluster, name and number that were dumped, and `remake` requires the result's cluster and the recorded name and number.
   Loads keep the time of creation, so an input that is newer than the result is refused too. That also covers earlier loads, `verify` and plots.
 - **Cost.** Such a result, once loaded elsewhere, is not remade from the same file ingested again there, even with the same options. A new job still works.
-- **What neither check sees.** An amendment that is older than the result and was not its input, if it took the input's number in a load by an earlier release, or in a third cluster from which both were dumped again.
-  Keeping the origin in dumps would close the second, but earlier commands could then load none of those.
 - **Tests.** `TestAnOldResultOfABandIsNotRemadeFromOtherChannels`, `TestAnOldResultKnowsItsInputThroughALoad`.
+
+## Through a third cluster, or an earlier release's load
+
+- **Cause.** An older amendment could take the input's number where no load had recorded that.
+- **A wrong guess.** Dumps were thought to need a new field. But only the cluster that made a result gives it a maker, or its input's ID as a source, and dumps have both.
+- **Fix.** An input is the very version only if it and the result come from that cluster.
+- **Cost.** Such an old result is not remade in a third cluster, or where an earlier release loaded it, even from the right input. A new job still works.
+- **Tests.** `TestAnOldResultKnowsItsInputThroughAThirdCluster`, `TestAnOldResultWithNoMakerKnowsItsInputByItsID`.

@@ -23,3 +23,6 @@ The argument above holds, but it took the two mistakes for equally bad. A leak c
 
 [Two of its three cases](older-copies-results-are-bound-too-much.md) are fixed. In the third, a result of 0.2.0 came from a deleted `x@1`, and `x@3` is a result. The keys are the same whether the two were one signal or not.
 If they were, the manual promises that an embargo on `x` keeps out even the result's owner. No rule can keep that promise and spare the other history, so it stays private. One case of `TestAResultOfFormat1DoesNotFollowALaterSignalOfItsInputsName` is expected to fail.
+
+Both histories were then run on 0.2.0 itself: make `x@2` and drop `x@1`, or drop `x` and make `x@2`. The two backups have the same keys and the same revision.
+Of the 242 fields of their names, versions and jobs, only random IDs, times, timings and the manifests' files differ.
