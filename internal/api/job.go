@@ -26,7 +26,7 @@ type JobRequest struct {
 	Method    string  `json:"method,omitempty" help:"[how] to compute: auto (the default), subbands or transpose"`
 	Width     int     `json:"width,omitempty" help:"spread over exactly this many [nodes]"`
 	// Checkpoint applies to a job that is predicted to take at least twice as long.
-	Checkpoint float64 `json:"checkpoint,omitempty" help:"save a long job's progress about every so many [seconds] (default 30)"`
+	Checkpoint float64 `json:"checkpoint,omitempty" help:"save a long job's progress about every so many [seconds] (default 30); giving it rules out a transpose"`
 	// Key makes a submission safe to repeat: one user's key names one job.
 	Key string `json:"key,omitempty" help:"submitting the same [key] twice makes one job"`
 	// Label names a set of one user's jobs, and stays with their results.
