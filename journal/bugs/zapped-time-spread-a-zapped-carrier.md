@@ -9,3 +9,22 @@
 - **Cost.** 768 more samples on each side of a break, in such channels. A carrier that is not left out, or `--zap-by frames`, still rings as it does at any gap.
 - **Test.** `TestAZappedTimeDoesNotSpreadAZappedCarrier`.
 - **What a tester found in the fix.** With 3% lost in short packets, four blocks a side took 64% of a search, and all its bursts. Where a cell has many gaps, each has one block again, as in definition 3 (`TestAListedBandLeavesMostOfARecordingWithManyGaps`). A very bright carrier still rings beside those. Going by the band's measured power would be better, but only `--sk` measures it.
+
+## One rule, by the measured power
+
+The three rules (listed or found, every gap or strong carriers only, many gaps or few) each guessed at the carrier's power. Now the survey reads a cell that has both a stop band and a break, and measures it.
+
+The energy that rings beyond k blocks, in samples of a unit carrier, was worked out in numpy. The noise of one bin of one block is 1.
+
+| Half the stop band, in bins | 0 | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| 0.05 | 11 | 0.18 | 4e-3 | 2e-5 | 2e-9 |
+| 2 | 2.5 | 8e-3 | 2e-4 | 1e-6 | 3e-10 |
+| 20 | 0.3 | 1e-4 | 3e-6 | 2e-8 | 3e-12 |
+
+That gives the limits in `zap/guard.go`. A channel's window rings by 1e-5 of a frame beyond 8 frames, and 130 times less for each 6 more.
+
+- **Wrong guess.** That the stop bands of `--sk` are wide enough for one block. The table shows that they are not, for a carrier of 100,000 times the noise.
+- **By frames,** a guard was set to zero, which only moved the break. Now its frames are only dropped, so a job that lists both times and bands has its old default again.
+- **Cost.** Such a cell is read once more, and a carrier of 25 million times the noise beside a gap in every 5,000 samples leaves half of the input. A listed band with no carrier now costs no guard at all.
+- **Test.** `TestACarrierThatIsLeftOutDoesNotRingBesideManyGaps`.

@@ -361,7 +361,7 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 func takeLosses[T float32 | float64](cells []T, width int, lost []float64) {
 	for i, loss := range lost {
 		if weight := &cells[(i+1)*width-1]; loss != 0 {
-			*weight, lost[i] = T(max(0, float64(*weight)-loss)), 0
+			*weight, lost[i] = T(float64(*weight)-loss), 0
 		}
 	}
 }

@@ -47,12 +47,13 @@ func (a *Accumulator) lose(result, channel int, loss weight.Loss) {
 }
 
 // settleWeights turns each cell's loss into the weight that is left. It comes
-// before the rounding to float32, which would swamp a small remainder.
+// before the rounding to float32, which would swamp a small remainder. A stop band in a
+// strong channel can take more than all of its weight, which the cell's other channels make up.
 func (a *Accumulator) settleWeights() {
 	d := a.d
 	for _, p := range a.results {
 		for cells := p.sums; len(cells) > 0; cells = cells[d.width:] {
-			cells[d.Products+1] = max(0, cells[d.Products]+cells[d.Products+1])
+			cells[d.Products+1] = cells[d.Products] + cells[d.Products+1]
 		}
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"gonum.org/v1/gonum/dsp/fourier"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
@@ -317,9 +316,7 @@ func TestAStopBandThatComesAndGoesLeavesAWideChannelLevel(t *testing.T) {
 	}
 	args := dedisperse(0, recipe.Trim)
 	args.Output, args.Average, args.SK = signal.Filterbank, cell, true
-	var broken error
 	if levels := l.then(t, args).values(); math.Abs(float64(levels[0]/levels[1])-1) > 0.015 {
-		broken = fmt.Errorf("the level is %g while carriers are left out, and then %g", levels[0], levels[1])
+		t.Errorf("the level is %g while carriers are left out, and then %g", levels[0], levels[1])
 	}
-	knownbug.Expect(t, "A stop band moves the level of a wide channel whose bandpass slopes", broken)
 }

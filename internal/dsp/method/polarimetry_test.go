@@ -138,10 +138,13 @@ func withCarrier(in flowtest.Signal, amplitude float64) flowtest.Signal {
 func TestAZappedTimeDoesNotSpreadAZappedCarrier(t *testing.T) {
 	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0.1}, Output: signal.Filterbank, Channels: 256, Average: 1}
 	args.ZapTime, args.ZapBand = "0.002:0.0021", "601.59:601.61"
-	made := verified(t, args, withCarrier(linearNoise(1<<16), 400))
-	powers := slices.Sorted(slices.Values(signal.As[float32](made.Data)[:int64(made.Meta.Streams())*made.Meta.Samples]))
-	if peak := powers[len(powers)-1] / powers[len(powers)/2]; peak > 15 {
-		t.Errorf("the filterbank peaks at %g times its median", peak)
+	for _, args.ZapBy = range []string{recipe.ByFilter, recipe.ByFrames} {
+		made := verified(t, args, withCarrier(linearNoise(1<<16), 400))
+		powers := slices.Sorted(slices.Values(signal.As[float32](made.Data)[:int64(made.Meta.Streams())*made.Meta.Samples]))
+		kept := slices.DeleteFunc(powers, func(p float32) bool { return p == 0 })
+		if peak := kept[len(kept)-1] / kept[len(kept)/2]; peak > 15 {
+			t.Errorf("by %s, the filterbank peaks at %g times its median", args.ZapBy, peak)
+		}
 	}
 }
 

@@ -23,6 +23,9 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) error {
 	if r.Search != nil {
 		return r.Search.Filterbank.SetGaps(gaps)
 	}
+	if r.Zap != nil {
+		r.Zap.Gapped = true
+	}
 	if len(r.Args.DMs) > 0 && !r.StoresWeights() && r.Input.Dedispersed == nil && r.Args.Definition >= strictDefinition {
 		r.Emptied = gaps
 	}

@@ -54,6 +54,8 @@ type Zap struct {
 	Bands []Range[float64]
 	// Silenced has the listed times in stored samples. They are read as zeros, so no filter can spread what they hold.
 	Silenced []Range[int64]
+	// Gapped says that the stored signal has gaps.
+	Gapped bool
 }
 
 // Range is the numbers [From, To).
@@ -84,6 +86,17 @@ type Notch struct {
 	Channel  int
 	From, To int64
 	Stop     Passband
+	// A Depth other than 0 marks no further notch. It says that in the Fine channel, such a notch takes that many times what it would of flat noise.
+	Fine  int32
+	Depth float32
+}
+
+// IsDepth reports whether the notch only gives another's depth.
+func (n Notch) IsDepth() bool { return n.Depth != 0 }
+
+// MeasuresDepths reports whether the result's channels are so wide that the stop bands of --sk are weighed by the bandpass.
+func (r *Recipe) MeasuresDepths() bool {
+	return r.Args.SK && r.StoresWeights() && !r.DropsFrames() && r.Results[0].frame() < narrowFrame && r.Args.Definition >= strictDefinition
 }
 
 // IsBlank reports whether the notch has no stop band. It then stands for a blank, which takes the whole channel.

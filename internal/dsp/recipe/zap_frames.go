@@ -28,20 +28,24 @@ func (r *Recipe) ZeroesBlanks() bool {
 	return !r.DropsFrames() || r.Args.Definition >= strictDefinition
 }
 
-// GuardsEveryGap reports whether a stop band has the blocks around gaps blanked, however weak its carrier.
-func (r *Recipe) GuardsEveryGap() bool { return r.Args.Definition < strictDefinition }
+// LoudestCarrier is the highest grade of how far a cell's carriers ring where they are cut.
+const LoudestCarrier = 4
 
-// GuardBlocks returns how many are blanked on each side of a break, in a cell with a stop band. Those that --sk finds
-// are as wide as their carriers are strong. One that is listed may be narrow, and then rings for longer.
-func (r *Recipe) GuardBlocks(listed bool) int64 {
-	if listed && r.Args.Definition >= strictDefinition {
-		return 4
+// GradesCarriers reports whether that is measured. Otherwise every stop band is taken to ring for one block.
+func (r *Recipe) GradesCarriers() bool { return r.Args.Definition >= strictDefinition }
+
+// GuardBlocks returns how many are left out on each side of a break in carriers of some grade.
+// If frames are dropped, it is a channel's window that rings, and not a stop band.
+func (r *Recipe) GuardBlocks(grade int) int64 {
+	const framesPerGrade = 6
+	switch {
+	case !r.GradesCarriers():
+		return 1
+	case r.DropsFrames() && grade > 1:
+		return 1 + (int64((grade-1)*framesPerGrade*r.Results[0].frame())*r.Step()+r.Zap.Block-1)/r.Zap.Block
 	}
-	return 1
+	return int64(grade)
 }
-
-// ManyGaps reports whether so many in a polarisation of a cell are to have one such block, since more would take a tenth of it.
-func (z *Zap) ManyGaps(n int) bool { return int64(n) > z.Cell/z.Block/100 }
 
 // chooseZapBy checks Args.ZapBy, or fills it in.
 func (r *Recipe) chooseZapBy() error {
@@ -52,8 +56,7 @@ func (r *Recipe) chooseZapBy() error {
 	case "":
 		*by = ByFrames
 		// Each ephemeris has its own DM, and one pass can't filter for some pulsars only.
-		// A listed time cuts a hole in a listed band's carrier, which rings unless it is filtered.
-		mustFilter := (r.Args.Par != "" || r.Args.ZapTime != "" && r.Args.ZapBand != "") && r.Args.Definition >= strictDefinition
+		mustFilter := r.Args.Par != "" && r.Args.Definition >= strictDefinition
 		for i := range r.Results {
 			if mustFilter || frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
 				*by = ByFilter

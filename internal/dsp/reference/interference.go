@@ -11,8 +11,10 @@ import (
 
 // leftOut is what a job leaves out of one input channel, in recorded samples.
 type leftOut struct {
-	blanks []stretch
-	cells  [][]stopBand
+	blanks     []stretch
+	guards     []stretch // if frames are dropped
+	cells      [][]stopBand
+	bandpasses []bandpass // by cell
 }
 
 // stopBand is in cycles a recorded sample.
@@ -43,7 +45,7 @@ func (j *job) findInterference(ctx context.Context) error {
 	}
 	j.leftOut = make([]leftOut, r.Input.NChan)
 	for channel := range j.leftOut {
-		j.leftOut[channel].cells = make([][]stopBand, r.Cells())
+		j.leftOut[channel] = leftOut{cells: make([][]stopBand, r.Cells()), bandpasses: make([]bandpass, r.Cells())}
 	}
 	together := max(1, min(runtime.GOMAXPROCS(0), int(j.free.Load()/(4*valueBytes*r.Zap.Cell*int64(r.Input.NPol)))))
 	err = parallel(ctx, r.Input.NChan*int(r.Cells()), together, func(ctx context.Context, i int) error {
@@ -52,11 +54,12 @@ func (j *job) findInterference(ctx context.Context) error {
 		for pol := 0; pol < len(pols) && j.dropoutsIn != nil; pol++ {
 			pols[pol].plain = union(slices.Concat(pols[pol].plain, lostIn(j.dropoutsIn[i], channel*len(pols)+pol).plain))
 		}
-		blanks, stops, err := j.examine(ctx, channel, int64(cell), pols)
+		found, err := j.examine(ctx, channel, int64(cell), pols)
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		l := &j.leftOut[channel]
-		l.blanks, l.cells[cell] = append(l.blanks, blanks...), stops
+		l.blanks, l.guards = append(l.blanks, found.blanks...), append(l.guards, found.guards...)
+		l.cells[cell], l.bandpasses[cell] = found.stops, found.bandpass
 		return err
 	})
 	for channel := range j.leftOut {
@@ -93,39 +96,74 @@ func (j *job) listedBands(channel int) (stops []stopBand, whole bool) {
 	return stops, false
 }
 
-// examine returns the blanks and stop bands of one cell, given the gaps of each polarisation.
-func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost) (blanks []stretch, _ []stopBand, _ error) {
-	r, block := j.recipe, j.recipe.Zap.Block
+// examined is what is left out of one cell.
+type examined struct {
+	blanks, guards []stretch
+	stops          []stopBand
+	bandpass       bandpass
+}
+
+// examine finds that, given the gaps of each polarisation.
+func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost) (e examined, _ error) {
+	r := j.recipe
 	from, to := r.Cell(cell)
-	stops, whole := j.listedBands(channel)
+	listed, whole := j.listedBands(channel)
 	if whole {
-		return []stretch{{from, to}}, nil, nil
+		return examined{blanks: []stretch{{from, to}}}, nil
 	}
 	var times []stretch
 	for _, t := range r.Zap.Times {
 		times = append(times, stretch{t.From, t.To})
 		if t.From < to && t.To > from {
-			blanks = append(blanks, stretch{max(t.From, from), min(t.To, to)})
+			e.blanks = append(e.blanks, stretch{max(t.From, from), min(t.To, to)})
 		}
 	}
-	rings, reach := len(stops) > 0 || r.GuardsEveryGap(), block*r.GuardBlocks(len(stops) > 0)
+	if len(listed) == 0 && !r.Args.SK {
+		return e, nil
+	}
+	pols, release, err := j.readCell(ctx, channel, stretch{from, to}, gaps, times)
+	defer release()
+	if err != nil {
+		return e, err
+	}
+	var found findings
 	if r.Args.SK {
-		found, err := j.test(ctx, channel, stretch{from, to}, gaps, times)
-		if err != nil {
-			return nil, nil, err
+		found = j.test(pols, stretch{from, to})
+	}
+	e.blanks, e.stops = append(e.blanks, found.blanks...), j.joined(slices.Concat(listed, found.stops))
+	unlisted := slices.DeleteFunc(slices.Clone(e.stops), func(b stopBand) bool {
+		return slices.ContainsFunc(j.joined(listed), func(l stopBand) bool { return l.low <= b.high && b.low <= l.high })
+	})
+	spectra := j.meanSpectra(pols, unlisted)
+	if r.MeasuresDepths() {
+		e.bandpass = j.measureBandpass(pols, spectra, e.stops, unlisted)
+	}
+	if len(e.stops) == 0 {
+		return e, nil
+	}
+	if r.DropsFrames() && r.ZeroesBlanks() {
+		for _, b := range found.blanks {
+			times = append(times, stretch{max(b.from, from), min(b.to, to)})
 		}
-		blanks, stops, rings = append(blanks, found.blanks...), append(stops, found.stops...), rings || found.rings
 	}
-	ofGaps := reach
-	if slices.ContainsFunc(gaps, func(l lost) bool { return r.Zap.ManyGaps(len(touching(l.plain, from, to))) }) {
-		ofGaps = block
+	guards := j.guards(stretch{from, to}, r.GuardBlocks(grade(spectra, e.stops)), gaps, union(times))
+	if r.DropsFrames() {
+		e.guards = guards
+	} else {
+		e.blanks = append(e.blanks, guards...)
 	}
-	for at := from; at < to && len(stops) > 0; at += block {
-		if first, end := at-reach, at+block+reach; first < 0 || end > r.Input.Samples || rings && nearGap(gaps, at-ofGaps, at+block+ofGaps) || len(touching(times, first, end)) > 0 {
-			blanks = append(blanks, stretch{at, min(at+block, to)})
+	return e, nil
+}
+
+// guards returns the blocks of a cell that are within so many of a gap, an end or some other times.
+func (j *job) guards(cell stretch, blocks int64, gaps []lost, times []stretch) (guards []stretch) {
+	block := j.recipe.Zap.Block
+	for at := cell.from; at < cell.to && blocks > 0; at += block {
+		if first, end := at-blocks*block, at+(1+blocks)*block; first < 0 || end > j.recipe.Input.Samples || nearGap(gaps, first, end) || len(touching(times, first, end)) > 0 {
+			guards = append(guards, stretch{at, min(at+block, cell.to)})
 		}
 	}
-	return blanks, j.joined(stops), nil
+	return guards
 }
 
 // nearGap reports whether the samples [from, to) have the first or last of a gap, or lie in one in every polarisation.
@@ -170,7 +208,7 @@ func (j *job) filters() bool { return j.recipe.Zap != nil && !j.recipe.DropsFram
 func (j *job) dropped(channel, fine int) (frames []stretch) {
 	r, l := j.recipe, &j.leftOut[channel]
 	low, high := tapers(fine, j.result.Detection.Frame)
-	slack, times := 1e-6/float64(j.result.Detection.Frame), slices.Clone(l.blanks)
+	slack, times := 1e-6/float64(j.result.Detection.Frame), slices.Concat(l.blanks, l.guards)
 	for cell, stops := range l.cells {
 		if slices.ContainsFunc(stops, func(b stopBand) bool { b = j.turned(b); return b.low < high.zero-slack && b.high > low.zero+slack }) {
 			from, to := r.Cell(int64(cell))
@@ -305,7 +343,7 @@ func (j *job) loseNotches(channel, fine int, valid []stretch, total *channelSums
 				continue
 			}
 			for _, s := range touching(valid, time.from, time.to) {
-				s, depth := seen{stretch{max(s.from, time.from), min(s.to, time.to)}, input}, t.share/(t.part.High-t.part.Low)/float64(d.Frame)
+				s, depth := seen{stretch{max(s.from, time.from), min(s.to, time.to)}, input}, t.share*j.depth(channel, cell, fine, b)/(t.part.High-t.part.Low)/float64(d.Frame)
 				j.lose(channel, fine, t.part, depth, total, s, s)
 				j.loseSwept(channel, fine, t.part, -depth, total, s)
 			}

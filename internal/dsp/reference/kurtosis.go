@@ -31,26 +31,29 @@ type findings struct {
 	stops   []stopBand
 	steady  []bool // by bin
 	carrier bool   // those have over 4/5 of some polarisation's power
-	rings   bool   // the stops have over 1/5 of it
+}
+
+// readCell returns each polarisation of a cell, with its blocks sorted.
+func (j *job) readCell(ctx context.Context, channel int, cell stretch, gaps []lost, times []stretch) (pols []*tested, release func(), err error) {
+	length := cell.to - cell.from
+	all, release := j.buffer(length * int64(len(gaps)))
+	for pol := range gaps {
+		stream, p := channel*len(gaps)+pol, &tested{x: all[int64(pol)*length:][:length], swept: j.sweptIn(channel, cell, gaps[pol].swept)}
+		if err := j.viewSource(stream)(ctx, cell.from, p.x); err != nil {
+			return nil, release, err
+		}
+		if p.level, err = j.channelLevel(ctx, streamBox(stream, cell.from, p.x)); err != nil {
+			return nil, release, err
+		}
+		p.sortBlocks(cell, j.recipe.Zap.Block, touching(gaps[pol].plain, cell.from, cell.to), times)
+		pols = append(pols, p)
+	}
+	return pols, release, nil
 }
 
 // test makes the three tests of --sk on a cell.
-func (j *job) test(ctx context.Context, channel int, cell stretch, gaps []lost, times []stretch) (found findings, err error) {
+func (j *job) test(pols []*tested, cell stretch) (found findings) {
 	r, block := j.recipe, j.recipe.Zap.Block
-	pols := make([]*tested, len(gaps))
-	for pol := range pols {
-		x, release := j.buffer(cell.to - cell.from)
-		defer release()
-		stream, p := channel*len(pols)+pol, &tested{x: x, swept: j.sweptIn(channel, cell, gaps[pol].swept)}
-		if err := j.viewSource(stream)(ctx, cell.from, x); err != nil {
-			return found, err
-		}
-		if p.level, err = j.channelLevel(ctx, streamBox(stream, cell.from, x)); err != nil {
-			return found, err
-		}
-		p.sortBlocks(cell, block, touching(gaps[pol].plain, cell.from, cell.to), times)
-		pols[pol] = p
-	}
 	condemn := func(loud []int64) {
 		for _, i := range loud {
 			found.blanks = append(found.blanks, stretch{max(cell.from+i*block-r.Zap.Margin, 0), min(cell.from+(i+1)*block+r.Zap.Margin, r.Input.Samples)})
@@ -73,7 +76,7 @@ func (j *job) test(ctx context.Context, channel int, cell stretch, gaps []lost, 
 			at = g.to
 		}
 	}
-	return found, nil
+	return found
 }
 
 // sweptIn returns tested.swept for some swept gaps of a channel.
@@ -226,7 +229,7 @@ func (j *job) condemn(found *findings, p *tested) {
 	}
 	n, blocks := j.recipe.Zap.Block, make([]int64, min(len(p.clean), 128))
 	frame, sums, squares := make([]complex128, n), make([]float64, n), make([]float64, n)
-	var total, steady, stopped float64
+	var total, steady float64
 	for i := range blocks {
 		blocks[i] = p.clean[i*len(p.clean)/len(blocks)]
 		j.hannSpectrum(frame, p.x[blocks[i]*n:])
@@ -244,10 +247,10 @@ func (j *job) condemn(found *findings, p *tested) {
 		sigmas := math.Log(max(0, (m+1)/(m-1)*(m*squares[modulo(k, n)]/(sum*sum)-1))) / deviation
 		if sum >= negligible*max(total, m*p.channelPower(n)) && (sigmas < -4 || sigmas > 6 && !isReal) {
 			found.stops = append(found.stops, stopBand{(float64(k) - 0.5) / float64(n), (float64(k) + 0.5) / float64(n)})
-			if stopped += sum; sigmas < 0 {
+			if sigmas < 0 {
 				found.steady[modulo(k, n)], steady = true, steady+sum
 			}
 		}
 	}
-	found.carrier, found.rings = found.carrier || steady > 0.8*total, found.rings || stopped > 0.2*total
+	found.carrier = found.carrier || steady > 0.8*total
 }

@@ -95,6 +95,9 @@ func (v Invalid) notchLosses(channel, first, end int, plain []signal.Gap, yield 
 			past := sort.Search(len(plain), func(i int) bool { return plain[i].From >= n.To })
 			valid := outside(plain[at:past], n.From, n.To)
 			lowest, highest := int((n.Stop.Low-taper+0.5)*frame)-1, int((n.Stop.High+taper+0.5)*frame)+1
+			if n.IsDepth() {
+				lowest, highest = int(n.Fine), int(n.Fine)
+			}
 			for fine := max(first, lowest); fine < min(end, highest+1); fine++ {
 				b, known := v.bites[biteKey{n.Stop, fine}]
 				if !known {
@@ -103,6 +106,9 @@ func (v Invalid) notchLosses(channel, first, end int, plain []signal.Gap, yield 
 				}
 				if b.share < negligible {
 					continue
+				}
+				if n.IsDepth() { // the notch itself has taken its share of flat noise
+					b.share *= float64(n.Depth) - 1
 				}
 				chirp := v.result.ChirpOf(channel, fine)
 				for _, s := range valid {

@@ -5,7 +5,6 @@ import (
 	"sort"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -13,14 +12,18 @@ import (
 type cell struct {
 	span
 	channel int
-	samples []byte // of each polarisation in turn, for --sk
+	samples []byte       // of each polarisation in turn
+	load    func() error // sets the samples, which only --sk always needs
 	pols    []polarisation
 	sweep   recipe.Chirp // of its swept gaps
 
 	// These are what judge finds. The blanks may reach beyond the cell. They leave
 	// out the listed times, which every channel has and so are not kept as marks.
-	blanks []span
-	stops  []band
+	blanks  []span
+	guards  []span // if frames are dropped; otherwise they are blanks
+	stops   []band
+	found   []band      // the stops that hold no listed band
+	spectra [][]float64 // see meanSpectra
 	// counted is the times that are reported as left out, in order and apart. It has no gap that a blank only happens to cover.
 	counted []span
 }
@@ -138,7 +141,7 @@ func (w *surveyor) judge(c *cell) (err error) {
 	times := recipe.Meeting(r.Zap.Times, c.From-block, c.To+2*block)
 	w.count(c, listed, times)
 	var found verdict
-	if w.tester != nil {
+	if r.Args.SK {
 		if found, err = w.test(c, times, r.Zap.Margin); err != nil {
 			return err
 		}
@@ -151,6 +154,9 @@ func (w *surveyor) judge(c *cell) (err error) {
 		}
 	}
 
+	if c.stops = stopBands(slices.Concat(bands, found.steady, found.bursts), r); len(c.stops) > 0 {
+		c.found = unlisted(c.stops, bands, r)
+	}
 	var all []band
 	var before float64
 	for _, some := range []struct {
@@ -161,11 +167,12 @@ func (w *surveyor) judge(c *cell) (err error) {
 			continue
 		}
 		if all == nil {
-			w.guard(c, some.why, r.GuardBlocks(len(bands) > 0), len(bands) > 0 || found.rings || r.GuardsEveryGap())
+			if err := w.guard(c, some.why, times); err != nil {
+				return err
+			}
 		}
 		all = append(all, some.bands...)
-		c.stops = stopBands(all, r)
-		lost := bandShare(r, c.stops)
+		lost := bandShare(r, stopBands(all, r))
 		for i, spread := range w.spreads {
 			w.tally.shares[i][some.why] += float32((lost - before) * (float64(c.To-c.From) - c.cost(spread)))
 		}
@@ -173,44 +180,6 @@ func (w *surveyor) judge(c *cell) (err error) {
 	}
 	w.tally.addFleeting(r, c, found)
 	return nil
-}
-
-// guard blanks so many blocks around gaps, listed times and ends, in a cell that has a stop band. A carrier
-// that starts or stops at once spreads beyond its notch, and what a listed time holds rings through one.
-// Gaps can be many, so they are guarded only if the carrier may be strong.
-func (w *surveyor) guard(c *cell, why cause, reach int64, strong bool) {
-	block, end := w.recipe.Zap.Block, w.recipe.Input.Samples
-	near := []span{{From: c.From - reach*block, To: c.To + (reach+1)*block}}
-	// Within a gap of one polarisation, the other is good but at the edges.
-	var valid, edges []span
-	for _, p := range c.pols {
-		valid = append(valid, without(near, p.gaps)...)
-		for _, g := range p.gaps {
-			if g.From > near[0].From {
-				edges = append(edges, span{From: g.From, To: g.From + 1})
-			}
-			if g.To < near[0].To {
-				edges = append(edges, span{From: g.To - 1, To: g.To})
-			}
-		}
-	}
-	gaps := without(near, recipe.Joined(valid, 0))
-	var guards []span
-	add := func(breaks []span, reach int64) {
-		for _, g := range breaks {
-			guards = append(guards, span{From: (max(g.From, 0)/block - reach) * block, To: (fft.CeilDiv(g.To, block) + reach) * block})
-		}
-	}
-	add(slices.Concat(recipe.Meeting(w.recipe.Zap.Times, near[0].From, near[0].To), []span{{From: -1}, {From: end, To: end + 1}}), reach)
-	if slices.ContainsFunc(c.pols, func(p polarisation) bool { return w.recipe.Zap.ManyGaps(len(recipe.Meeting(p.gaps, c.From, c.To))) }) {
-		reach = 1
-	}
-	if strong {
-		add(slices.Concat(gaps, edges), reach)
-	}
-	guards = c.within(guards)
-	c.blanks = append(c.blanks, guards...)
-	w.count(c, why, without(guards, gaps))
 }
 
 // stopBands returns some bands with their aliases and, for real samples, their mirror images.

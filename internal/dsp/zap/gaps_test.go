@@ -178,8 +178,7 @@ func TestEachResultReportsItsOwnShare(t *testing.T) {
 
 func TestGapsAreNotReportedAsInterference(t *testing.T) {
 	_, left := verified(t, noise(1, cell), recipe.Args{Interference: recipe.Interference{ZapBand: "1403.1:1403.3"}}, signal.Gap{Streams: 1, From: 100_000, To: 160_000})
-	const guards = 4 * 4 * 256.0 / cell // four blocks beside each end of the input and of the gap
-	if rest := left.Share - guards; rest < 0.0125 || rest > 0.025 {
+	if left.Share < 0.0125 || left.Share > 0.025 {
 		t.Errorf("1.25%% of the band is reported as %v", left)
 	}
 }

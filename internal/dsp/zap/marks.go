@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// A mark is a notch, a dropout or, if it has no stop band, a blank. A survey's tile is its marks, by channel.
+// A mark is a notch, a depth, a level, a dropout, a guard or, if it has no stop band, a blank. A survey's tile is its marks, by channel.
 // Those of a channel that have the same times are together, and its notches are in order of time.
 type mark = recipe.Notch
 
@@ -85,7 +85,17 @@ func (m *marks) fetch(ctx context.Context, tasks []int) error {
 
 // notches is the cleaned recipe's Notches.
 func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
-	found, err := m.within(ctx, box, func(one mark) bool { return !isDropout(one) && (m.recipe.DropsFrames() || !one.IsBlank()) })
+	found, err := m.within(ctx, box, func(one mark) bool {
+		return !isDropout(one) && !isLevel(one) && (m.recipe.DropsFrames() || !one.IsBlank())
+	})
+	if err == nil {
+		err = m.toGroups(ctx, found, box)
+	}
+	for i := range found {
+		if found[i].Stop == guardStop { // its frames are dropped like a blank's
+			found[i].Stop = recipe.Passband{}
+		}
+	}
 	npol := m.recipe.Input.NPol
 	for channel := box.Stream / npol; channel*npol < box.Stream+box.Streams && m.recipe.DropsFrames(); channel++ {
 		for _, t := range recipe.Meeting(m.recipe.Zap.Times, box.From, box.To) {
@@ -93,6 +103,11 @@ func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, er
 		}
 	}
 	return found, err
+}
+
+// stopBands returns the notches of a box that the filter applies.
+func (m *marks) stopBands(ctx context.Context, box signal.Box) ([]mark, error) {
+	return m.within(ctx, box, func(one mark) bool { return !isDropout(one) && !isLevel(one) && !one.IsBlank() && !one.IsDepth() })
 }
 
 // asGaps is within for marks that take a whole channel.

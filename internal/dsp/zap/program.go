@@ -1,7 +1,7 @@
 // Package zap leaves interference out of a job, so that methods need know nothing of
 // --zap-band, --zap-time and --sk.
 //
-// It puts a stage before a method's own. Its tasks survey the input (survey.go, cell.go), and keep
+// It puts a stage before a method's own. Its tasks survey the input (survey.go, cell.go, guard.go, depth.go), and keep
 // as tiles what is to be left out: blanks in time, and notches in frequency (marks.go). The method's
 // tasks then read the input filtered and blanked (read.go), and find blanks among its gaps. Or, if the
 // recipe drops frames, they read it only blanked, and package detect drops those near the marks.
@@ -38,14 +38,22 @@
 //     lose what they hold of it. Stop bands repeat each cycle a sample, and are joined if no more than 2.001/B apart.
 //   - Listed times are rounded to samples, and are zero before any filter. Each then grows by the delay of --rm and --feed-delay, and
 //     with a band within a channel by 512 of the band's samples on both sides.
-//   - A carrier spreads where it starts or stops, and an impulse rings through a stop band. So a cell with a stop band
-//     also blanks each block within B samples of a gap, a listed time or an end, or within 4B if the channel has a listed
-//     band. Of a gap that spares a polarisation, only the ends count, and a dropout counts only in its own cell. With no
-//     listed band, gaps count only if the bins that test 2 stops have over a fifth of some polarisation's power.
-//     Gaps always take B if a polarisation has more of them in the cell than a hundredth of a usual cell's blocks.
+//   - A cell's mean spectrum is that of test 2's window, over its clean blocks: 128 evenly spaced, or 16 for each bin in a stop
+//     band that holds no listed one, if that is more. Each bin gains 1e-9 of the whole. A bin within 1.001/B of a stop band is in it.
+//   - A carrier spreads where it starts or stops. So a cell with a stop band guards each block within g blocks of a gap, a listed time
+//     or an end. Of a gap that spares a polarisation, only the ends count, and a dropout counts only in its own cell. In a polarisation's
+//     mean spectrum, let the noise be B times the median of the other bins, and a stopped bin's excess be over that median. g is 0 if the
+//     excesses sum to at most a quarter of the noise, and otherwise 1. Divide each by (1/2 + its distance inside the band, in bins)^2:
+//     g is 2, 3 or 4 if they then sum to over 20, 800 or 130,000 times the noise. A cell takes the greatest g, or 4 if no block is clean.
+//   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
+//     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
 //   - In a filterbank or profile, a stop band takes the share of a channel's noise that the response removes from its
 //     window. That loss is spread evenly over the part of the channel's band that it covers, measured in noise.
+//   - If an input channel makes under 64 channels, the share of a stop band that holds no listed one is multiplied by its depth: the noise
+//     under it over the channel's. The first is the mean, weighted by their numbers, of the medians of the channel's nearest free bins on each
+//     side: 8, or half as many as the stop band has there. The second is the mean of its free bins and those so filled. Channels that are
+//     added take the mean of theirs, and one with no stop band has the mean power of 128 clean blocks. Polarisations are summed.
 //   - A profile's bin is 0, with its weight, if that is under 0.02 of what a sub-integration without losses gives it.
 //
 // The report neither adds gaps and trimmed ends to its shares, nor takes them away. Where frames are dropped, the

@@ -55,7 +55,7 @@ func (e env) readFiltered(ctx context.Context, box signal.Box, dst []byte) error
 			streams := int(readBytes / f.coding.Bytes(part.Len()+2*f.halo))
 			for part.Stream = box.Stream; part.Stream < box.Stream+box.Streams; part.Stream += streams {
 				part.Streams = min(streams, box.Stream+box.Streams-part.Stream)
-				notches, err := m.notches(ctx, part)
+				notches, err := m.stopBands(ctx, part)
 				if err != nil {
 					return err
 				}

@@ -24,8 +24,6 @@ const (
 	steadySigmas, burstSigmas = 4, 6 // of the logarithm of the kurtosis
 	// leastBin is the least share of the power that a bin must have to be tested. A noiseless tone leaves the rest only rounding.
 	leastBin = 1e-9
-	// A carrier with less than this share of the power spreads, where a gap cuts it, at most twice the noise of one bin of one block.
-	ringingCarrier = 0.2
 
 	// Statistics are taken in float32, whose rounding differs between processors. One that comes within
 	// this share of its limit is taken again in float64, so that all decide alike.
@@ -37,7 +35,6 @@ type verdict struct {
 	impulses       []span
 	steady, bursts []band
 	carrier        bool // the steady bins have over strongCarrier of some polarisation's power
-	rings          bool // the steady and bursting bins have over ringingCarrier of it
 }
 
 // spectra has the tables for the spectrum of a block.
@@ -89,9 +86,11 @@ func (t *tester) samplesAt(c *cell, pol int, from int64) []byte {
 	return c.samples[int64(pol)*row:][t.coding.Bytes(from):min(t.coding.Bytes(from+int64(len(t.hann))), row)]
 }
 
+func (t *tester) wholeBlocks(c *cell) int { return int((c.To - c.From) / int64(len(t.hann))) }
+
 // test looks for impulses, and then at the kurtosis of the blocks that have none and meet no listed time.
 func (t *tester) test(c *cell, times []span, margin int64) (v verdict, _ error) {
-	loud, doubtful, err := t.loudBlocks(c, times, int((c.To-c.From)/int64(len(t.hann))))
+	loud, doubtful, err := t.loudBlocks(c, times, t.wholeBlocks(c))
 	if doubtful {
 		loud, _, err = t.loudBlocks(c, times, 0)
 	}
@@ -112,9 +111,8 @@ func (t *tester) test(c *cell, times []span, margin int64) (v verdict, _ error) 
 	return v, err
 }
 
-// loudBlocks finds each polarisation's clean blocks, and returns the blocks that have too much power. The
-// first few are summed quickly, in float32, and it reports whether any is then too near its limit to tell.
-func (t *tester) loudBlocks(c *cell, times []span, quick int) (loud []int, doubtful bool, err error) {
+// sumBlocks finds each polarisation's powers and clean blocks, and returns the powers of all together. The first few are summed quickly, in float32.
+func (t *tester) sumBlocks(c *cell, times []span, quick int) []float64 {
 	blocks := int(fft.CeilDiv(c.To-c.From, int64(len(t.hann))))
 	t.powers = append(t.powers[:0], make([]float64, (1+t.npol)*blocks)...)
 	total := t.powers[:blocks]
@@ -128,6 +126,12 @@ func (t *tester) loudBlocks(c *cell, times []span, quick int) (loud []int, doubt
 		c.findClean(p, int64(len(t.hann)), times)
 		floats.Add(total, p.powers)
 	}
+	return total
+}
+
+// loudBlocks returns the blocks that have too much power. It reports whether any of the first few, which are summed quickly, is too near its limit to tell.
+func (t *tester) loudBlocks(c *cell, times []span, quick int) (loud []int, doubtful bool, err error) {
+	total := t.sumBlocks(c, times, quick)
 	search := func(powers []float64, clean []int) {
 		if len(clean) < recipe.LeastBlocks {
 			return
@@ -158,11 +162,7 @@ func (t *tester) testKurtosis(c *cell, impulses []span) (v verdict, _ error) {
 		if p.clean = c.apartFrom(p.clean, int64(len(t.hann)), v.impulses); len(p.clean) < recipe.LeastBlocks {
 			continue
 		}
-		frames := make([]int, min(mostFrames, len(p.clean)))
-		for i := range frames {
-			frames[i] = p.clean[i*len(p.clean)/len(frames)]
-		}
-		if err := t.testBins(&v, c, pol, frames); err != nil {
+		if err := t.testBins(&v, c, pol, spread(p.clean, mostFrames)); err != nil {
 			return v, err
 		}
 	}
@@ -241,8 +241,8 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 	sigma := 2 * m / math.Sqrt((m-1)*(m+2)*(m+3))
 	low, high := math.Exp(-steadySigmas*sigma), math.Exp(burstSigmas*sigma)
 	kurtosis := func(sum, squares float64) float64 { return (m + 1) / (m - 1) * (m*squares/(sum*sum) - 1) }
-	var steady, stopped float64
-	var steadyBins, stoppedBins []int
+	var steady float64
+	var steadyBins []int
 	least := leastBin * max(total, t.windowPower(c.pols[pol].level)*m*gain*gain)
 	for k, at := range t.places {
 		sum, squares := float64(t.sums[at[0]].Re[at[1]]), float64(t.sums[at[0]].Im[at[1]])
@@ -261,23 +261,17 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 		}
 		switch {
 		case sum < least:
-			continue
 		case sk < low:
 			v.steady, steadyBins, steady = append(v.steady, bin), append(steadyBins, k), steady+t.copiesOf(k)*sum
 		case sk > high && (t.coding.Complex || k%(n/2) != 0): // those two bins are real, and their noise has twice the kurtosis
 			v.bursts = append(v.bursts, bin)
-		default:
-			continue
 		}
-		stoppedBins, stopped = append(stoppedBins, k), stopped+t.copiesOf(k)*sum
 	}
-	exceed := func(bins []int, power, limit float64) bool {
-		if share := power / total; math.Abs(share/limit-1) >= doubt {
-			return share > limit
-		}
-		return t.exactShare(c, pol, frames, bins) > limit
+	share := steady / total
+	if math.Abs(share/strongCarrier-1) < doubt {
+		share = t.exactShare(c, pol, frames, steadyBins)
 	}
-	v.carrier, v.rings = v.carrier || exceed(steadyBins, steady, strongCarrier), v.rings || exceed(stoppedBins, stopped, ringingCarrier)
+	v.carrier = v.carrier || share > strongCarrier
 	return nil
 }
 

@@ -27,21 +27,24 @@ type span = recipe.Range[int64]
 
 // survey is the first stage. Each task takes some cells of some channels, and those of one time are neighbours.
 type survey struct {
-	recipe   *recipe.Recipe
-	seed     uint64
-	cells    int64 // in a task
-	channels int   // in a task
-	groups   int   // tasks for each time
-	room     int64 // the bytes of each channel that a task reads at a time; 0 if it reads none
-	tables   func() *spectra
+	recipe    *recipe.Recipe
+	seed      uint64
+	cells     int64 // in a task
+	channels  int   // in a task
+	groups    int   // tasks for each time
+	room      int64 // the bytes of each channel that a task reads at a time; 0 if it reads none
+	cellBytes int64 // of one channel, if tasks read only the cells whose listed bands they must grade
+	tables    func() *spectra
 }
 
 func newSurvey(r *recipe.Recipe, shape flow.Shape) *survey {
 	in := r.Input
 	from, to := r.Cell(r.Cells() - 1)
 	s := &survey{recipe: r, seed: shape.Seed, channels: min(in.NChan, mostCells)}
-	if r.Args.SK {
-		s.room = in.Coding.Plain().Bytes(to-from) * int64(in.NPol)
+	if bytes := in.Coding.Plain().Bytes(to-from) * int64(in.NPol); r.Args.SK {
+		s.room = bytes
+	} else if r.GradesCarriers() && len(r.Zap.Bands) > 0 {
+		s.cellBytes = bytes
 	}
 	if r.FindsDropouts() {
 		s.room = max(s.room, dropoutBytes(r))
@@ -68,7 +71,7 @@ func (s *survey) stage() flow.Stage {
 	const usualMarks = 4 // in a cell
 	r, in := s.recipe, s.recipe.Input
 	stage := flow.Stage{
-		Name: "survey", Tasks: int(fft.CeilDiv(r.Cells(), s.cells)) * s.groups, Memory: 1 << 20,
+		Name: "survey", Tasks: int(fft.CeilDiv(r.Cells(), s.cells)) * s.groups, Memory: 1<<20 + s.cellBytes,
 		KeepBytes: r.Cells() * int64(in.NChan*usualMarks*markBytes), Seconds: 1e-6 * float64(r.Cells()) * float64(in.NChan),
 	}
 	if s.room > 0 {
@@ -76,6 +79,8 @@ func (s *survey) stage() flow.Stage {
 		stage.AtData, stage.ReadBytes = true, in.Coding.BoxBytes(all)
 		stage.Seconds += secondsPerSurveyed * float64(in.Samples*in.Coding.Values()) * float64(in.Streams())
 		stage.Memory += int64(s.channels) * s.room
+	} else if s.cellBytes > 0 { // it expects a listed band in one channel, and few gaps
+		stage.ReadBytes = in.Coding.Bytes(min(in.Samples, int64(2+len(r.Zap.Times))*r.Zap.Cell)) * int64(in.NPol)
 	}
 	return stage
 }
@@ -109,11 +114,24 @@ func (s *survey) share(task int) (box signal.Box, first, end int64) {
 }
 
 func (s *survey) reads(task int) []flow.Read {
-	if s.room == 0 {
+	box, _, _ := s.share(task)
+	if s.room == 0 && !s.mayGrade(box) {
 		return nil
 	}
-	box, _, _ := s.share(task)
 	return []flow.Read{{Box: box}}
+}
+
+// near returns a box with the times around it whose breaks can be guarded within it.
+func (s *survey) near(box signal.Box) signal.Box {
+	reach := (s.recipe.GuardBlocks(recipe.LoudestCarrier) + 1) * s.recipe.Zap.Block
+	box.From, box.To = box.From-reach, box.To+reach
+	return box
+}
+
+// mayGrade reports whether a listed band can have a break near a box.
+func (s *survey) mayGrade(box signal.Box) bool {
+	r, near := s.recipe, s.near(box)
+	return s.cellBytes > 0 && (r.Zap.Gapped || near.From <= 0 || near.To >= r.Input.Samples || len(recipe.Meeting(r.Zap.Times, near.From, near.To)) > 0)
 }
 
 // labels returns those of a task's seal. No stage of a method has the number -1.
@@ -122,7 +140,7 @@ func (s *survey) labels(task int) []int { return []int{int(s.seed), -1, task} }
 // surveyor does one task.
 type surveyor struct {
 	*survey
-	*tester // nil without --sk
+	*tester // nil if no samples are tested or graded
 	tally   tally
 	spreads []int64 // as the function of that name gives them
 }
@@ -144,15 +162,18 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 	if s.room > 0 {
 		room = env.Scratch(s.channels * int(s.room))
 	}
-	if r.Args.SK {
+	var lone []byte
+	if s.mayGrade(all) {
+		lone = env.Scratch(int(s.cellBytes))
+	}
+	if r.Args.SK || lone != nil {
 		w.tester = newTester(s.tables(), in)
 	}
-	dropouts := make([][]span, all.Streams/in.NPol)
-	blanks, notches := make([][]span, all.Streams/in.NPol), make([][]mark, all.Streams/in.NPol)
+	each := make([]findings, all.Streams/in.NPol)
 	for i := first; i < end; i++ {
 		box := all.Clip(r.Cell(i))
 		size := in.Coding.Plain().Bytes(box.Len()) * int64(in.NPol)
-		lost := make([][]span, len(blanks))
+		lost := make([][]span, len(each))
 		if r.FindsDropouts() {
 			var err error
 			if lost, err = findDropouts(ctx, r, env, box, room); err != nil {
@@ -160,7 +181,7 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 			}
 		}
 		if r.Args.SK {
-			if err := env.Read(ctx, flow.Read{Box: box}, room[:size*int64(len(blanks))]); err != nil {
+			if err := env.Read(ctx, flow.Read{Box: box}, room[:size*int64(len(each))]); err != nil {
 				return nil, err
 			}
 		}
@@ -168,46 +189,77 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 		if err != nil {
 			return nil, err
 		}
-		near, reached := box, box
+		near := s.near(box)
 		head, tail := sweeps.Reach()
-		near.From, near.To = box.From-r.GuardBlocks(true)*r.Zap.Block, box.To+(r.GuardBlocks(true)+1)*r.Zap.Block
+		reached := near
 		reached.From, reached.To = near.From-head, near.To+tail
 		gaps, err := r.Gaps(ctx, reached)
 		if err != nil {
 			return nil, err
 		}
-		for k := range blanks {
+		for k := range each {
 			c := cell{span: span{From: box.From, To: box.To}, channel: all.Stream/in.NPol + k, pols: make([]polarisation, in.NPol)}
-			dropouts[k] = append(dropouts[k], lost[k]...)
 			if c.takeGaps(gaps, lost[k], near); sweeps != nil {
 				c.sweep = sweeps.At(c.channel)
 			}
-			if r.Args.SK {
+			if c.load = func() error { return s.load(ctx, env, &c, lone[:size]) }; r.Args.SK {
 				c.samples = room[int64(k)*size:][:size]
-			}
-			for pol := 0; pol < in.NPol && r.Args.SK && r.View != nil && r.View.Narrowing != nil; pol++ {
-				if c.pols[pol].level, err = env.(Narrowed).ChannelLevel(ctx, signal.Box{Stream: pol, Streams: 1, From: c.From, To: c.To}); err != nil {
+				if err := s.findLevels(ctx, env, &c); err != nil {
 					return nil, err
 				}
 			}
 			if err := w.judge(&c); err != nil {
 				return nil, err
 			}
-			blanks[k], notches[k] = append(blanks[k], c.blanks...), c.addNotches(notches[k])
+			each[k].add(&c, lost[k], w.depths(r, &c))
 		}
 	}
 	var found []mark
-	for k := range blanks {
-		for _, b := range recipe.Joined(blanks[k], 0) {
-			found = append(found, mark{Channel: all.Stream/in.NPol + k, From: b.From, To: b.To})
-		}
-		for _, d := range recipe.Joined(dropouts[k], 0) {
-			found = append(found, mark{Channel: all.Stream/in.NPol + k, From: d.From, To: d.To, Stop: dropoutStop})
-		}
-		found = append(found, notches[k]...)
+	for k := range each {
+		found = each[k].appendMarks(found, all.Stream/in.NPol+k)
 	}
 	tile := env.Keep([]int{proof.SealBytes + len(found)*markBytes})[0]
 	copy(tile[proof.SealBytes:], bytesOf(found))
 	proof.Seal(tile, s.labels(task)...)
 	return w.tally.encode()
+}
+
+// load reads a cell's samples into some room.
+func (s *survey) load(ctx context.Context, env flow.Env, c *cell, room []byte) error {
+	c.samples = room
+	if err := env.Read(ctx, flow.Read{Box: signal.Box{Stream: c.channel * len(c.pols), Streams: len(c.pols), From: c.From, To: c.To}}, room); err != nil {
+		return err
+	}
+	return s.findLevels(ctx, env, c)
+}
+
+// findLevels sets those of a cell's polarisations, if the job takes a part of a channel.
+func (s *survey) findLevels(ctx context.Context, env flow.Env, c *cell) (err error) {
+	for pol := 0; pol < len(c.pols) && s.recipe.Narrows() && err == nil; pol++ {
+		c.pols[pol].level, err = env.(Narrowed).ChannelLevel(ctx, signal.Box{Stream: pol, Streams: 1, From: c.From, To: c.To})
+	}
+	return err
+}
+
+// findings is what a task has found in one channel's cells.
+type findings struct {
+	blanks, dropouts, guards []span
+	notches, depths          []mark
+}
+
+func (f *findings) add(c *cell, dropouts []span, depths []mark) {
+	f.blanks, f.dropouts, f.guards = append(f.blanks, c.blanks...), append(f.dropouts, dropouts...), append(f.guards, c.guards...)
+	f.notches, f.depths = c.addNotches(f.notches), append(f.depths, depths...)
+}
+
+func (f *findings) appendMarks(marks []mark, channel int) []mark {
+	for _, kind := range []struct {
+		times []span
+		stop  recipe.Passband
+	}{{times: f.blanks}, {f.dropouts, dropoutStop}, {f.guards, guardStop}} {
+		for _, s := range recipe.Joined(kind.times, 0) {
+			marks = append(marks, mark{Channel: channel, From: s.From, To: s.To, Stop: kind.stop})
+		}
+	}
+	return append(append(marks, f.notches...), f.depths...)
 }
