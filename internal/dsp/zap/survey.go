@@ -131,7 +131,7 @@ func (s *survey) near(box signal.Box) signal.Box {
 // mayGrade reports whether a listed band can have a break near a box.
 func (s *survey) mayGrade(box signal.Box) bool {
 	r, near := s.recipe, s.near(box)
-	return s.cellBytes > 0 && (r.Zap.Gapped || near.From <= 0 || near.To >= r.Input.Samples || len(recipe.Meeting(r.Zap.Times, near.From, near.To)) > 0)
+	return s.cellBytes > 0 && (r.Zap.Gapped || r.FindsDropouts() || near.From <= 0 || near.To >= r.Input.Samples || len(recipe.Meeting(r.Zap.Times, near.From, near.To)) > 0)
 }
 
 // labels returns those of a task's seal. No stage of a method has the number -1.
