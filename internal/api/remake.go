@@ -143,14 +143,7 @@ func (p *Provenance) HasInputsRows(input *Signal) bool {
 
 // sameDescription compares all that can be amended, allowing for rounding.
 func sameDescription(a, b signal.Meta) bool {
-	return sameNumber(a.FreqMHz, b.FreqMHz) && sameNumber(a.BWMHz, b.BWMHz) && sameNumber(a.Rate, b.Rate) && sameTime(a.Start, b.Start) && maps.Equal(describing(a.Header), describing(b.Header))
-}
-
-// describing leaves out the key that follows from an input's gaps, and not from its description.
-func describing(header map[string]string) map[string]string {
-	header = maps.Clone(header)
-	delete(header, signal.GapsMovedKey)
-	return header
+	return sameNumber(a.FreqMHz, b.FreqMHz) && sameNumber(a.BWMHz, b.BWMHz) && sameNumber(a.Rate, b.Rate) && sameTime(a.Start, b.Start) && maps.Equal(a.Header, b.Header)
 }
 
 func sameNumber(a, b float64) bool { return math.Abs(a-b) <= 1e-14*math.Abs(a) }

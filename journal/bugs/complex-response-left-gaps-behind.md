@@ -3,9 +3,10 @@
 - **Found** by a model tester who wrote none of the code.
 - **How it showed.** Voltages that were delayed by 1 ms kept their gap in place, so a later filterbank had 1 ms of zeros at weight 1.
 - **Cause.** The refusal covered only one job that both filters and detects.
-- **Fix.** Such voltages have `GAPS_MOVED` in their header, and no job detects them. Nor are their weights read, so SQL and Python refuse what they would get wrong near a gap.
-- **Cost.** That refuses a response with a slight delay too, and SQL's `samples()` of its result. The samples can still be read, exported and drawn.
-- **Path not taken.** Moving the gaps needs the response's delays. A recipe does not read a response, which may have billions of bins, and a sample of them could miss a narrow passband. Older voltages have no mark.
-- **What a tester found in the fix.** `verify` and `remake` took the new key for another description, and refused every such result. And a search refused marked voltages that had no gap at all.
-- **Tests.** `TestGapsAreNotWeighedThroughAComplexResponse`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, and `test_moved_gaps.py`.
-- **What a second tester found.** A cut-out could hold the moved zeros and no listed gap, and an append dropped the mark. So the mark alone refuses a detection after all, and an append or join compares it.
+- **First fix.** Such voltages had `GAPS_MOVED` in their header, and their weights were refused. Testers found that `verify` and `remake` took the key for another description, and that a cut-out or an append escaped it. It became a special case in five places, and refused voltages that the last release read.
+- **Fix.** The job's driver measures the response's delays once (`weight/delays.go`), and saves them in the job's record, so that every task moves gaps alike. Each gap moves and grows by them, round the ends too. The key is gone.
+- **How they are measured.** Hann windows of up to 2^20 bins are transformed, and their powers give an impulse's energy by delay. Every bin is read, so no narrow passband is missed.
+- **Paths not taken.** Group delays from neighbouring bins miss an echo: a tenth of the amplitude at delay D shows as D/10. A swept gap that only grew would hold power at no weight, which no later job can clear, so it becomes a plain one.
+- **Earlier results.** Their records show that a filter made them, and by which definition. Their weights are refused unless the response is real. Growing their gaps as they are read would have each node read the response, and would fail the `verify` of all that was made from them. What was made from them must be made again.
+- **Cost.** One node reads the response before the job starts, if it is complex and the input has gaps or parts to leave out. A delay of half a sample widens a gap by 20 on each side. With a DM, a delay of over 1% of the sweep costs each gap a whole sweep.
+- **Tests.** `TestAResponsesDelaysAreMeasured`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, `TestAPlainDelayMovesAGapAndLosesNothing` and `test_moved_gaps.py`.

@@ -5,15 +5,43 @@ import pytest
 
 import chirpdb
 
+SAMPLES = 1 << 14
 
-def test_the_result_is_verified_and_read_but_has_no_weights(cluster, db, noise, name, tmp_path):
-    db.ingest(name, noise(1 << 14, 1, 1), freq_mhz=1400, bw_mhz=1)
-    db.ingest(f"{name}.delay", np.exp(-2j * np.pi * np.arange(1 << 14) / 16).astype(np.complex64))
-    cluster.run("filter", name, "--response", f"{name}.delay", "--zap-time", "0.005:0.006", "--into", f"{name}.late")
+
+def delayed(cluster, db, noise, name, response, *options):
+    db.ingest(name, noise(SAMPLES, 1, 1), freq_mhz=1400, bw_mhz=1)
+    db.ingest(f"{name}.delay", response)
+    cluster.run("filter", name, "--response", f"{name}.delay", "--zap-time", "0.005:0.006", "--into", f"{name}.late", *options)
     cluster.run("verify", f"{name}.late")
+    return db[f"{name}.late"]
+
+
+def delay(samples):
+    return np.exp(-2j * np.pi * np.arange(SAMPLES) * samples / SAMPLES).astype(np.complex64)
+
+
+def test_the_weights_follow_the_delay(cluster, db, noise, name):
+    late = delayed(cluster, db, noise, name, delay(1024))
+    assert np.flatnonzero(late.weights[:] == 0).tolist() == list(range(6024, 7024))
+    assert np.abs(late[6024:7024]).max() < 1e-3 * np.abs(late[5000:6000]).max()
     cluster.run("remake", f"{name}.late")
-    cluster.run("export", f"{name}.late", "-o", tmp_path / "late.npy")
-    cluster.run("export", f"{name}.late", "-o", tmp_path / "late.dada")
+    assert np.array_equal(db[f"{name}.late"].weights[:], late.weights[:])
+    cluster.run("dedisperse", f"{name}.late", "--dm", "0", "--output", "filterbank")
+
+
+def test_an_earlier_definitions_result_is_read_but_gives_no_wrong_weights(cluster, db, noise, name, tmp_path):
+    late = delayed(cluster, db, noise, name, delay(1024), "--definition", "3")
+    assert late[:].any()
+    cluster.run("remake", f"{name}.late")
+    for file in "late.npy", "late.dada":
+        cluster.run("export", f"{name}.late", "-o", tmp_path / file)
     cluster.run("plot", f"{name}.late", "-o", tmp_path / "late.png")
-    with pytest.raises(chirpdb.Invalid, match="complex response"):
-        db[f"{name}.late"].weights[:]
+    with pytest.raises(chirpdb.Invalid, match="run the filter again"):
+        late.weights[:]
+    with pytest.raises(chirpdb.Invalid, match="run the filter again"):
+        db.dedisperse(f"{name}.late", 0, output="filterbank")
+
+
+def test_one_by_a_real_response_keeps_its_weights(cluster, db, noise, name):
+    late = delayed(cluster, db, noise, name, np.ones(SAMPLES, np.float32), "--definition", "3")
+    assert np.flatnonzero(late.weights[:] == 0).tolist() == list(range(5000, 6000))

@@ -47,7 +47,7 @@ type description struct {
 // meaningKeys are the keys of a header that say what the numbers are, and what was observed.
 var meaningKeys = []string{
 	"SOURCE", "TELESCOPE", "RA", "DEC",
-	"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey, signal.GapsMovedKey,
+	"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey,
 	signal.RemovedRMKey, signal.RemovedGainKey, signal.RemovedPhaseKey, signal.RemovedDelayKey,
 }
 

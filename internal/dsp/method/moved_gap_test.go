@@ -1,40 +1,119 @@
 package method_test
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
 	"math"
 	"math/cmplx"
+	"slices"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
-func TestAGapThatAResponseDelaysGivesNoWrongWeights(t *testing.T) {
-	const samples, delay = 1 << 14, 1000
-	gap := signal.Gap{Streams: 1, From: 5000, To: 5500}
-	in, turns := scan(1, samples, gap), make([]complex64, samples)
-	for bin := range turns {
-		turns[bin] = complex64(cmplx.Rect(1, -2*math.Pi*float64(bin)*delay/samples))
+// responseOf tabulates one, given its value at each frequency in cycles a sample.
+func responseOf(bins int64, at func(u float64) complex128) flowtest.Signal {
+	values := make([]complex64, bins)
+	for bin := range bins {
+		values[bin] = complex64(at(float64((bin+bins/2)%bins-bins/2) / float64(bins)))
 	}
-	response := flowtest.Signal{Meta: signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: samples, NChan: 1, NPol: 1}, Data: signal.As[byte](turns)}
-	r, err := recipe.Resolve(recipe.Args{Op: recipe.Filter}, in.Meta, &response.Meta)
+	return flowtest.Signal{Meta: signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: bins, NChan: 1, NPol: 1}, Data: signal.As[byte](values)}
+}
+
+func delayBy(samples float64) func(float64) complex128 {
+	return func(u float64) complex128 { return cmplx.Rect(1, -2*math.Pi*u*samples) }
+}
+
+func chirpOver(samples float64) func(float64) complex128 {
+	return func(u float64) complex128 { return cmplx.Rect(1, -math.Pi*u*u*samples) }
+}
+
+func (l link) filtered(t *testing.T, args recipe.Args, at func(float64) complex128) link {
+	t.Helper()
+	response := responseOf(l.Meta.Samples, at)
+	delays, err := weight.MeasureDelays(t.Context(), response.Meta, response.Read)
+	if err != nil {
+		t.Fatal(err)
+	}
+	args.Op, args.Delays = recipe.Filter, &delays
+	r, err := recipe.Resolve(args, l.Meta, &response.Meta)
 	if err == nil {
-		err = r.SetGaps(in.readGaps)
+		err = r.SetGaps(l.readGaps)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	made := step{r, []flowtest.Signal{in.Signal, response}}.run(t)
-	filled := (gap.From + gap.To) / 2
-	empty := filled + delay
-	if x := signal.As[complex64](made.Data); cmplx.Abs(complex128(x[empty])) > 1e-4 || cmplx.Abs(complex128(x[filled])) < 1e-2 {
-		t.Fatalf("the gap did not move: there is %v in its old place and %v in its new", x[filled], x[empty])
+	s := step{r, []flowtest.Signal{l.Signal, response}}
+	made := s.run(t)
+	if err := s.verify(t, made); err != nil {
+		t.Fatal(err)
 	}
-	if err := weight.Apply(t.Context(), made.Meta, made.readGaps, made.Meta.Range(empty, empty+1), []float32{1}); !errors.Is(err, errs.Invalid) {
-		t.Errorf("the weight of an empty sample was given, with %v", err)
+	return made
+}
+
+func TestAResponsesDelaysAreMeasured(t *testing.T) {
+	for i, c := range []struct {
+		bins              int64
+		at                func(float64) complex128
+		least, most, slop int64
+	}{
+		{1009, delayBy(100), 100, 100, 0},
+		{7, delayBy(-2), -2, -2, 0},
+		{1 << 14, func(float64) complex128 { return 1e-30i }, 0, 0, 0},
+		{1 << 14, func(float64) complex128 { return 0 }, 0, 0, 0},
+		{1 << 14, func(u float64) complex128 { return complex(math.Floor(u+1), 0) }, 0, 0, 0},
+		{1 << 14, func(u float64) complex128 { return 1 + 0.2*delayBy(3000)(u) }, 0, 3000, 0},
+		{1 << 14, delayBy(10.5), -10, 31, 2},
+		{1 << 14, chirpOver(4000), -1980, 1980, 20},
+		{1_500_001, func(u float64) complex128 {
+			return delayBy(50_000)(u) * complex(math.Exp(-math.Pow((u-0.3)/0.01, 2)), 0)
+		}, 49_960, 50_040, 10},
+	} {
+		response := responseOf(c.bins, c.at)
+		got, err := weight.MeasureDelays(t.Context(), response.Meta, response.Read)
+		if err != nil || max(got.Least-c.least, c.least-got.Least, got.Most-c.most, c.most-got.Most) > c.slop {
+			t.Errorf("response %d has delays from %d to %d, and got %+v, %v", i, c.least, c.most, got, err)
+		}
+	}
+}
+
+func TestAGapThatAResponseDelaysGivesNoWrongWeights(t *testing.T) {
+	const samples = 1 << 16
+	for i, at := range []func(float64) complex128{delayBy(3000), delayBy(-7000), delayBy(0.5), chirpOver(3000)} {
+		for _, c := range []struct{ earlier, dm float64 }{{0, 0}, {0, 30}, {30, 0}, {30, 10}} {
+			t.Run(fmt.Sprint(i, c), func(t *testing.T) {
+				t.Parallel()
+				l, args := scan(1, samples, signal.Gap{Streams: 1, From: 5000, To: 8000}, signal.Gap{Streams: 1, From: samples - 4000, To: samples - 2000}), recipe.Args{}
+				if c.earlier != 0 {
+					l = l.then(t, dedisperse(c.earlier, recipe.Wrap))
+				}
+				if c.dm != 0 {
+					args.DMs = []float64{c.dm}
+				}
+				made, short := l.filtered(t, args, at), dedisperse(cmp.Or(c.dm, c.earlier), recipe.Wrap)
+				short.Output, short.Average = signal.Filterbank, 512
+				made.then(t, short).expectLevel(t)
+
+				var power, whole float64
+				for i, w := range made.weights(t) {
+					if w == 1 {
+						power, whole = power+math.Pow(cmplx.Abs(complex128(signal.As[complex64](made.Data)[i])), 2), whole+1
+					}
+				}
+				if math.Abs(power/whole/2-1) > 0.025 || whole < samples/2 {
+					t.Errorf("%g samples have a weight of 1, and noise of 2 is %.3f in them", whole, power/whole)
+				}
+			})
+		}
+	}
+}
+
+func TestAPlainDelayMovesAGapAndLosesNothing(t *testing.T) {
+	made := scan(1, 1<<14, signal.Gap{Streams: 1, From: 15_000, To: 15_500}).filtered(t, recipe.Args{}, delayBy(1000))
+	if want := []signal.Gap{{Streams: 1, To: 116, Inherited: true}, {Streams: 1, From: 16_000, To: 1 << 14, Inherited: true}}; !slices.Equal(made.gaps, want) {
+		t.Errorf("got %+v", made.gaps)
 	}
 }

@@ -130,11 +130,6 @@ func TestGapsAreNotWeighedThroughAComplexResponse(t *testing.T) {
 		if refused(err, "real response") != c.refused || !c.refused && err != nil {
 			t.Errorf("%+v: %v", c, err)
 		}
-		if c.output == signal.Voltage {
-			if _, err := Resolve(Args{Op: Dedisperse, DMs: []float64{0}, Output: signal.Filterbank}, r.Results[0].Meta, nil); !refused(err, "real response") {
-				t.Errorf("in two jobs: %v", err)
-			}
-		}
 	}
 }
 

@@ -37,11 +37,6 @@ func (r *Recipe) weigh(gaps signal.GapReader) (err error) {
 	if err := r.checkUnmoved(); err != nil {
 		return err
 	}
-	if r.mayMoveSamples() && r.Args.Definition >= strictDefinition {
-		for i := range r.Results {
-			r.Results[i].Meta.Header = withKey(r.Results[i].Meta.Header, signal.GapsMovedKey, "1")
-		}
-	}
 	r.remembering() // afresh
 	if r.Derotation != nil {
 		r.Derotation, gaps = r.Derotation.withGaps(gaps)
@@ -91,17 +86,9 @@ func (r *Recipe) mayMoveGaps() bool {
 // checkUnmoved refuses that.
 func (r *Recipe) checkUnmoved() error {
 	if kind := r.Results[0].Meta.Kind; r.mayMoveGaps() {
-		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", kind)
+		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm, or filter to voltages and then detect those", kind)
 	}
 	return nil
-}
-
-// checkWeighable refuses to detect what such a response has made. A part of that may hold a gap's zeros, and list no gap.
-func (r *Recipe) checkWeighable() error {
-	if !r.StoresWeights() {
-		return nil
-	}
-	return r.Input.CheckGapsUnmoved()
 }
 
 // Sweeps returns, for the channels of a box, the chirps of all the dispersion that has been

@@ -91,23 +91,29 @@ func (j *job) probe(channel int, in, out lost) (wrong, asked float64) {
 	if j.result.Meta.SweepsGaps() {
 		sinceInput, sinceRecording = j.arrivals(channel, 0, r.Input.Dedispersed), j.arrivals(channel, 0, nil)
 	}
-	for k := range frequencies {
+	// A response's delays widen a gap, unless it keeps its sweep.
+	delays, each := r.GapDelays(), []int64{0}
+	delayed := delays != recipe.Delays{}
+	if !r.KeepsSweeps(&j.result) {
+		each = []int64{delays.Least, delays.Most}
+	}
+	for k := range frequencies * len(each) {
 		// A frequency of the result's sample n is from the input's sample n + first + moved, and the recording's n + first + swept.
-		u := (float64(k)+0.5)/frequencies - 0.5
-		moved, swept := sinceInput.whole+int64(math.Round(sinceInput.lag(u))), sinceRecording.whole+int64(math.Round(sinceRecording.lag(u)))
+		u, delay := (float64(k%frequencies)+0.5)/frequencies-0.5, each[k/frequencies]
+		moved, swept := sinceInput.whole+int64(math.Round(sinceInput.lag(u)))-delay, sinceRecording.whole+int64(math.Round(sinceRecording.lag(u)))-delay
 		ask := func(gaps []stretch, offset int64) {
 			for _, g := range gaps {
 				for _, at := range [...]int64{g.from, (g.from + g.to) / 2, g.to - 1} {
 					n := at - offset
 					source := n + first + moved
-					if r.Args.Edges == recipe.Wrap {
+					if r.Args.Edges == recipe.Wrap || delay != 0 {
 						n, source = modulo(n, r.Length), modulo(source, r.Length)
 					}
 					if n < 0 || n >= j.result.Samples || source < 0 || source >= r.InputSamples() {
 						continue
 					}
 					isLost, blank := holds(in.plain, source) || holds(in.swept, source+swept-moved), holds(out.plain, n)
-					widened := blank && len(r.Args.DMs) > 0 && r.Input.Dedispersed != nil
+					widened := blank && (delayed || len(r.Args.DMs) > 0 && r.Input.Dedispersed != nil)
 					if asked++; isLost != (blank || holds(out.swept, n+swept)) && !widened {
 						wrong++
 					}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -60,7 +61,7 @@ func inheritedIn(ctx context.Context, r *recipe.Recipe, result int, box signal.B
 	head, tail := res.Reach()
 	near := signal.Box{Stream: box.Stream / made * from, From: voltageAt(box.From/samples) - head, To: voltageAt((box.To+samples-1)/samples) + tail}
 	near.Streams = (box.Stream+box.Streams+made-1)/made*from - near.Stream
-	gaps, err := inputGaps(ctx, r, res, near)
+	gaps, err := movedGaps(ctx, r, res, near)
 	if err != nil {
 		return nil, err
 	}
@@ -68,16 +69,6 @@ func inheritedIn(ctx context.Context, r *recipe.Recipe, result int, box signal.B
 	own.Stream, own.Streams = box.Stream, box.Streams
 	kept := gaps[:0]
 	for _, g := range gaps {
-		switch {
-		case g.Swept || res.Chirps == nil:
-		case r.Input.Dedispersed == nil:
-			g.Swept = true
-		default:
-			// It arose after an earlier dedispersion, so the result's DM doesn't give its
-			// sweep. It grows to hold every sample that it touches.
-			head, tail := res.Chirps.Reach()
-			g.From, g.To = g.From-tail, g.To+head
-		}
 		g.Weighed = r.StoresWeights() || g.Weighed && m.HoldsWeights()
 		g.Inherited, g.From, g.To = true, int64(math.Floor(place(g.From))), int64(math.Ceil(place(g.To)))
 		g.Stream, g.Streams = g.Stream/from*made, ((g.Stream+g.Streams+from-1)/from-g.Stream/from)*made
@@ -87,6 +78,35 @@ func inheritedIn(ctx context.Context, r *recipe.Recipe, result int, box signal.B
 		}
 	}
 	return signal.MergeGaps(kept), nil
+}
+
+// movedGaps returns the gaps near a box of the transform's samples, where the job's chirps and its response put them.
+func movedGaps(ctx context.Context, r *recipe.Recipe, res *recipe.Result, box signal.Box) (gaps []signal.Gap, err error) {
+	if r.DelaysGaps() && r.Args.Delays == nil {
+		return nil, errs.Internal.Errorf("the response's delays have not been measured")
+	}
+	if r.KeepsSweeps(res) {
+		if gaps, err = inputGaps(ctx, r, res, box); err != nil {
+			return nil, err
+		}
+	}
+	for i := range gaps {
+		switch g := &gaps[i]; {
+		case g.Swept || res.Chirps == nil:
+		case r.Input.Dedispersed == nil:
+			g.Swept = true
+		default:
+			// It arose after an earlier dedispersion, so the result's DM doesn't give its
+			// sweep. It grows to hold every sample that it touches.
+			head, tail := res.Chirps.Reach()
+			g.From, g.To = g.From-tail, g.To+head
+		}
+	}
+	if r.GapDelays() == (recipe.Delays{}) {
+		return gaps, nil
+	}
+	delayed, err := delayedGaps(ctx, r, res, box)
+	return append(gaps, delayed...), err
 }
 
 // inputGaps returns the input's gaps within a box of the transform's samples. If the job takes

@@ -83,9 +83,6 @@ func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] 
 
 // Apply lowers the weights of a box of a stored signal by the signal's gaps.
 func Apply(ctx context.Context, m signal.Meta, read signal.GapReader, box signal.Box, weights []float32) error {
-	if err := m.CheckGapsUnmoved(); err != nil {
-		return err
-	}
 	gaps, err := GapsOf(ctx, m, read, box)
 	for i := 0; i < box.Streams && len(gaps.plain)+len(gaps.swept) > 0; i++ {
 		row := weights[int64(i)*box.Len():][:box.Len()]

@@ -309,6 +309,9 @@ func (d *driver) try(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := d.measureDelays(ctx); err != nil {
+		return err
+	}
 	if d.in(unplanned) {
 		if err := d.replan(ctx); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
@@ -140,6 +141,24 @@ func (d *driver) replan(ctx context.Context) error {
 		return err
 	}
 	*d.record, d.littered = r, false
+	return nil
+}
+
+// measureDelays saves those of the job's response, if they move any gaps and are not yet known.
+func (d *driver) measureDelays(ctx context.Context) error {
+	if d.problem.Recipe.DelaysGaps() && d.record.Delays == nil {
+		r, response := *d.record, d.problem.Inputs[1]
+		delays, err := weight.MeasureDelays(ctx, response.Meta, response.Read)
+		if err != nil {
+			return err
+		}
+		r.Delays = &delays
+		if err := d.save(ctx, &r); err != nil {
+			return err
+		}
+		*d.record = r
+	}
+	d.problem.Recipe.Args.Delays = d.record.Delays
 	return nil
 }
 

@@ -55,6 +55,8 @@ type record struct {
 	Inputs []read.Handle `json:"inputs"`
 	// Definition is fixed at submission, so that an upgrade doesn't change the job.
 	Definition int `json:"definition"`
+	// Delays are those of its response, once a driver has measured them. All its tasks then move gaps alike.
+	Delays *recipe.Delays `json:"delays,omitempty"`
 	// InOrderGiven says that Results follow the request. Those of a job from before 0.4.0.dev1 follow the recipe.
 	InOrderGiven bool `json:"in_order_given,omitempty"`
 	// Cut is flow.CutOf the program that was planned. Only nodes that build the same one drive it or work on it.
@@ -123,7 +125,7 @@ func (r *record) unchanged() catalog.Cond { return catalog.Cond{Key: activePrefi
 // args returns the job's arguments, with its definition.
 func (r *record) args() recipe.Args {
 	args := r.Request.Args
-	args.Definition = cmp.Or(r.Definition, recipe.FirstDefinition)
+	args.Definition, args.Delays = cmp.Or(r.Definition, recipe.FirstDefinition), r.Delays
 	return args
 }
 

@@ -92,6 +92,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err != nil {
 		return nil, err
 	}
+	if problem.Recipe.Args.MovesGaps() {
+		if err := inputs[0].CheckGapsPlaced(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if request.Placement == plan.Rebalance {
 		if err := version.MayRebalance(caller, problem.Inputs[0].Signal, true); err != nil {
 			return nil, err

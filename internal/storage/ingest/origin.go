@@ -32,7 +32,7 @@ func meaning(m signal.Meta, key string) (string, bool) {
 		return number("1"), true
 	case key == "FD_SANG":
 		return number(fmt.Sprint(m.PlainFeedAngle())), true
-	case key == "FD_XYPH" || key == signal.GapsMovedKey || isRemovalKey(key):
+	case key == "FD_XYPH" || isRemovalKey(key):
 		return number("0"), true
 	}
 	return "", false

@@ -51,7 +51,6 @@ func TestAnAppendMayLackAKeyButNotChangeWhatItMeans(t *testing.T) {
 		{"FD_POLN=LIN", "BASIS=Circular", "BASIS"},
 		{"FD_POLN=LIN", "FD_POLN=RL", "FD_POLN"},
 		{"", "RM_REMOVED=100", "RM_REMOVED"},
-		{"", "GAPS_MOVED=1", "GAPS_MOVED"},
 		{"RM_REMOVED=100", "", "RM_REMOVED"},
 	} {
 		if got := cmp.Or(otherOrigin(headed(c[0]), headed(c[1])), unremoved(headed(c[0]), api.IngestRequest{Meta: headed(c[1]), FromFile: true})); got != c[2] {

@@ -1,8 +1,11 @@
 package read
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -31,7 +34,27 @@ func (snap *Snapshot) ReadWeights(ctx context.Context, box signal.Box, dst []flo
 	if !snap.HasGaps() {
 		return nil
 	}
+	if err := snap.CheckGapsPlaced(ctx); err != nil {
+		return err
+	}
 	return weight.Apply(ctx, snap.Meta, snap.Gaps, box, dst)
+}
+
+// CheckGapsPlaced refuses voltages that were filtered by a definition which left their gaps in place, unless the response is known to be real.
+func (snap *Snapshot) CheckGapsPlaced(ctx context.Context) error {
+	made := snap.Made
+	if made == nil || made.Response.Name == "" || made.Args().MovesGaps() || snap.Kind != signal.Voltage || !snap.HasGaps() || snap.realResponse.Load() {
+		return nil
+	}
+	response, err := New(snap.store).Peek(ctx, made.Response.String())
+	if err != nil && !errors.Is(err, errs.NotFound) {
+		return err
+	}
+	if err != nil || response.Coding.Complex || cmp.Or(made.ResponseChecksum, response.Checksum) != response.Checksum {
+		return errs.Invalid.Errorf("%s was filtered by definition %d, which left its gaps in place, and its response is complex or gone, so its weights can't be known: run the filter again, or read only its samples", snap.Ref(), made.Args().Definition)
+	}
+	snap.realResponse.Store(true)
+	return nil
 }
 
 // HasGaps reports whether the version has any gap.

@@ -1,0 +1,168 @@
+package weight
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// A response's delays come from the spectra of windows along its bins, so a response of any length takes little memory.
+// A short one repeats within its window, and its delays are exact. Those of a long one are widened by two parts in a million of it.
+const (
+	shortestWindow, longestWindow = 1 << 10, 1 << 20
+	// strayEnergy is the share of an impulse's energy that may come before the least delay, and after the greatest.
+	strayEnergy = 0.005
+)
+
+// MeasureDelays returns those of a complex response, given a reader of its bins in complex64 or complex int8.
+// A stream whose bins are all real counts as a real response, which has none.
+func MeasureDelays(ctx context.Context, m signal.Meta, read func(context.Context, signal.Box, []byte) error) (recipe.Delays, error) {
+	n := max(shortestWindow, min(1<<bits.Len64(uint64(4*m.Samples-1)), longestWindow))
+	room := memory.Get(fft.RowSize(n)*fft.VecBytes + (8+8+8+4)*n)
+	defer room.Release()
+	w := newWindower(m, n, room.Bytes)
+	least, most, centre := math.MaxInt, math.MinInt, -1
+	for stream := range m.Streams() {
+		if err := w.measure(ctx, stream, read); err != nil {
+			return recipe.Delays{}, err
+		}
+		total := floats.Sum(w.energies)
+		if !(total > 0) { // or it is not finite, and the job fails
+			continue
+		}
+		if centre < 0 { // delays repeat, so all are counted from one
+			centre = floats.MaxIdx(w.energies)
+		}
+		var sum float64
+		for step := -n / 2; step < n/2 && sum <= (1-strayEnergy)*total; step++ {
+			if sum += w.energies[(centre+step+n)%n]; sum >= strayEnergy*total {
+				least, most = min(least, step), max(most, step)
+			}
+		}
+	}
+	if centre < 0 {
+		return recipe.Delays{}, nil
+	}
+	centre = (centre+n/2)%n - n/2
+	samples := func(step int) int64 { return int64(math.Round(float64(centre+step) * float64(m.Samples) / float64(n))) }
+	return recipe.Delays{Least: samples(least), Most: samples(most)}, nil
+}
+
+// windower finds how the energy of an impulse is spread in time by each stream of a response.
+type windower struct {
+	meta     signal.Meta
+	row      *fft.Row
+	spectrum []fft.Vec
+	raw      []byte
+	bins     []complex64
+	hann     []float32
+	// energies is by delay, in steps of the response's length over the window's.
+	energies []float64
+}
+
+func newWindower(m signal.Meta, n int, room []byte) *windower {
+	take := func(bytes int) (part []byte) { part, room = room[:bytes], room[bytes:]; return part }
+	w := &windower{meta: m, row: fft.NewRow(n), spectrum: fft.Vecs(take(fft.RowSize(n) * fft.VecBytes))}
+	w.raw, w.bins, w.energies, w.hann = take(8*n), signal.As[complex64](take(8*n)), signal.As[float64](take(8*n)), signal.As[float32](take(4*n))
+	for i := range w.hann {
+		w.hann[i] = float32(math.Pow(math.Sin(math.Pi*float64(i)/float64(n)), 2))
+	}
+	return w
+}
+
+// measure sets the energies of one stream.
+func (w *windower) measure(ctx context.Context, stream int, read func(context.Context, signal.Box, []byte) error) error {
+	n, isReal := len(w.bins), true
+	clear(w.energies)
+	for first := int64(0); first < w.meta.Samples; first += int64(n / 2) {
+		if err := w.load(ctx, stream, first, read); err != nil {
+			return err
+		}
+		isReal = isReal && !slices.ContainsFunc(w.bins, func(h complex64) bool { return imag(h) != 0 })
+		values, peak := signal.As[float32](w.bins), float32(0)
+		for _, v := range values {
+			peak = max(peak, v, -v)
+		}
+		if peak == 0 {
+			continue
+		}
+		for i := range values {
+			values[i] = values[i] / peak * w.hann[i/2]
+		}
+		w.row.Forward(w.spectrum, signal.As[byte](w.bins), signal.Complex64, nil)
+		for k := range n {
+			vec, lane := w.row.Locate(k)
+			re, im := float64(peak)*float64(w.spectrum[vec].Re[lane]), float64(peak)*float64(w.spectrum[vec].Im[lane])
+			w.energies[(n-k)%n] += re*re + im*im
+		}
+	}
+	if total := floats.Sum(w.energies); isReal {
+		clear(w.energies)
+		w.energies[0] = total
+	}
+	return nil
+}
+
+// load sets the window's bins, from one of the response's on. They repeat.
+func (w *windower) load(ctx context.Context, stream int, first int64, read func(context.Context, signal.Box, []byte) error) error {
+	coding, length := w.meta.Coding.Plain(), w.meta.Samples
+	once := min(int64(len(w.bins)), length)
+	for done := int64(0); done < once; {
+		from := (first + done) % length
+		box := signal.Box{Stream: stream, Streams: 1, From: from, To: min(from+once-done, length)}
+		raw := w.raw[:coding.Bytes(box.Len())]
+		if err := read(ctx, box, raw); err != nil {
+			return err
+		}
+		coding.Decode(signal.As[float32](w.bins[done:][:box.Len()]), raw, 0)
+		done += box.Len()
+	}
+	for i := once; i < int64(len(w.bins)); i++ {
+		w.bins[i] = w.bins[i-length]
+	}
+	return ctx.Err()
+}
+
+// delayedGaps returns the gaps within a box of the transform's samples, once a response has delayed them. Each holds
+// every sample that it touches. It leaves out those that keep their sweep.
+func delayedGaps(ctx context.Context, r *recipe.Recipe, res *recipe.Result, box signal.Box) (all []signal.Gap, _ error) {
+	done, err := recipe.Sweeps(r.Input, r.Input.Range(0, 0))
+	if err != nil {
+		return nil, err
+	}
+	delays, keepsSweeps := r.GapDelays(), r.KeepsSweeps(res)
+	before, after := done.Reach()
+	head, tail := res.Chirps.Reach()
+	early, late := tail-delays.Least, head+delays.Most
+	near := box
+	near.From, near.To = box.From-late, box.To+early
+	for origin := near.From - (near.From%r.Length+r.Length)%r.Length; origin < near.To; origin += r.Length {
+		part := near.Clip(origin, origin+r.Length)
+		part.From, part.To = part.From-before, part.To+after
+		gaps, err := lapGaps(ctx, r, part, origin)
+		if err != nil {
+			return nil, err
+		}
+		for _, g := range gaps {
+			if keepsSweeps && (g.Swept || res.Chirps != nil && r.Input.Dedispersed == nil) {
+				continue
+			}
+			if g.Swept {
+				g.Swept, g.From, g.To = false, max(g.From-after, origin), min(g.To+before, origin+r.InputSamples())
+			}
+			if g.From < g.To {
+				g.From, g.To = g.From-early, g.To+late
+				all = append(all, g)
+			}
+		}
+	}
+	return all, nil
+}
