@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test test-scenarios test-sim test-go test-python test-alone sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test test-sim test-sim-rest test-go test-python test-alone sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -41,13 +41,13 @@ TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
 # The simulation's two halves and Python's tests take a core or two each, so with enough cores they run beside the packages.
 PARTS ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : 4)))
 test: build
-	$(MAKE) -j$(PARTS) --keep-going test-scenarios test-go test-sim test-python; status=$$?; $(MAKE) test-alone && exit $$status
-
-test-scenarios:
-	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -run '^TestScenarios$$'
+	$(MAKE) -j$(PARTS) --keep-going test-sim test-go test-sim-rest test-python; status=$$?; $(MAKE) test-alone && exit $$status
 
 test-sim:
-	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -skip '^TestScenarios$$'
+	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -shard 0/2
+
+test-sim-rest:
+	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -shard 1/2 -run '^TestScenarios$$'
 
 test-go:
 	$(GO) test -vet=off -p $$(($(PACKAGES) > 1 ? $(PACKAGES) - 1 : 1)) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -vxF "$$($(GO) list ./faults/sim $(ALONE))")

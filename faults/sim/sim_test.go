@@ -32,7 +32,7 @@ var (
 	most  = flag.Int("most", 0, "enumerate faults at up to this many steps of each name, where 0 takes a sample")
 	drawn = flag.Int("drawn", 0, "with -most, also run this many seeds of each scenario with drawn faults")
 	steps = flag.String("steps", "", "do faults only at the steps whose names match this `pattern`")
-	shard = flag.String("shard", "0/1", "with -most, run only the `I/N`th share of the cases")
+	shard = flag.String("shard", "0/1", "run only the `I/N`th share of the scenarios, or with -most of their cases")
 )
 
 func TestMain(m *testing.M) {
@@ -142,12 +142,15 @@ func TestScenarios(t *testing.T) {
 	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil {
 		t.Fatal(err)
 	}
-	choose := sample
+	choose, scenarios := sample, Scenarios()
 	if *most > 0 {
 		idle := run(t, Case{Scenario: "idle"}).Steps
 		choose = func(t *testing.T, quiet Case) []Case { return enumerate(t, quiet, idle) }
+	} else {
+		n := uint64(len(scenarios))
+		scenarios, part, parts = scenarios[n*part/parts:n*(part+1)/parts], 0, 1
 	}
-	for _, name := range Scenarios() {
+	for _, name := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			ran, struck := 0, 0
 			for _, c := range choose(t, Case{Scenario: name, Seed: *seed}) {
