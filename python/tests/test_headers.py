@@ -30,6 +30,20 @@ def test_an_append_does_not_mix_rotation_measures(db, name, noise):
     assert len(db.ingest(name, noise(64, 1, 2, seed=3), append=True)) == 128
 
 
+def test_a_slice_keeps_what_jobs_have_removed(db, name, noise):
+    removed = {"RM_REMOVED": "100", "FEED_GAIN_REMOVED": "0.5"}
+    derotated = db.ingest(f"{name}.derotated", noise(64, 1, 2), header=removed | {"NOTE": "a"}, freq_mhz=1400, bw_mhz=1)
+    plain = db.ingest(f"{name}.plain", noise(64, 1, 2, seed=2), freq_mhz=1400, bw_mhz=1)
+    assert db.ingest(name, derotated[:16], freq_mhz=1400, bw_mhz=1).header == removed
+    assert len(db.ingest(name, derotated[16:32], append=True)) == 32
+    for signal, other in (plain.name, derotated), (name, plain):
+        for part in other[32:], other[32::2], other:
+            with pytest.raises(chirpdb.Invalid, match="_REMOVED"):
+                db.ingest(signal, part, append=True)
+    pytest.importorskip("xarray")
+    assert db.ingest(f"{name}.loaded", derotated.to_xarray().load()).header == removed
+
+
 def test_an_arrays_rate_follows_its_amended_band_unless_it_was_given(db, name, noise):
     db.ingest(name, noise(64), **BAND)
     db.ingest(f"{name}.given", noise(64), sample_rate_hz=1e6, **BAND)

@@ -33,7 +33,7 @@ from .ingest import (
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .lazy import dedispersion_in
 from .many import Jobs, submit_all
-from .origin import origin_of, privacy_of
+from .origin import origin_of, privacy_of, removals
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor, with_predictors
@@ -340,7 +340,7 @@ class Client:
         samples follow those of the latest version, in a new one.
 
         The kind, band, rate, start, header, DM, gaps and weights are by default those of `like`, or of `data` if
-        that is a Signal or the array fetched from one. A part of such an array keeps only the DM.
+        that is a Signal or the array fetched from one. A part of such an array keeps only the DM and RM removed.
 
         Without a `project`, the array is private to its owner if you have ever been able to read private samples,
         or if `like` is private. The project "none" makes it public.
@@ -366,6 +366,8 @@ class Client:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
         elif stated := dedispersion_in(data):
             described["header"] = described.get("header", {}) | stated
+        if fetched_from is not None and given_like is None and (removed := removals(fetched_from, appended_to)):
+            described["header"] = described.get("header", {}) | removed
         source = Source(data)
         privacy = privacy_of([signal for signal in (given_like, fetched_from) if signal is not None], self._cluster)
         if model is None and whole:

@@ -167,7 +167,8 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
 def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole: bool) -> dict[str, Any]:
     """Describe a stretch of `origin` that is to follow `signal`, so that a node refuses it if the two disagree.
 
-    A slice is stored with defaults for all but its DM. So what either has only by default, or lacks, is not compared.
+    A slice is stored with defaults for all but what jobs have removed.
+    So what either has only by default, or lacks, is not compared.
     """
     ours, theirs = _stated(signal), _stated(origin)
     described = description(signal, whole=False) | {key: theirs[key] for key in ours.keys() & theirs.keys()}
@@ -178,9 +179,6 @@ def description_of_append(signal: dict[str, Any], origin: dict[str, Any], whole:
         if _is_dated(signal) and _is_dated(origin):
             described["start"] = origin["start"]
     header = {key: value for key, value in origin.get("header", {}).items() if key in keys}
-    for key in keys | {*origin.get("header", ())} if whole else keys:
-        if key.endswith("_REMOVED"):  # whose absence says that nothing was
-            header[key] = origin.get("header", {}).get(key, "0")
     if "bw_mhz" not in theirs:
         header = described.get("header", {}) | header
     return described | {"dedispersed": origin.get("dedispersed"), "header": header}

@@ -56,9 +56,10 @@ def unwrapped(data: Any) -> Any:
 
 
 def dedispersion_in(data: Any) -> dict[str, str]:
-    """Return the keys with which a DataArray's attrs state a DM. They outlast its `load`, which forgets the signal."""
+    """Return the keys with which a DataArray's attrs state a DM or RM removed. They outlast its `load`."""
     attrs = data.attrs if unwrapped(data) is not data else {}
-    return {key: str(value) for key, value in attrs.items() if str(key).startswith("DEDISPERSED_")}
+    texts = {str(key): str(value) for key, value in attrs.items()}
+    return {key: text for key, text in texts.items() if key.startswith("DEDISPERSED_") or key.endswith("_REMOVED")}
 
 
 def compute_from(array: Any, stand_in: object) -> Any:

@@ -75,3 +75,10 @@ def places_in_origin(data: Any, origin: Origin) -> tuple[NDArray[Any], NDArray[A
     first_pol = data[(slice(None), slice(None), 0, 0)[: data.ndim]]
     places = lazy.compute_from(first_pol, _Places(signal._cluster, signal.info))
     return np.divmod(places.reshape(len(places), -1).astype(np.int64), signal.shape[1])
+
+
+def removals(fetched_from: Signal, appended_to: Signal | None) -> dict[str, str]:
+    """Return the keys that say what jobs have removed besides a DM. For an append, one that is lacking is 0."""
+    stated = fetched_from.header
+    keys = {*stated, *(() if appended_to is None else appended_to.header)}
+    return {key: stated.get(key, "0") for key in sorted(keys) if key.endswith("_REMOVED")}
