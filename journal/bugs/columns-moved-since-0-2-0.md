@@ -17,3 +17,4 @@
 
   Nor would the old order save a program that scans or unpacks a whole row, since there are more columns.
 - **Checked.** By [an independent check](../changed-tests.md), the script is right, and this stays broken for programs of 0.2.0 that take columns by position.
+- **Since.** The test holds the order of 0.4.0.dev0, which was read from that release itself. It adds six columns and `pulses` to that of 0.3.0.

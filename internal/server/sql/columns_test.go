@@ -32,7 +32,7 @@ func (s site) movedColumns(t *testing.T, file string) (moved error) {
 
 // Programs read SELECT * by position.
 func (s site) columnOrder(t *testing.T) {
-	must(t, s.movedColumns(t, "testdata/columns.txt")) // of 0.3.0
+	must(t, s.movedColumns(t, "testdata/columns.txt")) // of 0.4.0.dev0, which start with 0.3.0's
 	t.Run("of 0.2.0", func(t *testing.T) {
 		knownbug.Expect(t, "Some of SQL's columns have moved since 0.2.0", s.movedColumns(t, "testdata/columns-0.2.0.txt"))
 	})
