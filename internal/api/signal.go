@@ -81,7 +81,7 @@ type SignalInfo struct {
 
 	GapSamples int64 `json:"gap_samples"` // in gaps, over all streams
 	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends, with no sample in two.
-	// Later gaps are counted as they are stored, so if any overlap, a full listing may have another number.
+	// Over GapsCounted gaps are counted as they are stored, so if any overlap, a full listing may have another number.
 	Gaps     []signal.Gap `json:"gaps,omitempty"`
 	GapCount int          `json:"gap_count,omitempty"`
 	// HasGaps is also set if swept gaps lie only beyond the ends.
@@ -97,6 +97,9 @@ const (
 	GapsInInfo = 100
 	GapsInPage = 10_000
 )
+
+// GapsCounted is about the most gaps whose GapCount is exactly the length of their listing.
+const GapsCounted = 1000
 
 // GapList is a page of gaps, in order of time. The next page skips Next of them,
 // and on the last page that is 0.

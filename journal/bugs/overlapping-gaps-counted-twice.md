@@ -31,3 +31,12 @@
   Python also lists swept gaps beyond the ends, which `info` doesn't count.
 - **Cost.** One more sweep over the gaps for each listing. It is refused if cutting would add over a million gaps.
 - **Tests.** `TestGapsApartHaveEachSampleOnce`, `TestSQL/gaps`, `test_the_listed_gaps_of_a_result_add_up`, `test_a_copy_keeps_a_swept_gap_that_the_listing_cuts`.
+
+## The count
+
+- **Found by.** Model testers, as leads.
+- **How it showed.** With over 100 gaps, `gap_count` was 156 where 145 were listed, and a join's 287 for 252.
+- **Fix.** If a join has gaps, or a version over 100, `info` counts the listing itself, up to about 1,000.
+- **Cost.** Such an `info` reads the leaves that have gaps, and keeps the summaries' count if one is out of reach.
+- **Left as it is.** A redistribution by stream cuts gaps at other places, so the listing itself may change in length, though it covers the same samples. One form for all would cut up gaps that now come back as they were sent.
+- **Test.** `TestInfoCountsTheGapsThatAreListed`.

@@ -34,8 +34,28 @@ func (r *Reader) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
 	}
 }
 
-// Info reads the summaries of the version's inner pages, and the few leaves that are under none.
+// Info describes the version. Gaps that are cut or merged in parts may add up otherwise than their listing, so it counts that unless it is long.
 func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
+	info, err := snap.summarize(ctx)
+	inParts := info.GapCount > api.GapsInInfo || info.GapCount > 1 && snap.IsJoin()
+	if err != nil || !inParts || info.GapCount > api.GapsCounted || snap.lacking != nil {
+		return info, err
+	}
+	var listed []signal.Gap
+	for gaps, err := range snap.ListGaps(ctx, snap.Range(0, snap.Samples), true) {
+		if err != nil { // the summaries answer for leaves that are out of reach
+			return info, context.Cause(ctx)
+		} else if len(listed)+signal.SpreadCount(gaps) > 2*api.GapsCounted { // gaps that cross
+			return info, nil
+		}
+		listed = slices.AppendSeq(listed, signal.Spread(gaps))
+	}
+	info.Gaps, info.GapCount = listed[:min(len(listed), api.GapsInInfo)], len(listed)
+	return info, nil
+}
+
+// summarize reads the summaries of the version's inner pages, and the few leaves that are under none.
+func (snap *Snapshot) summarize(ctx context.Context) (api.SignalInfo, error) {
 	if snap.IsJoin() {
 		return snap.joinedInfo(ctx)
 	}

@@ -207,11 +207,11 @@ func (snap *Snapshot) checkMembers(ctx context.Context) (api.Check, error) {
 	return api.Check{Ref: snap.Ref(), Samples: snap.Samples, Rows: found.Rows, Bytes: found.Bytes, Checksum: found.Checksum, SingleRows: single, ShortRows: short}, nil
 }
 
-// joinedInfo is Info for a join.
+// joinedInfo is summarize for a join.
 func (snap *Snapshot) joinedInfo(ctx context.Context) (api.SignalInfo, error) {
 	parts := make([]api.SignalInfo, len(snap.members))
 	err := together(len(parts), func(i int) (err error) {
-		parts[i], err = snap.members[i].stored.Info(ctx)
+		parts[i], err = snap.members[i].stored.summarize(ctx)
 		return err
 	})
 	if err != nil {
