@@ -17,6 +17,7 @@ import (
 const (
 	dropout = 1 << iota
 	spark
+	swept // the outline shows a pulse there, so it is no spark
 )
 
 const (
@@ -69,7 +70,7 @@ func flooded(s *recipe.PulseSearch, m Moments) bool {
 	return s.Strict && leastCellWeight*(1+spread*spread) > 1+1/s.Shape
 }
 
-// Mark marks the dropouts and sparks among some samples. They are in one cell, and begin so far into the channels' Power.
+// Mark adds dropouts and sparks to the Trouble.Marks of some samples. They are in one cell, and begin so far into the channels' Power.
 func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell int, from int64, marks []byte) {
 	for run := range slices.Chunk(marks, runSamples) {
 		// Means over the channels: of the power over its usual, and of the deviations in each part.
@@ -101,7 +102,7 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell int, 
 			}
 			if shares[t] < emptyShare {
 				run[t] = dropout
-			} else if s.MarksSparks && mean > brightDeviations && least > mean/2 {
+			} else if s.MarksSparks && run[t] != swept && mean > brightDeviations && least > mean/2 {
 				run[t] = spark
 			}
 		}

@@ -89,6 +89,9 @@ type strip struct {
 	span  int
 }
 
+// whiteness returns the square of a strip's noise over the variance that each point adds to a long sum. Neighbours that are correlated differ by less, and add up to more.
+func whiteness(correlation float64) float64 { return (1 - min(correlation, 0.5)) / (1 + 2*correlation) }
+
 // strips returns those of a whole outline, and the number of each sample that they have.
 func (o Outline) strips(s *recipe.PulseSearch) (all []strip, times []int64) {
 	for t := range o.Strips[0] {
@@ -152,6 +155,8 @@ type Trouble struct {
 	Steps []int64
 	// Blanks has a bit for each strip that is left out of each of its samples. It is nil if the search keeps them all.
 	Blanks []uint16
+	// Marks has the swept mark at each sample of a pulse with a short sweep. It is as long as Blanks.
+	Marks []byte
 }
 
 // TroubleMemory bounds the bytes of a whole outline, and of what Trouble makes from it.
@@ -166,5 +171,12 @@ func TroubleMemory(s *recipe.PulseSearch) int64 {
 func (o Outline) Trouble(s *recipe.PulseSearch, cell int64) Trouble {
 	strips, times := o.strips(s)
 	from, to := s.CellSamples(cell)
-	return Trouble{findSteps(s, strips, times, from, to), findTrains(s, strips, times, from, to)}
+	blanks, marks := findTrains(s, strips, times, from, to)
+	found := Trouble{findSteps(s, strips, times, marks, from, to), blanks, make([]byte, len(blanks))}
+	for at, t := range times {
+		if from <= t && t < to && marks[at] != 0 {
+			found.Marks[t-from] = marks[at]
+		}
+	}
+	return found
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -90,7 +91,17 @@ func TestPulsesAndDriftsAreNeitherStepsNorTrains(t *testing.T) {
 		"a pulse four times as wide":  func(f filterbank) { f.add(5000, 160, 1000, 200, 0, 64) },
 		"a giant with a short sweep":  func(f filterbank) { f.add(5000, 3, 16, 3000, 0, 64) },
 		"a pulsar with a short sweep": pulsar(1, 4, 200),
-		"a pulsar of narrow giants":   pulsar(160, 4, 1000),
+		"a pulsar in an eighth of the band": func(f filterbank) {
+			for at := 100.0; at < float64(f.Samples); at += 301.3 {
+				f.shine(gaussian, at, 21, 16, 40, 18, 26)
+			}
+		},
+		"a wide pulsar with a short sweep": func(f filterbank) {
+			for at := 400.0; at < 11000; at += 700 {
+				f.shine(gaussian, at, 2, 100, 600, 0, 64)
+			}
+		},
+		"a pulsar of narrow giants": pulsar(160, 4, 1000),
 	} {
 		f := quiet(t, "0:400:8")
 		add(f)
@@ -114,14 +125,107 @@ func TestWhereTheBaselineIsFarTooHighIsUnseen(t *testing.T) {
 	}
 }
 
-func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
-	f := quiet(t, "0:400:4")
-	for first := 0; first < 64; first += 4 {
-		f.train(first, 120+first*37%100, 2, 100, first, first+4)
+// shape returns a pulse's height at some widths from its time.
+type shape func(x float64) float64
+
+func gaussian(x float64) float64 { return math.Exp(-4 * math.Ln2 * x * x) }
+
+func scattered(x float64) float64 { return max(0, min(1, 8*x+1)) * math.Exp(-x) }
+
+// shine multiplies the power of the channels [first, end) by a smooth pulse of about some S/N.
+func (f filterbank) shine(s shape, at, dm, width, snr float64, first, end int) {
+	height := snr * math.Sqrt(float64(len(f.power))/width/f.Shape) / float64(end-first)
+	for c := first; c < end; c++ {
+		middle := at + dm*f.Delays[c]
+		for t := max(0, int(middle-3*width)); t < min(int(middle+8*width), int(f.Samples)); t++ {
+			f.power[c].Values[t] *= float32(1 + height*s((float64(t)-middle)/width))
+		}
 	}
+}
+
+// trains adds one to each of some parts of the band, which need not end where strips do.
+func (f filterbank) trains(s shape, bands int, width, snr float64) {
+	for i, n := 0, len(f.power); i < bands; i++ {
+		for at := float64(i * 41 % 100); at < float64(f.Samples); at += 120.3 + float64(i*37%100) {
+			f.shine(s, at, 0, width, snr, i*n/bands, (i+1)*n/bands)
+		}
+	}
+}
+
+func TestABrightPulsarWithAShortSweepIsNoTrain(t *testing.T) {
+	for name, c := range map[string]struct {
+		shape          shape
+		dm, width, snr float64
+		sparks         bool
+	}{
+		"a third of its width":   {gaussian, 1, 16, 400, false},
+		"narrow":                 {scattered, 0.4, 4, 200, false},
+		"wide and scattered":     {scattered, 1.6, 48, 400, false},
+		"among as bright sparks": {gaussian, 1.5, 16, 400, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const pulses, period = 40, 301.3
+			f := noise(newSearch(t, recipe.Args{DMs: []float64{0, c.dm, 2 * c.dm, 60}, Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.008, CoherentStep: 400}}, 3*4096), 5)
+			for i := range pulses {
+				f.shine(c.shape, 100+period*float64(i), c.dm, c.width, c.snr, 0, 64)
+				if c.sparks {
+					f.shine(c.shape, 250+period*float64(i), 0, c.width, c.snr, 0, 64)
+				}
+			}
+			got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+			if len(got) != pulses || slices.ContainsFunc(got, func(p signal.Pulse) bool { return p.DM != c.dm }) {
+				t.Errorf("found %d pulses, want %d at DM %g: %+v", len(got), pulses, c.dm, got)
+			}
+		})
+	}
+}
+
+func TestABrightPulseKeepsItsMiddleBesideATrainOfSparks(t *testing.T) {
+	f := quiet(t, "0:60:1")
+	f.shine(gaussian, 5000, 2, 16, 150, 0, 64)
+	want, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+	for at := 0; at < int(f.Samples); at += 40 {
+		if at < 4900 || at > 5100 {
+			f.add(at, 0, 1, 24, 0, 64) // too faint for an outline, so marks leave them out
+		}
+	}
+	got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+	if len(got) != 1 || got[0].DM != 2 || got[0].SNR < want[0].SNR/2 {
+		t.Errorf("found %+v, want %+v", got, want)
+	}
+}
+
+func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
+	for name, spoil := range map[string]func(filterbank){
+		"one in each strip": func(f filterbank) {
+			for first := 0; first < 64; first += 4 {
+				f.train(first, 120+first*37%100, 2, 100, first, first+4)
+			}
+		},
+		"three wide ones": func(f filterbank) { f.trains(gaussian, 3, 20, 200) },
+		"five":            func(f filterbank) { f.trains(gaussian, 5, 9, 200) },
+		"seven":           func(f filterbank) { f.trains(gaussian, 7, 4, 100) },
+		"thirteen":        func(f filterbank) { f.trains(gaussian, 13, 3, 200) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := quiet(t, "0:400:4")
+			spoil(f)
+			f.add(5000, 100, 16, 20, 0, 64)
+			if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) != 1 || got[0].DM != 100 {
+				t.Errorf("found %d pulses, want only the burst: %+v", len(got), got)
+			}
+		})
+	}
+}
+
+func TestManyTrainsWithLongTailsGiveNoRow(t *testing.T) {
+	f := quiet(t, "0:400:4")
+	f.trains(scattered, 9, 8, 100)
 	var broken error
 	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) > 0 {
 		broken = fmt.Errorf("found %d pulses", len(got))
 	}
-	knownbug.Expect(t, "Many trains of impulses at once can give a false row", broken)
+	knownbug.Expect(t, "Many trains of impulses that often overlap can give a false row", broken)
 }

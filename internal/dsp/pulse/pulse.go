@@ -1,7 +1,7 @@
 // Package pulse finds dispersed pulses in a filterbank, by the definition below.
 //
 // Each channel's noise is measured in cells (moments.go) that end at steps in gain (outline.go, steps.go, grid.go), without
-// trains of impulses (trains.go), sparks and dropouts (marks.go). Its power becomes small whole numbers, the
+// trains of impulses (flashes.go, lean.go, trains.go), sparks and dropouts (marks.go). Its power becomes small whole numbers, the
 // levels (levels.go). Every later sum is of integers, so it is the same however the work is cut and whichever
 // kernels run. Levels are summed along each trial DM in two stages (plan.go, series.go). The boxcars of a series that pass
 // the threshold are its hits (block.go). Those that aren't interference (interference.go) are sifted to one for each pulse,
@@ -26,7 +26,7 @@
 // measured again, without:
 //   - dropouts, in which they have under 1% of their mean power, unless they are flooded;
 //   - a train of sparks, at which they are 2 deviations up, and half as far in each eighth of them. A train lies in
-//     over 8 of the cell's 32nds. This is only for a table whose highest trial sweeps over --max-width;
+//     over 8 of the cell's 32nds. This is only for a table whose highest trial sweeps over --max-width, and spares pulses that lean;
 //   - or else peaks that are no train, which fade out from 8 to 9 deviations of noise. Only these are still searched.
 //
 // Step 3: Levels. Z = round(16 w (P - baseline) / deviation), limited to ±511. Dead cells, and samples beyond the ends,

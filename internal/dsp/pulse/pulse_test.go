@@ -101,8 +101,8 @@ func (f filterbank) levels(t testing.TB, each int64) reference.Levels {
 }
 
 func (f filterbank) fillLevels(t testing.TB, l reference.Levels, each int64) {
-	g, first := f.measured(each)
-	channels, marks := make([]Channel, len(f.power)), make([]byte, f.Samples)
+	g, first, marks := f.measured(each)
+	channels := make([]Channel, len(f.power))
 	for c := range channels {
 		channels[c].Cells = slices.Clone(first[c].Cells)
 	}
@@ -161,7 +161,7 @@ func (f filterbank) measure(g Grid, blanks []uint16, each int64) []Channel {
 
 // trouble returns that of all the cells together.
 func (f filterbank) trouble(each int64) Trouble {
-	s, all := f.PulseSearch, Trouble{Blanks: make([]uint16, f.Samples)}
+	s, all := f.PulseSearch, Trouble{Blanks: make([]uint16, f.Samples), Marks: make([]byte, f.Samples)}
 	regular := Cut(s, 0, f.Samples, nil)
 	channels := f.measure(regular, nil, each)
 	for cell := range f.Cells() {
@@ -171,15 +171,16 @@ func (f filterbank) trouble(each int64) Trouble {
 		found := o.Trouble(s, cell)
 		all.Steps = append(all.Steps, found.Steps...)
 		copy(all.Blanks[regular.Cells[cell].From:], found.Blanks)
+		copy(all.Marks[regular.Cells[cell].From:], found.Marks)
 	}
 	return all
 }
 
-// measured returns the cells, and the channels as they are first measured in those.
-func (f filterbank) measured(each int64) (Grid, []Channel) {
+// measured returns the cells, the channels as they are first measured in those, and the first marks.
+func (f filterbank) measured(each int64) (Grid, []Channel, []byte) {
 	found := f.trouble(each)
 	g := Cut(f.PulseSearch, 0, f.Samples, found.Steps)
-	return g, f.measure(g, found.Blanks, each)
+	return g, f.measure(g, found.Blanks, each), found.Marks
 }
 
 func dirty(bytes int) []byte { return fft.AlignedCopy(slices.Repeat([]byte{0x55}, bytes)) }
@@ -279,7 +280,16 @@ func awkward(t *testing.T) map[string]filterbank {
 	stepped.step(10000, 1.2, 40, 56)
 	stepped.train(12000, 170, 2, 200, 16, 35)
 	stepped.train(11000, 230, 5, 200, 44, 48)
+	pulsar := noise(newSearch(t, recipe.Args{DMRange: "0:60:1", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 9000), 7)
+	for at := 100.0; at < 9000; at += 301.3 {
+		pulsar.shine(gaussian, at, 1, 12, 20+at/20, 0, 64)
+	}
+	overlapping := noise(newSearch(t, recipe.Args{DMRange: "0:60:4", Channels: 64, Average: 32, Searching: recipe.Searching{MaxWidth: 0.002}}, 9000), 8)
+	overlapping.trains(scattered, 7, 4, 100)
+	overlapping.shine(gaussian, 3000, 8, 6, 200, 0, 64)
 	return map[string]filterbank{
+		"a short sweep":          pulsar,
+		"trains that overlap":    overlapping,
 		"steps and trains":       stepped,
 		"sparks and a dropout":   sparks,
 		"plain":                  troubled(recipe.Args{DMRange: "0:200:2", Channels: 64, Average: 64, Searching: recipe.Searching{MaxWidth: 0.004}}, 13000),

@@ -42,8 +42,7 @@ type totals [][]total
 func newTotals(strips []strip, correlation float64, grain int) totals {
 	all := totals{make([]total, len(strips[0].points)/grain+1)}
 	for i, s := range strips {
-		// Neighbours that are correlated differ by less, and add up to more.
-		variance := s.noise * s.noise * (1 + 2*correlation) / (1 - min(correlation, 0.5))
+		variance := s.noise * s.noise / whiteness(correlation)
 		row, own, next := slices.Clone(all[i]), total{}, 1
 		for t, p := range s.points {
 			if w := float64(p.Weight); w > 0 && s.noise > 0 {
@@ -210,12 +209,16 @@ func withBrief(lasting, brief []int, window, n int) (all []int) {
 // grain returns how many points are taken as one, which bounds the totals of a long cell.
 func grain(s *recipe.PulseSearch) int { return int(max(1, s.Cell/finestCell)) }
 
-// findSteps returns the Steps of the cell [from, to).
-func findSteps(s *recipe.PulseSearch, strips []strip, times []int64, from, to int64) (steps []int64) {
+// findSteps returns the Steps of the cell [from, to), given the points' marks.
+func findSteps(s *recipe.PulseSearch, strips []strip, times []int64, marks []byte, from, to int64) (steps []int64) {
 	a, window := newTotals(strips, s.Correlation, grain(s)), int(s.Cell/cellWindows)/grain(s)
 	found := a.steps(window, false)
 	if s.MarksSparks { // so an undispersed pulse is not wanted, and may as well be two steps
-		found = withBrief(found, a.steps(int(briefWindow(s))/grain(s), true), window, len(a[0]))
+		reach := int(briefWindow(s))
+		brief := slices.DeleteFunc(a.steps(reach/grain(s), true), func(t int) bool { // but the edge of one that leans is no step
+			return slices.Contains(marks[max(0, t*grain(s)-reach):min(t*grain(s)+reach, len(marks))], swept)
+		})
+		found = withBrief(found, brief, window, len(a[0]))
 	}
 	for _, t := range found {
 		if t *= grain(s); times[t] >= from-briefWindow(s) && times[t-1] < to && len(steps) < mostSteps {

@@ -99,7 +99,7 @@ func (m *Marker) Mark() {
 			}
 			if d.shares[t-from]/float64(len(d.part)) < 0.01 {
 				d.marked = append(d.marked, t)
-			} else if m.search.MarksSparks && mean > 2 && even {
+			} else if m.search.MarksSparks && mean > 2 && even && !m.outliner.swept[t] {
 				sparks = append(sparks, t)
 			}
 		}

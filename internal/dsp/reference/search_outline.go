@@ -18,6 +18,7 @@ type Outliner struct {
 	// Find sets the rest.
 	cells  []searchCell
 	blanks [][]int64 // samples, by strip
+	swept  []bool    // by sample: a pulse is there, and so no spark
 }
 
 type outlinePoint struct{ sum, weight float64 }
@@ -43,7 +44,7 @@ func stripsOf(s *recipe.PulseSearch) int { return min(16, 1<<int(math.Log2(float
 
 // NewOutliner returns one that has been given no channel.
 func NewOutliner(s *recipe.PulseSearch) *Outliner {
-	o := &Outliner{search: s, strips: stripsOf(s), cells: regularCells(s), blanks: make([][]int64, stripsOf(s))}
+	o := &Outliner{search: s, strips: stripsOf(s), cells: regularCells(s), blanks: make([][]int64, stripsOf(s)), swept: make([]bool, s.Samples)}
 	for _, c := range o.cells {
 		from, to := o.reach(c)
 		o.points = append(o.points, slices.Collect(slices.Chunk(make([]outlinePoint, int(to-from)*o.strips), int(to-from))))
@@ -80,8 +81,14 @@ func (o *Outliner) Find() (found bool) {
 		c := o.cells[i]
 		first, _ := o.reach(c)
 		line := newOutline(s, first, o.points[i])
-		steps = append(steps, line.steps(c)...)
-		for strip, samples := range line.trains() {
+		blanks, swept := line.trains()
+		steps = append(steps, line.steps(c, swept)...)
+		for at, t := range line.times {
+			if c.from <= t && t < c.to {
+				o.swept[t] = swept[at]
+			}
+		}
+		for strip, samples := range blanks {
 			o.blanks[strip] = append(o.blanks[strip], slices.DeleteFunc(samples, func(t int64) bool { return t < c.from || t >= c.to })...)
 			found = found || len(o.blanks[strip]) > 0
 		}

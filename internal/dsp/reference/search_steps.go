@@ -153,15 +153,17 @@ func (f *stepFinder) steps(window int, brief bool) (steps []int) {
 	return steps
 }
 
-// steps returns the first sample after each step that the outline's cell has.
-func (o *outline) steps(c searchCell) (samples []int64) {
+// steps returns the first sample after each step that the outline's cell has. No brief one is near a time that is swept.
+func (o *outline) steps(c searchCell, swept []bool) (samples []int64) {
 	cell := int(o.search.Cell)
 	grain := max(1, cell>>14)
 	f, window := o.newStepFinder(grain), cell/16/grain
 	lasting := f.steps(window, false)
 	var brief, all []int
 	if o.search.MarksSparks {
-		brief = f.steps(cell/128/grain, true)
+		brief = slices.DeleteFunc(f.steps(cell/128/grain, true), func(t int) bool {
+			return slices.Contains(within(swept, t*grain-cell/128, t*grain+cell/128), true)
+		})
 	}
 	for i, t := range brief {
 		if anyNear(lasting, t, window) || anyNear([]int{0, len(f.sums[0])}, t, window) || anyNear(brief[:i], t, 4*window) || anyNear(brief[i+1:], t, 4*window) {

@@ -1,128 +1,151 @@
 package reference
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
 
-// flash is the bright times [from, to) of one strip of an outline.
-type flash struct {
-	strip, from, to int
-	deviations      float64
+// slant is the fit of a chain's centroids against its strips' delays.
+type slant struct {
+	deviations       float64
+	fitted, straight bool
 }
 
-func (s *outlineStrip) flashes(strip int) (all []flash) {
-	up := func(t int) float64 { return (s.heights[t] - s.greatest[t]) * math.Sqrt(s.weights[t]) / s.noise }
-	for t := 0; t < len(s.heights) && s.noise > 0; t++ {
-		f := flash{strip: strip, from: t}
-		for ; t < len(s.heights) && up(t) > 1.5; t++ {
-			f.deviations += up(t)
-		}
-		if f.to, f.deviations = t, f.deviations/math.Sqrt(float64(t-f.from)); f.deviations > 4.5 {
-			all = append(all, f)
+// centroid returns that of the power above the usual in the times [from, to). Its variance is infinite if there is none.
+func (s *outlineStrip) centroid(from, to int, correlation float64) estimate {
+	gain := func(t int) float64 { return math.Exp2(s.heights[t] - s.greatest[from]) }
+	var sum, moment, variance float64
+	for t := from; t < to; t++ {
+		if s.weights[t] > 0 {
+			sum, moment = sum+gain(t)-1, moment+float64(t-from)*(gain(t)-1)
 		}
 	}
-	return all
-}
-
-// near returns those of some flashes that overlap f, if it is widened on either side.
-func (f flash) near(flashes []flash, wider int) (some []flash) {
-	for _, other := range flashes {
-		if other.from < f.to+wider && f.from-wider < other.to {
-			some = append(some, other)
+	if sum <= 0 {
+		return estimate{0, math.Inf(1)}
+	}
+	for t := from; t < to; t++ {
+		if s.weights[t] > 0 {
+			variance += math.Pow(math.Ln2*s.noise*gain(t)/sum, 2) / s.weights[t] * (math.Pow(float64(t-from)-moment/sum, 2) + 1.0/12)
 		}
 	}
-	return some
+	return estimate{moment / sum, variance * (1 + 2*correlation) / (1 - min(correlation, 0.5))}
 }
 
-// chain returns the flashes that f leads to. They are in the order of their strips.
-func (f flash) chain(flashes [][]flash) []flash {
-	chain := []flash{f}
-	for _, step := range []int{-1, 1} {
-		slices.Reverse(chain)
-		for i := f.strip + step; i >= 0 && i < len(flashes); i += step {
-			next := chain[len(chain)-1].near(flashes[i], 0)
-			if len(next) == 0 {
-				break
-			}
-			chain = append(chain, slices.MaxFunc(next, func(a, b flash) int { return cmp.Compare(a.deviations, b.deviations) }))
-		}
-	}
-	return chain
-}
-
-// describeChain returns the means of its flashes, and how much later the middle of the last is than that of the first.
-func describeChain(chain []flash) (deviations, length, lag float64) {
+func (o *outline) slant(chain []flash) slant {
+	from, to, longest := len(o.times), 0, 0
 	for _, f := range chain {
-		deviations, length = deviations+f.deviations, length+float64(f.to-f.from)
-		lag = float64(f.from+f.to-chain[0].from-chain[0].to) / 2
+		from, to, longest = min(from, f.from), max(to, f.to), max(longest, f.to-f.from)
 	}
-	return deviations / float64(len(chain)), length / float64(len(chain)), lag
+	if len(chain) == 1 || to-from > 4*longest {
+		return slant{}
+	}
+	all := o.search.Delays
+	delay := func(f flash) float64 { return all[len(all)*(2*f.strip+1)/(2*len(o.strips))] }
+	var centroids []estimate
+	var weight, meanDelay, meanTime, spread, slope, scatter float64
+	for _, f := range chain {
+		c := o.strips[f.strip].centroid(from, to, o.search.Correlation)
+		centroids, weight, meanDelay, meanTime = append(centroids, c), weight+1/c.variance, meanDelay+delay(f)/c.variance, meanTime+c.value/c.variance
+	}
+	meanDelay, meanTime = meanDelay/weight, meanTime/weight
+	for i, c := range centroids {
+		x := delay(chain[i]) - meanDelay
+		spread, slope = spread+x*x/c.variance, slope+x*(c.value-meanTime)/c.variance
+	}
+	if slope /= spread; math.IsNaN(slope) || math.Abs(slope)*slices.Max(all) < 0.5 {
+		return slant{fitted: true}
+	}
+	for i, c := range centroids {
+		scatter += math.Pow(c.value-meanTime-slope*(delay(chain[i])-meanDelay), 2) / c.variance
+	}
+	links := float64(len(chain) - 1)
+	return slant{slope * math.Sqrt(spread/max(1, scatter/max(1, links-1))), true, scatter < 2*links+slope*slope*spread/128}
 }
 
-func chainBlinds(chain []flash) bool {
-	deviations, length, lag := describeChain(chain)
-	return len(chain) >= 8 && deviations > 24 && !chainSweeps(chain) && 16*lag/float64(len(chain)) < length/8
+// train is what the impulses of a strip are like. It is zero unless they are one.
+type train struct {
+	longest, strips     int
+	faintest, brightest float64
 }
 
-// chainSweeps reports whether its flashes come steadily later.
-func chainSweeps(chain []flash) bool {
-	var begins, ends, level int
-	for i, f := range chain[1:] {
-		begins, ends = begins+cmp.Compare(f.from, chain[i].from), ends+cmp.Compare(f.to, chain[i].to)
-		if f.from == chain[i].from && f.to == chain[i].to {
-			level++
+// train returns that of a strip, given which of its flashes are a pulsar's.
+func (o *outline) train(flashes [][]flash, strip int, spared func(flash) bool) train {
+	var lengths, sizes []int
+	var deviations []float64
+	parts := map[int64]bool{}
+	for _, f := range flashes[strip] {
+		if impulse, _ := o.judge(flashes, f); impulse && !spared(f) {
+			parts[32*o.times[f.from]/min(o.search.Cell, o.search.Samples)] = true
+			lengths, sizes, deviations = append(lengths, f.to-f.from), append(sizes, len(f.chain(flashes))), append(deviations, f.deviations)
 		}
 	}
-	links := len(chain) - 1
-	_, length, lag := describeChain(chain)
-	ragged := links > 2 && lag >= float64(links) && 3*(begins+ends) > links && 16*lag/float64(len(chain)) >= length/4
-	return (min(begins, ends) >= min(2, links) || ragged) && (lag < float64(links) || 3*level <= links)
-}
-
-// judge reports whether a flash is an impulse, and whether a train may take it.
-func (o *outline) judge(flashes [][]flash, f flash) (impulse, suspect bool) {
-	s, chain := o.search, f.chain(flashes)
-	mean, _, _ := describeChain(chain)
-	n := len(s.Delays)
-	switch {
-	case mean <= 7 || f.deviations < mean/2 || int64(f.to-f.from) > s.WidestImpulse || len(chain) == 1 && n < 4*len(flashes):
-		return false, false
-	case len(chain) > 1:
-		return !chainSweeps(chain), !chainSweeps(chain) || len(chain) == 2
+	if len(parts) <= 8 {
+		return train{}
 	}
-	hole := 2 + int(slices.Max(s.DMs)*(s.Delays[n-1]-s.Delays[n-2]))
-	return mean > 12 && len(f.near(slices.Concat(within(flashes, f.strip-1, f.strip+2)...), hole)) == 1, len(f.near(flashes[f.strip], hole)) == 1
+	slices.Sort(sizes)
+	return train{slices.Max(lengths), sizes[len(sizes)/4], slices.Min(deviations), slices.Max(deviations)}
 }
 
-// trains returns the samples that those take from each strip.
-func (o *outline) trains() [][]int64 {
+// explained reports whether a chain may be impulses of the strips' trains.
+func explained(chain []flash, s slant, trains []train) bool {
+	mean, _, _ := describeChain(chain)
+	usual, brightest, limit := 16, 0.0, 0.0
+	for _, f := range chain {
+		if t := trains[f.strip]; f.deviations >= mean/2 {
+			if f.to-f.from > 2*t.longest || f.deviations < t.faintest*2/3 {
+				return false
+			}
+			usual, brightest, limit = min(usual, t.strips), max(brightest, f.deviations), max(limit, 1.6*t.brightest)
+		}
+	}
+	if mean <= 7 || brightest > limit || len(chain) > 4*usual {
+		return false
+	}
+	if !s.fitted {
+		return len(chain) == 1 && usual == 1
+	}
+	bright := slices.DeleteFunc(slices.Clone(chain), func(f flash) bool { return f.deviations < brightest/2 })
+	begins, ends, _ := chainSteps(chain)
+	return s.deviations <= 3 || 10*len(chain) > 13*usual && (min(begins, ends)-2)*usual < 2*len(chain) && (!s.straight || len(bright) < 4)
+}
+
+// trains returns the samples that those take from each strip, and which times have a chain that slants and is spared.
+func (o *outline) trains() (samples [][]int64, swept []bool) {
 	var flashes [][]flash
 	for i := range o.strips {
 		flashes = append(flashes, o.strips[i].flashes(i))
 	}
-	samples := make([][]int64, len(flashes))
-	for _, own := range flashes {
-		var suspects []flash
-		parts, longest, faintest := map[int64]bool{}, 0, math.Inf(1)
+	slants, inPulsar := map[flash]slant{}, map[flash]bool{}
+	var trains []train
+	for strip, own := range flashes {
+		var later, earlier int
 		for _, f := range own {
-			impulse, suspect := o.judge(flashes, f)
-			if suspect {
-				suspects = append(suspects, f)
-			}
-			if impulse {
-				parts[32*o.times[f.from]/min(o.search.Cell, o.search.Samples)] = true
-				longest, faintest = max(longest, f.to-f.from), min(faintest, f.deviations)
+			if slants[f] = o.slant(f.chain(flashes)); slants[f].deviations > 1 {
+				later++
+			} else if slants[f].deviations < -1 {
+				earlier++
 			}
 		}
-		for _, f := range suspects {
-			if chainBlinds(f.chain(flashes)) || len(parts) > 8 && f.to-f.from <= longest && f.deviations >= faintest {
-				for _, link := range f.chain(flashes) {
-					samples[link.strip] = append(samples[link.strip], o.times[link.from:link.to]...)
+		for _, f := range own {
+			inPulsar[f] = slants[f].deviations > 1 && float64(later-earlier) >= 3*math.Sqrt(float64(later+earlier))
+		}
+		trains = append(trains, o.train(flashes, strip, func(f flash) bool { return inPulsar[f] || slants[f].deviations > 3 }))
+	}
+	samples, swept = make([][]int64, len(flashes)), make([]bool, len(o.times))
+	for _, f := range slices.Concat(flashes...) {
+		chain, t, slanted := f.chain(flashes), trains[f.strip], slants[f].deviations > 3
+		_, suspect := o.judge(flashes, f)
+		taken := suspect && !slanted && (chainBlinds(chain) || f.to-f.from <= t.longest && f.deviations >= t.faintest)
+		if n := f.to - f.from; !inPulsar[f] && (taken || explained(chain, slants[f], trains)) {
+			for _, link := range chain {
+				wing := (link.to - link.from) / 8
+				for at := max(link.from-wing, f.from-n, 0); at < min(link.to+wing, f.to+n, len(o.times)); at++ {
+					samples[link.strip] = append(samples[link.strip], o.times[at])
 				}
 			}
+		} else if slanted {
+			copy(swept[f.from:], slices.Repeat([]bool{true}, n))
 		}
 	}
-	return samples
+	return samples, swept
 }

@@ -29,7 +29,9 @@ func (p *program) mark(ctx context.Context, t flow.Task, env flow.Env) error {
 		return err
 	}
 	from, to := p.stretch(stretch)
-	own.moments, own.marks = slices.Clone(own.moments), make([]byte, to-from)
+	marks := make([]byte, to-from)
+	copy(marks, own.marks)
+	own.moments, own.marks = slices.Clone(own.moments), marks
 	for k, samples := range own.cells {
 		cell, start, end := g.Find(samples.From), samples.From-from, samples.To-from
 		disturbed := pulse.Disturbed(g, channels, cell)

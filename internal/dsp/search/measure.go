@@ -15,7 +15,7 @@ const (
 	cellsTile  = 1 + iota // those parts
 	quietTile             // a pulse.Quiet for each of the moments, or nothing if no channel is known to be disturbed
 	blanksTile            // the stretch's pulse.Trouble.Blanks, or nothing
-	marksTile             // empty before the mark stage
+	marksTile             // its marks, or nothing, which the mark stage adds to
 )
 
 const (
@@ -134,7 +134,7 @@ func (p *program) describeMeasure() flow.Stage {
 	s.Seconds = secondsPerByte*float64(s.FetchBytes+s.KeepBytes) + secondsPerPoint*float64(outlines)/float64(pointBytes)
 	outline := p.outlineBytes(min(5*p.Cell/2, p.Samples))
 	fetched := min(outline, max(outlineAtOnce, p.longestOutlineTile()))
-	s.Memory = max(pulse.TroubleMemory(p.PulseSearch), outline+fetched, p.blankedBytes()+3*p.ownBytes(momentsBytes)) + 2*p.longestStretch()
+	s.Memory = max(pulse.TroubleMemory(p.PulseSearch), outline+fetched, p.blankedBytes()+3*p.ownBytes(momentsBytes)) + 3*p.longestStretch()
 	return p.along(s, p.longestStretch()+2*p.Cell)
 }
 
@@ -167,7 +167,7 @@ func (p *program) measure(ctx context.Context, t flow.Task, env flow.Env) error 
 		return err
 	}
 	pulse.Blank(p.PulseSearch, channels, trouble.Blanks, env.Scratch)
-	own := measured{cells: g.Cells, blanks: trouble.Blanks}
+	own := measured{cells: g.Cells, blanks: trouble.Blanks, marks: trouble.Marks}
 	for stream := range channels {
 		c := &channels[p.Stream(stream)]
 		for i := 0; !regular && i < len(g.Cells); i++ {
@@ -179,10 +179,10 @@ func (p *program) measure(ctx context.Context, t flow.Task, env flow.Env) error 
 	return nil
 }
 
-// findTrouble returns the steps near a stretch, and its own blanks.
+// findTrouble returns the steps near a stretch, and its own blanks and marks.
 func (p *program) findTrouble(ctx context.Context, env flow.Env, stretch, coherent int) (all pulse.Trouble, _ error) {
 	from, to := p.stretch(stretch)
-	blanks := make([]uint16, to-from)
+	blanks, marks := make([]uint16, to-from), make([]byte, to-from)
 	for cell, end := p.troublesOver(stretch); cell < end && p.Strict; cell++ {
 		outline, err := p.fetchOutline(ctx, env, cell, coherent)
 		if err != nil {
@@ -192,10 +192,14 @@ func (p *program) findTrouble(ctx context.Context, env flow.Env, stretch, cohere
 		all.Steps = append(all.Steps, found.Steps...)
 		if early, late := p.CellSamples(cell); found.Blanks != nil && early < to && from < late {
 			copy(blanks[max(0, early-from):], found.Blanks[max(0, from-early):])
+			copy(marks[max(0, early-from):], found.Marks[max(0, from-early):])
 		}
 	}
 	if slices.Max(blanks) > 0 {
 		all.Blanks = blanks
+	}
+	if slices.Max(marks) > 0 {
+		all.Marks = marks
 	}
 	return all, nil
 }

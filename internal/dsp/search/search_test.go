@@ -151,6 +151,18 @@ func TestStepsAndTrainsAreFoundHoweverTheJobIsCut(t *testing.T) {
 	check(t, r.verify(t, job, table))
 }
 
+func TestABrightPulsarWithAShortSweepIsListedHoweverTheJobIsCut(t *testing.T) {
+	var pulses []burst
+	for at := 0.01; at < 0.5; at += 0.0203 {
+		pulses = append(pulses, burst{at, 1.5, 1e-3, 8})
+	}
+	r := record(4, 2, pulses...)
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.Channels, a.Average, a.DMRange = 16, 8, "0:30:0.5" }))
+	table := r.run(t, job, flow.Shape{Tasks: 64, TaskMemory: 6 << 20, Seed: 2}).Results[0]
+	r.expect(t, table, pulses...)
+	check(t, r.verify(t, job, table))
+}
+
 func TestAFewSparksThatACoherentDMSpreadsHideNoBurst(t *testing.T) {
 	faint := burst{0.2621, 71, 1e-3, 0.3}
 	r := record(4, 2, faint).floats()
