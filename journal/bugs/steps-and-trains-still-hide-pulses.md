@@ -40,7 +40,7 @@ On one busy core, three alternating runs of `BenchmarkAgainstItsFilterbank` took
 | micro | 1.21-1.37 | 2.62-3.16 |
 
 Of 110 shapes that fitted their tasks' memory, 12 no longer do, and 4 others now fit. Boxcars of 16,384 samples need 93 MiB a task, and 16,384 channels 547 MiB where 512 did.
-A bright pulsar whose sweep is under half its width can be taken for a train. A step in under an eighth of the band is not found, and a slow ramp is only cut.
-Impulses of many trains still line up by chance: `TestManyTrainsAtOnceGiveNoRow` is expected to fail.
+A step in under an eighth of the band is not found, and a slow ramp is only cut.
+Bright pulsars were taken for trains, and impulses of many trains lined up by chance: [a later fix](bright-pulsars-were-taken-for-trains.md) has those.
 
 Each `measure` task fetches whole outlines. In `bench/model`, a search of 2^33 samples on 75 nodes sends 6.0 bytes a sample where it sent 4.0, so that test's limits rose by 2. Its three cases take 12.0, 17.6 and 13.8 s, where they took 9.8, 12.3 and 13.1.
