@@ -63,7 +63,8 @@ func TestResultsUnderOtherNames(t *testing.T) {
 				body := fmt.Sprintf(`{"name": %q, "source": "s", "last": %d, "meta": {"kind": "voltage", "nchan": 1, "npol": 1, "sample_rate_hz": 1, "coding": %s}`, name, last, more)
 				request := must(http.NewRequestWithContext(ctx, "POST", "https://"+string(p.http.address)+"/v1/ingest", strings.NewReader(body)))
 				request.Header = http.Header{"Chirpdb-Call": {rand.Text()}, "Chirpdb-Origin": {origin}}
-				reply := must(p.http.Do(request))
+				reply, err := p.http.Do(request)
+				must(0, err)
 				var begun api.Ingest
 				must(0, errors.Join(json.NewDecoder(reply.Body).Decode(&begun), reply.Body.Close()))
 				if reply.StatusCode != http.StatusOK || begun.Version != 0 {

@@ -36,7 +36,7 @@ func (r *Reader) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
 
 // Info describes the version. Gaps that are cut or merged in parts may add up otherwise than their listing, so it counts that unless it is long.
 func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
-	info, err := snap.summarize(ctx)
+	info, err := snap.summarise(ctx)
 	inParts := info.GapCount > api.GapsInInfo || info.GapCount > 1 && snap.IsJoin()
 	if err != nil || !inParts || info.GapCount > api.GapsCounted || snap.lacking != nil {
 		return info, err
@@ -54,8 +54,8 @@ func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
 	return info, nil
 }
 
-// summarize reads the summaries of the version's inner pages, and the few leaves that are under none.
-func (snap *Snapshot) summarize(ctx context.Context) (api.SignalInfo, error) {
+// summarise reads the summaries of the version's inner pages, and the few leaves that are under none.
+func (snap *Snapshot) summarise(ctx context.Context) (api.SignalInfo, error) {
 	if snap.IsJoin() {
 		return snap.joinedInfo(ctx)
 	}

@@ -207,11 +207,11 @@ func (snap *Snapshot) checkMembers(ctx context.Context) (api.Check, error) {
 	return api.Check{Ref: snap.Ref(), Samples: snap.Samples, Rows: found.Rows, Bytes: found.Bytes, Checksum: found.Checksum, SingleRows: single, ShortRows: short}, nil
 }
 
-// joinedInfo is summarize for a join.
+// joinedInfo is summarise for a join.
 func (snap *Snapshot) joinedInfo(ctx context.Context) (api.SignalInfo, error) {
 	parts := make([]api.SignalInfo, len(snap.members))
 	err := together(len(parts), func(i int) (err error) {
-		parts[i], err = snap.members[i].stored.summarize(ctx)
+		parts[i], err = snap.members[i].stored.summarise(ctx)
 		return err
 	})
 	if err != nil {
