@@ -124,14 +124,19 @@ func upperKeys(header map[string]string) (map[string]string, error) {
 // checkShortBatches refuses batches that would not start on a byte, or would be too many.
 func checkShortBatches(r api.IngestRequest) error {
 	const shortening, fewBatches = 16, 4096
+	least := max(8, batchSamples(r.Meta)/shortening)
+	for least > 8 && r.Meta.Samples > 0 && r.Meta.Samples/(least/2) <= fewBatches {
+		least /= 2
+	}
 	switch most := r.MostBatchSamples; {
 	case most == 0:
 	case most < 0 || most&(most-1) != 0:
 		return errs.Invalid.Errorf("most_batch_samples is %d, but must be a power of two", most)
-	case most < batchSamples(r.Meta)/shortening && r.Meta.Samples == 0:
-		return errs.Invalid.Errorf("most_batch_samples is %d, too few for an ingest of unknown length: give its samples, or ask for at least %d", most, max(8, batchSamples(r.Meta)/shortening))
-	case most < 8 || most < batchSamples(r.Meta)/shortening && r.Meta.Samples/most > fewBatches:
-		return errs.Invalid.Errorf("the samples have over %d gaps within %d samples, too many for an ingest: copy the signal with `chirpdb dump` and `load`", api.MaxBatchGaps, 2*most)
+	case most < least && r.Meta.Samples == 0:
+		return errs.Invalid.Errorf("most_batch_samples is %d, too few for an ingest of unknown length: give its samples, or ask for at least %d", most, least)
+	case most < least:
+		return errs.Invalid.Errorf("most_batch_samples is %d, too few for an ingest of %d samples: ask for at least %d. "+
+			"If so many have over %d gaps, copy the signal with `chirpdb dump` and `load`", most, r.Meta.Samples, least, api.MaxBatchGaps)
 	}
 	return nil
 }

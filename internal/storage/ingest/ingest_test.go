@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -29,6 +30,18 @@ func TestShortBatchesWithNoLengthAreRefusedForThat(t *testing.T) {
 	for _, advised := range []api.IngestRequest{longer, known} {
 		if err := checkShortBatches(advised); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestTooShortBatchesAreRefusedWithTheLeastThatServes(t *testing.T) {
+	for samples, least := range map[int64]int64{1000: 8, 1 << 20: 256, 1<<20 + 256: 512, 1 << 30: 131072} {
+		r := api.IngestRequest{Meta: signal.Meta{Coding: signal.ComplexInt8, NChan: 1, NPol: 2, Samples: samples}, MostBatchSamples: least / 2}
+		if err := checkShortBatches(r); err == nil || !strings.Contains(err.Error(), fmt.Sprint("ask for at least ", least, ".")) {
+			t.Errorf("for %d samples, the refusal is %v", samples, err)
+		}
+		if r.MostBatchSamples = least; checkShortBatches(r) != nil {
+			t.Errorf("for %d samples, %d is refused too", samples, least)
 		}
 	}
 }

@@ -125,12 +125,12 @@ func (r Room) Cramps(c Code) bool {
 // CrampsAny reports whether that is so of any code that a recording may have.
 func (r Room) CrampsAny() bool { return slices.ContainsFunc(codes, r.Cramps) }
 
-// CodeFor returns the code for a recording, given the one that it has. It keeps its parity if it can.
+// CodeFor returns the code for a recording, given the one that it has. It keeps its parity if it can, but is never cut to fill every node.
 //
 // Invariant: the room does not cramp the result.
 func (r Room) CodeFor(has Code) Code {
 	switch {
-	case has.M <= r.Best().M || has.Width() > r.Nodes:
+	case has.M <= r.Best().M || has.Width() > r.Nodes && r.cut(has).Width() >= r.Nodes:
 		return r.Best()
 	case r.Cramps(has):
 		return cmp.Or(r.cut(has), r.Best())

@@ -29,6 +29,7 @@ func TestTheCodeSuitsTheNodesAndRacks(t *testing.T) {
 		{nodes: 8, racks: 2, want: Code{2, 2}}, {nodes: 9, racks: 3, want: Code{4, 2}},
 		{nodes: 12, has: Code{9, 3}, want: Code{9, 3}}, {nodes: 11, has: Code{9, 3}, want: Code{4, 2}},
 		{nodes: 13, racks: 3, has: Code{9, 3}, want: Code{6, 3}}, {nodes: 7, racks: 2, has: Code{4, 2}, want: Code{2, 2}},
+		{nodes: 5, racks: 2, has: Code{4, 2}, want: Code{2, 2}}, {nodes: 11, racks: 3, has: Code{9, 3}, want: Code{6, 3}}, {nodes: 4, racks: 2, has: Code{4, 2}},
 		{nodes: 6, has: Code{4, 2}, want: Code{4, 2}}, {nodes: 5, has: Code{4, 2}}, {nodes: 14, has: Code{4, 2}, want: Code{9, 3}},
 	} {
 		room := RoomOn(rosterOf(c.nodes, c.racks), firstNodes(c.nodes))

@@ -134,6 +134,16 @@ func TestARemovalThatLeavesNoRacksForStripesGivesTwoCopies(t *testing.T) {
 	c.must(c.reads("x", src))
 }
 
+func TestRemovingADeadRackLeavesTheStripesThatTheOtherRacksHold(t *testing.T) {
+	c, src := sealedInRacks(t, "aaabbccc", true)
+	c.loseTogether(5, 6, 7)
+	for node := 5; node < 8; node++ {
+		c.drain(node)
+	}
+	c.run(0, 1, 2, 3, 4).soon(func() error { return c.isSealed("x", placement.Code{K: 2, M: 2}, false) })
+	c.must(errors.Join(c.outlivesARack(), c.survives("x", 2), c.reads("x", src)))
+}
+
 func TestADrainWaitsForANodeRatherThanCrowdARack(t *testing.T) {
 	c, _ := sealedInRacks(t, "aaabbbcc", true)
 	homes := placement.SlotsOf(c.fullStripe().Sites()...)
