@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // adminScenarios change the nodes and the users.
@@ -130,12 +131,19 @@ var adminScenarios = map[string]scenario{
 		s.age()
 		defer s.slowCopies()()
 		s.wipe(first)()
-		for tries := 0; tries < 1000 && s.catalogNow()[fmt.Sprint("table/empty/", first)] == nil; tries++ {
+		inDoubt := func() bool {
+			keys := s.catalogNow()
+			_, audited := keys[fmt.Sprint(version.AuditPrefix, first)]
+			return audited && keys[fmt.Sprint("table/empty/", first)] != nil
+		}
+		for tries := 0; tries < 1000 && !inDoubt(); tries++ {
 			time.Sleep(tick / 10)
 		}
 		heal := s.network.cut(cut{machine: first})
 		s.countOut()
-		time.Sleep(20 * tick)
+		if time.Sleep(20 * tick); !inDoubt() {
+			s.log.Miss(history.Repaired, "the audit of node %d has ended while it was cut off", first)
+		}
 		heal()
 		time.Sleep(5 * tick) // so that no survey of a node in doubt finds out what it lacks
 		s.begin()

@@ -38,6 +38,7 @@ const (
 	CutCaller   Fault = "cut-caller"   // that node is cut off before it hears, for long enough to count as down
 	Stop        Fault = "stop"         // the node that is to do it is asked to stop
 	Blackout    Fault = "blackout"     // every node loses power once it is done
+	LateStart   Fault = "late-start"   // so they do, and the node that has done it starts after the others
 
 	// These outlast the scenario, which must go on without the node.
 	Die         Fault = "die"          // the node that has done it loses power
@@ -65,12 +66,18 @@ func faultsAt(name string) []Fault {
 	return []Fault{Fail, Lose, Repeat, Late, Stall, Crash, CrashCaller, CutCaller, Stop, Blackout}
 }
 
-// lastingFaultsAt returns those that are never drawn, since two of them could rightly stop the work.
-func lastingFaultsAt(name string) []Fault {
-	if slices.ContainsFunc([]string{"call:job", "call:tiles", "post:jobs"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
-		return []Fault{Die, LoseCatalog}
+// undrawnFaultsAt returns those that are never drawn, since two of them could rightly stop the work.
+func undrawnFaultsAt(name string) (faults []Fault) {
+	startsWith := func(prefixes ...string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	}
-	return nil
+	if startsWith("call:job", "call:tiles", "post:jobs") {
+		faults = append(faults, Die, LoseCatalog)
+	}
+	if startsWith("post:", "put:", "delete:", "commit:") {
+		faults = append(faults, LateStart)
+	}
+	return faults
 }
 
 // A step is a call to a node or to the catalog, or an operation of a disk.
@@ -222,6 +229,10 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 		in.atEnd(c.down(true, s.callee.node))
 	case Blackout:
 		c.interrupt(later, true, c.running()...)
+	case LateStart:
+		all := c.running()
+		c.interrupt(time.Second+later, true, s.callee.node)
+		c.interrupt(time.Second, true, all...)
 	case CutCaller:
 		heal := c.network.cut(cut{machine: s.caller})
 		in.pending.Go(func() { time.Sleep(outage); heal() })

@@ -76,7 +76,7 @@ type Outcome struct {
 func Enumerate(quiet Case, steps map[string]int, most int) (cases []Case) {
 	for _, name := range slices.Sorted(maps.Keys(steps)) {
 		n, taken := steps[name], min(steps[name], most)
-		for i, f := range append(faultsAt(name), lastingFaultsAt(name)...) {
+		for i, f := range append(faultsAt(name), undrawnFaultsAt(name)...) {
 			for k := range taken {
 				// Each fault has its own offset within the stride, so that together they reach more steps.
 				c, offset := quiet, (int(quiet.Seed)+i)*7%n

@@ -115,7 +115,7 @@ func TestOneCase(t *testing.T) {
 func sample(t *testing.T, quiet Case) []Case {
 	first := quiet
 	first.Drawn = 3
-	cases := Enumerate(quiet, run(t, first).Steps, 1)
+	cases := slices.DeleteFunc(Enumerate(quiet, run(t, first).Steps, 1), func(c Case) bool { return c.Fault == LateStart }) // which has a test of its own
 	if len(cases) == 0 {
 		return nil
 	}
@@ -223,6 +223,15 @@ func TestMachinesThatComeUpTogetherStartTogether(t *testing.T) {
 	}
 	if len(starts) != 8 || starts[7].Sub(starts[4]) > time.Second/2 { // each makes a few calls first
 		t.Errorf("the starts were at %v", starts)
+	}
+}
+
+func TestPromisesHoldWhenANodeStartsAfterTheOthers(t *testing.T) {
+	for i, step := range []string{"post:ingest.batch", "post:ingest.batch", "post:ingest.close", "post:jobs"} {
+		c := Case{Scenario: []string{"ingest", "append", "ingest", "transpose"}[i], Seed: uint64(i), Fault: LateStart, Step: step, Nth: 1}
+		if run(t, c).Struck == 0 {
+			t.Errorf("%s met no fault", c)
+		}
 	}
 }
 
