@@ -10,4 +10,6 @@
   and then some stay unmade all the same. Copies that gave way to new work, as third copies do, would not get "any room" either, and would have a job delete second copies of a recording.
   Taking the room only when all would fit narrows the exception, to disks over 78% full in five racks, but refuses jobs from 74%, and an estimate near that limit could still fill the disks. None of these was built.
   A rack that is away most likely has its disks intact, while an ingest that is refused may lose a recording, so the room stays with new work for those 6 hours.
-- **Test.** `TestLastCopiesTakeTheRoomToWorkEvenInAnOutage`, and `TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained`.
+- **Borrowing the room was tried** ([patch](../not-taken/last-copies-borrow-the-room.diff)). Last copies took all of it, and their moves stayed open, to be called off when the rack returned. In one run of bug 159's script the room was back 6 s after the rack.
+  But while that was away the disks were 98% full, every job was refused, and later every ingest: 5 of 7 probes failed, against 0 of 12 without it. Some rows still had one copy. Giving the room back afterwards can't help the work that comes meanwhile, so it is a known issue.
+- **Test.** `TestLastCopiesTakeTheRoomToWorkEvenInAnOutage`, and `TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained`. `TestLastCopiesTakeTheRoomToWorkWhileTheirRackIsAway` is expected to fail.

@@ -112,7 +112,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 
 // mendHurt tries each hurt version.
 func (j *janitor) mendHurt(ctx context.Context) error {
-	return j.eachMarked(ctx, version.HurtPrefix, "", "a version lacks copies and can't be mended yet", j.mend)
+	return j.eachMarked(ctx, version.HurtPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
 }
 
 // followAppends has each append that has closed take up the files of any move that it missed.
@@ -147,9 +147,9 @@ func (k *Keeper) filesOf(ctx context.Context, v *version.Version) iter.Seq2[repl
 	return v.Files(k.versions.Opener(ctx, segment.Background, v.Groups))
 }
 
-// mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
+// Mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
 // The groups of an unfit home are not its business, unless neither home can list them: their other homes move them.
-func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
+func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
 		return nil
@@ -210,7 +210,7 @@ func lacksNote(v *version.Version, notes [][]replica.Condition) bool {
 	return v.IsNoted() && (len(notes) == 0 || slices.ContainsFunc(notes, replica.AllGone))
 }
 
-// mendAll is mend for some of a version's files.
+// mendAll is Mend for some of a version's files.
 func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
 	var lost *replica.Piece // for good, from a stripe

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -205,6 +206,21 @@ func TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained(t *testing.T) {
 	c.drain(1)
 	c.drain(5)
 	c.soon(func() error { c.tryRepairs(); return errors.Join(second(c.safe(1, 5)), c.reads("x", c.src)) })
+}
+
+// Here all would fit, as the test of two nodes in no rack shows.
+func TestLastCopiesTakeTheRoomToWorkWhileTheirRackIsAway(t *testing.T) {
+	t.Parallel()
+	c := newTooLarge(t, 0.4, ingestX)
+	c.loseRackOf(1)
+	for range 3 {
+		c.tryRepairs()
+	}
+	check, err := c.stores[0].Check(c.ctx, "x")
+	if c.must(err); check.SingleRows > 0 {
+		err = fmt.Errorf("%d rows have one copy", check.SingleRows)
+	}
+	knownbug.Expect(t, "While most of a rack is away, last copies leave a tenth of each disk free", err)
 }
 
 // calledOff returns the check that no part of x is moving, and that no more of it has left node 1.

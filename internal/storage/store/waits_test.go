@@ -112,8 +112,9 @@ func TestAStripeThatHasLostRowsForGoodHoldsUpNoRemoval(t *testing.T) {
 	}
 	c.commit(version.MarkHurt(c.record("x").Ref()))
 	left := slices.DeleteFunc(someMembers(c.fullStripe(), 5), func(m replica.Member) bool { return slices.Contains(homes[:3], m.Node) })[0]
+	piece := c.pieces("x")[0] // the recording may be sealed afresh meanwhile, and then keeps this stripe too
 	c.run().drainAndRemove(left.Node)
-	now := c.fullStripe().Members
+	now := c.record("x").Groups.Locate(piece).Stripe.Members
 	if heir := now[slices.IndexFunc(now, func(m replica.Member) bool { return m.File == left.File })]; !c.onDisk()[heir.Copy] {
 		t.Errorf("the file that node %d had is not on %v", left.Node, heir.Site)
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -159,6 +160,10 @@ func TestPartialStripesStayAtRiskWhileTheyCannotBeSealedAfresh(t *testing.T) {
 		c.soon(func() error { return errIf(len(c.under(c.ctx, version.HurtPrefix+"y ")) > 0) })
 	}
 	c.expectSome(version.HurtPrefix + "x ")
+	c.soon(func() error { // whatever else may have kept the mark
+		err := c.stores[0].Mend(c.ctx, c.record("x").Ref())
+		return errIf(err == nil || !strings.Contains(err.Error(), "sealed afresh"))
+	})
 }
 
 func TestWholeStripesOfAnEarlierReleaseAreProvenAgainWhereTheyAre(t *testing.T) {
