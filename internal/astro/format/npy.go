@@ -1,18 +1,17 @@
 package format
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"math"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -60,15 +59,16 @@ func toFloat32[T uint8 | uint16 | float64](dst []float32, src []byte) error {
 type npyReader struct {
 	*input
 	npyType
-	meta       *signal.Meta
-	notef      func(format string, args ...any)
-	headerSize int64
-	length     int64
-	fortran    bool
-	bigEndian  bool
-	double     bool         // its values are float64
-	weighted   bool         // as in description
-	gaps       []signal.Gap // that an export listed after the array
+	meta        *signal.Meta
+	notef       func(format string, args ...any)
+	headerSize  int64
+	length      int64
+	fortran     bool
+	bigEndian   bool
+	double      bool         // its values are float64
+	tiny, large atomic.Bool  // it has values other than 0 below float32's range, and within it
+	weighted    bool         // as in description
+	gaps        []signal.Gap // that an export listed after the array
 }
 
 func isNPY(in *input) (bool, error) {
@@ -161,26 +161,47 @@ func (n *npyReader) parse() error {
 	return nil
 }
 
-// checkNotAllTiny refuses a file of float64 of which float32 would keep nothing. It reads only as far as the first value that is large enough.
+// checkNotAllTiny refuses an array of float64 of which float32 would keep nothing. It reads only as far as the first value that
+// is large enough. A pipe keeps what is read ahead, so past a limit it is checked as it is stored, and refused with its last batch.
 func (n *npyReader) checkNotAllTiny() error {
-	if n.pipe || !n.double {
-		return nil
-	}
-	const smallestNormal = 0x1p-126
-	values := bufio.NewReader(io.NewSectionReader(n.file, n.headerSize, min(n.length, n.input.size/n.stepBytes())*n.stepBytes()))
-	var value [8]byte
-	for tiny := false; ; {
-		if _, err := io.ReadFull(values, value[:]); err != nil && tiny {
-			return n.errorf("all the array's values are too small for float32; scale it up")
-		} else if err != nil {
-			return nil //nolint:nilerr // reading the samples will meet any failure
-		}
-		if n.bigEndian {
-			slices.Reverse(value[:])
-		}
-		size := math.Abs(math.Float64frombits(binary.LittleEndian.Uint64(value[:])))
-		if tiny = tiny || size > 0; !(size < smallestNormal) {
+	const mostAhead, each = 32 << 20, 4096
+	end := n.headerSize + min(n.length, 1<<62/n.stepBytes())*n.stepBytes()
+	for at := n.headerSize; at < end && n.double && !n.large.Load(); at += each {
+		if n.pipe && at > mostAhead {
 			return nil
+		}
+		raw, err := n.peek(at, min(each, end-at))
+		if err != nil || int64(len(raw)) < min(each, end-at) {
+			return err // reading the samples will refuse a short array
+		}
+		n.toOwnOrder(raw)
+		n.noteSizes(raw)
+	}
+	return n.refuseIfAllTiny()
+}
+
+func (n *npyReader) noteSizes(raw []byte) {
+	const smallestNormal = 0x1p-126
+	for i := 0; n.double && !n.large.Load() && i < len(raw); i += 8 {
+		if size := math.Abs(math.Float64frombits(binary.LittleEndian.Uint64(raw[i:]))); !(size < smallestNormal) {
+			n.large.Store(true)
+		} else if size > 0 {
+			n.tiny.Store(true)
+		}
+	}
+}
+
+func (n *npyReader) refuseIfAllTiny() error {
+	if n.tiny.Load() && !n.large.Load() {
+		return n.errorf("all the array's values are too small for float32; scale it up")
+	}
+	return nil
+}
+
+func (n *npyReader) toOwnOrder(raw []byte) {
+	if n.bigEndian {
+		for value := range slices.Chunk(raw, int(n.npyType.size)) {
+			slices.Reverse(value)
 		}
 	}
 }
@@ -215,7 +236,10 @@ func (n *npyReader) fill(b *batch) error {
 	b.gaps = signal.ClipGaps(nil, n.gaps, exported.GapBounds(b.from, b.to))
 	if !n.fortran {
 		n.release(n.headerSize + b.from*n.stepBytes())
-		return byChannel(*n.meta).fill(b, 0, b.to, n.readCoded)
+		if err := byChannel(*n.meta).fill(b, 0, b.to, n.readCoded); err != nil || b.to < n.length {
+			return err
+		}
+		return n.refuseIfAllTiny()
 	}
 	for stream := range n.meta.Streams() {
 		column := int64(stream%n.meta.NPol*n.meta.NChan + stream/n.meta.NPol)
@@ -240,11 +264,8 @@ func (n *npyReader) readCoded(dst []byte, offset int64) error {
 	if err := n.read(raw, n.headerSize+offset/coded*size); err != nil {
 		return err
 	}
-	if n.bigEndian {
-		for value := range slices.Chunk(raw, int(size)) {
-			slices.Reverse(value)
-		}
-	}
+	n.toOwnOrder(raw)
+	n.noteSizes(raw)
 	if n.narrow != nil {
 		if err := n.narrow(signal.As[float32](dst), raw); err != nil {
 			return n.errorf("%w; if that will do, convert the array with astype('float32')", err)

@@ -2,11 +2,13 @@ package format
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -76,4 +78,17 @@ func TestAnArrayThatFloat32MakesAllZerosIsRefused(t *testing.T) {
 	wantRefusal(t, file(0, 1e-50, -1e-60), Overrides{}, "too small")
 	readAll(t, file(1e-50, 0, 1), Overrides{}, 8)
 	readAll(t, file(0, 0, 0), Overrides{}, 8)
+}
+
+func TestAPipeThatFloat32MakesAllZerosIsRefused(t *testing.T) {
+	for _, n := range []int{3, 5 << 20} { // the second is more than is read ahead
+		for last, refused := range map[float64]bool{1e-50: true, 0: false, 1: false} {
+			values := make([]float64, n)
+			values[0], values[n-1] = last*1e-50, last
+			paths := pipe(t, npyBytes("<f8", fmt.Sprint(n, ","), false, signal.As[byte](values)))
+			if _, err := read(paths, Overrides{}, 1<<20); refused != errors.Is(err, errs.Invalid) || !refused && err != nil {
+				t.Errorf("%d values up to %g gave %v", n, last, err)
+			}
+		}
+	}
 }
