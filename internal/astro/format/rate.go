@@ -89,14 +89,34 @@ func oddPartOf(hz float64) float64 {
 // only some of those that a clock was divided into, whose sum is near a round number by chance.
 func (r reading) dividesEvenly() bool { return oddPartOf(r.quotient) <= r.oddPart }
 
+// lastPlace is the slack, even of a whole number.
+func (r reading) lastPlace() float64 {
+	value, _ := strconv.ParseFloat(decimalText(r.text), 64)
+	return max(r.slack, 0.5*precision(r.text)/math.Abs(value))
+}
+
+// rounderClock returns the roundest rate of a clock that would be written as both numbers, if it is far rounder than the first; or 0.
+func rounderClock(better, other reading) (rival float64) {
+	const rounder = 32 // see journal/bugs/bandwidth-rounded-to-a-whole-number.md
+	odd := better.roundness() / rounder
+	for divisor := 1.0; divisor <= 1<<20; divisor *= 2 {
+		text := strconv.FormatFloat(better.hz*divisor, 'e', 2, 64)
+		clock, _ := strconv.ParseFloat(text, 64)
+		fits := func(r reading) bool { return math.Abs(clock/divisor/r.hz-1) <= min(1.002*r.lastPlace(), mostSlack) }
+		if own := newReading("", text, clock).oddPart; own <= odd && fits(better) && fits(other) {
+			rival, odd = clock/divisor, own
+		}
+	}
+	return rival
+}
+
 // borneOut reports whether a number is known to be exact, or so long that it does not matter, given another that may be its rounding.
 // Being short is no proof: 0.427 is what is left of 875/2048. The digits must go on for so long that nothing as round would fit them by chance.
 func (r reading) borneOut(other reading) bool {
 	// Within a share s of any rate lie about density*s*q numbers whose odd part is q or less.
 	const density, mostChance = 5, 0.02
 	value, _ := strconv.ParseFloat(decimalText(r.text), 64)
-	lastPlace := max(r.slack, 0.5*precision(r.text)/math.Abs(value)) // a whole number has no slack
-	slack, roundness := lastPlace, r.roundness()
+	slack, roundness := r.lastPlace(), r.roundness()
 	if r.key != other.key {
 		slack = min(slack, other.slack)
 	}
@@ -226,11 +246,13 @@ func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, ov
 func (f *fields) unrounded(better, other reading) float64 {
 	hz := clockRate(better, other)
 	nearClock := hz != 0 && math.Abs(hz/better.hz-1) > 1e-15
-	switch {
+	switch rival := rounderClock(better, other); {
 	case nearClock && better.digits >= 10:
 		return hz
 	case nearClock && (better.digits >= 6 || !better.interval && !better.dividesEvenly() && math.Abs(better.hz/other.hz-1) > floatNoise) && (better.key != "--bw" || other.key != "--bw"):
 		f.failf("%s %s implies %.15g samples a second, but looks rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, hz)
+	case better.key != "--bw" && rival != 0 && math.Abs(rival/better.hz-1) > floatNoise:
+		f.failf("%s %s implies %.15g samples a second, but may be rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, rival)
 	case !better.borneOut(other):
 		f.failf("%s %s implies %.15g samples a second, but may be rounded, and no other key has the digits to tell; give the true rate with --sample-rate HZ", better.key, better.text, better.hz)
 	}

@@ -5,8 +5,6 @@ import (
 	"math"
 	"strconv"
 	"testing"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 )
 
 // These tests are of headers that give one quantity twice.
@@ -151,7 +149,16 @@ func TestABandwidthThatIsRoundedToAWholeNumberGivesNoWrongRate(t *testing.T) {
 
 // The band is 146.484 MHz wide. A hundred channels of exactly 1.465 MHz would give the same header.
 func TestABandwidthThatIsRoundedToRoundChannelsGivesNoWrongRate(t *testing.T) {
-	knownbug.Expect(t, "A header whose rounded numbers look exact gives a wrong sample rate", wrongRate(t, 100, keys{"BW": "146.5", "TSAMP": "0.683"}))
+	for _, k := range []keys{{"BW": "146.5", "TSAMP": "0.683"}, {"BW": "146.5", "TSAMP": nil}} {
+		if err := wrongRate(t, 100, k); err != nil {
+			t.Error(err)
+		}
+	}
+	c := randomCodes(1, 8, 100, 1, 2, 8)
+	exact := save(t, dadaBytes(c.dadaKeys().with(keys{"BW": "146.5", "TSAMP": "0.682594"}), make([]byte, 1600)))
+	if got := readAll(t, exact, Overrides{}, 8); got.Rate != 1.465e6 {
+		t.Errorf("channels that are exactly 1.465 MHz wide gave %v Hz", got.Rate)
+	}
 }
 
 func TestTheRatesOfRealBandsAreReadAsRecordersPrintThem(t *testing.T) {
