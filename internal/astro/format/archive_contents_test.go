@@ -135,3 +135,11 @@ func TestAnArchiveDescribesItsOwnPulsarAndFeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportWithNoTelescopeSaysWhatPRESTOWouldDo(t *testing.T) {
+	e := detected(signal.Filterbank, 1, 32)
+	e.Meta.Header, e.Products = nil, 1
+	if _, note := written(t, e, "x.fil"); !strings.Contains(note, "-nobary") {
+		t.Errorf("the note is %q", note)
+	}
+}

@@ -36,6 +36,7 @@ func (e *exporting) telescope(byID bool) telescope {
 	case site.Barycentric:
 		t.barycentric = 1
 	case name == "":
+		e.note("the signal states no TELESCOPE for PRESTO, %s: give it -nobary, or amend the recording with --header TELESCOPE=NAME", harm)
 	case site.PRESTO == "":
 		e.note("PRESTO does not know the telescope %.40q, %s: give it -nobary", name, harm)
 	case byID && site.SIGPROC == 0:
