@@ -45,6 +45,27 @@ func seriesGaps(ctx context.Context, s *recipe.PulseSearch, box signal.Box) (gap
 	return signal.MergeGaps(gaps), err
 }
 
+// leastSilence is the fewest zeros in a row that the noise of a series does not give, even from one channel.
+const leastSilence = 12
+
+// Silences returns a gap for each run of zeros in a box of a search's series. No channel had a value
+// there, as in a dropout, a listed time, or a wide channel's imbalance beside a gap.
+func Silences(box signal.Box, values []float32) (gaps []signal.Gap) {
+	for trial := range box.Streams {
+		row, first := values[int64(trial)*box.Len():][:box.Len()], 0
+		for i := range len(row) + 1 {
+			if i < len(row) && row[i] == 0 {
+				continue
+			}
+			if i-first >= leastSilence {
+				gaps = append(gaps, signal.Gap{Stream: box.Stream + trial, Streams: 1, From: box.From + int64(first), To: box.From + int64(i), Inherited: true})
+			}
+			first = i + 1
+		}
+	}
+	return gaps
+}
+
 // between returns the parts of [from, to) that are in none of some ranges.
 func between(taken []Frames, from, to int64) (rest []Frames) {
 	for _, r := range recipe.Joined(append([]Frames{{From: to, To: signal.Far}}, taken...), 0) {

@@ -112,7 +112,7 @@ func (t *task) Stream(ctx context.Context, result int, box signal.Box, form pack
 	packer.Compared = t.run.stages[t.order.Task.Stage].Twins
 	return writer{packer, func() error {
 		t.finished = true
-		return t.store(ctx, result, box, size, w.Close)
+		return t.store(ctx, result, box, nil, size, w.Close)
 	}}, nil
 }
 
@@ -133,7 +133,7 @@ func (t *task) callDriver(ctx context.Context, path string, in, out any) error {
 
 // Store implements flow.Env.
 func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
-	return t.store(ctx, result, box, int64(len(data)), func() (replica.Piece, error) {
+	return t.store(ctx, result, box, data, int64(len(data)), func() (replica.Piece, error) {
 		return t.worker.Store.Files.WritePiece(ctx, t.run.writer, box, data, t.hints())
 	})
 }
@@ -152,9 +152,9 @@ func (t *task) hints() replica.Hints {
 }
 
 // store waits for write to make a piece durable, and reports it.
-func (t *task) store(ctx context.Context, result int, box signal.Box, size int64, write func() (replica.Piece, error)) error {
+func (t *task) store(ctx context.Context, result int, box signal.Box, data []byte, size int64, write func() (replica.Piece, error)) error {
 	return t.transfer(ctx, storing, func() error {
-		gaps, err := t.run.problem.gapsOf(ctx, result, box)
+		gaps, err := t.run.problem.gapsOf(ctx, result, box, data)
 		if err != nil {
 			return err
 		}
