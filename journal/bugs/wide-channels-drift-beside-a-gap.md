@@ -50,3 +50,10 @@ The other ways were weighed by reasoning, and not built.
   In three alternating runs on 3 cores, 100 blanks in a fold of 2^24 samples to 16 channels took 0.22 to 0.25 s for 0.13 to 0.15, and 1,024 blanks in 1,024 channels made one took 1.5 to 1.7 s for 0.7 to 0.9.
   Five lighter cases had about the same medians, with single slow runs (1.9 s against 0.4 at worst).
 - **What is left.** Drift under the limit: 3.2 deviations of one value for a slope of ±20%, and in proportion for a steeper one. Stop bands that come and go with `--sk` are not counted.
+
+## A steeper bandpass
+
+Searches with `--channels 1` ran on 16 MHz at DM 300, beside gaps of 2,000 to 400,000 samples. Slopes of 20% and 6 dB, and rolled-off edges, gave no row. A slope of 15 dB gave four, of S/N up to 7.9, beside gaps of 7,000, just under the limit.
+
+Definition 4 halves the limit for filterbanks. Slopes of 15 and 25 dB then gave none. Gaps of 8 to 16 times the root of the sweep now cost a wide channel that sweep. The test is `TestAShortGapThatASteepBandpassWouldMakeABurstIsCleared`.
+Stop bands that come and go are [weighed by the bandpass](stop-band-moves-a-wide-channel.md). To do that for gaps would put a survey before every job that has one.

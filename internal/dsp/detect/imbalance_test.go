@@ -83,3 +83,17 @@ func TestAProfileOfManyTurnsKeepsAllItsBins(t *testing.T) {
 		t.Errorf("the weights are %v, and were %v", got, want)
 	}
 }
+
+// The gap is a little shorter than those that definition 3 cleared.
+func TestAShortGapThatASteepBandpassWouldMakeABurstIsCleared(t *testing.T) {
+	const samples, average = 1 << 19, 16_384
+	in := record(signal.Complex64, 1, 1, samples, steady)
+	in.gaps = []signal.Gap{{Streams: 1, From: 250_000, To: 253_500}}
+	in.gaps[0].Clear(in.Data, in.Meta.Range(0, samples), 8)
+	for definition, kept := range map[int]bool{3: true, 4: false} {
+		_, weights := in.run(t, bySubbands, recipe.Args{DMs: []float64{400}, Output: signal.Filterbank, Average: average, Definition: definition}).rows()
+		if slices.Contains(weights, 0) == kept {
+			t.Errorf("by definition %d the weights are %v", definition, weights)
+		}
+	}
+}

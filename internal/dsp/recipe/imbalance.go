@@ -15,6 +15,8 @@ const (
 	// toleratedImbalance is the most that is allowed, in units of the noise. With
 	// it, a bandpass that slopes by 20% either way moves a mean by 3.2 deviations.
 	toleratedImbalance = 16
+	// searchedImbalance takes its place in a filterbank, where a slope of 15 dB would otherwise pass for a burst.
+	searchedImbalance = 8
 	// narrowFrame channels, made from one input channel, each have too little of its bandpass to drift.
 	narrowFrame = 64
 )
@@ -28,10 +30,13 @@ func (r *Recipe) ChecksBalance(result *Result, channel int) bool {
 // MostImbalance returns the limit for a value that has so many valid frames, summed over its input channels.
 // A search adds up a filterbank's values, and the drift lasts for a sweep, so there the noise is at most that of a whole sweep.
 func (r *Recipe) MostImbalance(result *Result, channel int, frames float64) float64 {
+	most := float64(toleratedImbalance)
 	if result.Detection.Fold == nil {
-		frames = max(frames, r.sweepSamples(result, channel))
+		if frames = max(frames, r.sweepSamples(result, channel)); r.Args.Definition >= strictDefinition {
+			most = searchedImbalance
+		}
 	}
-	return toleratedImbalance / math.Sqrt(frames)
+	return most / math.Sqrt(frames)
 }
 
 // sweepSamples returns the time-bandwidth product of a gap's sweep across a channel of a result.
