@@ -67,10 +67,10 @@ func middleOf(values []float64) float64 {
 	return stat.Mean(values[(len(values)-1)/2:len(values)/2+1], nil)
 }
 
-// grade says how far the carriers in some stop bands ring.
-func grade(spectra []meanSpectrum, stops []stopBand) (highest int) {
+// grade says how far the carriers in some stop bands ring, and gives their power over the noise's.
+func grade(spectra []meanSpectrum, stops []stopBand) (highest int, strongest float64) {
 	if len(spectra) == 0 {
-		return 4
+		return 4, math.Inf(1)
 	}
 	for _, s := range spectra {
 		n, usual, done := float64(len(s)), middleOf(s.without(stops, 0, len(s))), 0
@@ -84,12 +84,12 @@ func grade(spectra []meanSpectrum, stops []stopBand) (highest int) {
 			done = max(done, end)
 		}
 		for i, limit := range []float64{math.Inf(-1), 20, 800, 130_000} {
-			if excess > usual*n/4 && (i == 0 || loudness > limit*usual*n) {
-				highest = max(highest, i+1)
+			if excess > usual*n && (i == 0 || loudness > limit*usual*n) {
+				highest, strongest = max(highest, i+1), max(strongest, excess/(usual*n))
 			}
 		}
 	}
-	return highest
+	return highest, strongest
 }
 
 // bandpass is what a cell shows of the noise in each channel that is made from it.

@@ -146,7 +146,18 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost)
 			times = append(times, stretch{max(b.from, from), min(b.to, to)})
 		}
 	}
-	guards := j.guards(stretch{from, to}, r.GuardBlocks(grade(spectra, e.stops)), gaps, union(times))
+	loudness, strongest := grade(spectra, e.stops)
+	brief, long := 64.0, make([]lost, len(gaps))
+	if r.DropsFrames() {
+		brief = 24
+	}
+	for pol, l := range gaps {
+		reach := (r.GuardBlocks(loudness) + 1) * r.Zap.Block
+		long[pol].plain = slices.DeleteFunc(slices.Clone(touching(l.plain, from-reach, to+reach)), func(g stretch) bool {
+			return r.GradesCarriers() && float64(g.to-g.from)*strongest <= brief
+		})
+	}
+	guards := j.guards(stretch{from, to}, r.GuardBlocks(loudness), long, union(times))
 	if r.DropsFrames() {
 		e.guards = guards
 	} else {

@@ -9,8 +9,15 @@ import (
 
 // A carrier that starts or stops at once spreads beyond its stop band, so the blocks beside each such break go too.
 
-// ringingCarrier is the power, over the noise's, up to which a carrier spreads at most three times the noise of one bin of one block.
-const ringingCarrier = 0.25
+// A carrier with the noise's power spreads up to 25 samples' worth of that at a gap, and raises no value by over 5 times the noise. So weaker
+// ones need no guard. At a gap of under briefGap samples it spreads less, in proportion, or under briefUnfiltered if frames are dropped.
+const briefGap, briefUnfiltered = 64, 24
+
+// ringing says how far a cell's carriers ring.
+type ringing struct {
+	grade    int     // from 0 for not at all, to recipe.LoudestCarrier
+	harmless float64 // the length up to which a gap needs no guard
+}
 
 // louder has the loudnesses above which what rings beyond one, two and three blocks is more than that noise. A loudness is the
 // power in stop bands over the noise's, with each bin's divided by the square of its distance from the middle of the nearest taper.
@@ -19,11 +26,11 @@ var louder = [recipe.LoudestCarrier - 1]float64{20, 800, 130_000}
 // guardStop is the stop band of a mark that stands for a guard, if frames are dropped. Unlike a blank it is not set to zero, which would only move the break.
 var guardStop = recipe.Passband{Low: 3, High: -3}
 
-// grade says how far a cell's carriers ring: from 0 for not at all, to recipe.LoudestCarrier.
-func (t *tester) grade(c *cell) (grade int) {
-	spectra := t.meanSpectra(c)
+// measureRinging finds it from the cell's samples.
+func (t *tester) measureRinging(r *recipe.Recipe, c *cell) ringing {
+	spectra, grade, strongest := t.meanSpectra(c), 0, 1.0
 	if len(spectra) == 0 {
-		return recipe.LoudestCarrier
+		return ringing{grade: recipe.LoudestCarrier}
 	}
 	for _, powers := range spectra {
 		n, free := len(powers), []float64{}
@@ -39,50 +46,52 @@ func (t *tester) grade(c *cell) (grade int) {
 			stopped, bins, loudness, shares = stopped+power, bins+1, loudness+power/(distance*distance), shares+1/(distance*distance)
 		}
 		usual := median(free)
-		if noise := usual * float64(n); stopped-usual*bins > ringingCarrier*noise {
+		if noise := usual * float64(n); stopped-usual*bins > noise {
 			passed, _ := slices.BinarySearch(louder[:], (loudness-usual*shares)/noise)
-			grade = max(grade, 1+passed)
+			grade, strongest = max(grade, 1+passed), max(strongest, (stopped-usual*bins)/noise)
 		}
 	}
-	return grade
+	if r.DropsFrames() {
+		return ringing{grade, briefUnfiltered / strongest}
+	}
+	return ringing{grade, briefGap / strongest}
 }
 
-// breaks returns those that can be within some blocks of a cell, and the times near it that are a gap in every polarisation.
-func (c *cell) breaks(r *recipe.Recipe, blocks int64) (breaks, gaps []span) {
-	near := []span{{From: c.From - blocks*r.Zap.Block, To: c.To + (blocks+1)*r.Zap.Block}}
-	// Within a gap of one polarisation, the other is good but at the edges.
+// gapsNear returns the ends of those of a cell's gaps that are over some length, and the times near it that are in one in every polarisation.
+func (c *cell) gapsNear(near span, over float64) (ends, shared []span) {
 	var valid []span
 	for _, p := range c.pols {
-		valid = append(valid, without(near, p.gaps)...)
-		for _, g := range p.gaps {
-			breaks = append(breaks, span{From: g.From, To: g.From + 1}, span{From: g.To - 1, To: g.To})
+		gaps := slices.DeleteFunc(slices.Clone(p.gaps), func(g span) bool { return float64(g.To-g.From) <= over })
+		valid = append(valid, without([]span{near}, gaps)...)
+		for _, g := range gaps {
+			ends = append(ends, span{From: g.From, To: g.From + 1}, span{From: g.To - 1, To: g.To})
 		}
 	}
-	gaps = without(near, recipe.Joined(valid, 0))
-	breaks = slices.Concat(breaks, gaps, recipe.Meeting(r.Zap.Times, near[0].From, near[0].To), []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}})
+	return ends, without([]span{near}, recipe.Joined(valid, 0))
+}
+
+// guardsOf returns the times of a cell that are near a break in carriers which ring so far.
+func (c *cell) guardsOf(r *recipe.Recipe, rings ringing) (guards []span) {
+	blocks, block := r.GuardBlocks(rings.grade), r.Zap.Block
+	if blocks == 0 {
+		return nil
+	}
+	near := span{From: c.From - blocks*block, To: c.To + (blocks+1)*block}
+	ends, shared := c.gapsNear(near, rings.harmless) // within a gap of one polarisation, the other is good but at the ends
+	breaks := slices.Concat(ends, shared, recipe.Meeting(r.Zap.Times, near.From, near.To), []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}})
 	if r.DropsFrames() && r.ZeroesBlanks() { // no filter has taken the carrier out of them
 		breaks = append(breaks, c.within(c.blanks)...)
 	}
-	return breaks, gaps
-}
-
-// guardsOf returns the times of a cell that are within so many blocks of a break, and those of them that are no gap.
-func (c *cell) guardsOf(r *recipe.Recipe, blocks int64) (guards, cost []span) {
-	if blocks == 0 {
-		return nil, nil
-	}
-	breaks, gaps := c.breaks(r, blocks)
 	for _, g := range breaks {
-		guards = append(guards, span{From: (max(g.From, 0)/r.Zap.Block - blocks) * r.Zap.Block, To: (fft.CeilDiv(g.To, r.Zap.Block) + blocks) * r.Zap.Block})
+		guards = append(guards, span{From: (max(g.From, 0)/block - blocks) * block, To: (fft.CeilDiv(g.To, block) + blocks) * block})
 	}
-	guards = c.within(guards)
-	return guards, without(guards, gaps)
+	return c.within(guards)
 }
 
 // guard leaves out the blocks beside the breaks in a cell that has a stop band.
 func (w *surveyor) guard(c *cell, why cause, times []span) error {
 	r := w.recipe
-	guards, cost := c.guardsOf(r, r.GuardBlocks(recipe.LoudestCarrier))
+	guards := c.guardsOf(r, ringing{grade: recipe.LoudestCarrier})
 	if len(guards) > 0 && r.GradesCarriers() {
 		if !r.Args.SK {
 			if err := c.load(); err != nil {
@@ -90,9 +99,10 @@ func (w *surveyor) guard(c *cell, why cause, times []span) error {
 			}
 			w.sumBlocks(c, times, w.wholeBlocks(c))
 		}
-		guards, cost = c.guardsOf(r, r.GuardBlocks(w.grade(c)))
+		guards = c.guardsOf(r, w.measureRinging(r, c))
 	}
-	if w.count(c, why, cost); r.DropsFrames() {
+	_, gaps := c.gapsNear(c.span, 0)
+	if w.count(c, why, without(guards, gaps)); r.DropsFrames() {
 		c.guards = guards
 	} else {
 		c.blanks = append(c.blanks, guards...)

@@ -100,3 +100,16 @@ func TestStopBandsThatComeAndGoLeaveWideChannelsLevel(t *testing.T) {
 		})
 	}
 }
+
+func TestAModestCarrierNeedsNoGuardsBesideBriefGaps(t *testing.T) {
+	var gaps []signal.Gap
+	for at := int64(100); at < cell/2; at += 640 {
+		gaps = append(gaps, signal.Gap{Streams: 1, From: at, To: at + 16})
+	}
+	in := noise(1, cell/2)
+	addTone(signal.As[complex64](in.Data), 2, 0.1)
+	result, left := verified(t, in, recipe.Args{Output: signal.Filterbank, Average: cell / 2, Interference: bySK}, gaps...)
+	if level := signal.As[float32](result.Data)[0]; left.Share > 0.05 || math.Abs(float64(level)/2-1) > 0.02 {
+		t.Errorf("noise of 2 is %.3f, and the job reports %v", level, left)
+	}
+}
