@@ -141,8 +141,22 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	}
 	if flag := f.Lookup(name); o.Nth != nil {
 		flag.Value = &pulsarFlag{Value: flag.Value, option: o}
+	} else if o.Zero != nil {
+		flag.Value = zeroFlag{flag.Value, o}
 	}
 	f.Lookup(name).Annotations = map[string][]string{jobOption: nil}
+}
+
+// zeroFlag is a number that means something else at 0 than if it is left out.
+type zeroFlag struct {
+	pflag.Value
+	option api.Option
+}
+
+func (f zeroFlag) Set(text string) error {
+	err := f.Value.Set(text)
+	*f.option.Zero = *f.option.Field.(*float64) == 0
+	return err
 }
 
 func (s *submission) run(ctx context.Context, c *client.Client, args []string) (err error) {

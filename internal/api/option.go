@@ -29,6 +29,8 @@ type Option struct {
 	Field any
 	// Range, if not nil, is the field that takes LO:HI:STEP in place of a list.
 	Range *string
+	// Zero, if not nil, is the field that says that the option was given as 0.
+	Zero *bool
 	// Nth, if not nil, returns the field for the option's nth value, which is that of the nth pulsar. The first is Field.
 	Nth func(n int) any
 
@@ -64,6 +66,9 @@ func (r *JobRequest) Options() (options []Option) {
 		o := Option{Name: name, Help: help, As: f.Tag.Get("as"), Field: field.Interface(), ops: strings.Fields(f.Tag.Get("for"))}
 		if o.Field == any(&r.DMs) {
 			o.Range = &r.DMRange
+		}
+		if o.Field == any(&r.RM) {
+			o.Zero = &r.ZeroRM
 		}
 		if _, repeats := reflect.TypeFor[recipe.Folding]().FieldByName(f.Name); repeats {
 			o.Nth = func(n int) any {

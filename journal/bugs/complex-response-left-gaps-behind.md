@@ -8,5 +8,6 @@
 - **How they are measured.** Hann windows of up to 2^20 bins are transformed, and their powers give an impulse's energy by delay. Every bin is read, so no narrow passband is missed.
 - **Paths not taken.** Group delays from neighbouring bins miss an echo: a tenth of the amplitude at delay D shows as D/10. A swept gap that only grew would hold power at no weight, which no later job can clear, so it becomes a plain one.
 - **Earlier results.** Their records show that a filter made them, and by which definition. Their weights are refused unless the response is real. Growing their gaps as they are read would have each node read the response, and would fail the `verify` of all that was made from them. What was made from them must be made again.
-- **Cost.** One node reads the response before the job starts, if it is complex and the input has gaps or parts to leave out. A delay of half a sample widens a gap by 20 on each side. With a DM, a delay of over 1% of the sweep costs each gap a whole sweep.
+- **Cost.** One node reads the response before the job starts, if it is complex and the input has gaps or parts to leave out. A delay of half a sample widens a gap by 20 on each side. With a DM, a delay of over a tenth of the sweep's root costs each gap a whole sweep.
+- **Wrong guess.** That 1% of the sweep was slight. A fine channel's own sweep is far shorter, as [`--rm` showed](rm-halved-power-beside-gaps.md).
 - **Tests.** `TestAResponsesDelaysAreMeasured`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, `TestAPlainDelayMovesAGapAndLosesNothing` and `test_moved_gaps.py`.

@@ -117,3 +117,28 @@ func TestAPlainDelayMovesAGapAndLosesNothing(t *testing.T) {
 		t.Errorf("got %+v", made.gaps)
 	}
 }
+
+func TestDerotatedNoiseKeepsItsLevelBesideASweptGap(t *testing.T) {
+	const samples = 1 << 16
+	var gaps []signal.Gap
+	for at := int64(4000); at < samples; at += 16_384 {
+		gaps = append(gaps, signal.Gap{Streams: 4, From: at, To: at + 3000})
+	}
+	l := scan(4, samples, gaps...)
+	l.Meta.NChan, l.Meta.NPol, l.Meta.BWMHz, l.Meta.Header = 2, 2, 2, map[string]string{"FD_POLN": "LIN"}
+	args := dedisperse(20, recipe.Wrap)
+	l = l.then(t, args)
+	args.RM, args.Output, args.Channels, args.Average = 1e6, signal.Filterbank, 128, 4
+	made := l.then(t, args)
+	var power, weights [2]float64 // of the values with little weight, and of those with much
+	for i, w := range made.weights(t) {
+		if half := int(2 * w); w < 1 {
+			power[half], weights[half] = power[half]+float64(w*made.values()[i]), weights[half]+float64(w)
+		}
+	}
+	for half := range power {
+		if level := power[half] / weights[half] / 4; !(math.Abs(level-1) < 0.2) {
+			t.Errorf("values whose weights begin at %g have %.2f of the noise's level", float64(half)/2, level)
+		}
+	}
+}

@@ -1,6 +1,10 @@
 package recipe
 
-import "github.com/kestrel-ridge/chirpdb/internal/base/signal"
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
 
 // Delays are the least and the greatest by which a response delays a signal, in the transform's samples, which repeat.
 // In each of its streams, all but 1% of an impulse's energy comes between them.
@@ -9,8 +13,11 @@ type Delays struct {
 	Most  int64 `json:"most"`
 }
 
-// slightDelay is the share of a channel's sweep up to which a delay leaves a swept gap as it is.
-const slightDelay = 0.01
+// hides reports whether a delay is too slight to move a swept gap's weights. However fine the channels, its edges are blurred over the root of the sweep.
+func (s *Chirps) hides(delay int64) bool {
+	const slight = 0.1
+	return s != nil && float64(delay) <= slight*math.Sqrt(float64(s.longestSweep()))
+}
 
 // DelaysGaps reports whether the job makes voltages whose gaps a response can move. It must then have Args.Delays before it stores any.
 func (r *Recipe) DelaysGaps() bool {
@@ -31,7 +38,7 @@ func (r *Recipe) KeepsSweeps(result *Result) bool {
 	if sweeps == nil {
 		sweeps = result.Chirps
 	}
-	return d == Delays{} || sweeps != nil && float64(max(-d.Least, d.Most)) <= slightDelay*float64(sweeps.longestSweep())
+	return d == Delays{} || sweeps.hides(max(-d.Least, d.Most))
 }
 
 // MovesGaps reports whether a filter by some arguments puts its result's gaps where its response has moved them.

@@ -92,6 +92,7 @@ func (d *Derotation) Response(channel int, u float64) [2][2]complex128 {
 // derotate makes the job's input that of its Derotation, if it asks for one.
 func (r *Recipe) derotate() error {
 	p, in := r.Args.Polarimetry, r.Input
+	p.ZeroRM = p.ZeroRM && p.RM == 0 && in.RemovedRM() != 0 && r.Args.Definition >= strictDefinition
 	if p.isEmpty() {
 		return nil
 	}
@@ -172,12 +173,16 @@ func (r *Recipe) loseSpoiltEnds() error {
 
 // withGaps returns the filter for a stored signal that has gaps, and a reader of the filtered signal's.
 // A gap in one polarisation spoils both.
-func (d Derotation) withGaps(stored signal.GapReader) (*Derotation, signal.GapReader) {
+func (d Derotation) withGaps(stored signal.GapReader) (*Derotation, signal.GapReader, error) {
 	whole := d.Meta.Range(0, d.Meta.Samples)
+	sweeps, err := Sweeps(d.Meta, whole)
+	if d.Spoilt == 0 || sweeps.hides(d.Spoilt) {
+		sweeps = nil
+	}
 	filtered := func(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
 		near := bothPols(box)
-		if d.Spoilt > 0 {
-			near = signal.Box{Stream: near.Stream, Streams: near.Streams, From: box.From - d.Spoilt, To: box.To + d.Spoilt}
+		if head, tail := sweeps.Reach(); d.Spoilt > 0 {
+			near = signal.Box{Stream: near.Stream, Streams: near.Streams, From: box.From - d.Spoilt - head, To: box.To + d.Spoilt + tail}
 		}
 		found, err := stored(ctx, near)
 		if d.losesEnds {
@@ -186,18 +191,32 @@ func (d Derotation) withGaps(stored signal.GapReader) (*Derotation, signal.GapRe
 		for _, g := range found {
 			both := bothPols(g.Box())
 			g.Stream, g.Streams, g.Alternate = both.Stream, both.Streams, false
-			// A swept gap fades over its sweep, beside which the filter's delay is slight.
-			if d.Spoilt > 0 && (!g.Swept || d.Meta.Dedispersed.DM == 0) {
-				g.Swept, g.From, g.To = false, max(0, g.From-d.Spoilt), min(g.To+d.Spoilt, whole.To)
+			parts := unswept(g, sweeps)
+			for i := range parts {
+				if g := &parts[i]; d.Spoilt > 0 && !g.Swept {
+					g.From, g.To = max(0, g.From-d.Spoilt), min(g.To+d.Spoilt, whole.To)
+				}
 			}
-			gaps = signal.ClipGaps(gaps, []signal.Gap{g}, box)
+			gaps = signal.ClipGaps(gaps, parts, box)
 		}
 		return signal.MergeGaps(gaps), err
 	}
 	if d.Spoilt > 0 {
 		d.Lost = filtered
 	}
-	return &d, filtered
+	return &d, filtered, err
+}
+
+// unswept returns a gap in both polarisations as it is or, given its sweeps, as all the samples that it touches in each channel.
+func unswept(g signal.Gap, sweeps *Chirps) (parts []signal.Gap) {
+	if !g.Swept || sweeps == nil {
+		return []signal.Gap{g}
+	}
+	for stream := g.Stream; stream < g.Stream+g.Streams; stream += 2 {
+		c := sweeps.At(stream / 2)
+		parts = append(parts, signal.Gap{Stream: stream, Streams: 2, From: g.From - c.Shift - c.Tail, To: g.To - c.Shift + c.Head, Inherited: true})
+	}
+	return parts
 }
 
 func bothPols(box signal.Box) signal.Box {

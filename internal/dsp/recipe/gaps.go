@@ -39,7 +39,9 @@ func (r *Recipe) weigh(gaps signal.GapReader) (err error) {
 	}
 	r.remembering() // afresh
 	if r.Derotation != nil {
-		r.Derotation, gaps = r.Derotation.withGaps(gaps)
+		if r.Derotation, gaps, err = r.Derotation.withGaps(gaps); err != nil {
+			return err
+		}
 	}
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)

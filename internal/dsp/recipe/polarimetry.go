@@ -19,11 +19,13 @@ type Polarimetry struct {
 	FeedGain  []float64 `json:"feed_gain,omitempty" for:"dedisperse filter" help:"first divide the second polarisation's voltages by these [gains]: one, or one for each recorded channel"`
 	FeedPhase []float64 `json:"feed_phase,omitempty" for:"dedisperse filter" help:"first take these [degrees] from the second polarisation's phase on the sky"`
 	FeedDelay []float64 `json:"feed_delay,omitempty" for:"dedisperse filter" help:"first undo a delay of the second polarisation by these [nanoseconds]"`
+	// ZeroRM says that an RM of 0 was given, which puts back the rotation that an earlier job removed.
+	ZeroRM bool `json:"zero_rm,omitempty"`
 }
 
 func (p Polarimetry) mendsFeeds() bool { return len(p.FeedGain)+len(p.FeedPhase)+len(p.FeedDelay) > 0 }
 
-func (p Polarimetry) isEmpty() bool { return p.RM == 0 && !p.mendsFeeds() }
+func (p Polarimetry) isEmpty() bool { return p.RM == 0 && !p.ZeroRM && !p.mendsFeeds() }
 
 // remaining returns what is still to be undone in a signal, and the header that it then has. Like a DM, the options
 // describe the recording, so what an earlier job has undone is not undone again.
@@ -54,6 +56,9 @@ func (p Polarimetry) remaining(in signal.Meta) (_ Polarimetry, header map[string
 	if p.RM != 0 {
 		header[signal.RemovedRMKey] = strconv.FormatFloat(p.RM, 'g', -1, 64)
 		p.RM -= in.RemovedRM()
+	} else if p.ZeroRM {
+		delete(header, signal.RemovedRMKey)
+		p.RM = -in.RemovedRM()
 	}
 	if p.RM != 0 {
 		return p, header, checkFeeds(in)

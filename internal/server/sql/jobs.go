@@ -46,6 +46,8 @@ func (s *submission) options() options {
 			all[o.Name] = (*positive)(o.Field.(*float64))
 		case o.As == api.AsList:
 			all[o.Name] = (*textList)(o.Field.(*string))
+		case o.Zero != nil:
+			all[o.Name] = orZero{o.Field.(*float64), o.Zero}
 		case o.Range != nil:
 			all[o.Name] = listOrRange{o.Field.(*[]float64), o.Range}
 		case strings.Contains(o.Help, "[seconds]"):

@@ -68,7 +68,7 @@ func (p *parser) optionValues(field any) (terms []term) {
 		}
 	case *int, *int64:
 		natural = pg.Int8
-	case *float64, *nonZero, *seconds, *positive, *period:
+	case *float64, *nonZero, *seconds, *positive, *period, orZero:
 		natural = pg.Float8
 	case *[]string, headerKeys:
 		many = true
@@ -105,6 +105,11 @@ type (
 	textList string
 	// nonZero is a number, of which 0 would be taken for none.
 	nonZero float64
+	// orZero is a number, with the field that tells 0 from none.
+	orZero struct {
+		value *float64
+		zero  *bool
+	}
 	// headerKeys is written as a list of KEY=VALUE.
 	headerKeys map[string]string
 )
@@ -166,6 +171,9 @@ func assign(field any, text string) {
 		if err := list.AddSettings(field, splitBy(list.SplitSettings, text)); err != nil {
 			pg.BadParameter.Raise("%s", err)
 		}
+	case orZero:
+		assign(field.value, text)
+		*field.zero = *field.value == 0
 	case *nonZero:
 		if assign((*float64)(field), text); *field == 0 {
 			pg.BadParameter.Raise("a frequency, bandwidth or sample rate can't be 0: give its value, or leave the option out")

@@ -161,6 +161,8 @@ def job_request(
         request["dm"] = np.asarray(plain("dm", dm), np.float64).ravel()
     for name in request.keys() & {"feed_gain", "feed_phase", "feed_delay"}:
         request[name] = np.asarray(request[name], np.float64).ravel()
+    if request.get("rm") == 0:  # which a node would take for none
+        request["zero_rm"] = True
     if response is not None:
         request["response"] = reference_to(response)
     if "reference" in request:
