@@ -11,7 +11,8 @@ SAMPLES = 1 << 14
 def delayed(cluster, db, noise, name, response, *options):
     db.ingest(name, noise(SAMPLES, 1, 1), freq_mhz=1400, bw_mhz=1)
     db.ingest(f"{name}.delay", response)
-    cluster.run("filter", name, "--response", f"{name}.delay", "--zap-time", "0.005:0.006", "--into", f"{name}.late", *options)
+    options += ("--zap-time", "0.005:0.006")
+    cluster.run("filter", name, "--response", f"{name}.delay", "--into", f"{name}.late", *options)
     cluster.run("verify", f"{name}.late")
     return db[f"{name}.late"]
 

@@ -69,7 +69,7 @@ func TestAResponsesDelaysAreMeasured(t *testing.T) {
 		{1 << 14, delayBy(10.5), -10, 31, 2},
 		{1 << 14, chirpOver(4000), -1980, 1980, 20},
 		{1_500_001, func(u float64) complex128 {
-			return delayBy(50_000)(u) * complex(math.Exp(-math.Pow((u-0.3)/0.01, 2)), 0)
+			return delayBy(50_000)(u) * complex(math.Exp(-1e4*(u-0.3)*(u-0.3)), 0)
 		}, 49_960, 50_040, 10},
 	} {
 		response := responseOf(c.bins, c.at)
