@@ -43,28 +43,55 @@ func (s strip) centroid(from, to int) (at, weight float64) {
 	return at, sum * sum / (variance[2] - 2*at*variance[1] + (at*at+1.0/12)*variance[0])
 }
 
-func (c chain) lean(s *recipe.PulseSearch, strips []strip) lean {
-	from, to, longest := math.MaxInt, 0, 0
-	for _, f := range c.flashes {
+// extent is the points [from, to) of the strips [first, end).
+type extent struct{ from, to, first, end int }
+
+// extent returns that of a chain, and whether it is to be fitted.
+func (c chain) extent() (_ extent, fitted bool) {
+	e, longest := extent{from: math.MaxInt}, 0
+	for strip, f := range c.flashes {
 		if f.to > f.from {
-			from, to, longest = min(from, f.from), max(to, f.to), max(longest, f.to-f.from)
+			e, longest = extent{min(e.from, f.from), max(e.to, f.to), strip - c.links, strip + 1}, max(longest, f.to-f.from)
 		}
 	}
-	if c.links == 0 || to-from > leanLengths*longest {
-		return lean{}
+	return e, c.links > 0 && e.to-e.from <= leanLengths*longest
+}
+
+// fits has weighted sums of the delays, x, and the centroids, y, of each chain that is fitted.
+type fits map[extent]fit
+
+type fit struct{ n, x, y, xx, xy, yy float64 }
+
+// newFits returns those of the chains of some flashes, with no strip added.
+func newFits(flashes [][]flash) fits {
+	all := fits{}
+	for strip, some := range flashes {
+		for _, f := range some {
+			if e, fitted := follow(flashes, strip, f).extent(); fitted {
+				all[e] = fit{}
+			}
+		}
 	}
-	var n, x, y, xx, xy, yy float64 // weighted sums, of the delays and the centroids
-	for i, f := range c.flashes {
-		if f.to > f.from {
-			delay := s.Delays[(2*i+1)*len(s.Delays)/(2*len(strips))]
-			at, w := strips[i].centroid(from, to)
+	return all
+}
+
+func (all fits) add(s *recipe.PulseSearch, i int, one strip) {
+	x := s.Delays[(2*i+1)*len(s.Delays)/(2*Strips(s))]
+	for e, f := range all {
+		if e.first <= i && i < e.end {
+			y, w := one.centroid(e.from, e.to)
 			w *= whiteness(s.Correlation)
-			n, x, y, xx, xy, yy = n+w, x+w*delay, y+w*at, xx+w*delay*delay, xy+w*delay*at, yy+w*at*at
+			all[e] = fit{f.n + w, f.x + w*x, f.y + w*y, f.xx + w*x*x, f.xy + w*x*y, f.yy + w*y*y}
 		}
 	}
-	xx, xy, yy = xx-x*x/n, xy-x*y/n, yy-y*y/n
-	if !(math.Abs(xy/xx)*s.Delays[len(s.Delays)-1] >= leanSamples) {
-		return lean{fitted: true}
+}
+
+func (all fits) lean(s *recipe.PulseSearch, c chain) lean {
+	e, fitted := c.extent()
+	f := all[e]
+	xx, xy, yy := f.xx-f.x*f.x/f.n, f.xy-f.x*f.y/f.n, f.yy-f.y*f.y/f.n
+	if !fitted || !(math.Abs(xy/xx)*s.Delays[len(s.Delays)-1] >= leanSamples) {
+		return lean{fitted: fitted}
 	}
 	explained, links := xy*xy/xx, float64(c.links)
 	scatter := yy - explained

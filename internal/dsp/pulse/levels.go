@@ -53,14 +53,14 @@ func (c *Channel) slope(g Grid, cell, nearer int) float64 {
 func MakeLevels(g Grid, channels []Channel, first int64, marks []byte, undispersed []int32) error {
 	clear(undispersed)
 	for from, n := int64(0), int64(len(undispersed)); from < n; {
-		// Take what lies in one half of one cell.
+		// Take a run that lies in one half of one cell.
 		cell := g.Find(first + from)
 		start, end := g.Cells[cell].From, g.Cells[cell].To
 		nearer := cell + 1
 		if middle := (start + end) / 2; first+from < middle {
 			end, nearer = middle, cell-1
 		}
-		to := min(n, end-first)
+		to := min(n, end-first, from+runSamples)
 		var live []Channel
 		for _, c := range channels {
 			c.Power, c.Levels = c.Part(from, to), c.Levels[from:to]
@@ -123,14 +123,16 @@ func addUp(sums []int32, levels []int16) {
 	}
 }
 
-// subtractMean takes the weighted mean of the live channels from each, given their sums.
+// subtractMean takes the weighted mean of the live channels from each, in a run, given their sums.
 func subtractMean(live []Channel, sums []int32) {
+	var room []float32
 	weights, unweighted := make([]float64, len(sums)), 0.0
 	for _, c := range live {
-		if c.Weights == nil {
+		if c.unweighted() {
 			unweighted++
+			continue
 		}
-		for t, w := range c.Weights {
+		for t, w := range c.weights(&room) {
 			weights[t] += float64(w)
 		}
 	}
@@ -142,15 +144,13 @@ func subtractMean(live []Channel, sums []int32) {
 	}
 	for i, c := range live {
 		dither, done := i*ditherStride%meanSteps, 0
-		if c.Weights == nil {
+		own := c.weights(&room)
+		if c.unweighted() {
 			done = len(sums) - len(sums)%vectorUnit
 			subtractDithered(address(c.Levels), address(means), done, int16(dither))
 		}
 		for t := done; t < len(sums); t++ {
-			mean := float64(means[t])
-			if c.Weights != nil {
-				mean *= float64(c.Weights[t])
-			}
+			mean := float64(float64(means[t]) * float64(own[t]))
 			c.Levels[t] = int16(limited(float64(c.Levels[t]) - math.Floor((mean+float64(dither)+0.5)/meanSteps)))
 		}
 	}

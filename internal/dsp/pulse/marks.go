@@ -72,6 +72,7 @@ func flooded(s *recipe.PulseSearch, m Moments) bool {
 
 // Mark adds dropouts and sparks to the Trouble.Marks of some samples. They are in one cell, and begin so far into the channels' Power.
 func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell int, from int64, marks []byte) {
+	var room []float32
 	for run := range slices.Chunk(marks, runSamples) {
 		// Means over the channels: of the power over its usual, and of the deviations in each part.
 		var shares [runSamples]float64
@@ -81,9 +82,7 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell int, 
 			for _, i := range some {
 				c := &channels[i]
 				m, power := c.Cells[cell], c.Part(from, from+int64(len(run)))
-				if power.Weights == nil {
-					power.Weights = ones
-				}
+				weights := power.weights(&room)
 				perMean, perDeviation := 1/(m.Mean*float64(len(disturbed))), 1/(m.deviation()*float64(len(some)))
 				var least float64
 				if flooded(s, m) { // its noise is no dropout
@@ -91,7 +90,7 @@ func Mark(s *recipe.PulseSearch, channels []Channel, disturbed []int, cell int, 
 				}
 				for t, value := range power.Values {
 					shares[t] += max(float64(value), least) * perMean
-					heights[part][t] += float64(power.Weights[t]) * (float64(value) - m.Mean) * perDeviation
+					heights[part][t] += float64(weights[t]) * (float64(value) - m.Mean) * perDeviation
 				}
 			}
 		}
@@ -138,9 +137,9 @@ func (c *Channel) Remeasure(g Grid, first, from int64, marks []byte) (all Moment
 				quiet.Peaks |= slice
 			}
 		}
-		all.Add(Measure(Power{run.Values, weights[:n]}, sample))
-		quiet.NoPeaks.Add(Measure(Power{run.Values, noPeaks[:n]}, sample))
-		quiet.NoSparks.Add(Measure(Power{run.Values, noSparks[:n]}, sample))
+		all.Add(Measure(Power{Values: run.Values, Weights: weights[:n]}, sample))
+		quiet.NoPeaks.Add(Measure(Power{Values: run.Values, Weights: noPeaks[:n]}, sample))
+		quiet.NoSparks.Add(Measure(Power{Values: run.Values, Weights: noSparks[:n]}, sample))
 	}
 	return all, quiet
 }

@@ -19,13 +19,42 @@ const (
 var ones = fft.AlignedCopy(slices.Repeat([]float32{1}, runSamples))
 
 // Power is consecutive samples of one channel. Weights is nil if all are 1.
-type Power struct{ Values, Weights []float32 }
+type Power struct {
+	Values, Weights []float32
+	// A sample has no weight if its blanks have the strip's bit. They are nil if none has.
+	blanks []uint16
+	strip  uint16
+}
+
+// unweighted reports whether every sample has weight 1.
+func (p Power) unweighted() bool { return p.Weights == nil && p.blanks == nil }
+
+// weights returns those of up to runSamples samples. It makes them in room, if they have blanks.
+func (p Power) weights(room *[]float32) []float32 {
+	weights := p.Weights
+	if weights == nil {
+		weights = ones[:len(p.Values)]
+	}
+	if p.blanks == nil {
+		return weights
+	}
+	*room = append((*room)[:0], weights...)
+	for t, strips := range p.blanks {
+		if strips&p.strip != 0 {
+			(*room)[t] = 0
+		}
+	}
+	return *room
+}
 
 // Part returns the samples [from, to).
 func (p Power) Part(from, to int64) Power {
 	p.Values = p.Values[from:to]
 	if p.Weights != nil {
 		p.Weights = p.Weights[from:to]
+	}
+	if p.blanks != nil {
+		p.blanks = p.blanks[from:to]
 	}
 	return p
 }
@@ -34,20 +63,19 @@ func (p Power) Part(from, to int64) Power {
 // run has weights. The last may go past the end, where its weights are 0.
 func (p Power) runs() iter.Seq2[int, Power] {
 	return func(yield func(int, Power) bool) {
+		var room []float32
 		for at := 0; at < len(p.Values); {
 			n := min(len(p.Values)-at, runSamples)
 			if n > vectorUnit {
 				n -= n % vectorUnit
 			}
 			run := p.Part(int64(at), int64(at+n))
-			if run.Weights == nil {
-				run.Weights = ones[:n]
-			}
+			run = Power{Values: run.Values, Weights: run.weights(&room)}
 			if n < vectorUnit {
 				padded := make([]float32, 2*vectorUnit)
 				copy(padded, run.Values)
 				copy(padded[vectorUnit:], run.Weights)
-				run = Power{padded[:vectorUnit], padded[vectorUnit:]}
+				run = Power{Values: padded[:vectorUnit], Weights: padded[vectorUnit:]}
 			}
 			if !yield(at, run) {
 				return

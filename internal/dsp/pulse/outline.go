@@ -34,11 +34,8 @@ type Point struct {
 
 func (p Point) height() float64 { return float64(p.Sum) / float64(p.Weight) }
 
-// Outline has the points of each strip, from one sample on.
-type Outline struct {
-	From   int64
-	Strips [][]Point
-}
+// Outline has some points of each strip.
+type Outline [][]Point
 
 // OutlineSamples returns those that the outline of a regular cell has.
 func OutlineSamples(s *recipe.PulseSearch, cell int64) (from, to int64) {
@@ -46,14 +43,9 @@ func OutlineSamples(s *recipe.PulseSearch, cell int64) (from, to int64) {
 	return max(0, from-s.Cell/2), min(to+s.Cell/2, s.Samples)
 }
 
-// NewOutline returns the outline that some points hold, strip after strip.
-func NewOutline(s *recipe.PulseSearch, from int64, points []Point) Outline {
-	return Outline{from, slices.Collect(slices.Chunk(points, len(points)/Strips(s)))}
-}
-
 // Draw fills a part of the outline of one of the grid's cells. It begins so far into the channels' Power.
 func (o Outline) Draw(g Grid, channels []Channel, cell int, from int64) {
-	for _, points := range o.Strips {
+	for _, points := range o {
 		clear(points)
 	}
 	for i := range channels {
@@ -61,7 +53,7 @@ func (o Outline) Draw(g Grid, channels []Channel, cell int, from int64) {
 		if !live {
 			continue
 		}
-		points := o.Strips[stripOf(g.PulseSearch, i)]
+		points := o[stripOf(g.PulseSearch, i)]
 		perMean, floor := float32(1/m.Mean), float32(g.LeastMean/m.Mean+outlineFloor)
 		for at, run := range channels[i].Part(from, from+int64(len(points))).runs() {
 			addLogarithms(points[at:min(at+len(run.Values), len(points))], run, perMean, floor)
@@ -92,28 +84,49 @@ type strip struct {
 // whiteness returns the square of a strip's noise over the variance that each point adds to a long sum. Neighbours that are correlated differ by less, and add up to more.
 func whiteness(correlation float64) float64 { return (1 - min(correlation, 0.5)) / (1 + 2*correlation) }
 
-// strips returns those of a whole outline, and the number of each sample that they have.
-func (o Outline) strips(s *recipe.PulseSearch) (all []strip, times []int64) {
-	for t := range o.Strips[0] {
-		if slices.ContainsFunc(o.Strips, func(points []Point) bool { return points[t].Weight > 0 }) {
-			times = append(times, o.From+int64(t))
-		}
-	}
-	room := make([]float64, 0, len(times))
-	for _, points := range o.Strips {
-		for i, t := range times {
-			points[i] = points[t-o.From]
-		}
-		all = append(all, newStrip(points[:len(times)], int(s.Cell/usualSpans), room))
-	}
-	return all, times
+// ReadStrip fills points with one whole strip of a regular cell's outline.
+type ReadStrip func(strip int, points []Point) error
+
+// stripReader holds one strip at a time, since a long cell's outline may not fit in a task's memory.
+type stripReader struct {
+	read   ReadStrip
+	points []Point
+	// times has the samples that any strip has, counted from the outline's first.
+	times []int32
 }
 
-func newStrip(points []Point, span int, room []float64) strip {
+func newStripReader(s *recipe.PulseSearch, samples int64, read ReadStrip) (*stripReader, error) {
+	r, seen := &stripReader{read, make([]Point, samples), make([]int32, 0, samples)}, make([]bool, samples)
+	for strip := 0; strip < Strips(s) && slices.Contains(seen, false); strip++ {
+		if err := read(strip, r.points); err != nil {
+			return nil, err
+		}
+		for t, p := range r.points {
+			seen[t] = seen[t] || p.Weight > 0
+		}
+	}
+	for t := range seen {
+		if seen[t] {
+			r.times = append(r.times, int32(t))
+		}
+	}
+	return r, nil
+}
+
+// strip returns the points at those times. They are valid until the next call.
+func (r *stripReader) strip(i int) ([]Point, error) {
+	err := r.read(i, r.points)
+	for at, t := range r.times {
+		r.points[at] = r.points[t]
+	}
+	return r.points[:len(r.times)], err
+}
+
+func newStrip(points []Point, span int, room []float32) strip {
 	s, differences := strip{points: points, span: span}, room
 	for t := 1; t < len(points); t++ {
 		if a, b := points[t-1], points[t]; a.Weight > 0 && b.Weight > 0 {
-			differences = append(differences, math.Abs(a.height()-b.height())*math.Sqrt(float64(min(a.Weight, b.Weight))))
+			differences = append(differences, float32(math.Abs(a.height()-b.height())*math.Sqrt(float64(min(a.Weight, b.Weight)))))
 		}
 	}
 	if len(differences) >= leastThinWeight {
@@ -124,7 +137,7 @@ func newStrip(points []Point, span int, room []float64) strip {
 		heights := room
 		for _, p := range points[i*span : min((i+1)*span, len(points))] {
 			if p.Weight > 0 {
-				heights = append(heights, p.height())
+				heights = append(heights, float32(p.height()))
 			}
 		}
 		if len(heights) == 0 {
@@ -139,11 +152,11 @@ func newStrip(points []Point, span int, room []float64) strip {
 }
 
 // roughMedian returns that of so many of some values. It picks them by the golden ratio, with which no train keeps time.
-func roughMedian(values []float64, picks int) float64 {
+func roughMedian(values []float32, picks int) float64 {
 	const golden, whole = 40503, 1 << 16
 	picked := make([]float64, picks)
 	for i := range picked {
-		picked[i] = values[i*golden%whole*len(values)/whole]
+		picked[i] = float64(values[i*golden%whole*len(values)/whole])
 	}
 	slices.Sort(picked)
 	return picked[picks/2]
@@ -159,24 +172,51 @@ type Trouble struct {
 	Marks []byte
 }
 
-// TroubleMemory bounds the bytes of a whole outline, and of what Trouble makes from it.
-func TroubleMemory(s *recipe.PulseSearch) int64 {
-	const perPoint, perTotal, perSample = 8, 24, 32
+// LongestOutline bounds the samples of an outline.
+func LongestOutline(s *recipe.PulseSearch) int64 {
 	from, to := OutlineSamples(s, s.Cells()-1)
-	samples, strips := min(s.Samples, max(2*s.Cell, to-from)), int64(Strips(s))
-	return samples * (perSample + perPoint*strips + perTotal*(strips+1)/int64(grain(s)))
+	return min(s.Samples, max(2*s.Cell, to-from))
 }
 
-// Trouble reads the whole outline of a regular cell, and spoils it.
-func (o Outline) Trouble(s *recipe.PulseSearch, cell int64) Trouble {
-	strips, times := o.strips(s)
-	from, to := s.CellSamples(cell)
-	blanks, marks := findTrains(s, strips, times, from, to)
-	found := Trouble{findSteps(s, strips, times, marks, from, to), blanks, make([]byte, len(blanks))}
-	for at, t := range times {
-		if from <= t && t < to && marks[at] != 0 {
-			found.Marks[t-from] = marks[at]
+// TroubleMemory bounds the bytes that FindTrouble holds, but for the flashes of a cell that is full of them.
+func TroubleMemory(s *recipe.PulseSearch) int64 {
+	const perSample, perTotal = 20, 24
+	return LongestOutline(s) * (perSample + perTotal*int64(Strips(s)+1)/int64(grain(s)))
+}
+
+// FindTrouble reads the outline of a regular cell. It goes through the strips in order, up to three times.
+func FindTrouble(s *recipe.PulseSearch, cell int64, read ReadStrip) (Trouble, error) {
+	first, end := OutlineSamples(s, cell)
+	r, err := newStripReader(s, end-first, read)
+	if err != nil {
+		return Trouble{}, err
+	}
+	strips, room := make([]strip, Strips(s)), make([]float32, 0, len(r.times))
+	sums, trains := newTotals(s, len(r.times)), trainFinder{PulseSearch: s, first: first, times: r.times}
+	for i := range strips {
+		points, err := r.strip(i)
+		if err != nil {
+			return Trouble{}, err
+		}
+		strips[i] = newStrip(points, int(s.Cell/usualSpans), room)
+		if sums = sums.with(s, strips[i]); s.WidestImpulse > 0 {
+			trains.flashes = append(trains.flashes, strips[i].flashes())
 		}
 	}
-	return found
+	trains.fits = newFits(trains.flashes)
+	for i := 0; i < len(strips) && len(trains.fits) > 0; i++ {
+		if strips[i].points, err = r.strip(i); err != nil {
+			return Trouble{}, err
+		}
+		trains.fits.add(s, i, strips[i])
+	}
+	from, to := s.CellSamples(cell)
+	blanks, marks := trains.find(from, to)
+	found := Trouble{findSteps(s, sums, first, r.times, marks, from, to), blanks, make([]byte, len(blanks))}
+	for at, t := range r.times {
+		if marks[at] != 0 && from <= first+int64(t) && first+int64(t) < to {
+			found.Marks[first+int64(t)-from] = marks[at]
+		}
+	}
+	return found, nil
 }

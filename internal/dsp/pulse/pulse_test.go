@@ -149,7 +149,7 @@ func (f filterbank) measure(g Grid, blanks []uint16, each int64) []Channel {
 	for c, p := range f.power {
 		channels[c].Power = p
 	}
-	Blank(f.PulseSearch, channels, blanks, dirty)
+	Blank(f.PulseSearch, channels, blanks)
 	for i := range channels {
 		c := &channels[i]
 		for _, cell := range g.Cells {
@@ -166,9 +166,9 @@ func (f filterbank) trouble(each int64) Trouble {
 	channels := f.measure(regular, nil, each)
 	for cell := range f.Cells() {
 		from, to := OutlineSamples(s, cell)
-		o := NewOutline(s, from, make([]Point, Strips(s)*int(to-from)))
+		o := Outline(slices.Collect(slices.Chunk(make([]Point, Strips(s)*int(to-from)), int(to-from))))
 		o.Draw(regular, channels, int(cell), from)
-		found := o.Trouble(s, cell)
+		found, _ := FindTrouble(s, cell, func(strip int, points []Point) error { copy(points, o[strip]); return nil })
 		all.Steps = append(all.Steps, found.Steps...)
 		copy(all.Blanks[regular.Cells[cell].From:], found.Blanks)
 		copy(all.Marks[regular.Cells[cell].From:], found.Marks)

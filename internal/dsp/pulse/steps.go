@@ -24,7 +24,7 @@ const (
 	// mostSteps bounds those of a regular cell, and so a task's memory.
 	mostSteps = 7
 	// A step is placed to a sample, or to one of finestCell parts of a cell.
-	finestCell = 1 << 14
+	finestCell = 1 << 12
 	// An edge sweeps if it comes earlier at higher frequencies, by sweepDeviations.
 	sweepDeviations = 3.5
 	// Heights are held within heldDeviations of the usual, so that a spark hides no step.
@@ -39,23 +39,25 @@ type total struct{ weight, sum, variance float64 }
 // totals has, for each strip and time and for their ends, the total of the points that are above the one and before the other.
 type totals [][]total
 
-func newTotals(strips []strip, correlation float64, grain int) totals {
-	all := totals{make([]total, len(strips[0].points)/grain+1)}
-	for i, s := range strips {
-		variance := s.noise * s.noise / whiteness(correlation)
-		row, own, next := slices.Clone(all[i]), total{}, 1
-		for t, p := range s.points {
-			if w := float64(p.Weight); w > 0 && s.noise > 0 {
-				usual, room := s.usual[t/s.span], heldDeviations*s.noise*math.Sqrt(w)
-				own = own.plus(total{w, max(w*usual.From-room, min(float64(p.Sum), w*usual.To+room)), w * variance})
-			}
-			if t+1 == next*grain {
-				row[next], next = row[next].plus(own), next+1
-			}
+// newTotals returns those of no strip, at so many times.
+func newTotals(s *recipe.PulseSearch, times int) totals {
+	return totals{make([]total, times/grain(s)+1)}
+}
+
+// with adds the next strip.
+func (a totals) with(search *recipe.PulseSearch, s strip) totals {
+	variance, grain := s.noise*s.noise/whiteness(search.Correlation), grain(search)
+	row, own, next := slices.Clone(a[len(a)-1]), total{}, 1
+	for t, p := range s.points {
+		if w := float64(p.Weight); w > 0 && s.noise > 0 {
+			usual, room := s.usual[t/s.span], heldDeviations*s.noise*math.Sqrt(w)
+			own = own.plus(total{w, max(w*usual.From-room, min(float64(p.Sum), w*usual.To+room)), w * variance})
 		}
-		all = append(all, row)
+		if t+1 == next*grain {
+			row[next], next = row[next].plus(own), next+1
+		}
 	}
-	return all
+	return append(a, row)
 }
 
 func (a total) plus(b total) total {
@@ -209,9 +211,9 @@ func withBrief(lasting, brief []int, window, n int) (all []int) {
 // grain returns how many points are taken as one, which bounds the totals of a long cell.
 func grain(s *recipe.PulseSearch) int { return int(max(1, s.Cell/finestCell)) }
 
-// findSteps returns the Steps of the cell [from, to), given the points' marks.
-func findSteps(s *recipe.PulseSearch, strips []strip, times []int64, marks []byte, from, to int64) (steps []int64) {
-	a, window := newTotals(strips, s.Correlation, grain(s)), int(s.Cell/cellWindows)/grain(s)
+// findSteps returns the Steps of the cell [from, to), given its outline's first sample, and its points' times after that and marks.
+func findSteps(s *recipe.PulseSearch, a totals, first int64, times []int32, marks []byte, from, to int64) (steps []int64) {
+	window := int(s.Cell/cellWindows) / grain(s)
 	found := a.steps(window, false)
 	if s.MarksSparks { // so an undispersed pulse is not wanted, and may as well be two steps
 		reach := int(briefWindow(s))
@@ -221,8 +223,9 @@ func findSteps(s *recipe.PulseSearch, strips []strip, times []int64, marks []byt
 		found = withBrief(found, brief, window, len(a[0]))
 	}
 	for _, t := range found {
-		if t *= grain(s); times[t] >= from-briefWindow(s) && times[t-1] < to && len(steps) < mostSteps {
-			steps = append(steps, min(times[t], to)) // one in a gap may be put anywhere there
+		before, after := first+int64(times[t*grain(s)-1]), first+int64(times[t*grain(s)])
+		if after >= from-briefWindow(s) && before < to && len(steps) < mostSteps {
+			steps = append(steps, min(after, to)) // one in a gap may be put anywhere there
 		}
 	}
 	return steps

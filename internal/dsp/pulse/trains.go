@@ -1,10 +1,10 @@
 package pulse
 
 import (
+	"iter"
 	"math"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -29,33 +29,39 @@ type train struct {
 	faintest, brightest float64
 }
 
-// trainFinder has the flashes of an outline, and their chains' leans, by strip.
+// trainFinder has the flashes of an outline, by strip, and their chains' fits.
 type trainFinder struct {
 	*recipe.PulseSearch
-	times   []int64
+	// Point i is sample first + times[i].
+	first   int64
+	times   []int32
 	flashes [][]flash
-	leans   [][]lean
+	fits    fits
 	pulsar  [mostStrips]bool
 	trains  [mostStrips]train
 }
 
-func newTrainFinder(s *recipe.PulseSearch, strips []strip, times []int64) *trainFinder {
-	t := &trainFinder{PulseSearch: s, times: times, leans: make([][]lean, len(strips))}
-	for _, one := range strips {
-		t.flashes = append(t.flashes, one.flashes())
-	}
-	for strip, flashes := range t.flashes {
-		var votes, lead float64
-		for _, f := range flashes {
-			l := follow(t.flashes, strip, f).lean(s, strips)
-			if t.leans[strip] = append(t.leans[strip], l); math.Abs(l.deviations) > hintDeviations {
-				votes, lead = votes+1, lead+math.Copysign(1, l.deviations)
+func (t *trainFinder) sample(point int) int64 { return t.first + int64(t.times[point]) }
+
+// chains yields that of each flash in a strip.
+func (t *trainFinder) chains(strip int) iter.Seq2[chain, lean] {
+	return func(yield func(chain, lean) bool) {
+		for _, f := range t.flashes[strip] {
+			if c := follow(t.flashes, strip, f); !yield(c, t.fits.lean(t.PulseSearch, c)) {
+				return
 			}
 		}
-		t.pulsar[strip] = lead > 0 && lead*lead >= pulsarDeviations*pulsarDeviations*votes
-		t.trains[strip] = t.train(strip)
 	}
-	return t
+}
+
+func (t *trainFinder) hasPulsar(strip int) bool {
+	var votes, lead float64
+	for _, l := range t.chains(strip) {
+		if math.Abs(l.deviations) > hintDeviations {
+			votes, lead = votes+1, lead+math.Copysign(1, l.deviations)
+		}
+	}
+	return lead > 0 && lead*lead >= pulsarDeviations*pulsarDeviations*votes
 }
 
 func (t *trainFinder) inPulsar(strip int, l lean) bool {
@@ -65,10 +71,10 @@ func (t *trainFinder) inPulsar(strip int, l lean) bool {
 func (t *trainFinder) train(strip int) train {
 	found, begun := train{faintest: math.Inf(1)}, map[int64]bool{} // their slices
 	var sizes []int
-	for i, f := range t.flashes[strip] {
-		c, l := follow(t.flashes, strip, f), t.leans[strip][i]
+	for c, l := range t.chains(strip) {
+		f := c.flashes[strip]
 		if impulse, _ := judgeFlash(t.PulseSearch, t.flashes, strip, c); impulse && !l.leans() && !t.inPulsar(strip, l) {
-			begun[t.times[f.from]*cellSlices/min(t.Cell, t.Samples)], sizes = true, append(sizes, c.links+1)
+			begun[t.sample(f.from)*cellSlices/min(t.Cell, t.Samples)], sizes = true, append(sizes, c.links+1)
 			found.longest, found.faintest, found.brightest = max(found.longest, f.to-f.from), min(found.faintest, f.deviations), max(found.brightest, f.deviations)
 		}
 	}
@@ -120,17 +126,20 @@ func (t *trainFinder) takes(strip int, c chain, l lean) bool {
 	return (impulse || doubtful) && !l.leans() && (c.blinds() || f.to-f.from <= own.longest && f.deviations >= own.faintest)
 }
 
-// findTrains returns the Blanks of the cell [from, to), and the swept mark at each point that has a pulse which leans.
-func findTrains(s *recipe.PulseSearch, strips []strip, times []int64, from, to int64) (blanks []uint16, marks []byte) {
-	if marks = make([]byte, len(times)); s.WidestImpulse == 0 {
+// find returns the Blanks of the cell [from, to), and the swept mark at each point that has a pulse which leans.
+func (t *trainFinder) find(from, to int64) (blanks []uint16, marks []byte) {
+	if marks = make([]byte, len(t.times)); t.WidestImpulse == 0 {
 		return nil, marks
 	}
+	for strip := range t.flashes {
+		t.pulsar[strip] = t.hasPulsar(strip)
+		t.trains[strip] = t.train(strip)
+	}
 	blanks = make([]uint16, to-from)
-	t := newTrainFinder(s, strips, times)
-	for strip, flashes := range t.flashes {
-		for i, f := range flashes {
-			if c, l := follow(t.flashes, strip, f), t.leans[strip][i]; t.takes(strip, c, l) {
-				c.blank(f, blanks, from, times)
+	for strip := range t.flashes {
+		for c, l := range t.chains(strip) {
+			if f := c.flashes[strip]; t.takes(strip, c, l) {
+				t.blank(c, f, blanks, from)
 			} else if l.leans() {
 				for at := f.from; at < f.to; at++ {
 					marks[at] = swept
@@ -143,44 +152,27 @@ func findTrains(s *recipe.PulseSearch, strips []strip, times []int64, from, to i
 
 // blank adds the chain of a flash to the blanks that begin at some sample. It goes whole, since what was
 // left of it might pass for a pulse, but only within the flash's length of that, since it may cross one.
-func (c chain) blank(own flash, blanks []uint16, from int64, times []int64) {
-	first, end := max(0, 2*own.from-own.to), min(2*own.to-own.from, len(times))
+func (t *trainFinder) blank(c chain, own flash, blanks []uint16, from int64) {
+	first, end := max(0, 2*own.from-own.to), min(2*own.to-own.from, len(t.times))
 	for strip, f := range c.flashes {
 		wing := (f.to - f.from) / wingParts
-		for at := max(first, f.from-wing); at < min(f.to+wing, end); at++ {
-			if t := times[at] - from; 0 <= t && t < int64(len(blanks)) {
-				blanks[t] |= 1 << strip
+		for point := max(first, f.from-wing); point < min(f.to+wing, end); point++ {
+			if at := t.sample(point) - from; 0 <= at && at < int64(len(blanks)) {
+				blanks[at] |= 1 << strip
 			}
 		}
 	}
 }
 
-// Blank gives the channels new weights, which are 0 where their strips are left out. There are blanks for all their samples, or none.
-func Blank(s *recipe.PulseSearch, channels []Channel, blanks []uint16, scratch func(bytes int) []byte) {
+// Blank takes the channels' weight where their strips are left out. There are blanks for all their samples, or none.
+func Blank(s *recipe.PulseSearch, channels []Channel, blanks []uint16) {
 	var touched uint16
 	for _, strips := range blanks {
 		touched |= strips
 	}
-	var shared [mostStrips][]float32 // by the channels that had no weights
 	for i := range channels {
-		c, strip := &channels[i], stripOf(s, i)
-		if touched>>strip&1 == 0 {
-			continue
+		if strip := uint16(1) << stripOf(s, i); touched&strip != 0 {
+			channels[i].blanks, channels[i].strip = blanks, strip
 		}
-		if c.Weights == nil && shared[strip] != nil {
-			c.Weights = shared[strip]
-			continue
-		}
-		weights := signal.As[float32](scratch(4 * len(blanks)))
-		if copy(weights, c.Weights) == 0 {
-			signal.FillOnes(weights)
-			shared[strip] = weights
-		}
-		for t, strips := range blanks {
-			if strips>>strip&1 != 0 {
-				weights[t] = 0
-			}
-		}
-		c.Weights = weights
 	}
 }

@@ -156,7 +156,7 @@ func (f *stepFinder) steps(window int, brief bool) (steps []int) {
 // steps returns the first sample after each step that the outline's cell has. No brief one is near a time that is swept.
 func (o *outline) steps(c searchCell, swept []bool) (samples []int64) {
 	cell := int(o.search.Cell)
-	grain := max(1, cell>>14)
+	grain := max(1, cell>>12)
 	f, window := o.newStepFinder(grain), cell/16/grain
 	lasting := f.steps(window, false)
 	var brief, all []int

@@ -21,7 +21,7 @@ func (p *program) describeLevel() flow.Stage {
 	channels := int64(p.channels())
 	s := flow.Stage{Name: "level", Tasks: p.regions.TimeCuts * p.coherentDMs(), FetchBytes: 4 * p.allSamples(), KeepBytes: (2*channels + 4) * (p.allSamples() / channels)}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = p.blankedBytes() + 4*(channels+2)*p.longestStretch() + p.measuredAround(1, momentsBytes+quietBytes)
+	s.Memory = p.powerBytes() + 4*(channels+2)*p.longestStretch() + p.measuredAround(1, momentsBytes+quietBytes)
 	return p.along(s, p.longestStretch())
 }
 
@@ -34,7 +34,7 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 	if err != nil {
 		return err
 	}
-	pulse.Blank(p.PulseSearch, channels, own.blanks, env.Scratch)
+	pulse.Blank(p.PulseSearch, channels, own.blanks)
 	from, to := p.stretch(stretch)
 	groups, size := pulse.Groups(p.PulseSearch), pulse.GroupSize(p.PulseSearch)
 	var sizes []int

@@ -18,7 +18,7 @@ func (p *program) markNeeds(task int) []flow.Need {
 func (p *program) describeMark() flow.Stage {
 	s := flow.Stage{Name: "mark", Tasks: p.regions.TimeCuts * p.coherentDMs(), FetchBytes: p.usualMoments(p.Echo), KeepBytes: p.allMoments() + p.allSamples()/int64(p.channels())}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = p.blankedBytes() + p.measuredAround(p.Echo, momentsBytes) + 2*p.ownBytes(momentsBytes+quietBytes)
+	s.Memory = p.powerBytes() + p.measuredAround(p.Echo, momentsBytes) + 2*p.ownBytes(momentsBytes+quietBytes)
 	return p.along(s, p.longestStretch())
 }
 
@@ -40,7 +40,7 @@ func (p *program) mark(ctx context.Context, t flow.Task, env flow.Env) error {
 			if err := p.fetchPower(ctx, env, channels, stretch, t.Index%p.coherentDMs()); err != nil {
 				return err
 			}
-			pulse.Blank(p.PulseSearch, channels, own.blanks, env.Scratch)
+			pulse.Blank(p.PulseSearch, channels, own.blanks)
 		}
 		if len(disturbed) > 0 {
 			pulse.Mark(p.PulseSearch, channels, disturbed, cell, start, own.marks[start:end])
@@ -49,10 +49,10 @@ func (p *program) mark(ctx context.Context, t flow.Task, env flow.Env) error {
 		for _, i := range disturbed {
 			own.moments[part(i)], own.quiet[part(i)] = channels[i].Remeasure(g, samples.From, start, own.marks[start:end])
 		}
-		for i := range channels {
-			if channels[i].Silent(g, cell) {
-				own.moments[part(i)] = pulse.Moments{}
-			}
+	}
+	for part, silent := range own.silent {
+		if silent {
+			own.moments[part] = pulse.Moments{}
 		}
 	}
 	p.keepMeasured(t, env, own)

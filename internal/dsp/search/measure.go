@@ -32,6 +32,7 @@ type measured struct {
 	quiet   []pulse.Quiet
 	blanks  []uint16
 	marks   []byte
+	silent  []bool // like moments, and never kept
 }
 
 func (p *program) keepMeasured(t flow.Task, env flow.Env, m measured) {
@@ -44,7 +45,8 @@ func (p *program) keepMeasured(t flow.Task, env flow.Env, m measured) {
 	seal()
 }
 
-// fetchMeasured returns what one of those stages kept for a stretch, and the channels' noise in the cells of the stretchesAround it.
+// fetchMeasured returns what one of those stages kept for a stretch, and the channels' noise in its cells and their neighbours.
+// It goes by the stretchesAround that. Of the measure stage, it also says which parts are silent.
 func (p *program) fetchMeasured(ctx context.Context, env flow.Env, t flow.Task, more int64, channels []pulse.Channel) (own measured, g pulse.Grid, _ error) {
 	stretch, coherent := t.Index/p.coherentDMs(), t.Index%p.coherentDMs()
 	first, end := p.stretchesAround(stretch, more)
@@ -64,9 +66,13 @@ func (p *program) fetchMeasured(ctx context.Context, env flow.Env, t flow.Task, 
 		all = append(all, m)
 		g.Extend(m.cells)
 	}
-	quiet := make([]pulse.Quiet, len(g.Cells))
+	own = all[stretch-first]
+	own.blanks, own.marks, own.silent = recordsIn[uint16](tiles[0]), tiles[1], make([]bool, len(own.moments))
+	ownCell := g.Find(own.cells[0].From)
+	early, late := max(0, ownCell-1), min(ownCell+len(own.cells)+1, len(g.Cells))
+	cells, quiet := make([]pulse.Moments, len(g.Cells)), make([]pulse.Quiet, len(g.Cells))
 	for i := range channels {
-		cells := make([]pulse.Moments, len(g.Cells))
+		clear(cells)
 		clear(quiet)
 		for _, m := range all {
 			cell, part := g.Find(m.cells[0].From), p.Stream(i)*len(m.cells)
@@ -80,10 +86,12 @@ func (p *program) fetchMeasured(ctx context.Context, env flow.Env, t flow.Task, 
 		for cell := range cells {
 			cells[cell] = quiet[cell].Noise(cells[cell])
 		}
-		channels[i].Cells = cells
+		for k := 0; k < len(own.cells) && t.Stage == p.measureStage; k++ {
+			own.silent[p.Stream(i)*len(own.cells)+k] = (&pulse.Channel{Cells: cells}).Silent(g, ownCell+k)
+		}
+		channels[i].Cells = slices.Clone(cells[early:late])
 	}
-	own = all[stretch-first]
-	own.blanks, own.marks = recordsIn[uint16](tiles[0]), tiles[1]
+	g.Cells = g.Cells[early:late]
 	return own, g, nil
 }
 
@@ -106,8 +114,9 @@ func (p *program) stretchesAround(stretch int, more int64) (first, end int) {
 func (p *program) measuredAround(more int64, partBytes int) int64 {
 	beyond := (2*more + 4) * p.Cell
 	cells := pulse.MostCells(p.PulseSearch, p.longestStretch()+beyond)
-	outer := 2 * pulse.MostCells(p.PulseSearch, p.longestStretch()) // of the first stretch and the last
-	return int64(p.channels()+1)*((cells+outer)*int64(partBytes+momentsBytes)+p.mostStretches(beyond)*int64(partBytes)) + 3*p.longestStretch()
+	own := pulse.MostCells(p.PulseSearch, p.longestStretch())
+	parts := cells + 2*own + p.mostStretches(beyond) // the first stretch and the last go further
+	return int64(p.channels()+2)*(parts*int64(partBytes)+(own+2)*int64(momentsBytes+1)) + 3*p.longestStretch()
 }
 
 // troublesOver returns the regular cells [first, end) whose pulse.Trouble bears on a stretch.
@@ -132,9 +141,7 @@ func (p *program) describeMeasure() flow.Stage {
 	outlines := int64(s.Tasks) * (end - first) * p.outlineBytes(min(2*p.Cell, p.Samples))
 	s.FetchBytes = outlines + p.allMoments()
 	s.Seconds = secondsPerByte*float64(s.FetchBytes+s.KeepBytes) + secondsPerPoint*float64(outlines)/float64(pointBytes)
-	outline := p.outlineBytes(min(5*p.Cell/2, p.Samples))
-	fetched := min(outline, max(outlineAtOnce, p.longestOutlineTile()))
-	s.Memory = max(pulse.TroubleMemory(p.PulseSearch), outline+fetched, p.blankedBytes()+3*p.ownBytes(momentsBytes)) + 3*p.longestStretch()
+	s.Memory = max(p.troubleMemory(), p.powerBytes()+3*p.ownBytes(momentsBytes)) + 3*p.longestStretch()
 	return p.along(s, p.longestStretch()+2*p.Cell)
 }
 
@@ -143,10 +150,10 @@ func (p *program) ownBytes(partBytes int) int64 {
 	return int64((p.channels()+1)*partBytes)*pulse.MostCells(p.PulseSearch, p.longestStretch()) + 3*p.longestStretch()
 }
 
-// blankedBytes bounds the power of a stretch, with the weights that it came with and those that pulse.Blank gives it.
-func (p *program) blankedBytes() int64 {
+// powerBytes bounds the power of a stretch, with its weights.
+func (p *program) powerBytes() int64 {
 	samples, moments := p.keptBytes()
-	return int64(p.channels()+1) * (samples + moments + 4*p.longestStretch())
+	return int64(p.channels()+1) * (samples + moments)
 }
 
 func (p *program) measure(ctx context.Context, t flow.Task, env flow.Env) error {
@@ -166,7 +173,7 @@ func (p *program) measure(ctx context.Context, t flow.Task, env flow.Env) error 
 	if err != nil {
 		return err
 	}
-	pulse.Blank(p.PulseSearch, channels, trouble.Blanks, env.Scratch)
+	pulse.Blank(p.PulseSearch, channels, trouble.Blanks)
 	own := measured{cells: g.Cells, blanks: trouble.Blanks, marks: trouble.Marks}
 	for stream := range channels {
 		c := &channels[p.Stream(stream)]
@@ -184,11 +191,11 @@ func (p *program) findTrouble(ctx context.Context, env flow.Env, stretch, cohere
 	from, to := p.stretch(stretch)
 	blanks, marks := make([]uint16, to-from), make([]byte, to-from)
 	for cell, end := p.troublesOver(stretch); cell < end && p.Strict; cell++ {
-		outline, err := p.fetchOutline(ctx, env, cell, coherent)
+		found, err := pulse.FindTrouble(p.PulseSearch, cell, p.outlineReader(ctx, env, cell, coherent))
 		if err != nil {
 			return all, err
 		}
-		found := outline.Trouble(p.PulseSearch, cell)
+		env.Free()
 		all.Steps = append(all.Steps, found.Steps...)
 		if early, late := p.CellSamples(cell); found.Blanks != nil && early < to && from < late {
 			copy(blanks[max(0, early-from):], found.Blanks[max(0, from-early):])

@@ -10,13 +10,12 @@ import (
 )
 
 // A task of the outline stage keeps a tile for each regular cell whose pulse.Outline reaches its stretch, with that part of it.
+// If a whole outline does not fit in a task's memory, there are several, each with tileStrips of its strips.
 
 const (
 	pointBytes = int(unsafe.Sizeof(pulse.Point{}))
 	// secondsPerOutlined is for each value of the power, in each outline that has it.
 	secondsPerOutlined = 1e-9
-	// outlineAtOnce bounds the bytes of one outline that a task fetches at a time, unless a single tile has more.
-	outlineAtOnce = 4 << 20
 )
 
 // outlinesOver returns the regular cells [first, end) whose outlines have any of a stretch.
@@ -64,13 +63,18 @@ func (p *program) outline(ctx context.Context, t flow.Task, env flow.Env) error 
 	from, to := p.stretch(stretch)
 	var sizes []int
 	var starts []int64
+	each := p.tilesOfOutline()
 	for cell := first; cell < end; cell++ {
 		early, late := pulse.OutlineSamples(p.PulseSearch, cell)
-		starts, sizes = append(starts, max(early, from)), append(sizes, int(p.outlineBytes(min(late, to)-max(early, from))))
+		starts, sizes = append(starts, max(early, from)), append(sizes, slices.Repeat([]int{int(p.outlineBytes(min(late, to)-max(early, from))) / each}, each)...)
 	}
 	tiles, seal := p.keep(t, env, sizes...)
-	for i, tile := range tiles {
-		pulse.NewOutline(p.PulseSearch, starts[i], recordsIn[pulse.Point](tile)).Draw(g, channels, i, starts[i]-from)
+	for i, start := range starts {
+		var o pulse.Outline
+		for _, tile := range tiles[i*each:][:each] {
+			o = append(o, p.stripsIn(tile)...)
+		}
+		o.Draw(g, channels, i, start-from)
 	}
 	seal()
 	return nil
@@ -92,34 +96,49 @@ func (p *program) fetchRegularMoments(ctx context.Context, env flow.Env, g pulse
 	return err
 }
 
-// longestOutlineTile bounds their bytes.
-func (p *program) longestOutlineTile() int64 {
-	return p.outlineBytes(min(p.longestStretch(), 3*p.Cell))
+func (p *program) tilesOfOutline() int { return pulse.Strips(p.PulseSearch) / p.tileStrips }
+
+func (p *program) stripsIn(tile []byte) [][]pulse.Point {
+	points := recordsIn[pulse.Point](tile)
+	return slices.Collect(slices.Chunk(points, len(points)/p.tileStrips))
 }
 
-// fetchOutline returns the whole outline of a regular cell. It frees all that the task has fetched.
-func (p *program) fetchOutline(ctx context.Context, env flow.Env, cell int64, coherent int) (pulse.Outline, error) {
-	from, to := pulse.OutlineSamples(p.PulseSearch, cell)
-	all := pulse.NewOutline(p.PulseSearch, from, make([]pulse.Point, pulse.Strips(p.PulseSearch)*int(to-from)))
-	var parts []flow.Part
-	for stretch, end := p.stretchesOver(from, to); stretch < end; stretch++ {
-		first, _ := p.outlinesOver(stretch)
-		parts = append(parts, whole(p.stretchTask(p.outlineStage, stretch, coherent), int(cell-first)))
+// cutOutline chooses the largest tiles that fit in memory.
+func (p *program) cutOutline(shape flow.Shape) {
+	p.tileStrips = pulse.Strips(p.PulseSearch)
+	for p.tileStrips > 1 && shape.TaskMemory > 0 && p.describeMeasure().Memory > shape.TaskMemory {
+		p.tileStrips /= 2
 	}
-	at := 0
-	for some := range slices.Chunk(parts, int(max(1, outlineAtOnce/p.longestOutlineTile()))) {
-		tiles, err := p.fetch(ctx, env, some)
-		if err != nil {
-			return all, err
+}
+
+// troubleMemory bounds what a task holds while it reads an outline.
+func (p *program) troubleMemory() int64 {
+	if !p.Strict {
+		return 0
+	}
+	return pulse.TroubleMemory(p.PulseSearch) + pulse.LongestOutline(p.PulseSearch)*int64(pointBytes*p.tileStrips)
+}
+
+// outlineReader returns that of a regular cell. Whenever it needs other tiles, it frees all that the task has fetched.
+func (p *program) outlineReader(ctx context.Context, env flow.Env, cell int64, coherent int) pulse.ReadStrip {
+	var tiles [][]byte
+	held := -1
+	return func(strip int, points []pulse.Point) (err error) {
+		if wanted := strip / p.tileStrips; wanted != held {
+			var parts []flow.Part
+			for stretch, end := p.stretchesOver(pulse.OutlineSamples(p.PulseSearch, cell)); stretch < end; stretch++ {
+				first, _ := p.outlinesOver(stretch)
+				parts = append(parts, whole(p.stretchTask(p.outlineStage, stretch, coherent), int(cell-first)*p.tilesOfOutline()+wanted))
+			}
+			env.Free()
+			if tiles, err = p.fetch(ctx, env, parts); err != nil {
+				return err
+			}
+			held = wanted
 		}
 		for _, tile := range tiles {
-			part := pulse.NewOutline(p.PulseSearch, from+int64(at), recordsIn[pulse.Point](tile))
-			for i, points := range part.Strips {
-				copy(all.Strips[i][at:], points)
-			}
-			at += len(part.Strips[0])
+			points = points[copy(points, p.stripsIn(tile)[strip%p.tileStrips]):]
 		}
-		env.Free()
+		return nil
 	}
-	return all, nil
 }

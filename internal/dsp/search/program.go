@@ -41,6 +41,8 @@ type program struct {
 	stages  []flow.Stage
 	// The numbers of the filterbank's last stage, and of those after it.
 	powerStage, outlineStage, measureStage, markStage, levelStage, searchStage int
+	// tileStrips is how many strips of an outline share a tile.
+	tileStrips int
 	// A task of the search stage has so many starts, and one of these bundles of consecutive batches.
 	taskSamples int64
 	bundles     [][]recipe.Batch
@@ -56,6 +58,7 @@ func New(r *recipe.Recipe, shape flow.Shape, filterbank flow.Program, regions de
 		stages: slices.Clone(filterbank.Stages()), powerStage: n - 1, outlineStage: n, measureStage: n + 1, markStage: n + 2, levelStage: n + 3, searchStage: n + 4,
 	}
 	p.describePower(&p.stages[p.powerStage])
+	p.cutOutline(shape)
 	p.cutSearch(shape)
 	p.stages = append(p.stages, p.describeOutline(), p.describeMeasure(), p.describeMark(), p.describeLevel(), p.describeSearch())
 	for stage := p.powerStage - 1; stage <= p.levelStage; stage++ { // from the sums to the levels

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/search"
 )
@@ -151,6 +152,22 @@ func TestStepsAndTrainsAreFoundHoweverTheJobIsCut(t *testing.T) {
 	check(t, r.verify(t, job, table))
 }
 
+func TestAnOutlineThatDoesNotFitIsReadAFewStripsAtATime(t *testing.T) {
+	wide := bursts[:2]
+	r := record(4, 2, wide...).floats()
+	r.amplify(0.13001, 0.39003, 10, 0, 4)
+	r.amplify(0.2, 0.39003, 0.1, 0, 4)
+	for at := 0.2; at < 0.5; at += 0.007 {
+		r.amplify(at, at+1e-4, 9, 1, 3)
+	}
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.Channels, a.MaxWidth, a.DMRange, a.CoherentStep = 16, 0.008, "20:80:1", 30 }))
+	for _, memory := range []int64{64 << 20, 6 << 20} {
+		table := r.run(t, job, flow.Shape{Tasks: 2, TaskMemory: memory, Seed: 2}).Results[0]
+		r.expect(t, table, wide...)
+		check(t, r.verify(t, job, table))
+	}
+}
+
 func TestABrightPulsarWithAShortSweepIsListedHoweverTheJobIsCut(t *testing.T) {
 	var pulses []burst
 	for at := 0.01; at < 0.5; at += 0.0203 {
@@ -267,6 +284,32 @@ func TestALongerSearchTakesMoreSectionsAndNoMoreMemory(t *testing.T) {
 	memory, moreWork, morePasses := plan(3600)
 	if memory > 256<<20 || moreWork > 10.5*work || morePasses[0].Sections < 5*passes[0].Sections {
 		t.Errorf("ten times the length has tasks of %d bytes, %.1f times the work, and %+v for %+v", memory, moreWork/work, morePasses, passes)
+	}
+}
+
+// Each shape has the least MiB in which its tasks fitted in commit 7ae9a93a, to 5%.
+func TestSearchesFitTheMemoryThatTheyFittedWhenReleased(t *testing.T) {
+	for _, c := range []struct {
+		coding                    signal.Coding
+		channels, average, widest int
+		memory                    int64
+	}{
+		{signal.ComplexInt8, 16, 1, 4096, 24},
+		{signal.ComplexInt8, 16, 1, 16384, 24},
+		{signal.ComplexInt8, 256, 16, 16384, 75},
+		{signal.ComplexInt8, 1024, 1, 256, 38},
+		{signal.ComplexInt8, 4096, 1, 256, 148},
+		{signal.ComplexInt8, 16384, 1, 256, 609},
+		{signal.ComplexInt8, 16384, 16, 256, 501},
+		{signal.Complex64, 256, 1, 256, 27},
+		{signal.Complex64, 1024, 1, 256, 54},
+	} {
+		r := recording{Signal: flowtest.Signal{Meta: signal.Meta{Kind: signal.Voltage, Coding: c.coding, Samples: 60 * 64e6, NChan: 1, NPol: 2, FreqMHz: 1400, BWMHz: 64, Rate: 64e6}}}
+		options := recipe.Searching{MaxWidth: float64(c.widest*c.channels*c.average) / 64e6, CoherentStep: 100}
+		job := r.resolve(t, recipe.Args{DMRange: "0:20:1", Channels: c.channels, Average: c.average, Searching: options})
+		if _, err := method.All[0].Program(job, flow.Shape{Tasks: 16, TaskMemory: c.memory << 20, Frugal: true}); err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }
 
