@@ -39,7 +39,7 @@ On one busy core, three alternating runs of `BenchmarkAgainstItsFilterbank` took
 | low | 1.11-1.32 | 1.22-1.59 |
 | micro | 1.21-1.37 | 2.62-3.16 |
 
-Of 110 shapes that fitted their tasks' memory, 12 no longer do, and 4 others now fit. Boxcars of 16,384 samples need 93 MiB a task, and 16,384 channels 547 MiB where 512 did.
+Of 110 shapes that fitted their tasks' memory, 12 no longer did, which [is fixed](searches-no-longer-fitted-a-task.md).
 A step in under an eighth of the band is not found, and a slow ramp is only cut.
 Bright pulsars were taken for trains, and impulses of many trains lined up by chance: [a later fix](bright-pulsars-were-taken-for-trains.md) has those.
 

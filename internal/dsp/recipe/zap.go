@@ -116,7 +116,7 @@ type LeftOut struct {
 	// Steady and Bursts are the frequencies whose kurtosis was too low, and too high.
 	Steady float64 `json:"steady"`
 	Bursts float64 `json:"bursts"`
-	// Warning is set if what --sk took looks like a pulsar.
+	// Warning is set if what --sk took looks like a pulsar, or may have been a pulse that a search wanted.
 	Warning string `json:"warning,omitempty"`
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/search"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
 )
 
 func usual(change func(*recipe.Args)) recipe.Args {
@@ -190,6 +191,18 @@ func TestAFewSparksThatACoherentDMSpreadsHideNoBurst(t *testing.T) {
 	table := r.run(t, job, usualShape).Results[0]
 	r.expect(t, table, faint)
 	check(t, r.verify(t, job, table))
+}
+
+func TestASearchWarnsIfSKMayHaveTakenAPulse(t *testing.T) {
+	r := record(64, 2, burst{0.25, 71, 1e-3, 100})
+	for _, zapping := range []recipe.Interference{{SK: true}, {ZapBand: "399.2:399.3"}} {
+		job := r.resolve(t, usual(func(a *recipe.Args) { a.Interference, a.DMRange = zapping, "70:72:1" }))
+		out := r.run(t, job, usualShape)
+		rows, left := rowsOf(t, out.Results[0]), zap.Report(job, out.Proofs)[0]
+		if warned := strings.Contains(left.Warning, "without --sk"); warned != zapping.SK || !warned && len(rows) != 1 {
+			t.Errorf("%+v gives %+v and %+v", zapping, rows, left)
+		}
+	}
 }
 
 func TestADamagedTileFailsTheJob(t *testing.T) {

@@ -184,6 +184,9 @@ func (p *phased) peak() (most, middle float64) {
 func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
 	if r.Search != nil { // its first filterbank stands for all
 		all := Report(r.Search.Filterbank, proofs)
+		if len(all) > 0 && all[0].Impulses+all[0].Bursts > 0 && all[0].Warning == "" { // the search never sees those, so it can't tell what they were
+			all[0].Warning = "--sk left out impulses or bursts, which is also how a bright pulse looks: search without --sk as well"
+		}
 		return all[:min(1, len(all))]
 	}
 	if r.Args.Interference == (recipe.Interference{}) {
