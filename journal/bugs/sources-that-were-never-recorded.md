@@ -19,6 +19,15 @@ The argument above holds, but it took the two mistakes for equally bad. A leak c
   wanted it to. They now assert that it has none once the owner has published again, and that a likely source still binds then.
 - **Tests.** `TestAResultThatCouldNotBeTracedFollowsItsSourceOnceItIsPublished`, and the two after it.
 
+## Two ways past that fix
+
+A model tester found both, on real processes.
+
+- **By a name.** A suspect was passed over if the version listed any ID of its name, since the upgrade tells apart the signals that had a name in turn. A result of the untraced one could list a new signal of that name, and so stay public.
+  The migration now records those names with the untraced ID, so every version that lists it is bound alike. Dropping the exception was tried first, and broke three tests that rightly want it. Test: `TestAResultOfAnUntracedOneHeedsASuspectWhoseNameItListsToo`.
+- **By a deleted version.** A signal whose kept versions were all detected was no suspect, though a deleted one may have been a spectrum. Now each of its numbers must be accounted for.
+  Test: `TestASignalOfDetectedResultsIsASuspectOnlyIfOneOfItsVersionsHasGone`.
+
 ## What is left of the lock
 
 [Two of its three cases](older-copies-results-are-bound-too-much.md) are fixed. In the third, a result of 0.2.0 came from a deleted `x@1`, and `x@3` is a result. The keys are the same whether the two were one signal or not.

@@ -106,7 +106,7 @@ func (log *Changes) Apply(ids []string, repeated []api.Embargo) (embargoes []api
 			embargoes = append(embargoes, r.Embargo)
 		}
 		if r.Untraced {
-			embargoes, latest = append(embargoes, log.mu.suspects.binding(r, log.mu.records.chosenAt(id), ids)...), log.mu.last
+			embargoes, latest = append(embargoes, log.mu.suspects.binding(r, log.mu.records.chosenAt(id))...), log.mu.last
 		}
 	}
 	return embargoes, latest

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -22,6 +23,8 @@ type Doubt struct {
 	Suspect  bool `json:"suspect,omitempty"`
 	// Made is when the untraced result was made, or the suspect began. It is zero if that is not known.
 	Made time.Time `json:"made,omitzero"`
+	// Apart has, between spaces, the names that several signals had in turn, of which the upgrade has found the ones behind the untraced result.
+	Apart string `json:"apart,omitempty"`
 }
 
 // UntracedID stands in a dump's embargo for the untraced ID that its load is to make.
@@ -56,16 +59,16 @@ func (all records) suspects(ids []string) suspects {
 	return lists
 }
 
-// binding returns the embargoes that they add to an untraced ID, whose terms some change chose. listed is all of the version's IDs.
-func (s suspects) binding(untraced Record, chosenAt int64, listed []string) (embargoes []api.Embargo) {
+// binding returns the embargoes that they add to an untraced ID, whose terms some change chose.
+// They are the same for every version that lists it, so no result is less private than its input.
+func (s suspects) binding(untraced Record, chosenAt int64) (embargoes []api.Embargo) {
 	for _, list := range s {
 		for _, r := range list {
 			if r.ChosenAt <= chosenAt {
 				break
 			}
 			tooLate := !untraced.Made.IsZero() && r.Made.After(untraced.Made)
-			// The upgrade has told apart the signals that had a listed name in turn.
-			if !tooLate && !slices.ContainsFunc(listed, func(id string) bool { return NameOf(id) == NameOf(r.Signal) }) {
+			if !tooLate && !slices.Contains(strings.Fields(untraced.Apart), NameOf(r.Signal)) {
 				embargoes = append(embargoes, api.Embargo{Signal: untraced.Signal, Owner: untraced.Owner, Access: r.Access, Changed: r.Changed})
 				break
 			}

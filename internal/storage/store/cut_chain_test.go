@@ -258,6 +258,36 @@ func TestAnUntracedResultHeedsNoSignalThatCannotBeItsSource(t *testing.T) {
 	c.expectReaders(eve, map[string]bool{"last": true})
 }
 
+func TestAResultOfAnUntracedOneHeedsASuspectWhoseNameItListsToo(t *testing.T) {
+	t.Parallel()
+	c := withCutChain(t)
+	c.release("last")
+	crab := c.peek("crab").IDs[0]
+	c.purge("crab")
+	c.ingestTo("crab", "")
+	c.derive("heir", "last", "crab")
+	c.must(c.setProject(ann, crab, "bob"))
+	c.expectReaders(eve, map[string]bool{"last": false, "heir": false})
+}
+
+func TestASignalOfDetectedResultsIsASuspectOnlyIfOneOfItsVersionsHasGone(t *testing.T) {
+	for last, suspect := range map[int64]bool{1: false, 2: true} {
+		t.Run(fmt.Sprint(last), func(t *testing.T) {
+			t.Parallel()
+			c, detected := newCluster(t, 2).withProjects(), observed("B0531", 430, 10)
+			detected.meta.Kind = signal.Filterbank
+			c.storeOld("crab", observed("B0531", 430, 10), 1)
+			c.storeOldResult("cal", detected, "crab")
+			c.commit(catalog.PutJSON("table/name/cal", version.Head{Owner: ann.Name, Latest: 1, Last: last}))
+			c.storeOldResult("last", observed("B1937", 1400, 10), "middle")
+			c.upgrade()
+			c.release("last")
+			c.must(c.setProject(ann, "cal", "bob"))
+			c.expectReaders(eve, map[string]bool{"last": !suspect})
+		})
+	}
+}
+
 func TestAnUntracedResultHeedsASetThatCameBeforeTheMigration(t *testing.T) {
 	t.Parallel()
 	c := withCutChain(t)

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
@@ -33,7 +34,7 @@ func (u *Upgrader) settleSources(ctx context.Context) error {
 func isHashed(id string) bool { return !strings.Contains(id, "@") && !access.IsFamily(id) }
 
 // readDoubts returns them by ID. Release 0.2.0 took any signal of the right length as a response, and kept no description
-// of a deleted one. So all of its signals are suspects but the detected results, and so are the older copies.
+// of a deleted one. So all of its signals are suspects but those known to have had only detected results, and so are the older copies.
 func (u *Upgrader) readDoubts(ctx context.Context) (shelf.Map[access.Doubt], error) {
 	doubts := shelf.NewMap[access.Doubt](u.shelf)
 	noteRecord := func(id string, r *access.Record) {
@@ -46,12 +47,23 @@ func (u *Upgrader) readDoubts(ctx context.Context) (shelf.Map[access.Doubt], err
 			doubts.Set(r.Withheld, access.Doubt{Untraced: true})
 		}
 	}
+	undetected := shelf.NewMap[int64](u.shelf) // by name, how many of its numbers have yet to be seen as detected results
+	noteHead := func(name string, h *version.Head) {
+		if _, noted := doubts.Lookup(IDOf(name)); noted {
+			undetected.Set(name, h.Last)
+		}
+	}
 	noteVersion := func(_ string, r *version.Record) {
-		d, noted := doubts.Lookup(r.ID)
-		if mayBeSource := r.Made == nil || !r.Kind.Detected(); noted && r.Version == 1 {
-			doubts.Set(r.ID, access.Doubt{Suspect: mayBeSource, Made: r.Created})
-		} else if noted && mayBeSource {
-			doubts.Set(r.ID, access.Doubt{Suspect: true, Made: d.Made})
+		if d, noted := doubts.Lookup(r.ID); noted {
+			left := undetected.Get(r.Name)
+			if r.Made != nil && r.Kind.Detected() {
+				left--
+				undetected.Set(r.Name, left)
+			}
+			if r.Version == 1 {
+				d.Made = r.Created
+			}
+			doubts.Set(r.ID, access.Doubt{Suspect: left != 0 || r.Made == nil || !r.Kind.Detected(), Made: d.Made})
 		}
 		if r.Made == nil {
 			return
@@ -61,12 +73,28 @@ func (u *Upgrader) readDoubts(ctx context.Context) (shelf.Map[access.Doubt], err
 		for _, id := range r.Sources {
 			d := doubts.Get(id)
 			if d.Untraced || mayBeUntraced && isHashed(id) && access.NameOf(id) == r.Name && id != IDOf(r.Name) && id != r.ID {
+				apart := namesToldApart(r, id, doubts)
+				if !d.Made.IsZero() { // a later result may list more
+					apart = slices.DeleteFunc(apart, func(name string) bool { return !slices.Contains(strings.Fields(d.Apart), name) })
+				}
 				if r.Created.After(d.Made) {
 					d.Made = r.Created
 				}
-				doubts.Set(id, access.Doubt{Untraced: true, Made: d.Made})
+				doubts.Set(id, access.Doubt{Untraced: true, Made: d.Made, Apart: strings.Join(apart, " ")})
 			}
 		}
 	}
-	return doubts, cmp.Or(decodeEach(ctx, u, access.RecordPrefix, noteRecord), decodeEach(ctx, u, version.RecordPrefix, noteVersion))
+	return doubts, cmp.Or(decodeEach(ctx, u, access.RecordPrefix, noteRecord), decodeEach(ctx, u, oldHeadPrefix, noteHead), decodeEach(ctx, u, version.RecordPrefix, noteVersion))
+}
+
+// namesToldApart returns those that several earlier signals had in turn, of which a result lists some beside its untraced ID.
+func namesToldApart(r *version.Record, untraced string, doubts shelf.Map[access.Doubt]) (names []string) {
+	for _, id := range r.Sources {
+		name := access.NameOf(id)
+		_, isRetaken := doubts.Lookup(name + "@1")
+		if id != untraced && doubts.Get(id).Suspect && (isRetaken || id != IDOf(name)) {
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
