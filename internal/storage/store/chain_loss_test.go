@@ -193,14 +193,17 @@ func (c chained) healSome(ctx context.Context, src *source, r api.IngestRequest,
 }
 
 func TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn(t *testing.T) {
-	c := newChain(t, 8)
-	c.must(c.moving("x", api.Distribution{Key: api.ByScan})(c.ctx))
+	whole := newSource(1, signal.Int8, 1, 9*1024)
+	whole.meta.FreqMHz, whole.meta.BWMHz = 1000, 0.5 // which a join needs
+	c := newChainOf(t, 8, whole)
+	c.must(errors.Join(c.moving("x", api.Distribution{Key: api.ByScan})(c.ctx), c.joining(ann, "j", "x")(c.ctx)))
 	r := c.added.appending()
 	r.Key = api.ByBlock
 	c.send(c.added, r)
 	c.must(c.sealing("x", true)(c.ctx))
 	c.remove(c.pieces("x@1")[0].Copies...)
-	c.must(errors.Join(errIf(c.reads("x@1", c.first) == nil), c.heal(c.first, c.first.request("x", api.Distribution{})), c.reads("x@1", c.first)))
+	c.must(errors.Join(errIf(c.reads("x@1", c.first) == nil), errIf(c.reads("j", c.first) == nil)))
+	c.must(errors.Join(c.heal(c.first, c.first.request("x", api.Distribution{})), c.reads("x@1", c.first), c.reads("j", c.first)))
 }
 
 func TestHealedRowsAreRepairedThoughTheTopPageOfTheirPurgedVersionIsLost(t *testing.T) {

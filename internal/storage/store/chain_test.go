@@ -28,8 +28,11 @@ type chained struct {
 }
 
 func newChain(t *testing.T, nodes int) chained {
+	return newChainOf(t, nodes, newSource(1, signal.Int8, 1, 9*1024))
+}
+
+func newChainOf(t *testing.T, nodes int, whole *source) chained {
 	t.Parallel()
-	whole := newSource(1, signal.Int8, 1, 9*1024)
 	c := chained{newCluster(t, nodes).sealsUnasked(false), whole.part(0, 8*1024), whole.part(8*1024, 9*1024), whole}
 	r := c.first.request("x", api.Distribution{})
 	r.MostBatchSamples = 1024
