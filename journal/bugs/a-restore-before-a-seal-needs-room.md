@@ -9,7 +9,14 @@
 - **Cost.** An index of links on each disk, and one more lookup for each file that is made or deleted. An ingest that was open needs two copies of its tail, and new parity for the lap that its pages end in.
   While three nodes are late, adoption waits for them, until they count as lost. A drain that leaves too few nodes for a code doubles lost+found's stripes, as before.
 - **Tried or left.** A key for each writer of a holding of stripes was designed and dropped, since the index made it needless. Twice the new lookups copied rows out of stripes before they were taken up:
-  through a read's report of damage, and through the conversion's own read. A recording with a stripe beyond its parity still takes up none.
+  through a read's report of damage, and through the conversion's own read.
   A model tester found that `seal` panicked on an ingest that had taken up stripes while open: a walk of its chain expected one holding for each version.
 - **Test.** `store/lost_stripes_test.go`, from `TestARestoreTakesUpStripesWhereTheyLie` on. They check that no file of a piece's size is written.
-- **Open.** `TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost` is expected to fail. It keeps its promise if the stripe loses no more than its parity.
+
+## One lost stripe made the whole recording unreadable
+
+- **Cause.** Only a manifest with no missing row was taken up.
+- **Fix.** A version takes up the manifest that lacks fewest rows, if that is fewer than it lacks itself, and lists those pieces as lost, as a reseal around lost rows does. The other pieces of their stripes get new parity.
+  It waits while a node is late, and refuses if its own files have anything of such a piece. The original, `accept-loss` or a disk that returns then mends it as usual.
+- **Wrong guess.** That this was all. The old holding stays as a spare with no pages, and a drain that narrowed the code waited for ever to read them. It now passes over a spare's page that is lost for good.
+- **Test.** `TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost`, `TestLostRowsHoldUpNeitherAcceptLossNorADrainAfterARestore`, `TestAVersionGivesUpNoRowsForAFullerListInLostAndFound`.

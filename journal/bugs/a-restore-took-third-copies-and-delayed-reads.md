@@ -4,6 +4,13 @@
 - **How it showed.** Lost+found kept two copies of a file that had three. After the restore of a newer backup, its rows were unavailable until the janitor had linked them back.
 - **Cause.** Adoption linked two copies and deleted the rest. A read asked only for the name that the manifest has.
 - **Fix.** Adoption lists the other copies as further ones. After a restore with loss, a user's read that misses a name takes any link to that file on the same disk.
-- **Left.** A third copy on a node that starts after the adoption is still deleted. Rows that had moved to other disks still wait for the janitor.
+- **Left.** Rows that had moved to other disks still wait for the janitor.
 - **Test.** `TestLostAndFoundKeepsThirdCopies`, `TestANewerBackupsRowsAreReadBeforeTheyAreLinkedBack`, `TestASecondRestoreLosesNeitherHistory`.
-- **Open.** `TestLostAndFoundKeepsTheThirdCopiesOfANodeThatStartsLate` is expected to fail. It keeps its promise if the node starts with the others.
+
+## A node that started late
+
+- **Cause.** Lost+found already had two copies of its files, so they were deleted.
+- **Fix.** A file with a copy on one more node is adopted again, with links to all its copies.
+- **Cost.** Such a file is in two holdings, so a rebuild may copy it twice. Nothing shows whether the late copy was a third, or a second that adoption has replaced, so both are kept while there is room.
+- **Not chosen.** Keeping the unclaimed link, which nothing would repair or drain.
+- **Test.** `TestLostAndFoundKeepsTheThirdCopiesOfANodeThatStartsLate`.

@@ -20,3 +20,6 @@ This fix has since been [replaced](../given-up-nodes.md).
 
 A later reading found no sound fix, and built none. Unless the restore is shown the directory, "replace, then restore" and "restore, then replace" leave the same files but for their times.
 The first must withdraw the new certificate, since its machine is the one that is given up, and the second must keep it. So only the clocks of two stopped machines could decide, and a wrong one would let that machine back in.
+
+A third reading tried the suggestion to accept a certificate that was issued after the restore's order. That is the rule which [was removed](../given-up-nodes.md), since a slow clock let a given-up machine back in.
+A token that the order prints, for `cluster replace` to take, would be sound. But it is one more step, like the one that it would save, and every threshold would need its exception.

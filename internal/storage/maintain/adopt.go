@@ -233,11 +233,13 @@ func (k *Keeper) adopt(ctx context.Context, writer uint64, files []replica.Piece
 }
 
 // adoptedAlready returns the first names of those of a writer's files that lost+found has in two copies, as their homes have just read them.
+// It leaves out any with a further copy to add, as a node that starts late may have, and adds lost+found's own to those files' copies.
 func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
-	asked, kept := map[segment.Name]bool{}, map[segment.Name]bool{}
-	for _, p := range files {
-		asked[p.Copies[0].File.First()] = true
+	asked, kept := map[segment.Name]*replica.Piece{}, map[segment.Name]bool{}
+	for i, p := range files {
+		asked[p.Copies[0].File.First()] = &files[i]
 	}
+	roster := k.files.Roster()
 	holdings, err := k.versions.FoundHoldings(ctx, writer)
 	for _, h := range slices.DeleteFunc(holdings, func(h version.FoundHolding) bool { return h.Writer != writer }) {
 		v, err := k.versions.LoadKept(ctx, h.Ref())
@@ -246,7 +248,7 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 		}
 		var listed []replica.Piece
 		for p, unread := range k.filesInReach(ctx, v) {
-			if unread == nil && asked[p.Copies[0].File.First()] {
+			if unread == nil && asked[p.Copies[0].File.First()] != nil {
 				listed = append(listed, p)
 			}
 		}
@@ -257,10 +259,13 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 		for i, p := range listed {
 			//guard:adopted-twice located[i].Margin(found[i]) >= replica.LeastMargin => len(found[i]) > 0
 			if located[i].Margin(found[i]) >= replica.LeastMargin {
-				kept[p.Copies[0].File.First()] = true
+				name, has := p.Copies[0].File.First(), slices.Concat(located[i].Copies, v.Groups.FurtherCopies(p))
+				asked[name].Copies = slices.Concat(asked[name].Copies, has)
+				kept[name] = kept[name] || len(worthKeeping(roster, asked[name].Copies)) == len(worthKeeping(roster, has))
 			}
 		}
 	}
+	maps.DeleteFunc(kept, func(_ segment.Name, whole bool) bool { return !whole })
 	return kept, err
 }
 

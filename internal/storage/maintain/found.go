@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -188,7 +189,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 	members := &memberSearch{Keeper: k}
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
 	offer := func(src *source) (listedWhole bool) {
-		if k.hasWhole(ctx, src) {
+		if k.hasWhole(ctx, src) && !k.isPlacedOtherwise(ctx, src) {
 			return false // this is a spare copy of its manifest, or one from before a repair
 		}
 		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.id, Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
@@ -338,6 +339,13 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 		return false
 	}
 	return k.isInReach(ctx, v)
+}
+
+// isPlacedOtherwise reports whether a source is whole, and has another distribution than the catalog gives its version.
+// It stays in the list once that has taken up its rows, since nothing else shows of the lost command, or of who then owned it.
+func (k *Keeper) isPlacedOtherwise(ctx context.Context, src *source) bool {
+	v, err := k.versions.Load(ctx, src.Ref())
+	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && k.missingRows(ctx, src) == 0
 }
 
 // isInReach reports whether all of a version's rows are.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -66,8 +67,28 @@ func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
 		}
 		//guard:purge-found-unneeded risk.UnavailableRows > 0
 		if risk.UnavailableRows > 0 {
-			return errs.Conflict.Errorf("%s lacks rows that lost+found may have: wait until it is mended, or drop it with --purge", ref)
+			return k.whyNeeded(ctx, ref)
 		}
 	}
 	return nil
+}
+
+// whyNeeded is the refusal for a version that lacks rows. It advises a drop only once it has looked for them.
+func (k *Keeper) whyNeeded(ctx context.Context, ref signal.Ref) error {
+	v, err := k.versions.LoadKept(ctx, ref)
+	if err != nil {
+		return err
+	}
+	own := pagesOf(v)
+	least := k.missingRows(ctx, own)
+	for src, err := range k.lostFormsOf(ctx, &v.Record) {
+		if err != nil {
+			return err
+		}
+		least = min(least, k.missingRows(ctx, src))
+	}
+	if least == 0 && v.Made == nil {
+		return errs.Conflict.Errorf("%s has yet to take its rows back from lost+found, which has them all: try again shortly", ref)
+	}
+	return errs.Conflict.Errorf("%s lacks rows that lost+found may have: first bring back what `chirpdb catalog found` lists of it. Then, unless it is mended, drop it with --purge", ref)
 }

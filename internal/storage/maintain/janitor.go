@@ -167,7 +167,7 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 		if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); lost != nil && err == nil {
 			return cmp.Or(k.versions.RenewPage(ctx, v), version.ErrRaced)
 		}
-	} else if err := k.takeUpStripes(ctx, v); err != nil {
+	} else if err := k.takeUpRows(ctx, v); err != nil {
 		return err
 	}
 	_, notes, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
@@ -226,7 +226,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
 				return err
 			}
-			if replica.AllGone(chunk.found[i]) && others.restore(ctx, chunk.listed[i]) {
+			if replica.AllGone(chunk.found[i]) && (others.restore(ctx, chunk.listed[i]) || len(links[i]) == 0 && others.restoreFromFound(ctx, chunk.listed[i])) {
 				mended = true
 				continue
 			}

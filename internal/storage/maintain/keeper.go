@@ -93,6 +93,7 @@ type Keeper struct {
 	repairer  repairer
 	fillers   map[segment.Need]*filler
 	reclaimer reclaimer
+	repeats   repeatCounter
 	examined  sync.Map      // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
 	restored  sync.Map      // of replica.Copy: the files that are being restored here
 	leaving   sync.Map      // of share: those that are deleting files
@@ -109,7 +110,7 @@ type Keeper struct {
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, tidying: make(chan struct{}, 1)}
-	k.decoding = make(chan struct{}, 1)
+	k.decoding, k.repeats.Keeper = make(chan struct{}, 1), k
 	k.repairer.Keeper, k.fillers = k, map[segment.Need]*filler{}
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
 		k.fillers[need] = &filler{Keeper: k, need: need}
@@ -171,6 +172,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("examining files that the catalog does not know", k.examineUnclaimed)
+	every("counting what lost+found shares", k.repeats.step)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })

@@ -85,15 +85,14 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 	if err != nil {
 		return false
 	}
-	open := f.versions.Opener(ctx, segment.Background, groups)
-	lists := []iter.Seq2[replica.Piece, error]{f.of.All().During(open, p.Box.From, p.Box.To)}
+	lists := []iter.Seq2[replica.Piece, error]{f.of.All().During(f.versions.Opener(ctx, segment.Background, groups), p.Box.From, p.Box.To)}
 	//guard:loss-spare f.of.HasSpare()
 	if f.of.HasSpare() {
 		spare, err := f.versions.Holding(ctx, f.of.Spare)
 		if err != nil {
 			return false
 		}
-		lists = append(lists, spare.During(open, p.Box.From, p.Box.To))
+		lists = append(lists, spare.During(f.openOrSkip(ctx, segment.Background, groups), p.Box.From, p.Box.To)) // after a restore, it may have been freed
 	}
 	isRows := false // and not a page or parity
 	for _, pieces := range lists {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -18,11 +19,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// A catalog from before a seal lists copies that may have been freed since. Nobody asked for that, so nobody should have to bring
-// the recording back: it takes up the stripes in lost+found that have its name and checksum.
+// A catalog from before a seal or a move lists files that may have been freed since. Joins, amendments and appends depend on that very version,
+// so no copy that is brought back could replace it. It takes up the files in lost+found that have its name and checksum.
 
-// takeUpStripes does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
-func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
+// takeUpRows does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
+func (k *Keeper) takeUpRows(ctx context.Context, v *version.Version) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
 	}
@@ -30,25 +31,68 @@ func (k *Keeper) takeUpStripes(ctx context.Context, v *version.Version) error {
 		return err
 	}
 	paged := *v
-	paged.Tail = nil // those batches are mended from their links
+	paged.Tail = nil // those batches are mended one by one
 	if lost, err := k.versions.LostPage(ctx, paged.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return err
 	} else if lost == nil && k.isInReach(ctx, &paged) {
 		return nil
 	}
 	early := k.whyEarly(ctx) // before the search, which it vouches for
+	var best *source
+	var lost map[signal.Box]bool
+	least := k.missingRows(ctx, pagesOf(&paged)) // the other rows are linked back under their own names
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {
 		if err != nil {
 			return err
 		}
-		if code, err := k.codeAt(ctx, src, 0); err == nil && (v.Seal != nil || !code.IsCopies()) && k.missingRows(ctx, src) == 0 {
-			return k.replaceWith(ctx, v, src)
+		code, unread := k.codeAt(ctx, src, 0)
+		lacking, rows, ok := k.lackingIn(ctx, src, &paged)
+		switch {
+		case unread != nil || !ok:
+		case rows == 0 && (v.Seal != nil || !code.IsCopies()):
+			return k.replaceWith(ctx, v, src, nil)
+		case rows < least:
+			best, lost, least = src, lacking, rows
 		}
 	}
-	if v.Open && early == nil {
+	switch {
+	case early != nil:
+		return early
+	case best != nil:
+		return k.replaceWith(ctx, v, best, lost)
+	case v.Open:
 		return k.followSealedBase(ctx, v)
 	}
-	return early
+	return nil
+}
+
+// pagesOf returns a listed version as a source, with no gaps for any batches that it lacks.
+func pagesOf(v *version.Version) *source {
+	src := &source{Record: v.Record, page: v.All(), groups: v.Groups}
+	src.Rows = src.page.Totals().Rows
+	return src
+}
+
+// lackingIn returns the pieces of a version that a source can't give, and their rows. ok says that the version may take it up, and list those as lost.
+//
+// Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed.
+func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
+	lacking, roster, end := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals().To
+	for p, err := range k.piecesOf(ctx, src) {
+		if err != nil {
+			return nil, 0, false
+		} else if len(p.Copies) > 0 || p.Box.From >= end {
+			continue
+		}
+		for own, err := range v.All().During(k.openOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
+			//guard:take-up-remains k.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft
+			if err != nil || own.Box.Overlap(p.Box) > 0 && k.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft {
+				return nil, 0, false
+			}
+		}
+		lacking[p.Box], rows = true, rows+int64(p.Box.Streams)
+	}
+	return lacking, rows, rows == 0 || k.steady(roster) == nil // a node that is only late may have them
 }
 
 // whyEarly returns errMoving while stripes may be hidden, because nodes have yet to start or to sort their files. A repair would copy their rows twice.
@@ -89,7 +133,7 @@ func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error
 	return cmp.Or(k.newMover(segment.Background, new(atomic.Int64)).replace(ctx, v, &v.Record, &base.Record), version.ErrRaced)
 }
 
-// baseOf returns the version whose files an append should share, given a list of its rows, or nil if none can be read. That one takes up its own stripes first.
+// baseOf returns the version whose files an append should share, given a list of its rows, or nil if none can be read. That one takes up its own rows first.
 func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (base *version.Version, err error) {
 	for a, unread := range k.ancestors(ctx, v) {
 		base, err = a.Version, unread
@@ -99,7 +143,7 @@ func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.P
 		base, err = k.formerBase(ctx, v, all, open)
 	}
 	if base != nil && err == nil {
-		err = k.takeUpStripes(ctx, base)
+		err = k.takeUpRows(ctx, base)
 	}
 	if err != nil || base == nil || !k.isInReach(ctx, base) {
 		return nil, err
@@ -116,13 +160,14 @@ func (k *Keeper) codeAt(ctx context.Context, src *source, sample int64) (placeme
 }
 
 // replaceWith gives a version new files, from a source with its rows. They are links, unless the cluster has no room for the source's code.
-func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *source) error {
+// It lists some pieces as lost.
+func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *source, lost map[signal.Box]bool) error {
 	nearest, err := k.baseOf(ctx, v, src.page, k.openAnywhere(ctx, src.groups))
 	if err != nil {
 		return err
 	}
 	m := k.newMover(segment.Background, new(atomic.Int64))
-	m.place, m.found = inPlace(v.OnSegments), src
+	m.place, m.found, m.unfound = inPlace(v.OnSegments), src, lost
 	has, err := k.codeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
 	if err != nil {
 		return err
@@ -140,7 +185,7 @@ func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *sourc
 	if err := m.replace(ctx, v, &next, base); err != nil {
 		return err
 	}
-	slog.Info("a recording that was sealed after the backup has taken up its rows from lost+found", "signal", v.Ref())
+	slog.Info("a recording that was sealed or moved after the backup has taken up its rows from lost+found", "signal", v.Ref())
 	return cmp.Or(k.markLate(ctx, v.Ref()), version.ErrRaced)
 }
 
@@ -149,14 +194,15 @@ func (k *Keeper) surveyFound(ctx context.Context, groups *placement.Groups, list
 	pieces := slices.Clone(listed)
 	if err := k.locate(ctx, groups, pieces); err != nil {
 		return nil, nil, err
-	} else if slices.ContainsFunc(pieces, hasNoCopy) {
-		return nil, nil, replica.ErrNoCopy
+	}
+	for i, p := range pieces {
+		if len(p.Copies) == 0 {
+			pieces[i].Copies = groups.Locate(listed[i]).Copies
+		}
 	}
 	found, err := k.files.Survey(ctx, pieces, d, replica.EveryNode)
 	return pieces, found, err
 }
-
-func hasNoCopy(p replica.Piece) bool { return len(p.Copies) == 0 }
 
 // lostFormsOf yields the manifests in lost+found that list a version's rows. For an open ingest, they are those of what it closed as.
 func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*source, error] {

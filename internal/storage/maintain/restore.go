@@ -107,3 +107,14 @@ func (s *sorter) lacksPage(ctx context.Context, o *version.Owner) bool {
 	}
 	return false
 }
+
+// spareHasGone reports whether a restored catalog gives a version a spare that has been freed since the backup.
+func (k *Keeper) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
+	if !v.HasSpare() {
+		return false, nil
+	} else if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
+		return false, err
+	}
+	spare, err := k.versions.Holding(ctx, v.Spare)
+	return err == nil && len(spare.Tree) > 0 && k.isLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), k.racedOr(ctx, v, err)
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -44,6 +45,8 @@ type rowMover struct {
 	code placement.Code
 	// found, if it is set, is where the rows are read, in place of the version's own files.
 	found *source
+	// unfound has its pieces that are to be listed as lost.
+	unfound map[signal.Box]bool
 	// links says that it has stripes of that code, which are to stay as they are.
 	links bool
 	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
@@ -95,6 +98,9 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		return err
 	} else if m.code.M < has.M && !w.ByHand && m.found == nil && !m.versions.RoomForStripes().Cramps(has) {
 		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), has, m.code)
+	}
+	if w.SpareHasGone, err = m.spareHasGone(ctx, old); err != nil {
+		return err
 	}
 	w.UseCode(ctx, m.code)
 	m.written[w.Owner] = true
@@ -201,7 +207,7 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 		for i, p := range chunk.pieces {
 			parts := m.place(p, m.ordinal)
 			m.ordinal++
-			if replica.AllGone(chunk.found[i]) && m.former.lack(ctx, p) {
+			if replica.AllGone(chunk.found[i]) && m.lacks(ctx, p) {
 				if err := cmp.Or(w.AdoptAll(ctx, orders), m.addLost(w, p, parts[0])); err != nil {
 					return err
 				}
@@ -217,6 +223,11 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 		}
 		return w.AdoptAll(ctx, orders)
 	})
+}
+
+// lacks reports whether the move may go without a piece of which it has found no copy.
+func (m *rowMover) lacks(ctx context.Context, p replica.Piece) bool {
+	return m.unfound[p.Box] || m.former.lack(ctx, p)
 }
 
 // addLost has w list a lost piece, with two homes on which it could be restored.

@@ -90,7 +90,7 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 				return err
 			} else if other != nil {
 				orders = append(orders, replica.Recopy{From: *other, Part: p, Class: segment.Job})
-				changed = changed || !replica.AllGone(chunk.found[i]) || !others.restoreFrom(ctx, chunk.listed[i], other)
+				changed = changed || !replica.AllGone(chunk.found[i]) || !others.restoreFrom(ctx, chunk.listed[i], *other)
 				continue
 			}
 			p, lost, err := k.salvagePiece(ctx, w.Owner, v.Signal, chunk.listed[i])

@@ -21,6 +21,7 @@ type standIns struct {
 	*Keeper
 	of    *version.Version
 	trees []*version.Holding // nil until they are needed
+	forms []*source          // those in lost+found, likewise
 }
 
 // readTrees finds the holdings of the version's name that no other of them continues.
@@ -80,7 +81,36 @@ func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Pi
 // restore writes a piece on its homes again from a stand-in, and reports whether it could on any.
 func (s *standIns) restore(ctx context.Context, listed replica.Piece) bool {
 	from, _ := s.find(ctx, listed) // the piece then stays lost, as a survey shows
-	return from != nil && s.restoreFrom(ctx, listed, from)
+	return from != nil && s.restoreFrom(ctx, listed, *from)
+}
+
+// restoreFromFound is restore from the version's manifests in lost+found. A move in the history that was lost gave new names to the
+// files that it copied, and may have split them. Nothing else restores the batches of an open ingest that are in no page.
+func (s *standIns) restoreFromFound(ctx context.Context, listed replica.Piece) bool {
+	if restored, err := s.restoredEntry(ctx); err != nil || restored.Rev == 0 || s.of.Ingest == nil {
+		return false
+	}
+	if s.forms == nil {
+		s.forms = []*source{}
+		ingest := s.of.Record
+		ingest.Open = true // it may since have closed with other batches
+		for src, err := range s.lostFormsOf(ctx, &ingest) {
+			if err == nil { // the piece otherwise stays lost, as a survey shows
+				s.forms = append(s.forms, src)
+			}
+		}
+	}
+	return slices.ContainsFunc(s.forms, func(src *source) bool {
+		var parts []replica.Piece
+		var sum uint64
+		for p, err := range src.page.During(s.openAnywhere(ctx, src.groups), listed.Box.From, listed.Box.To) {
+			if part := listed.Part(listed.Box.SharedStreams(p.Box)); err == nil && p.Box == part.Box && p.Size == part.Size {
+				parts, sum = append(parts, p), sum+p.Sum
+			}
+		}
+		unfound := func(p replica.Piece) bool { return len(p.Copies) == 0 }
+		return sum == listed.Sum && s.locate(ctx, src.groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
+	})
 }
 
 // servingHomes returns a piece's copies on those. If there are none, it first gives its group new homes.
@@ -100,16 +130,21 @@ func (s *standIns) servingHomes(ctx context.Context, listed replica.Piece) (home
 	return homes
 }
 
-// restoreFrom is restore, given the stand-in.
-func (s *standIns) restoreFrom(ctx context.Context, listed replica.Piece, from *replica.Piece) (restored bool) {
+// restoreFrom is restore, given the stand-in, or its parts.
+func (s *standIns) restoreFrom(ctx context.Context, listed replica.Piece, from ...replica.Piece) (restored bool) {
 	homes := s.servingHomes(ctx, listed)
 	if len(homes) == 0 {
 		return false
 	}
 	_ = s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error { // a survey shows a failure
-		err := s.files.FetchSpan(ctx, segment.Background, *from, segment.Span{To: listed.Size}, data)
-		if err != nil || listed.SumOf(data) != listed.Sum {
-			return err
+		for _, part := range from {
+			span := listed.Span(part)
+			if err := s.files.FetchSpan(ctx, segment.Background, part, segment.Span{To: part.Size}, data[span.From:span.To]); err != nil {
+				return err
+			}
+		}
+		if listed.SumOf(data) != listed.Sum {
+			return nil
 		}
 		for _, home := range homes {
 			restored = s.files.Overwrite(ctx, home, data) == nil || restored

@@ -104,7 +104,7 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 	for i, p := range lap {
 		if w.IsLost(p) {
 			continue
-		} else if replica.AllGone(found[i]) && m.former.lack(ctx, p) {
+		} else if replica.AllGone(found[i]) && m.lacks(ctx, p) {
 			lost, err := m.unwritten(w, groups, located[i])
 			if err != nil {
 				return err

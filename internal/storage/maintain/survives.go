@@ -223,14 +223,14 @@ func (r *repairer) margins() (all margins) {
 	view, racks := r.versions.View(roster), placement.RacksOf(roster)
 	for sh, state := range r.states {
 		place, here := state.place, r.site(sh.segment)
-		crowded := racks.Crowded(sh.group, place.Homes)
+		crowded, own := racks.Crowded(sh.group, place.Homes), max(0, state.digest.Bytes-r.repeats.of(sh))
 		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
 			data, _ := place.Homes.Cut(sh.group.K)
 			margin := state.margin(sh.group, view) // if it is negative nothing can be decoded, but each home's own rows can still be read
 			counted := data.Where(func(home replica.Site) bool {
 				return home == here || margin >= 0 && view.Out(home) && place.Lead(here, view)
 			})
-			bytes := int64(len(counted)) * state.digest.Bytes
+			bytes := int64(len(counted)) * own
 			all.add(margins{Bytes: map[int]int64{max(0, margin): bytes}})
 			if crowded {
 				all.Crowded += bytes
@@ -257,9 +257,10 @@ func (r *repairer) margins() (all margins) {
 		if margin >= replica.LeastMargin { // with a home out, a further copy is only the second
 			wanted = max(0, wanted-copied)
 		}
-		all.add(margins{Bytes: map[int]int64{margin: state.digest.Bytes - copied, margin + max(placement.FurtherHomes, place.Further.Len()): copied}, Short: wanted})
+		copied = min(copied, own)
+		all.add(margins{Bytes: map[int]int64{margin: own - copied, margin + max(placement.FurtherHomes, place.Further.Len()): copied}, Short: wanted})
 		if crowded {
-			all.Crowded += state.digest.Bytes
+			all.Crowded += own
 		}
 	}
 	return all

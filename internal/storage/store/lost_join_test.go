@@ -59,6 +59,11 @@ func TestAJoinDoesNotComeBackOverAMemberWhoseFilesHaveGone(t *testing.T) {
 	c.must(errors.Join(c.moving("a", api.Distribution{Key: api.ByStream})(c.ctx), c.joining(ann, "j", "a", "b")(c.ctx)))
 	c.chores()
 	c.acceptLoss(backup)
+	c.eventually(func() error { return errors.Join(c.reads("a", band(0)), c.healthy()) })
+	for node := range c.stores { // so that it does not take up its rows again
+		c.halt(node)
+	}
+	c.remove(c.pieces("a")[0].Copies...)
 	c.must(errIf(c.found()["j"].MissingRows == 0))
 	c.bringBack("a", "a.back")
 	c.bringBack("j", "j.back")

@@ -36,6 +36,8 @@ type Mover struct {
 	Code placement.Code
 	// LeavesSpare is for the record's SpareIsLeft.
 	LeavesSpare bool
+	// SpareHasGone says that the spare which the record names was freed in a history that a restore has lost.
+	SpareHasGone bool
 	// TakesUp says that the files which it replaces are lost, at least in part. What is left of them is a spare only until the proof.
 	TakesUp bool
 	// Short says that some of its stripes were taken up without all their files. They are committed as hurt.

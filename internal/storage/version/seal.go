@@ -170,7 +170,7 @@ func (w *Mover) SpareFor(old *Record) HoldingID {
 	w.spare = old.Holding
 	//guard:reseal-keeps-spare old.IsUnproven()
 	//guard:reseal-keeps-promise old.Seal.SpareUntil.After(w.store.Clock.Now())
-	if old.HasSpare() && (old.IsUnproven() || old.Seal.SpareUntil.After(w.store.Clock.Now())) {
+	if old.HasSpare() && !w.SpareHasGone && (old.IsUnproven() || old.Seal.SpareUntil.After(w.store.Clock.Now())) {
 		w.spare = old.Spare
 	}
 	return w.spare

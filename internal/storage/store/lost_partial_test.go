@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost(t *testing.T) {
@@ -36,17 +37,48 @@ func TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost(t *testing.T) {
 	c.acceptLoss(backup)
 	c.eventually(func() error { return errors.Join(c.reads("whole", whole), c.isSealed("whole", narrow, false)) })
 	c.eventually(c.adoptionIsOver)
-	c.commit(version.MarkHurt(c.record("x").Ref()))
-	sound := c.record("whole").Ref()
-	for range 20 { // the janitor's rounds, more than it lets pass between two tries at x
-		c.commit(version.MarkHurt(sound))
-		c.eventually(func() error { return errIf(len(c.under(c.ctx, version.RefKey(version.HurtPrefix, sound))) > 0) })
+	c.eventually(readsOthers)
+	c.refusedFor(errs.Conflict, "x@1 lacks rows", c.awaitPurgeRefusal())
+
+	c.must(chained{cluster: c}.heal(x, x.request("x", api.Distribution{})))
+	c.eventually(func() error { return errors.Join(c.reads("x", x), c.isSealed("x", narrow, false)) })
+	c.deleteLost()
+	c.eventually(c.settled)
+}
+
+// awaitPurgeRefusal returns the refusal of a purge of lost+found that names a version.
+func (c *cluster) awaitPurgeRefusal() (refusal error) {
+	c.eventually(func() error {
+		refusal = c.stores[0].PurgeFound(c.ctx)
+		return errIf(refusal != nil && !strings.Contains(refusal.Error(), "@"))
+	})
+	return refusal
+}
+
+func TestLostRowsHoldUpNeitherAcceptLossNorADrainAfterARestore(t *testing.T) {
+	for name, then := range map[string]func(c chained){
+		"accept-loss": func(c chained) {
+			c.eventually(func() error { return second(c.stores[0].AcceptLoss(c.ctx, ann, "x")) })
+			for _, p := range c.pieces("x") {
+				c.first.gaps = append(c.first.gaps, p.Gaps...)
+			}
+			c.must(errors.Join(errIf(signal.Covered(c.first.gaps) != 3*1024), c.reads("x", c.first)))
+		},
+		"drain": func(c chained) {
+			for node := 7; node >= 5; node-- {
+				c.drainAndRemove(node)
+			}
+			c.must(c.keepsTheRest("x", 3, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, 8)
+			backup := c.backup()
+			c.withLostStripe().acceptLoss(backup)
+			c.eventually(func() error { return c.keepsTheRest("x", 3, 2) })
+			then(c)
+		})
 	}
-	broken := readsOthers()
-	if !errors.Is(broken, replica.ErrNoCopy) {
-		c.must(broken)
-	}
-	knownbug.Expect(t, "After a restore from before a seal, one lost stripe makes the whole recording unreadable", broken)
 }
 
 func (c *cluster) adoptionIsOver() error {
@@ -78,12 +110,16 @@ func TestTheMarginsCountOnceWhatLostAndFoundShares(t *testing.T) {
 	c.run().eventually(func() error { return errors.Join(errIf(counted() < size), excess()) })
 	c.acceptLoss(backup)
 	c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes(), errIf(counted() < size)) })
-	broken := excess()
-	for tick := 0; broken == nil && tick < 3000; tick++ { // nothing says when every node has counted its groups
+	c.eventually(func() error { return errors.Join(c.adoptionIsOver(), errIf(counted() < size), excess()) })
+	for range 100 { // nothing says when every node has counted its groups
 		time.Sleep(testPace)
-		broken = excess()
 	}
-	knownbug.Expect(t, "The margins in `status` count twice what lost+found shares with a version", broken)
+	c.soon(excess)
+	c.purge("x") // only lost+found has the rows now
+	c.eventually(func() error {
+		listed, _ := c.splitByLost()
+		return errors.Join(errIf(len(listed) > 0), errIf(counted() < size), excess())
+	})
 }
 
 func TestLostAndFoundKeepsTheThirdCopiesOfANodeThatStartsLate(t *testing.T) {
@@ -112,13 +148,9 @@ func TestLostAndFoundKeepsTheThirdCopiesOfANodeThatStartsLate(t *testing.T) {
 	c.widen()
 	c.must(c.lostTwice())
 	_, lost := c.splitByLost()
-	var broken error
 	for file := range before {
 		if !slices.ContainsFunc(lost, func(link replica.Copy) bool { return link.Node == file.Node && link.File.First() == file.File.First() }) {
-			if broken = fmt.Errorf("%v is not in lost+found", file); file.Node != late {
-				t.Fatal(broken)
-			}
+			t.Errorf("%v is not in lost+found", file)
 		}
 	}
-	knownbug.Expect(t, "After a restore, a node that starts late loses its third copies of what is in lost+found", broken)
 }
