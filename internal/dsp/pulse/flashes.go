@@ -21,6 +21,8 @@ const (
 	sweepLinks, raggedLengths = 2, 4
 	// An impulse of blindingDeviations and blindingLinks needs no train, if it is blindingLengths times as long as its sweep over the band.
 	blindingDeviations, blindingLinks, blindingLengths = 24, 7, 8
+	// A flash is no part of an impulse if it is crossingLengths times as long as those.
+	crossingLengths = 3
 	// A flash of loneDeviations with none near it in the next strips is an impulse too, if a strip has loneChannels.
 	loneDeviations, loneChannels = 12, 4
 )
@@ -105,6 +107,17 @@ func (c chain) sweeps() bool {
 	return (min(c.beginLater, c.endLater) >= min(c.links, sweepLinks) || ragged && c.tilts(raggedLengths)) && !stair
 }
 
+// crosses reports whether a strip's flash is far longer than half of the chain's, as is that of a pulse which crosses an impulse.
+func (c chain) crosses(strip int) bool {
+	own, shorter := c.flashes[strip], 0
+	for _, f := range c.flashes {
+		if f.to > f.from && crossingLengths*(f.to-f.from) < own.to-own.from {
+			shorter++
+		}
+	}
+	return 2*shorter > c.links
+}
+
 // blinds reports whether a chain is so bright that it spoils its cell alone, and so straight that it can't be a pulse.
 func (c chain) blinds() bool {
 	return c.links >= blindingLinks && c.deviations > blindingDeviations && !c.sweeps() && !c.tilts(blindingLengths)
@@ -113,7 +126,7 @@ func (c chain) blinds() bool {
 // judgeFlash says whether a flash of one strip is an impulse, and whether it may be one, since its chain is too short to tell.
 func judgeFlash(s *recipe.PulseSearch, flashes [][]flash, strip int, c chain) (impulse, doubtful bool) {
 	own, channels := c.flashes[strip], len(s.Delays)
-	if c.deviations <= impulseDeviations || c.deviations > 2*own.deviations || int64(own.to-own.from) > s.WidestImpulse {
+	if c.deviations <= impulseDeviations || c.deviations > 2*own.deviations || int64(own.to-own.from) > s.WidestImpulse || c.crosses(strip) {
 		return false, false
 	}
 	if c.links > 0 {

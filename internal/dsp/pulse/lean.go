@@ -14,6 +14,8 @@ const (
 	leanLengths, leanSamples = 4, 0.5
 	// A chain leans if its slope has leanDeviations. It is straight if the slope explains straightFit times the scatter that noise does not.
 	leanDeviations, straightFit = 3, 128
+	// Impulses that overlap make a stair, which has no slope. It jumps by over stairSamples, and a level link has under levelShare of a slope of levelDeviations.
+	stairSamples, levelShare, levelDeviations = 1.5, 1.0 / 3, 3
 )
 
 // lean is such a fit. It is zero for a chain that is not fitted.
@@ -57,10 +59,11 @@ func (c chain) extent() (_ extent, fitted bool) {
 	return e, c.links > 0 && e.to-e.from <= leanLengths*longest
 }
 
-// fits has weighted sums of the delays, x, and the centroids, y, of each chain that is fitted.
+// fits has a fit for each chain that is fitted.
 type fits map[extent]fit
 
-type fit struct{ n, x, y, xx, xy, yy float64 }
+// fit has the delay of each strip of a chain, and its centroid.
+type fit []struct{ delay, at, weight float64 }
 
 // newFits returns those of the chains of some flashes, with no strip added.
 func newFits(flashes [][]flash) fits {
@@ -68,7 +71,7 @@ func newFits(flashes [][]flash) fits {
 	for strip, some := range flashes {
 		for _, f := range some {
 			if e, fitted := follow(flashes, strip, f).extent(); fitted {
-				all[e] = fit{}
+				all[e] = make(fit, e.end-e.first)
 			}
 		}
 	}
@@ -76,22 +79,43 @@ func newFits(flashes [][]flash) fits {
 }
 
 func (all fits) add(s *recipe.PulseSearch, i int, one strip) {
-	x := s.Delays[(2*i+1)*len(s.Delays)/(2*Strips(s))]
 	for e, f := range all {
 		if e.first <= i && i < e.end {
-			y, w := one.centroid(e.from, e.to)
-			w *= whiteness(s.Correlation)
-			all[e] = fit{f.n + w, f.x + w*x, f.y + w*y, f.xx + w*x*x, f.xy + w*x*y, f.yy + w*y*y}
+			p := &f[i-e.first]
+			p.delay = s.Delays[(2*i+1)*len(s.Delays)/(2*Strips(s))]
+			p.at, p.weight = one.centroid(e.from, e.to)
+			p.weight *= whiteness(s.Correlation)
 		}
 	}
 }
 
+// stair reports whether a third of the links are level, where a slope would clearly show. Those of a pulse
+// that is briefer than a sample are too, but they then jump by no more than that.
+func (f fit) stair(slope float64) bool {
+	level, jump := 0, 0.0
+	for i, p := range f[1:] {
+		later, sloping := math.Abs(p.at-f[i].at), math.Abs(slope)*(p.delay-f[i].delay)
+		if later < levelShare*sloping && sloping > levelDeviations*math.Sqrt(1/p.weight+1/f[i].weight) {
+			level++
+		}
+		jump = max(jump, later)
+	}
+	return 3*level >= len(f) && jump > stairSamples
+}
+
 func (all fits) lean(s *recipe.PulseSearch, c chain) lean {
 	e, fitted := c.extent()
-	f := all[e]
-	xx, xy, yy := f.xx-f.x*f.x/f.n, f.xy-f.x*f.y/f.n, f.yy-f.y*f.y/f.n
-	if !fitted || !(math.Abs(xy/xx)*s.Delays[len(s.Delays)-1] >= leanSamples) {
-		return lean{fitted: fitted}
+	if !fitted {
+		return lean{}
+	}
+	var n, x, y, xx, xy, yy float64 // weighted sums, of the delays and the centroids
+	for _, p := range all[e] {
+		wx, wy := p.weight*p.delay, p.weight*p.at
+		n, x, y, xx, xy, yy = n+p.weight, x+wx, y+wy, xx+wx*p.delay, xy+wx*p.at, yy+wy*p.at
+	}
+	xx, xy, yy = xx-x*x/n, xy-x*y/n, yy-y*y/n
+	if !(math.Abs(xy/xx)*s.Delays[len(s.Delays)-1] >= leanSamples) || all[e].stair(xy/xx) {
+		return lean{fitted: true}
 	}
 	explained, links := xy*xy/xx, float64(c.links)
 	scatter := yy - explained

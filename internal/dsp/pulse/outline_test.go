@@ -196,6 +196,19 @@ func TestABrightPulseKeepsItsMiddleBesideATrainOfSparks(t *testing.T) {
 	}
 }
 
+func TestAGiantInAPartOfTheBandLosesOnlyWhatATrainCrosses(t *testing.T) {
+	f := quiet(t, "0:200:40")
+	for at := 700.0; at < 11000; at += 1900 {
+		f.shine(gaussian, at, 160, 16, 400, 0, 20)
+	}
+	want, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+	f.trains(gaussian, 1, 4, 200)
+	got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty)
+	if len(want) != 6 || !slices.EqualFunc(got, want, func(a, b signal.Pulse) bool { return a.DM == b.DM && a.SNR > 0.7*b.SNR }) {
+		t.Errorf("found %+v, want %+v", got, want)
+	}
+}
+
 func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
 	for name, spoil := range map[string]func(filterbank){
 		"one in each strip": func(f filterbank) {
@@ -204,9 +217,16 @@ func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
 			}
 		},
 		"three wide ones": func(f filterbank) { f.trains(gaussian, 3, 20, 200) },
-		"five":            func(f filterbank) { f.trains(gaussian, 5, 9, 200) },
-		"seven":           func(f filterbank) { f.trains(gaussian, 7, 4, 100) },
-		"thirteen":        func(f filterbank) { f.trains(gaussian, 13, 3, 200) },
+		"two that keep in step": func(f filterbank) {
+			for at := 50.0; at < float64(f.Samples); at += 210 {
+				f.shine(gaussian, at, 0, 9, 200, 0, 22)
+				f.shine(gaussian, at+8, 0, 9, 200, 22, 44)
+			}
+		},
+		"nine with long tails": func(f filterbank) { f.trains(scattered, 9, 8, 100) },
+		"five":                 func(f filterbank) { f.trains(gaussian, 5, 9, 200) },
+		"seven":                func(f filterbank) { f.trains(gaussian, 7, 4, 100) },
+		"thirteen":             func(f filterbank) { f.trains(gaussian, 13, 3, 200) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -220,12 +240,13 @@ func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
 	}
 }
 
-func TestManyTrainsWithLongTailsGiveNoRow(t *testing.T) {
+func TestNarrowTrainsThatKeepInStepGiveNoRow(t *testing.T) {
 	f := quiet(t, "0:400:4")
-	f.trains(scattered, 9, 8, 100)
+	f.train(0, 150, 3, 100, 20, 24)
+	f.train(2, 150, 3, 100, 24, 28)
 	var broken error
 	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) > 0 {
 		broken = fmt.Errorf("found %d pulses", len(got))
 	}
-	knownbug.Expect(t, "Many trains of impulses that often overlap can give a false row", broken)
+	knownbug.Expect(t, "Trains of impulses that overlap can give a false row", broken)
 }

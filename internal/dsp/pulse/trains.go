@@ -18,7 +18,7 @@ const (
 	// It has at most manyTrains times their usual strips. If it leans, it may only be impulses that happen
 	// to overlap: it has over severalTrains times those, and is not straight in straightStrips bright ones.
 	severalTrains, manyTrains, straightStrips = 1.3, 4, 4
-	// A flash goes with its wings, each one of wingParts of its length.
+	// A flash goes with one of wingParts of its length before it, and two after, where a tail lies.
 	wingParts = 8
 )
 
@@ -116,7 +116,7 @@ func (t *trainFinder) explains(c chain, l lean) bool {
 // takes reports whether the chain of one of a strip's flashes is to be left out. A train takes with it the doubtful flashes that are no longer or fainter than all its own.
 func (t *trainFinder) takes(strip int, c chain, l lean) bool {
 	switch {
-	case t.inPulsar(strip, l):
+	case t.inPulsar(strip, l) || c.crosses(strip):
 		return false
 	case t.explains(c, l):
 		return true
@@ -156,7 +156,7 @@ func (t *trainFinder) blank(c chain, own flash, blanks []uint16, from int64) {
 	first, end := max(0, 2*own.from-own.to), min(2*own.to-own.from, len(t.times))
 	for strip, f := range c.flashes {
 		wing := (f.to - f.from) / wingParts
-		for point := max(first, f.from-wing); point < min(f.to+wing, end); point++ {
+		for point := max(first, f.from-wing); point < min(f.to+2*wing, end); point++ {
 			if at := t.sample(point) - from; 0 <= at && at < int64(len(blanks)) {
 				blanks[at] |= 1 << strip
 			}

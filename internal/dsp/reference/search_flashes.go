@@ -86,13 +86,23 @@ func chainSweeps(chain []flash) bool {
 	return (min(begins, ends) >= min(2, links) || ragged) && (lag < float64(links) || 3*level <= links)
 }
 
+// crosses reports whether a flash is over three times as long as the median one of its chain.
+func (f flash) crosses(chain []flash) bool {
+	var lengths []int
+	for _, other := range chain {
+		lengths = append(lengths, other.to-other.from)
+	}
+	slices.Sort(lengths)
+	return f.to-f.from > 3*lengths[(len(lengths)-1)/2]
+}
+
 // judge reports whether a flash is an impulse, and whether a train may take it.
 func (o *outline) judge(flashes [][]flash, f flash) (impulse, suspect bool) {
 	s, chain := o.search, f.chain(flashes)
 	mean, _, _ := describeChain(chain)
 	n := len(s.Delays)
 	switch {
-	case mean <= 7 || f.deviations < mean/2 || int64(f.to-f.from) > s.WidestImpulse || len(chain) == 1 && n < 4*len(flashes):
+	case f.crosses(chain), mean <= 7 || f.deviations < mean/2 || int64(f.to-f.from) > s.WidestImpulse || len(chain) == 1 && n < 4*len(flashes):
 		return false, false
 	case len(chain) > 1:
 		return !chainSweeps(chain), !chainSweeps(chain) || len(chain) == 2

@@ -55,6 +55,16 @@ func (o *outline) slant(chain []flash) slant {
 	if slope /= spread; math.IsNaN(slope) || math.Abs(slope)*slices.Max(all) < 0.5 {
 		return slant{fitted: true}
 	}
+	level, jumps := 0, false
+	for i, c := range centroids[1:] {
+		later, expected := c.plus(-1, centroids[i]), math.Abs(slope*(delay(chain[i+1])-delay(chain[i])))
+		if jumps = jumps || math.Abs(later.value) > 1.5; expected > 3*max(math.Abs(later.value), math.Sqrt(later.variance)) {
+			level++
+		}
+	}
+	if jumps && 3*level >= len(chain) { // a stair
+		return slant{fitted: true}
+	}
 	for i, c := range centroids {
 		scatter += math.Pow(c.value-meanTime-slope*(delay(chain[i])-meanDelay), 2) / c.variance
 	}
@@ -136,10 +146,10 @@ func (o *outline) trains() (samples [][]int64, swept []bool) {
 		chain, t, slanted := f.chain(flashes), trains[f.strip], slants[f].deviations > 3
 		_, suspect := o.judge(flashes, f)
 		taken := suspect && !slanted && (chainBlinds(chain) || f.to-f.from <= t.longest && f.deviations >= t.faintest)
-		if n := f.to - f.from; !inPulsar[f] && (taken || explained(chain, slants[f], trains)) {
+		if n := f.to - f.from; !inPulsar[f] && !f.crosses(chain) && (taken || explained(chain, slants[f], trains)) {
 			for _, link := range chain {
 				wing := (link.to - link.from) / 8
-				for at := max(link.from-wing, f.from-n, 0); at < min(link.to+wing, f.to+n, len(o.times)); at++ {
+				for at := max(link.from-wing, f.from-n, 0); at < min(link.to+2*wing, f.to+n, len(o.times)); at++ {
 					samples[link.strip] = append(samples[link.strip], o.times[at])
 				}
 			}
