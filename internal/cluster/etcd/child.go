@@ -68,6 +68,7 @@ type child struct {
 	// hasLog is set once its files have been verified, and count.
 	hasLog       atomic.Bool
 	origin       atomic.Pointer[trust.Origin] // set just before hasLog
+	behind       atomic.Bool
 	guard        *guard
 	copying      transfers
 	syncs, wakes lagTimes
@@ -124,9 +125,10 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		failed <- Clients(server, quota, append(c.guard.screen(), grpc.InTapHandle(c.admit))...).Serve(callers.on(clients))
 	}()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
+	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying, failed), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go c.followDrag(server)
+	go c.watchProgress(server)
 	go timeWakes(&c.wakes)
 	go skipBacklogs(server)
 	go defragment(server)
@@ -178,7 +180,7 @@ func (c *child) obey(stdin *json.Decoder) {
 func (c *child) keepReporting() {
 	var last report
 	for said := monotonic.Now(); ; {
-		now, wait := report{HasLog: c.hasLog.Load(), Copying: c.copying.within(recovery.Timing(c.Timeouts.Election).Hung())}, tick
+		now, wait := report{HasLog: c.hasLog.Load(), Behind: c.behind.Load(), Copying: c.copying.within(recovery.Timing(c.Timeouts.Election).Hung())}, tick
 		var changed <-chan struct{}
 		if s := c.server.Load(); s != nil {
 			changed = s.LeaderChanged()

@@ -58,7 +58,7 @@ func newLeader(dir string) leader {
 
 func (c *child) servePeers(s *etcdserver.EtcdServer, port net.Listener) {
 	_, peers := c.conns.split(port)
-	go http.Serve(peers, peerHandler(s, http.NotFoundHandler(), &c.copying)) //nolint:errcheck // it ends with the process
+	go http.Serve(peers, peerHandler(s, http.NotFoundHandler(), &c.copying, nil)) //nolint:errcheck // it ends with the process
 }
 
 // addLearner returns what the learner's process is to be told.

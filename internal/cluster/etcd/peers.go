@@ -17,7 +17,7 @@ import (
 
 // peerHandler serves Raft's calls. etcd answers 403 to a message for another id, at which the sender stops as if it had
 // been removed. But the sender may only be late to learn that this address has a new member, so it is told to try later.
-func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler, copying *transfers) http.Handler {
+func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler, copying *transfers, failed chan<- error) http.Handler {
 	peers := etcdhttp.NewPeerHandler(s.Logger(), s)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
@@ -28,7 +28,7 @@ func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler, copying *transf
 		case tallyPath:
 			tallies.ServeHTTP(w, r)
 		case rafthttp.RaftSnapshotPrefix:
-			r.Body = timedBody{r.Body, copying}
+			w, r.Body = copyReply{w, failed}, timedBody{r.Body, copying}
 			defer copying.lastRead.Store(nil)
 			fallthrough
 		case rafthttp.RaftPrefix:

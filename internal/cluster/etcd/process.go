@@ -63,8 +63,8 @@ type order struct {
 
 // report is a line on the process's standard output. There is one at each change, and at least one in each election timeout.
 type report struct {
-	HasLeader, Learner, Copying, HasLog bool
-	Lag                                 recovery.Lag
+	HasLeader, Learner, Copying, HasLog, Behind bool
+	Lag                                         recovery.Lag
 	// Applied is set once, by a founder.
 	Applied *recovery.Roster
 }
@@ -174,7 +174,7 @@ func (p *Process) note(r report) bool {
 	}
 	p.mu.state.Lag = r.Lag
 	was := p.mu.state
-	p.mu.state.Learner, p.mu.state.HasLog = r.Learner, r.HasLog
+	p.mu.state.Learner, p.mu.state.HasLog, p.mu.state.Behind = r.Learner, r.HasLog, r.Behind
 	if r.HasLeader {
 		p.mu.state.Leaderless = time.Time{}
 	} else if p.mu.state.Leaderless.IsZero() {

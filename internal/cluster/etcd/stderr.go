@@ -33,7 +33,7 @@ func relog(stderr io.Reader, log *slog.Logger) (full bool) {
 	for lines := bufio.NewReader(stderr); ; {
 		line, err := lines.ReadString('\n')
 		if line = strings.TrimSpace(line); line != "" {
-			full = full || strings.Contains(line, syscall.ENOSPC.Error()) || strings.Contains(line, syscall.EDQUOT.Error())
+			full = full || saysFull(line)
 			level, message, details := parseLine(line)
 			log.LogAttrs(context.Background(), level, message, slog.String("process", "catalog"), slog.GroupAttrs("details", details...))
 		}
@@ -41,6 +41,10 @@ func relog(stderr io.Reader, log *slog.Logger) (full bool) {
 			return full
 		}
 	}
+}
+
+func saysFull(line string) bool {
+	return strings.Contains(line, syscall.ENOSPC.Error()) || strings.Contains(line, syscall.EDQUOT.Error())
 }
 
 func parseLine(line string) (level slog.Level, message string, details []slog.Attr) {

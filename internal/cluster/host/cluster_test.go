@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -88,6 +89,7 @@ type cluster struct {
 	pairs     sync.Map // by node and generation
 	nodes     []member.Node
 	processes map[int]*exec.Cmd
+	listens   map[int]string // where members listen that are behind a gate
 
 	*host.Host
 	closePort func()
@@ -171,9 +173,11 @@ func (c *cluster) log(node int) string {
 	return string(text)
 }
 
+func (c *cluster) listen(node int) string { return cmp.Or(c.listens[node], c.nodes[node].CatalogAddr) }
+
 func (c *cluster) config(node int) host.Config {
 	cfg := host.Config{
-		Node: node, Dir: c.catalogDir(node), Fixed: c.catalogDir(node), Listen: c.nodes[node].CatalogAddr, Nodes: c.nodes,
+		Node: node, Dir: c.catalogDir(node), Fixed: c.catalogDir(node), Listen: c.listen(node), Nodes: c.nodes,
 		CertFile: c.path("cert", node), KeyFile: c.path("key", node), CAFile: c.path("ca", node),
 	}
 	for i := range 2 {
@@ -265,7 +269,7 @@ func (c *cluster) logs(node int) []string {
 // dial returns a connection to a node's member.
 func (c *cluster) dial(node int) *grpc.ClientConn {
 	tls := credentials.NewTLS(c.identity(c.view.Self(), 0).Client(trust.AnyNode))
-	return must(grpc.NewClient("passthrough:///"+c.nodes[node].CatalogAddr, grpc.WithTransportCredentials(tls), grpc.WithNoProxy()))
+	return must(grpc.NewClient("passthrough:///"+c.listen(node), grpc.WithTransportCredentials(tls), grpc.WithNoProxy()))
 }
 
 func (c *cluster) status(node int) (*pb.StatusResponse, error) {

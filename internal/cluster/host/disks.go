@@ -255,6 +255,7 @@ func (d *disks) Found(ctx context.Context, f recovery.Founding) (recovery.Member
 		}
 	}
 	if f.Lender != nil {
+		d.releaseRoom()
 		spec.Source = filepath.Join(d.dirOf(f), borrowedDir)
 		if err := d.host.borrow(ctx, *f.Lender, spec.Source); err != nil {
 			d.discard(storedLog{home: d.promisedAt, dir: d.dirOf(f)})
@@ -278,9 +279,7 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = d.dirOf(spec.Founding), d.host.Roster().Withdrawn
 	spec.Timeouts.Drag = d.host.node.Drag() // the client may have yet to hear of it
-	for _, held := range d.all() {
-		_ = d.use(held, held.release) // there may be room without it
-	}
+	d.releaseRoom()
 	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {
 		return nil, err
@@ -316,13 +315,6 @@ func (d *disks) watch(p Process, h *home) {
 		if d.host.node.Settled() {
 			d.reserveRoom()
 		}
-	}
-}
-
-// reserveRoom keeps the running member's reserve as large as the catalog.
-func (d *disks) reserveRoom() {
-	if m := d.member(); m != nil {
-		_ = d.use(m.home, func() error { return m.home.reserve(etcd.RoomForAnother(m.dir)) }) // watch tries again
 	}
 }
 

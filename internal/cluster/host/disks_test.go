@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 )
 
 // fakeLogs has each log by its directory.
@@ -107,5 +108,19 @@ func TestADataDirectoryIsLeftOnceEverySegmentOfItsDiskDrains(t *testing.T) {
 		if got := d.rank(&home{dir: d.host.cfg.Dir}) == drainingHome; got != want {
 			t.Errorf("with segments up to %d draining, the data directory is too: %t", segment, got)
 		}
+	}
+}
+
+func TestTheReserveIsGivenUpBeforeALogIsBorrowed(t *testing.T) {
+	d, _ := disksWith(t, Config{})
+	d.promisedAt, d.host.peers = d.home(), rpctest.New(t, 2)[0].Peers
+	if err := d.home().reserve(1); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.Found(t.Context(), recovery.Founding{Lender: &recovery.Lender{}}); err == nil {
+		t.Fatal("a log was borrowed from a node that lends none")
+	}
+	if _, err := os.Stat(filepath.Join(d.home().dir, reserveFile)); err == nil {
+		t.Error("the reserve still has the room that the log needed")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 )
 
 // A recovery or a rejoin gives a member a new copy of the catalog before it drops the old.
@@ -34,3 +35,17 @@ func (h *home) reserve(size int64) error {
 }
 
 func (h *home) release() error { return os.RemoveAll(filepath.Join(h.dir, reserveFile)) }
+
+// reserveRoom keeps the running member's reserve as large as the catalog.
+func (d *disks) reserveRoom() {
+	if m := d.member(); m != nil {
+		_ = d.use(m.home, func() error { return m.home.reserve(etcd.RoomForAnother(m.dir)) }) // watch tries again
+	}
+}
+
+// releaseRoom comes before anything of a new member's is written.
+func (d *disks) releaseRoom() {
+	for _, held := range d.all() {
+		_ = d.use(held, held.release) // there may be room without it
+	}
+}

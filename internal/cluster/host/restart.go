@@ -57,7 +57,7 @@ func (h *Host) othersSuffice(ctx context.Context, view *member.View) bool {
 	return err == nil && r.Next == nil && slices.Contains(voters, h.cfg.Node) && len(others) >= recovery.Majority(len(r.Seats))
 }
 
-// Voters lists the nodes whose last rejoin is complete, but for those that say that their member lacks the log or a leader.
+// Voters lists the nodes whose last rejoin is complete, but for those that say that their member takes no part.
 func (h *Host) Voters(ctx context.Context, c recovery.Cluster) []int {
 	view := h.view.Load()
 	voters := slices.DeleteFunc(h.Roster().Nodes(), func(node int) bool { return !c.Votes(node) })

@@ -49,6 +49,8 @@ type MemberState struct {
 	Copied time.Time
 	Lag    Lag
 	HasLog bool
+	// Behind is set while it takes in no commits, and can answer no read.
+	Behind bool
 	Ended  bool
 	// Damaged is set if it ended in a way that puts its files in doubt, and Full if it ended for lack of room.
 	Damaged, Full bool

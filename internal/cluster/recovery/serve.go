@@ -59,7 +59,7 @@ type Status struct {
 	// Leaderless is how long it has known no leader.
 	Leaderless time.Duration `json:"leaderless,omitempty"`
 	Lag        Lag           `json:"lag,omitzero"`
-	// TakesPart is set if it has a leader and a log that counts.
+	// TakesPart is set if it has a leader and a log that counts, and is not stuck behind.
 	TakesPart bool `json:"takes_part,omitempty"`
 	// Startup is how long it took to make its files.
 	Startup time.Duration `json:"startup,omitempty"`
@@ -112,7 +112,7 @@ func (n *Node) status() (Status, error) {
 		}
 		if !state.Ended {
 			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
-			s.Lag, s.Startup, s.TakesPart = state.Lag, m.startup, s.HasLeader && state.HasLog
+			s.Lag, s.Startup, s.TakesPart = state.Lag, m.startup, s.HasLeader && state.HasLog && !state.Behind
 			if !s.HasLeader {
 				s.Leaderless = min(time.Since(state.Leaderless), time.Since(state.Copied))
 			}
