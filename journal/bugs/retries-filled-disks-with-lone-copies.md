@@ -30,3 +30,7 @@ but not those of an earlier try, which a commit has named. See `TestARefusedClos
 A batch or a close now lists what it writes, in place of the close's own rule. If it has sent no transaction, it withdraws those files at once. Otherwise its node, at the next tick at which the catalog answers,
 rewrites the holding so that no late transaction can succeed, and withdraws the files that the ingest does not list. That makes the batches in flight commit once more. A write that is cancelled withdraws its copies too.
 Only notes, a lost fold's pages, and the copies of a node that crashed or was out of reach still wait for the writer's end. See `TestACloseThatIsRefusedAtItsManifestLeavesNoneOfItsZeros` and the tests after it.
+
+**What it missed.** A withdrawn batch left its note, so after a restore with loss `catalog found` said that the ingest lacked its rows. A model tester showed that. The note is now withdrawn too.
+That was not enough: a note whose write was broken off still left a copy, so that write now outlasts its request. Passing over notes whose rows have no file would have hidden real losses.
+The test is `TestAWithdrawnBatchLeavesNoNoteForLostAndFoundToCount`.

@@ -24,6 +24,8 @@ const mostDrafts = 4096
 type draft struct {
 	ref         signal.Ref
 	rows, pages []replica.Piece
+	// notes list the rows, and would have lost+found count those as lost once they had gone.
+	notes []replica.Piece
 	// offered says that a transaction has named some of them, and committed that one is known to have succeeded.
 	offered, committed bool
 }
@@ -90,6 +92,9 @@ func (in *Ingester) withdrawUnlisted(ctx context.Context, d *draft) error {
 		if !slices.ContainsFunc(saved, func(other replica.Piece) bool { return sharesFile(p, other) }) {
 			unlisted = append(unlisted, p)
 		}
+	}
+	if len(unlisted) == len(d.pages)+len(d.rows) { // so no transaction has listed a note either
+		in.withdraw(ctx, d.notes)
 	}
 	in.withdraw(ctx, unlisted)
 	return nil

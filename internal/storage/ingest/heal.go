@@ -354,7 +354,7 @@ func (in *Ingester) healFiles(ctx context.Context, v *version.Version, b *saving
 			restored = true
 			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, p, b.rows(p)) })
 			if p.IsUnwritten() {
-				in.healSpare(ctx, v, p, b.rows(p))
+				in.healOlder(ctx, v, p, b.rows(p))
 			}
 		}
 		if err != nil {

@@ -61,15 +61,14 @@ func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, group
 	return s.Commit(ctx, nil, version.MarkHurt(v.Ref()))
 }
 
-// healSpare also writes a lost piece into the stripe that it had before a reseal, which may then give its other lost pieces. A failure costs only that.
-func (in *Ingester) healSpare(ctx context.Context, v *version.Version, p replica.Piece, data []byte) {
-	spare, err := in.versions.Holding(ctx, v.Spare)
-	if err != nil {
-		return
-	}
-	for old, err := range spare.During(in.versions.Opener(ctx, segment.Interactive, v.Groups), p.Box.From, p.Box.To) {
-		if err == nil && old.Stripe != nil && old.Box == p.Box && old.Sum == p.Sum {
-			_ = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, old, data) })
+// healOlder also writes a lost piece into the stripe that it had before a reseal, which may then give its other lost pieces. A failure costs only that.
+func (in *Ingester) healOlder(ctx context.Context, v *version.Version, p replica.Piece, data []byte) {
+	older, _ := in.versions.Fallbacks(ctx, &v.Record)
+	for _, held := range older {
+		for old, err := range held.During(in.versions.Opener(ctx, segment.Interactive, v.Groups), p.Box.From, p.Box.To) {
+			if err == nil && old.Stripe != nil && !old.IsUnwritten() && old.Box == p.Box && old.Sum == p.Sum {
+				_ = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, old, data) })
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
+
+// noteTimeout bounds the writing of a batch's note, which outlasts its request.
+const noteTimeout = time.Minute
 
 // state returns an ingest as this node last read it. That may be stale: a batch's transaction
 // then fails, and it is read again. Unless hopeful, it checks that the writer is still live. On
@@ -110,11 +114,13 @@ func (in *Ingester) add(ctx context.Context, v *version.Version, b *saving, key 
 		return err
 	}
 	in.versions.Enter(v.Groups, b.pieces, placement.ByHand(&v.Signal))
-	notes, err := s.NoteBatch(ctx, v, b.pieces)
+	noting, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteTimeout) // a write that is broken off may leave a copy that nobody withdraws
+	defer cancel()
+	notes, err := s.NoteBatch(noting, v, b.pieces)
 	if err != nil {
 		return err
 	}
-	b.draft.offered = true
+	b.draft.notes, b.draft.offered = append(b.draft.notes, notes...), true
 	err = s.Commit(ctx, isNew, append(version.ListNotes(notes), version.PutBatch(v.Ingest.Writer, b.Index, b.pieces), s.Renew(v.Ingest.Writer))...)
 	if b.draft.committed = err == nil; err == nil {
 		in.foldIfDue(ctx, b)

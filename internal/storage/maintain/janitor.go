@@ -199,6 +199,8 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 	//guard:mend-whole-stripes has.Partial
 	if has.Partial { // they do not list the files that they lack
 		return errUnresealed
+	} else if err == nil && has.Formers != nil { // new copies are not sealed afresh once their rows are back
+		return k.versions.FreeFormers(ctx, &v.Record)
 	}
 	return err
 }

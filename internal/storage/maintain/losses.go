@@ -13,6 +13,7 @@ import (
 
 // A lost piece must not keep a recording's other rows in stripes that have to go. So a mover lists it with files that it does
 // not write. The piece keeps its place and checksum, and its original or a stand-in restores it as before.
+// An old disk may yet bring it back, or enough of its stripe. So the new holding keeps the old, as its Former, unless that would hold up a drain.
 //
 // Invariant: no file from which any of a lost piece may yet be read is given up.
 
@@ -45,7 +46,9 @@ func (k *Keeper) leftOf(ctx context.Context, p replica.Piece) remains {
 type formerFiles struct {
 	*Keeper
 	of *version.Version
-	// kept is the owners whose files stay as a spare, and mayKeep the most that those may have of a piece that counts as lost.
+	// mayStay says that the nodes in use have room for their stripes.
+	mayStay bool
+	// kept is the owners whose files stay, and mayKeep the most that those may have of a piece that counts as lost.
 	kept    owners
 	mayKeep remains
 	// lost is the pieces that lack has agreed to.
@@ -65,8 +68,19 @@ func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *ver
 	if has.Partial { // its other rows can't wait for a node that may never return
 		files.mayKeep = strandedLeft
 	}
-	for _, spare := range []version.HoldingID{w.SpareFor(&old.Record), cmp.Or(base, &version.Record{}).Spare} {
-		for held, err := range m.versions.Chain(ctx, spare) {
+	base = cmp.Or(base, &version.Record{})
+	under, err := m.versions.StripesOf(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	kept := append(under.Formers, w.SpareFor(&old.Record), base.Spare)
+	// An open append that only takes another base gets no holding that could keep them.
+	files.mayStay = !has.Cramped(m.versions.RoomForStripes()) && (!old.Open || base.Samples < old.Ingest.Base)
+	if files.mayStay && !w.Code.IsCopies() { // only a sealed piece names its older files, for reads of what is left
+		kept = append(append(kept, has.Formers...), old.Holding)
+	}
+	for _, id := range kept {
+		for held, err := range m.versions.Chain(ctx, id) {
 			if err != nil {
 				return nil, err
 			}
@@ -86,13 +100,12 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 		return false
 	}
 	lists := []iter.Seq2[replica.Piece, error]{f.of.All().During(f.versions.Opener(ctx, segment.Background, groups), p.Box.From, p.Box.To)}
-	//guard:loss-spare f.of.HasSpare()
-	if f.of.HasSpare() {
-		spare, err := f.versions.Holding(ctx, f.of.Spare)
-		if err != nil {
-			return false
-		}
-		lists = append(lists, spare.During(f.openOrSkip(ctx, segment.Background, groups), p.Box.From, p.Box.To)) // after a restore, it may have been freed
+	older, err := f.versions.Fallbacks(ctx, &f.of.Record)
+	if err != nil {
+		return false
+	}
+	for _, held := range older {
+		lists = append(lists, held.During(f.openOrSkip(ctx, segment.Background, groups), p.Box.From, p.Box.To)) // after a restore, it may have been freed
 	}
 	isRows := false // and not a page or parity
 	for _, pieces := range lists {
@@ -118,6 +131,12 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 		f.lost[p.Copies[0].File.First()] = p
 	}
 	return isRows
+}
+
+// mustStay reports whether the new holding is to keep the files, since it goes without some of their rows.
+func (f *formerFiles) mustStay() bool {
+	//guard:loss-keeps-former f.mayStay
+	return f != nil && f.mayStay && len(f.lost) > 0
 }
 
 // stillLack returns ErrRaced if any of the lost pieces may have come back.
@@ -161,7 +180,7 @@ func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost repl
 // Any other spare of such a version stays, for the sake of an old disk that may be put back.
 func (k *Keeper) freeCrampedSpare(ctx context.Context, v *version.Version) error {
 	spare, err := k.versions.StripesUnder(ctx, v.Spare)
-	if err != nil || !k.versions.RoomForStripes().Cramps(spare.Code) {
+	if err != nil || !spare.Cramped(k.versions.RoomForStripes()) {
 		return err
 	}
 	former := &formerFiles{Keeper: k, of: v}

@@ -126,6 +126,7 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		if err := m.move(ctx, w, old, from, moving.Totals()); err != nil {
 			return err
 		}
+		w.KeepsFormer = m.former.mustStay()
 		return w.Rebase(ctx, old, parent, m.eventOf(ctx, w, next))
 	}
 	if err := m.move(ctx, w, old, from, old.Root.Totals); err != nil {
@@ -138,6 +139,7 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	if m.keepsOldNames {
 		w.OldNames, held.OldNames = held.OldNames, ""
 	}
+	w.KeepsFormer = m.former.mustStay()
 	return w.Replace(ctx, old, held, next, m.eventOf(ctx, w, next))
 }
 

@@ -143,7 +143,7 @@ func (k *Keeper) remainsOf(ctx context.Context, sig api.Signal, listed replica.P
 		return p, err
 	}
 	roster := k.files.Roster()
-	p, everywhere := groups.Anywhere(listed), groups.Everywhere(roster, listed)
+	p, everywhere, spare := groups.Anywhere(listed), groups.Everywhere(roster, listed), replica.Blob(listed.Size)
 	if len(listed.Spare) > 0 { // whichever version's spare that is
 		kept, err := k.versions.Holdings(ctx, []version.HoldingID{{Owner: listed.Spare[0].File.Owner}})
 		if err != nil {
@@ -151,12 +151,19 @@ func (k *Keeper) remainsOf(ctx context.Context, sig api.Signal, listed replica.P
 		}
 		//guard:salvage-awaits-spare len(kept) > 0
 		if len(kept) > 0 {
-			everywhere.Copies = append(everywhere.Copies, roster.SparePlaces(listed)...)
+			spare.Copies = roster.SparePlaces(listed)
 		}
 	}
 	found, err := k.conditionsOf(ctx, []replica.Piece{everywhere})
 	if err != nil {
 		return p, err
+	}
+	traces, err := k.files.Survey(ctx, []replica.Piece{spare}, replica.ByTrace, replica.EveryNode) // a damaged one may have some pages
+	if err != nil {
+		return p, err
+	}
+	for i, c := range spare.Copies {
+		everywhere.Copies, found[c] = append(everywhere.Copies, c), traces[0][i]
 	}
 	for _, c := range placesOf(everywhere) {
 		switch condition := found[c]; {

@@ -109,7 +109,7 @@ func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int
 			return err
 		}
 		code, err := choose(v, has)
-		if err != nil || code == has.Code && code == v.Code() && !has.Partial {
+		if err != nil || code == has.Code && code == v.Code() && !has.MustGo(k.versions.RoomForStripes()) {
 			return err
 		}
 		if release == nil {
@@ -188,7 +188,7 @@ func (k *Keeper) sealedParent(ctx context.Context, v *version.Version, code plac
 		return nil, err
 	}
 	has, err := k.versions.StripesUnder(ctx, held.ID)
-	if err == nil && !has.Partial {
+	if err == nil && !has.MustGo(k.versions.RoomForStripes()) {
 		base = &version.Record{Holding: held.ID}
 		base.Samples = held.Totals().To
 	}

@@ -24,7 +24,7 @@ type standIns struct {
 	forms []*source          // those in lost+found, likewise
 }
 
-// readTrees finds the holdings of the version's name that no other of them continues.
+// readTrees finds the holdings of the version's name that no other of them continues, and those that it keeps for lost rows.
 func (s *standIns) readTrees(ctx context.Context) error {
 	var ids []version.HoldingID
 	for r, err := range s.versions.Records(ctx, s.of.Name) {
@@ -44,8 +44,14 @@ func (s *standIns) readTrees(ctx context.Context) error {
 	for _, held := range maps.Clone(all) {
 		delete(all, held.Parent)
 	}
-	s.trees = slices.Collect(maps.Values(all))
-	return nil
+	older, err := s.versions.Fallbacks(ctx, &s.of.Record)
+	for _, held := range older {
+		all[held.ID] = held
+	}
+	if err == nil {
+		s.trees = slices.Collect(maps.Values(all))
+	}
+	return err
 }
 
 // find returns a stand-in for a piece that can be read, or nil. The error is errs.Conflict if there is none, but one may come back.

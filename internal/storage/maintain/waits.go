@@ -79,7 +79,7 @@ func (k *Keeper) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) 
 		if err != nil {
 			break
 		}
-		if _, has, err := k.loadStripes(ctx, ref); err == nil && k.versions.RoomForStripes().Cramps(has.Code) {
+		if _, has, err := k.loadStripes(ctx, ref); err == nil && has.Cramped(k.versions.RoomForStripes()) {
 			return ref, true
 		}
 	}

@@ -314,7 +314,7 @@ func (snap *Snapshot) search(ctx context.Context, want func(manifest.Totals) boo
 				}
 				next, held = p.Box.From, append(held, snap.locate(at, p))
 				if last := &held[len(held)-1]; spared && snap.store.Files.NeedsSpare(last) {
-					spare := snap.store.Files.FindSpare(ctx, last)
+					spare := snap.store.Files.FindSpare(ctx, last, replica.ByName)
 					last.Copies, spared = slices.Concat(last.Copies, spare), len(spare) > 0
 				}
 			}

@@ -33,11 +33,11 @@ func (s *Store) getSolved(ctx context.Context, r getRequest, w io.Writer) error 
 		d := decoding{s, r.Class, st, r.Solved.Role, room[window:], make([]error, len(st.Members))}
 		for from := r.From; from < r.To; from += window {
 			made := room[:min(window, r.To-from)]
-			shards, err := d.gather(ctx, from, len(made), r.Without)
-			if err != nil {
-				return err
+			err := d.solve(ctx, from, made, r.Without)
+			if err != nil && len(made) > segment.PageSize && slices.ContainsFunc(d.failures, isBad) {
+				err = d.solvePages(ctx, from, made, r.Without)
 			}
-			if err := st.Solve(made, d.role, shards); err != nil {
+			if err != nil {
 				return err
 			}
 			if _, err := w.Write(made); err != nil {
@@ -46,6 +46,30 @@ func (s *Store) getSolved(ctx context.Context, r getRequest, w io.Writer) error 
 		}
 		return nil
 	})
+}
+
+func isBad(failure error) bool { return errors.Is(failure, ErrEveryCopyBad) }
+
+// solve makes the member's bytes from an offset on.
+func (d *decoding) solve(ctx context.Context, from int64, made []byte, without []int) error {
+	shards, err := d.gather(ctx, from, len(made), without)
+	if err != nil {
+		return err
+	}
+	return d.stripe.Solve(made, d.role, shards)
+}
+
+// solvePages is solve for a stripe with too many damaged members, whose bad pages may differ. The member's own file is the last resort for each.
+func (d *decoding) solvePages(ctx context.Context, from int64, made []byte, without []int) error {
+	for page := range slices.Chunk(made, segment.PageSize) {
+		if err := d.solve(ctx, from, page, without); err != nil {
+			if _, unread := d.fetchShard(ctx, d.class, d.stripe, d.role, from, page, detour{}); unread != nil {
+				return err
+			}
+		}
+		from += segment.PageSize
+	}
+	return nil
 }
 
 // sources queues the roles to read, the most promising first. Those that are far seem to be out of reach.
@@ -119,7 +143,7 @@ func (d *decoding) tooFew(read int) error {
 		if m := d.stripe.Members[role]; err != nil {
 			out = append(out, fmt.Sprintf("segment %d on node %d", m.Segment, m.Node))
 		}
-		if errors.Is(err, ErrEveryCopyBad) {
+		if isBad(err) {
 			bad++
 		}
 	}

@@ -32,10 +32,10 @@ func (s *Store) NeedsSpare(p *Piece) bool {
 }
 
 // FindSpare asks every node for a piece's spare copies.
-func (s *Store) FindSpare(ctx context.Context, p *Piece) (copies []Copy) {
+func (s *Store) FindSpare(ctx context.Context, p *Piece, d Depth) (copies []Copy) {
 	sought := Blob(p.Size)
 	sought.Copies = slices.DeleteFunc(s.Roster().SparePlaces(*p), func(c Copy) bool { return !s.Serves(c) || slices.Contains(p.Copies, c) })
-	found, err := s.Survey(ctx, []Piece{sought}, ByName, EveryNode)
+	found, err := s.Survey(ctx, []Piece{sought}, d, EveryNode)
 	for i, c := range sought.Copies {
 		if err == nil && found[0][i].Readable() {
 			copies = append(copies, c)
@@ -46,7 +46,7 @@ func (s *Store) FindSpare(ctx context.Context, p *Piece) (copies []Copy) {
 
 // fetchSpare is the last resort of a read. It reports whether it could fill parts from a piece's spare.
 func (s *Store) fetchSpare(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) bool {
-	copies := s.FindSpare(ctx, p)
+	copies := s.FindSpare(ctx, p, ByTrace) // a damaged one may have the pages that are wanted
 	if len(copies) == 0 {
 		return false
 	}

@@ -215,6 +215,9 @@ func (c *cluster) expectConsistent() {
 		if h.Parent != (version.HoldingID{}) {
 			refs[h.Parent]++
 		}
+		if h.Former != (version.HoldingID{}) {
+			refs[h.Former]++
+		}
 	}
 	if !maps.Equal(counted, refs) {
 		c.t.Fatalf("the holdings count the references %v, but have %v", counted, refs)

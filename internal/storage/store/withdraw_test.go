@@ -192,3 +192,21 @@ func TestALateCommitOfABatchEitherKeepsItsFilesOrFails(t *testing.T) {
 		})
 	}
 }
+
+func TestAWithdrawnBatchLeavesNoNoteForLostAndFoundToCount(t *testing.T) {
+	c, src, in := withHole(t)
+	files := func() (n int) {
+		for _, disk := range c.disks {
+			names, _ := disk.List()
+			n += len(names)
+		}
+		return n
+	}
+	src.gaps = []signal.Gap{{Streams: 1, From: in.BatchSamples, To: in.BatchSamples + 8}} // so that it needs a note
+	before := files()
+	c.giveUpAtCommit(c.putting(src, in, 1))
+	c.must(errors.Join(errIf(files() < before+2*replica.Copies), c.stores[0].WithdrawDrafts(c.ctx)))
+	if left := files() - before; left > 0 {
+		t.Errorf("%d files are left", left)
+	}
+}

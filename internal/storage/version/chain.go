@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -102,6 +103,10 @@ type Stripes struct {
 	Partial bool
 	// Unproven is the holdings above the newest that is Proven, the newest first, unless none of them has stripes.
 	Unproven []*Holding
+	// Formers is the holdings that those keep for their lost rows, with any that these keep in turn.
+	Formers []HoldingID
+
+	formerCodes []placement.Code
 }
 
 // mayHaveParent spares most versions a look at their holdings.
@@ -118,11 +123,25 @@ func (s *Store) StripesOf(ctx context.Context, r *Record) (Stripes, error) {
 }
 
 // StripesUnder returns those of a holding's chain.
-func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (all Stripes, _ error) {
-	var passed []*Holding
+func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (Stripes, error) {
+	all, passed, err := s.stripesIn(ctx, id)
+	for seen := map[HoldingID]bool{{}: true}; len(passed) > 0 && err == nil; passed = passed[1:] {
+		if id := passed[0].Former; !seen[id] {
+			var under Stripes
+			var more []*Holding
+			under, more, err = s.stripesIn(ctx, id)
+			seen[id], passed = true, append(slices.Clip(passed), more...)
+			all.Formers, all.formerCodes = append(all.Formers, id), append(all.formerCodes, under.Code)
+		}
+	}
+	return all, err
+}
+
+// stripesIn is StripesUnder without the formers. It also returns the holdings above the newest that is Proven.
+func (s *Store) stripesIn(ctx context.Context, id HoldingID) (all Stripes, passed []*Holding, _ error) {
 	for held, err := range s.Chain(ctx, id) {
 		if err != nil {
-			return all, err
+			return all, nil, err
 		}
 		if all.Code = held.Code; held.Proof == Proven {
 			break
@@ -131,7 +150,7 @@ func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (all Stripes, _ 
 			all.Unproven, all.Partial = passed, all.Partial || held.Proof == Partial
 		}
 	}
-	return all, nil
+	return all, passed, nil
 }
 
 // CodeAfter returns that of the stripes which have any of a version's rows from some sample on.
@@ -150,7 +169,12 @@ func (s *Store) CodeAfter(ctx context.Context, r *Record, from int64) (placement
 }
 
 // MustGo reports whether the stripes have to be replaced, whether or not anybody has asked.
-func (st Stripes) MustGo(room placement.Room) bool { return st.Partial || room.Cramps(st.Code) }
+func (st Stripes) MustGo(room placement.Room) bool { return st.Partial || st.Cramped(room) }
+
+// Cramped reports whether the nodes in use have no room for them, or for those of their Formers.
+func (st Stripes) Cramped(room placement.Room) bool {
+	return room.Cramps(st.Code) || slices.ContainsFunc(st.formerCodes, room.Cramps)
+}
 
 // NamesWithUnprovenStripes walks all the holdings, and returns the names of those whose stripes are not Proven.
 func (s *Store) NamesWithUnprovenStripes(ctx context.Context) (map[string]bool, error) {

@@ -37,6 +37,8 @@ type Holding struct {
 	Refs int `json:"refs"`
 	// Parent is the holding of the version that an append continues, or of what a job's results have in common.
 	Parent HoldingID `json:"parent,omitzero"`
+	// Former is the holding that it replaced, if it lists rows as lost. Its files may yet give those: see losses.go.
+	Former HoldingID `json:"former,omitzero"`
 	// CutAt is set in a spare that has given up its parent. Its tree still lists the samples before that, but their files have gone.
 	CutAt int64 `json:"cut_at,omitempty"`
 	// OnSegments is the version's, for the repair of its groups.
@@ -161,6 +163,12 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		//guard:free-unused h.Refs > 0
 		if err != nil || h.Refs > 0 {
 			return err
+		}
+		if h.Former != (HoldingID{}) {
+			if err := s.freeFormer(ctx, h); err != nil {
+				return err
+			}
+			continue
 		}
 		conds, ops, err := s.noteFreed(ctx, id.Owner)
 		if err != nil {

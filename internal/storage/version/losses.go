@@ -33,6 +33,51 @@ func (w *Mover) Lost(p replica.Piece, homes []replica.Site) replica.Piece {
 // IsLost reports whether a piece is one from Lost.
 func (w *Mover) IsLost(p replica.Piece) bool { return w.lost[p.Copies[0].File] }
 
+// Fallbacks returns the older holdings that a version keeps for its rows: its spare, and the Formers of both.
+func (s *Store) Fallbacks(ctx context.Context, r *Record) (all []*Holding, _ error) {
+	has, err := s.StripesOf(ctx, r)
+	ids := has.Formers
+	//guard:loss-spare r.HasSpare()
+	if err == nil && r.HasSpare() {
+		has, err = s.StripesUnder(ctx, r.Spare)
+		ids = slices.Concat([]HoldingID{r.Spare}, ids, has.Formers)
+	}
+	for _, id := range ids {
+		if err == nil && !slices.ContainsFunc(all, func(h *Holding) bool { return h.ID == id }) {
+			var held *Holding
+			held, err = s.Holding(ctx, id)
+			all = append(all, held)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// FreeFormers has the holdings of a version's chain give up their Formers. The caller must have seen that it lacks no file.
+func (s *Store) FreeFormers(ctx context.Context, r *Record) error {
+	for held, err := range s.Chain(ctx, r.Holding) {
+		if err == nil && held.Former != (HoldingID{}) {
+			err = s.freeFormer(ctx, held)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) freeFormer(ctx context.Context, h *Holding) error {
+	former, err := s.Holding(ctx, h.Former)
+	if err != nil {
+		return err
+	}
+	h.Former = HoldingID{}
+	//guard:former-holdings []catalog.Cond{h.Same, former.Same}
+	return s.Commit(ctx, []catalog.Cond{h.Same, former.Same}, append(former.Release(), h.Put())...)
+}
+
 // NoteRestored is for whoever has just written a lost piece of a version again. Any move that has taken the piece for lost
 // then loses its race. It returns ErrRaced if such a move may have committed already.
 func (s *Store) NoteRestored(ctx context.Context, v *Version) error {

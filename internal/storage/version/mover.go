@@ -40,6 +40,8 @@ type Mover struct {
 	SpareHasGone bool
 	// TakesUp says that the files which it replaces are lost, at least in part. What is left of them is a spare only until the proof.
 	TakesUp bool
+	// KeepsFormer says that its holding is to keep the one that it replaces, as its Former.
+	KeepsFormer bool
 	// Short says that some of its stripes were taken up without all their files. They are committed as hurt.
 	Short bool
 	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
@@ -52,6 +54,7 @@ type Mover struct {
 	sameRows bool
 	seal     *api.Seal
 	spare    HoldingID
+	former   HoldingID
 	// handedOn is set once a commit has deleted its live key, or given that to an ingest.
 	handedOn   bool
 	registered int64                 // the revision of its live key
@@ -267,7 +270,7 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	}
 	ops = append(ops, w.store.AskSeal(v)...)
 	held := v.NewHolding()
-	held.OldNames = w.OldNames
+	held.OldNames, held.Former = w.OldNames, w.former
 	if w.base != nil {
 		held.Parent = w.base.ID
 	}

@@ -38,6 +38,9 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 		if w.base != nil {
 			next.Parent = w.base.ID
 		}
+		if w.KeepsFormer {
+			next.Former = parent.ID
+		}
 		ops = append(append(ops, next.Put()), w.ending(open.Ref())...)
 	}
 	page := &manifest.Page{Children: next.Tree}
@@ -56,7 +59,7 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 	}
 	for range rebaseTries {
 		var change part
-		if change, err = w.store.reparent(ctx, open, parent.ID, next); err == nil {
+		if change, err = w.store.reparent(ctx, open, parent.ID, next, next != w.base && next.Former == parent.ID || next.Parent == parent.ID); err == nil {
 			//guard:rebase-append change.conds
 			err = w.Commit(ctx, page, slices.Concat(conds, change.conds), slices.Concat(ops, shared, change.ops)...)
 		}
@@ -68,7 +71,8 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 }
 
 // reparent writes the pages and the note that an open append needs to continue another holding, as it is now, and returns the transaction that has it do so.
-func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to *Holding) (change part, _ error) {
+// handsOn says that the new holding takes over its reference to the old.
+func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to *Holding, handsOn bool) (change part, _ error) {
 	v, err := s.LoadKept(ctx, open.Ref())
 	if err != nil || !v.Open || v.Held.Parent != from {
 		return change, cmp.Or(err, ErrRaced)
@@ -94,7 +98,7 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 		next.OnlyMoved()
 		next.OnlyRebased()
 		change.add(nil, next.Put())
-	} else if to.Parent != from {
+	} else if !handsOn {
 		change.add([]catalog.Cond{parent.Same}, parent.Release()...)
 	}
 	if v.IsNoted() {

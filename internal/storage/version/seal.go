@@ -144,6 +144,9 @@ func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *
 	if !w.Code.IsCopies() {
 		w.chooseSpare(&old.Record)
 	}
+	if w.KeepsFormer {
+		w.former, held.Refs = held.ID, held.Refs+1
+	}
 	if w.spare == held.ID {
 		ops = append(ops, held.Put())
 	} else {
