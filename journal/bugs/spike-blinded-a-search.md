@@ -5,5 +5,5 @@
 - **Cause.** A cell with a millionth of a neighbour's mean was taken for rounding.
 - **Fix.** A [flooded](brightest-burst-was-not-listed.md) cell silences no other. That still lost a burst 50 ms from the spike, so up to eight values that dwarf their neighbours now count as dropouts.
 - **Cost.** One more pass over floats.
-- **Left.** One under a `--band` within a channel can still hide bursts in its own cell. [Longer runs](five-wild-samples-misled-a-search.md) needed another rule.
+- **Left.** One still rang [through filters](wild-samples-rang-through-filters.md). [Longer runs](five-wild-samples-misled-a-search.md) needed another rule.
 - **Tests.** `TestWildSamplesHideNoBurst`.

@@ -31,6 +31,12 @@ func (r *Recipe) FindsDropouts() bool {
 	return r.FeedsSearch() && r.Args.Definition >= strictDefinition && stored.Coding.Bits != 2
 }
 
+// SilencesDropouts reports whether they are zeros before any filter, through which a wild float would ring.
+func (r *Recipe) SilencesDropouts() bool {
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	return r.FindsDropouts() && stored.Coding.Bits == 32
+}
+
 // Narrows reports whether the Input is a part of one stored channel's band.
 func (r *Recipe) Narrows() bool { return r.View != nil && r.View.Narrowing != nil }
 

@@ -30,17 +30,37 @@ func (j *job) findDropouts(ctx context.Context) error {
 	return err
 }
 
+// silenced returns the stored samples that are read as zeros, since they lie behind a stream's dropouts.
+func (j *job) silenced(stream int) (all []stretch) {
+	r := j.recipe
+	if !r.SilencesDropouts() {
+		return nil
+	}
+	cells, channel := int(r.Cells()), stream/r.Input.NPol
+	for _, g := range slices.Concat(within(j.dropoutsIn, channel*cells, (channel+1)*cells)...) {
+		s := recipe.Range[int64]{From: g.From, To: g.To}
+		if r.Narrows() {
+			s = r.View.Widened(s)
+		} else if r.View != nil {
+			s.From, s.To = s.From+r.View.First, s.To+r.View.First
+		}
+		all = append(all, stretch{s.From, s.To})
+	}
+	return union(all)
+}
+
 // dropouts returns those of one cell.
 func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []signal.Gap, _ error) {
 	r, npol, skipped := j.recipe, j.recipe.Input.NPol, 0
 	box := signal.Box{Stream: channel * npol, Streams: npol}
 	box.From, box.To = r.Cell(cell)
 	whole := recipe.Range[int64]{From: box.From, To: box.To}
+	var first int64 // the stored sample that is number 0 in whole
 	if r.View != nil {
-		skipped = r.View.Stream
+		skipped, first = r.View.Stream, r.View.First
 	}
 	if r.Narrows() {
-		whole = r.View.Widened(whole)
+		whole, first = r.View.Widened(whole), 0
 	}
 	var lost []stretch
 	pols := make([][]stretch, npol)
@@ -48,7 +68,7 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 	for pol := range npol {
 		for from := whole.From; from < whole.To; from += recipe.DropoutPart {
 			samples := make([]complex128, min(recipe.DropoutPart, whole.To-from))
-			if err := j.storedSource(skipped+box.Stream+pol)(ctx, from, samples); err != nil {
+			if err := j.storedSource(skipped+box.Stream+pol)(ctx, first+from, samples); err != nil {
 				return nil, err
 			}
 			zeros, wild := lostSamples(samples, stored.Coding, from)

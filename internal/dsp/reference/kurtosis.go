@@ -39,7 +39,7 @@ func (j *job) readCell(ctx context.Context, channel int, cell stretch, gaps []lo
 	all, release := j.buffer(length * int64(len(gaps)))
 	for pol := range gaps {
 		stream, p := channel*len(gaps)+pol, &tested{x: all[int64(pol)*length:][:length], swept: j.sweptIn(channel, cell, gaps[pol].swept)}
-		if err := j.viewSource(stream)(ctx, cell.from, p.x); err != nil {
+		if err := j.viewSource(stream, nil)(ctx, cell.from, p.x); err != nil {
 			return nil, release, err
 		}
 		if p.level, err = j.channelLevel(ctx, streamBox(stream, cell.from, p.x)); err != nil {

@@ -12,7 +12,7 @@ import (
 type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
 
 func (j *job) inputSource(stream int) source {
-	samples, onlyBlanks := j.viewSource(stream), j.recipe.DropsFrames() && j.recipe.ZeroesBlanks()
+	samples, onlyBlanks := j.viewSource(stream, j.silenced(stream)), j.recipe.DropsFrames() && j.recipe.ZeroesBlanks()
 	if onlyBlanks {
 		samples = j.cleaned(samples, stream)
 	}

@@ -7,13 +7,20 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// viewSource returns one stream of the recipe's input, which may be a view of the stored signal.
-func (j *job) viewSource(stream int) source {
+// viewSource returns one stream of the recipe's input, which may be a view of the stored signal. Some stored samples are read as zeros.
+func (j *job) viewSource(stream int, silenced []stretch) source {
 	v, stored, first := j.recipe.View, j.recipe.Input, int64(0)
 	if v != nil {
 		stream, stored, first = stream+v.Stream, v.Stored, v.First
 	}
-	samples := j.storedSource(stream)
+	whole := j.storedSource(stream)
+	samples := func(ctx context.Context, from int64, dst []complex128) error {
+		err := whole(ctx, from, dst)
+		for _, s := range touching(silenced, from, from+int64(len(dst))) {
+			s.clear(dst, from)
+		}
+		return err
+	}
 	if v != nil && v.Narrowing != nil {
 		if v.Narrowing.FollowsPower {
 			samples = followingPower(samples, stored)

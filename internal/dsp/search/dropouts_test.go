@@ -10,6 +10,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/search"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
@@ -93,6 +94,36 @@ func TestDropoutsNeitherAddAPulseNorHideOne(t *testing.T) {
 			table := r.run(t, job, usualShape).Results[0]
 			r.expect(t, table, bright)
 			check(t, r.verify(t, job, table))
+		})
+	}
+}
+
+func TestASearchOfAStretchWithDropoutsVerifies(t *testing.T) {
+	r := record(1, 2, bursts[2])
+	r.lose(0.33, 0.36)
+	r = r.floats()
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange, a.From = "48:52:1", "0.3" }))
+	table := r.run(t, job, usualShape).Results[0]
+	r.expect(t, table, bursts[2])
+	check(t, r.verify(t, job, table))
+}
+
+func TestAWildSampleDoesNotRingThroughAFilter(t *testing.T) {
+	r := record(4, 2, bursts[1]).floats()
+	for channel := range 4 { // in the burst's cell, and on either side of the end of a cell of the survey
+		signal.As[complex64](r.Data)[int64(channel)*r.Meta.Samples+1<<17-2+int64(channel)+20_000*int64(channel/3)] = 1e9
+	}
+	for name, change := range map[string]func(*recipe.Args){
+		"a stop band":     func(a *recipe.Args) { a.ZapBand, a.ZapBy, a.From = "400.1:400.11,400.6:400.61", recipe.ByFilter, "0.2" },
+		"a narrowed band": func(a *recipe.Args) { a.Band, a.Channels = "400.1:400.4", 8 },
+		"and both at once": func(a *recipe.Args) {
+			a.Band, a.Channels, a.ZapBand, a.ZapBy = "399.6:399.9", 8, "399.7:399.71", recipe.ByFilter
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange, a.Output = "70:72:2", signal.Series; change(a) }))
+			check(t, r.verify(t, job, r.run(t, job, flow.Shape{Tasks: 16, TaskMemory: 64 << 20, Seed: 2}).Results[0]))
 		})
 	}
 }

@@ -101,7 +101,10 @@ func (p program) Run(ctx context.Context, task flow.Task, outer flow.Env) (flow.
 		source = detect.FollowingPower(outer, p.view.Stored)
 	}
 	stored := func(ctx context.Context, box signal.Box, dst []byte) error {
-		return source.Read(ctx, flow.Read{Box: box}, dst)
+		if err := source.Read(ctx, flow.Read{Box: box}, dst); err != nil || p.view.Narrowing == nil {
+			return err
+		}
+		return zap.Silence(ctx, box.Moved(-p.view.Stream, 0), dst)
 	}
 	return p.Program.Run(ctx, task, env{outer, &reader{view: p.view, tables: p.tables, stored: stored, scratch: outer.Scratch}})
 }

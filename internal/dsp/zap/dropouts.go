@@ -62,6 +62,32 @@ func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell sign
 	return channels, nil
 }
 
+// Silence clears the dropouts in a box that a task has read, if its recipe SilencesDropouts. The box has the input's
+// streams, and the samples of the stored signal if the input is narrowed. The survey's own reads stay as they are.
+func Silence(ctx context.Context, box signal.Box, samples []byte) error {
+	m, inner := ctx.Value(marksKey{}).(*marks)
+	if !inner || !m.recipe.SilencesDropouts() {
+		return nil
+	}
+	r, own := m.recipe, box
+	if r.Narrows() {
+		s := r.View.Narrowed(span{From: box.From, To: box.To})
+		own.From, own.To = s.From, s.To
+	}
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	dropouts, err := m.asGaps(ctx, own, isDropout)
+	for _, g := range dropouts {
+		if r.Narrows() {
+			s := r.View.Widened(span{From: g.From, To: g.To})
+			g.From, g.To = s.From, s.To
+		}
+		if _, meets := g.Clip(box); meets {
+			g.Clear(samples, box, stored.Coding.Bytes(1))
+		}
+	}
+	return err
+}
+
 // lostToChannel returns a cell's dropouts, given each polarisation's runs of zeros and the longest that counts by itself.
 func lostToChannel(pols [][]span, cell span, longest int64) []span {
 	var valid, lone []span

@@ -49,6 +49,7 @@
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
+//     In floats, dropouts are zero before it, and before a band within a channel is taken.
 //   - In a filterbank or profile, a stop band takes the share of a channel's noise that the response removes from its
 //     window. That loss is spread evenly over the part of the channel's band that it covers, measured in noise.
 //   - If an input channel makes under 64 channels, the share of a stop band that holds no listed one is multiplied by its depth: the noise
@@ -149,9 +150,13 @@ func (p *program) surveyed(t flow.Task) (needs []flow.Need) {
 	if stage := &p.stages[t.Stage]; stage.ReadBytes == 0 || stage.StoreBytes > 0 {
 		return []flow.Need{{To: p.stages[0].Tasks}}
 	}
+	var reach int64 // of a narrowed view's transforms
+	if p.recipe.Narrows() && p.recipe.SilencesDropouts() {
+		reach = p.recipe.View.Narrowing.Out
+	}
 	for _, read := range p.Reads(t) {
 		if read.Input == 0 {
-			needs = append(needs, p.survey.during(read.Box.From, read.Box.To))
+			needs = append(needs, p.survey.during(read.Box.From-reach, read.Box.To+reach))
 		}
 	}
 	return needs

@@ -74,6 +74,7 @@ type filter struct {
 	input        signal.Meta
 	coding       signal.Coding // of what is read
 	pairs        signal.Coding // the same, as complex numbers
+	silences     bool          // dropouts, unless a narrowed view already has
 	block        int64
 	halo, length int64 // in recorded samples
 	row          func() *proof.Row
@@ -92,7 +93,7 @@ type reader struct {
 func newFilter(r *recipe.Recipe, seed uint64) *filter {
 	block, coding := r.Zap.Block, r.Input.Coding.Plain()
 	f := &filter{input: r.Input, coding: coding, pairs: coding, block: block, halo: haloBlocks * block, length: lengthBlocks * block}
-	f.pairs.Complex = true
+	f.pairs.Complex, f.silences = true, !r.Narrows()
 	f.row = sync.OnceValue(func() *proof.Row { return proof.NewRow(f.numbers(), seed) })
 	f.scale = sync.OnceValue(func() []fft.Vec {
 		var v fft.Vec
@@ -164,6 +165,11 @@ func (f *reader) read(ctx context.Context, env flow.Env, box signal.Box, notches
 	work, raw := room.Bytes[:f.workBytes()], room.Bytes[f.workBytes():]
 	if err := env.Read(ctx, flow.Read{Box: source}, raw); err != nil {
 		return err
+	}
+	if f.silences {
+		if err := Silence(ctx, source, raw); err != nil {
+			return err
+		}
 	}
 	for i := range int64(box.Streams) {
 		src, dst, done := raw[i*source.Len()*size:][:source.Len()*size], out[i*pitch:], box.From
