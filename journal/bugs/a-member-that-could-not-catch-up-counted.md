@@ -12,3 +12,8 @@
   a leader keeps its whole log for 30 s after it has sent any copy. The tester's two scripts pass without their trigger for the same reason, unless they wait that long.
 - **Tests.** `TestAMemberThatFellFarBehindCatchesUpOnADiskThatHasFilled`, `TestTheReserveIsGivenUpBeforeALogIsBorrowed` and `TestAMemberThatCannotCatchUpIsNotCountedAsACopy` each fail without their fix.
   With that wait, the first script is kept, and the third stops because `maintain` refuses. The second is kept as it is.
+
+## A reserve that was left behind
+
+The same tester once saw a member stay on its refuge, since the reserve on its own disk had not been given up while that hung. Each node now keeps giving up those of the homes that its member has left, which
+`TestAReserveThatWasLeftOnAnotherDiskIsGivenUp` shows. The script could not tell, here or in three of the tester's four runs: the member had not left its stalled disk after 65 s. Whether that is the fault tool's doing is not known.

@@ -6,3 +6,11 @@
 - **Fix.** Drivers report what they have written, and nodes what is spilled. Only the rest of each grant is reserved. A new admitter starts from each job's last checkpoint.
 - **Cost.** A driver's report can be a second or two newer than its nodes' free space, so admission can be that much too hopeful.
 - **Test.** `TestWhatARunningJobHasTakenCountsOnce`, `TestTheAdmitterLearnsWhatAJobHasWritten`.
+
+## Small jobs still waited, once the reserved room had gone
+
+- **Found by.** Another model tester, in a recorded load in which no job ended for 54 s.
+- **Cause.** A search had reserved nine tenths of the free disk for its spill, and a recording then took a seventh. What was left to reserve was below zero, so nothing fitted, though over a third of the disk stayed free.
+- **Fix.** A hundredth of the free disk is always open to jobs, unless an earlier one is waiting for disk. Having drivers report the spill still to come was not tried: it would shorten the wait, and not end it.
+- **Cost.** Small jobs can take a little of what a large one has reserved, as ingests can.
+- **Test.** `TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved`, which fails without the fix. The tester's script is kept.

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -198,13 +197,10 @@ func (h *home) read(members Members) (c contents, err error) {
 // prune clears away every log but keep. Those from before a restore are set aside, since they may hold what it lost.
 func (h *home) prune(keep string, restored uint64) error {
 	logs, err := h.logs()
-	kept := func(l storedLog) bool { return filepath.Base(l.dir) == filepath.Base(keep) } // two homes may be one, by a link
-	if !slices.ContainsFunc(logs, kept) {
-		err = errors.Join(err, h.release())
-	}
+	err = errors.Join(err, h.releaseUnlessIn(keep))
 	for _, l := range logs {
 		switch aside := filepath.Join(h.dir, asideDir); {
-		case kept(l):
+		case filepath.Base(l.dir) == filepath.Base(keep): // two homes may be one, by a link
 		case l.end.Incarnation < restored:
 			err = errors.Join(err, disk.MkdirAll(aside, 0o700), os.Rename(l.dir, filepath.Join(aside, filepath.Base(l.dir))))
 		default:

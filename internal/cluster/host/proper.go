@@ -78,10 +78,11 @@ func (d *disks) tendHomes(ctx context.Context) {
 		if len(d.all()) == 1 {
 			continue
 		}
-		d.chooseHome()
 		for _, h := range d.all() {
 			d.markOutdated(h)
+			d.releaseStale(h)
 		}
+		d.chooseHome()
 	}
 }
 

@@ -3,6 +3,7 @@ package host_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -47,6 +48,18 @@ func TestAMemberGoesBackToADiskThatIsMountedLate(t *testing.T) {
 	}
 	c.start(0, 1)
 	c.verify()
+}
+
+func TestAReserveThatWasLeftOnAnotherDiskIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	reserves := func() []string {
+		return must(filepath.Glob(filepath.Join(c.path("disks", 0), "*", "catalog", "reserve")))
+	}
+	c.await("the member to hold its room", func() bool { return len(reserves()) == 1 })
+	own := reserves()
+	check(os.WriteFile(filepath.Join(c.catalogDir(0), "reserve"), nil, 0o600))
+	c.await("only that to be left", func() bool { return slices.Equal(reserves(), own) })
 }
 
 // The member can't be spared, so it stays on the system disk, which is then lost.

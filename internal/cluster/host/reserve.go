@@ -49,3 +49,18 @@ func (d *disks) releaseRoom() {
 		_ = d.use(held, held.release) // there may be room without it
 	}
 }
+
+// releaseStale gives up the reserve of a home that the member has left, which may have hung at the time.
+func (d *disks) releaseStale(h *home) {
+	if m := d.member(); m != nil {
+		_ = d.use(h, func() error { return h.releaseUnlessIn(m.dir) }) // it is tried again
+	}
+}
+
+// releaseUnlessIn keeps the reserve if the home has some log. Two homes may be one, by a link.
+func (h *home) releaseUnlessIn(log string) error {
+	if _, err := os.Stat(filepath.Join(h.dir, filepath.Base(log))); log != "" && err == nil {
+		return nil
+	}
+	return h.release()
+}

@@ -120,8 +120,7 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			break
 		}
 		grant, _ := v.cheapest()
-		v.unwritten += awaitedDisk
-		if v.running > 0 && !v.hasRoom(grant) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return awaited[id] }) {
+		if v.running > 0 && !v.hasRoom(grant, awaitedDisk) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return awaited[id] }) {
 			heldUp[job.User], awaitedDisk = true, awaitedDisk+grant.Disk
 			for _, id := range grant.Nodes {
 				awaited[id] = true

@@ -67,6 +67,16 @@ func TestWhatARunningJobHasTakenCountsOnce(t *testing.T) {
 	}
 }
 
+func TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved(t *testing.T) {
+	large := needing("large", 2, 950, 900)
+	Start([]*Job{large}, withDisks(500, 0))
+	for disk, want := range map[int64]int{8: 1, 9: 0} {
+		if started := Start([]*Job{large, needing("small", 2, disk, 0)}, withDisks(400, 0)); len(started) != want {
+			t.Errorf("%d jobs of %d bytes start with 800 free", len(started), disk)
+		}
+	}
+}
+
 func TestAJobWaitsForTheRoomOfAnothersSpill(t *testing.T) {
 	if err := CheckDisk(needing("small", 2, 100, 0).Alternatives, withDisks(0, 500)); err != nil {
 		t.Error(err)

@@ -287,8 +287,10 @@ func (v *view) hasTime() bool {
 	return slices.ContainsFunc(v.holders, soon) || slices.ContainsFunc(v.others, soon)
 }
 
-// hasRoom reports whether a grant's disk is free, and its memory on all its nodes.
-func (v *view) hasRoom(g *Grant) bool {
-	free := v.cluster.Disk - v.unwritten - max(0, v.spill-v.cluster.Spilled)
-	return g.Disk <= free && !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
+// hasRoom reports whether a grant's disk is free, beside some that is awaited, and its memory on all its nodes.
+// Ingests and losses may take what running jobs have reserved. A sliver of the disk is for small jobs even then.
+func (v *view) hasRoom(g *Grant, awaited int64) bool {
+	const sliver = 100
+	free := max(v.cluster.Disk-v.unwritten-max(0, v.spill-v.cluster.Spilled), v.cluster.Disk/sliver)
+	return g.Disk+awaited <= free && !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
 }

@@ -61,10 +61,10 @@ func (r *run) watchCopies() error {
 func (r *run) forget(isLost func(replica.Copy) bool) error {
 	for _, task := range r.reports.lose(isLost) {
 		if maker := r.schedule.Holder(task); maker != schedule.Nobody && !r.reachable(maker) {
-			r.rest(maker) // one that has only lost the catalog would take the task again, and keep its rows again
+			r.rest(maker, longestPause) // one that has only lost the catalog would take the task again, and keep its rows again
 		}
 		r.schedule.Redo(task)
-		if r.failures[task]++; r.failures[task] >= maxFailures {
+		if r.losses[task]++; r.losses[task] >= maxFailures {
 			return errs.Unavailable.Errorf("the rows of task %d of stage %s keep being lost", task.Index, r.stages[task.Stage].Name)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -92,4 +93,49 @@ func TestANodeThatLackedRoomGetsTasksAgain(t *testing.T) {
 		t.Fatalf("the last stage has only %d tasks", tasks)
 	}
 	c.verify(0, c.wait(0, job.ID))
+}
+
+// The others are still at their first tasks when node 0 refuses the same one for the third time.
+func TestOneNodeThatKeepsLackingRoomStopsNoOthersTasks(t *testing.T) {
+	t.Parallel()
+	c := newClusterOfOneCore(t, 3)
+	var mu sync.Mutex
+	refusals, tries := map[flow.Task]int{}, map[int64]bool{}
+	var job api.Job
+	submitted, thrice := make(chan struct{}), make(chan struct{})
+	release := sync.OnceFunc(func() { close(thrice) })
+	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		order := orderIn(r)
+		if <-submitted; order.Task.Stage < len(job.Stages)-1 {
+			next.ServeHTTP(w, r)
+			return
+		}
+		mu.Lock()
+		tries[order.Version/versionsPerTry] = true
+		if node == 0 {
+			if refusals[order.Task]++; refusals[order.Task] == maxFailures {
+				defer release()
+			}
+		}
+		mu.Unlock()
+		if node == 0 {
+			refuseForRoom(w)
+			return
+		}
+		select {
+		case <-thrice:
+		case <-r.Context().Done():
+		}
+		next.ServeHTTP(w, r)
+	})
+	request := c.request()
+	request.Method, request.DMs = method.Subbands, []float64{1}
+	job = c.submit(request)
+	close(submitted)
+	c.verify(0, c.wait(0, job.ID))
+	mu.Lock()
+	defer mu.Unlock()
+	if len(tries) != 1 {
+		t.Errorf("the run was begun %d times", len(tries))
+	}
 }
