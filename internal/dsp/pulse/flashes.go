@@ -23,6 +23,8 @@ const (
 	blindingDeviations, blindingLinks, blindingLengths = 24, 7, 8
 	// A flash is no part of an impulse if it is crossingLengths times as long as those.
 	crossingLengths = 3
+	// Flashes are sharp if they last under sharpShare of an impulse's spread, with any neighbours that are within holeShare of that.
+	sharpShare, holeShare = 0.5, 0.125
 	// A flash of loneDeviations with none near it in the next strips is an impulse too, if a strip has loneChannels.
 	loneDeviations, loneChannels = 12, 4
 )
@@ -31,6 +33,7 @@ const (
 type flash struct {
 	from, to   int
 	deviations float64
+	sharp      bool // too brief for an impulse, which the coherent DM would have spread
 }
 
 func dimmer(a, b flash) int { return cmp.Compare(a.deviations, b.deviations) }
@@ -47,12 +50,34 @@ func (s strip) flashes() (all []flash) {
 		}
 		if t > from {
 			if deviations := sum / s.noise / math.Sqrt(float64(t-from)); deviations > flashDeviations {
-				all = append(all, flash{from, t, deviations})
+				all = append(all, flash{from: from, to: t, deviations: deviations})
 			}
 		}
 		from, sum = t+1, 0
 	}
 	return all
+}
+
+// noteSharp is given a strip's flashes, and the samples over which an impulse is spread there. A faint one may be in pieces.
+func noteSharp(flashes []flash, spread float64) {
+	for len(flashes) > 0 {
+		n := 1
+		for n < len(flashes) && float64(flashes[n].from-flashes[n-1].to) < holeShare*spread {
+			n++
+		}
+		for i := range n {
+			flashes[i].sharp = float64(flashes[n-1].to-flashes[0].from) < sharpShare*spread
+		}
+		flashes = flashes[n:]
+	}
+}
+
+// spread returns the sweep across one of a strip's channels, at a DM.
+func spread(s *recipe.PulseSearch, strip int, dm float64) float64 {
+	if c := min(middleOf(s, strip), len(s.Delays)-2); c >= 0 {
+		return dm * (s.Delays[c+1] - s.Delays[c])
+	}
+	return dm * (s.BottomDelay - s.TopDelay)
 }
 
 // meeting returns those of a strip's flashes that meet the points [from, to).
@@ -126,7 +151,7 @@ func (c chain) blinds() bool {
 // judgeFlash says whether a flash of one strip is an impulse, and whether it may be one, since its chain is too short to tell.
 func judgeFlash(s *recipe.PulseSearch, flashes [][]flash, strip int, c chain) (impulse, doubtful bool) {
 	own, channels := c.flashes[strip], len(s.Delays)
-	if c.deviations <= impulseDeviations || c.deviations > 2*own.deviations || int64(own.to-own.from) > s.WidestImpulse || c.crosses(strip) {
+	if c.deviations <= impulseDeviations || c.deviations > 2*own.deviations || int64(own.to-own.from) > s.WidestImpulse || own.sharp || c.crosses(strip) {
 		return false, false
 	}
 	if c.links > 0 {

@@ -82,7 +82,7 @@ func (all fits) add(s *recipe.PulseSearch, i int, one strip) {
 	for e, f := range all {
 		if e.first <= i && i < e.end {
 			p := &f[i-e.first]
-			p.delay = s.Delays[(2*i+1)*len(s.Delays)/(2*Strips(s))]
+			p.delay = s.Delays[middleOf(s, i)]
 			p.at, p.weight = one.centroid(e.from, e.to)
 			p.weight *= whiteness(s.Correlation)
 		}

@@ -26,6 +26,10 @@ func Strips(s *recipe.PulseSearch) int { return min(mostStrips, 1<<(bits.Len(uin
 
 func stripOf(s *recipe.PulseSearch, channel int) int { return channel * Strips(s) / len(s.Delays) }
 
+func middleOf(s *recipe.PulseSearch, strip int) (channel int) {
+	return (2*strip + 1) * len(s.Delays) / (2 * Strips(s))
+}
+
 // Point is one sample of a strip.
 type Point struct {
 	Sum    float32 // over its live channels, of the weight times the logarithm of the power over the cell's mean
@@ -184,8 +188,8 @@ func TroubleMemory(s *recipe.PulseSearch) int64 {
 	return LongestOutline(s) * (perSample + perTotal*int64(Strips(s)+1)/int64(grain(s)))
 }
 
-// FindTrouble reads the outline of a regular cell. It goes through the strips in order, up to three times.
-func FindTrouble(s *recipe.PulseSearch, cell int64, read ReadStrip) (Trouble, error) {
+// FindTrouble reads the outline of a regular cell, at a coherent DM. It goes through the strips in order, up to three times.
+func FindTrouble(s *recipe.PulseSearch, cell int64, dm float64, read ReadStrip) (Trouble, error) {
 	first, end := OutlineSamples(s, cell)
 	r, err := newStripReader(s, end-first, read)
 	if err != nil {
@@ -201,6 +205,7 @@ func FindTrouble(s *recipe.PulseSearch, cell int64, read ReadStrip) (Trouble, er
 		strips[i] = newStrip(points, int(s.Cell/usualSpans), room)
 		if sums = sums.with(s, strips[i]); s.WidestImpulse > 0 {
 			trains.flashes = append(trains.flashes, strips[i].flashes())
+			noteSharp(trains.flashes[i], spread(s, i, dm))
 		}
 	}
 	trains.fits = newFits(trains.flashes)

@@ -159,7 +159,7 @@ func (f filterbank) measure(g Grid, blanks []uint16, each int64) []Channel {
 	return channels
 }
 
-// trouble returns that of all the cells together.
+// trouble returns that of all the cells together. No coherent DM has spread these filterbanks' impulses.
 func (f filterbank) trouble(each int64) Trouble {
 	s, all := f.PulseSearch, Trouble{Blanks: make([]uint16, f.Samples), Marks: make([]byte, f.Samples)}
 	regular := Cut(s, 0, f.Samples, nil)
@@ -168,7 +168,7 @@ func (f filterbank) trouble(each int64) Trouble {
 		from, to := OutlineSamples(s, cell)
 		o := Outline(slices.Collect(slices.Chunk(make([]Point, Strips(s)*int(to-from)), int(to-from))))
 		o.Draw(regular, channels, int(cell), from)
-		found, _ := FindTrouble(s, cell, func(strip int, points []Point) error { copy(points, o[strip]); return nil })
+		found, _ := FindTrouble(s, cell, 0, func(strip int, points []Point) error { copy(points, o[strip]); return nil })
 		all.Steps = append(all.Steps, found.Steps...)
 		copy(all.Blanks[regular.Cells[cell].From:], found.Blanks)
 		copy(all.Marks[regular.Cells[cell].From:], found.Marks)
@@ -306,7 +306,7 @@ func awkward(t *testing.T) map[string]filterbank {
 func TestLevelsAreTheRoundedOnesOfFloat64(t *testing.T) {
 	for name, f := range awkward(t) {
 		f.ZeroDM = false
-		got, outliner := f.levels(t, 1000), reference.NewOutliner(f.PulseSearch)
+		got, outliner := f.levels(t, 1000), reference.NewOutliner(f.PulseSearch, 0)
 		each := func(take func(c int, power, weights []float64)) {
 			for c, p := range f.power {
 				power, weights := make([]float64, f.Samples), slices.Repeat([]float64{1}, int(f.Samples))

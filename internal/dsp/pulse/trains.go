@@ -116,7 +116,7 @@ func (t *trainFinder) explains(c chain, l lean) bool {
 // takes reports whether the chain of one of a strip's flashes is to be left out. A train takes with it the doubtful flashes that are no longer or fainter than all its own.
 func (t *trainFinder) takes(strip int, c chain, l lean) bool {
 	switch {
-	case t.inPulsar(strip, l) || c.crosses(strip):
+	case t.inPulsar(strip, l) || c.flashes[strip].sharp || c.crosses(strip):
 		return false
 	case t.explains(c, l):
 		return true

@@ -10,6 +10,7 @@ import (
 type flash struct {
 	strip, from, to int
 	deviations      float64
+	sharp           bool
 }
 
 func (s *outlineStrip) flashes(strip int) (all []flash) {
@@ -24,6 +25,23 @@ func (s *outlineStrip) flashes(strip int) (all []flash) {
 		}
 	}
 	return all
+}
+
+// markSharp marks those of a strip's flashes that, with their close neighbours, last under half as long as a coherent DM makes an impulse.
+func (o *outline) markSharp(flashes []flash, strip int, dm float64) {
+	delays := o.search.Delays
+	across := o.search.BottomDelay - o.search.TopDelay
+	if next := min(len(delays)*(2*strip+1)/(2*len(o.strips))+1, len(delays)-1); next > 0 {
+		across = delays[next] - delays[next-1]
+	}
+	first := 0
+	for i, f := range flashes {
+		if i+1 == len(flashes) || float64(flashes[i+1].from-f.to) >= dm*across/8 {
+			for length := f.to - flashes[first].from; first <= i; first++ {
+				flashes[first].sharp = float64(length) < dm*across/2
+			}
+		}
+	}
 }
 
 // near returns those of some flashes that overlap f, if it is widened on either side.
@@ -102,7 +120,7 @@ func (o *outline) judge(flashes [][]flash, f flash) (impulse, suspect bool) {
 	mean, _, _ := describeChain(chain)
 	n := len(s.Delays)
 	switch {
-	case f.crosses(chain), mean <= 7 || f.deviations < mean/2 || int64(f.to-f.from) > s.WidestImpulse || len(chain) == 1 && n < 4*len(flashes):
+	case f.sharp, f.crosses(chain), mean <= 7 || f.deviations < mean/2 || int64(f.to-f.from) > s.WidestImpulse || len(chain) == 1 && n < 4*len(flashes):
 		return false, false
 	case len(chain) > 1:
 		return !chainSweeps(chain), !chainSweeps(chain) || len(chain) == 2

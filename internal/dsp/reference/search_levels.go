@@ -118,7 +118,7 @@ func eachChannel(ctx context.Context, s *recipe.PulseSearch, coherent int, input
 
 // searchLevels returns the levels at one coherent DM. It works out the filterbank again if that has steps or trains, and twice more if any cell is disturbed.
 func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, input Reader) (Levels, error) {
-	outliner := NewOutliner(s)
+	outliner := NewOutliner(s, s.Filterbank.Args.DMs[coherent])
 	m, marker := s.Filterbank.Results[coherent].Meta, NewMarker(outliner)
 	l := Levels{Channels: make([][]int16, m.NChan), Undispersed: make([]int32, m.Samples)}
 	live, lowered := make([][]bool, m.NChan), make([][][]float64, m.NChan) // by cell; weights are kept only where some are not 1

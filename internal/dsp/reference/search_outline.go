@@ -11,6 +11,7 @@ import (
 // Outliner finds the steps in gain, and the trains of impulses, in a search's filterbank. It is given every channel once.
 type Outliner struct {
 	search *recipe.PulseSearch
+	dm     float64
 	strips int
 	mu     sync.Mutex
 	// points has those of each regular cell's outline, by strip and by time.
@@ -42,9 +43,9 @@ func regularCells(s *recipe.PulseSearch) (cells []searchCell) {
 
 func stripsOf(s *recipe.PulseSearch) int { return min(16, 1<<int(math.Log2(float64(len(s.Delays))))) }
 
-// NewOutliner returns one that has been given no channel.
-func NewOutliner(s *recipe.PulseSearch) *Outliner {
-	o := &Outliner{search: s, strips: stripsOf(s), cells: regularCells(s), blanks: make([][]int64, stripsOf(s)), swept: make([]bool, s.Samples)}
+// NewOutliner returns one that has been given no channel of the filterbank at a coherent DM.
+func NewOutliner(s *recipe.PulseSearch, dm float64) *Outliner {
+	o := &Outliner{search: s, dm: dm, strips: stripsOf(s), cells: regularCells(s), blanks: make([][]int64, stripsOf(s)), swept: make([]bool, s.Samples)}
 	for _, c := range o.cells {
 		from, to := o.reach(c)
 		o.points = append(o.points, slices.Collect(slices.Chunk(make([]outlinePoint, int(to-from)*o.strips), int(to-from))))
@@ -81,7 +82,7 @@ func (o *Outliner) Find() (found bool) {
 		c := o.cells[i]
 		first, _ := o.reach(c)
 		line := newOutline(s, first, o.points[i])
-		blanks, swept := line.trains()
+		blanks, swept := line.trains(o.dm)
 		steps = append(steps, line.steps(c, swept)...)
 		for at, t := range line.times {
 			if c.from <= t && t < c.to {

@@ -120,10 +120,11 @@ func explained(chain []flash, s slant, trains []train) bool {
 }
 
 // trains returns the samples that those take from each strip, and which times have a chain that slants and is spared.
-func (o *outline) trains() (samples [][]int64, swept []bool) {
+func (o *outline) trains(dm float64) (samples [][]int64, swept []bool) {
 	var flashes [][]flash
 	for i := range o.strips {
 		flashes = append(flashes, o.strips[i].flashes(i))
+		o.markSharp(flashes[i], i, dm)
 	}
 	slants, inPulsar := map[flash]slant{}, map[flash]bool{}
 	var trains []train
@@ -146,7 +147,7 @@ func (o *outline) trains() (samples [][]int64, swept []bool) {
 		chain, t, slanted := f.chain(flashes), trains[f.strip], slants[f].deviations > 3
 		_, suspect := o.judge(flashes, f)
 		taken := suspect && !slanted && (chainBlinds(chain) || f.to-f.from <= t.longest && f.deviations >= t.faintest)
-		if n := f.to - f.from; !inPulsar[f] && !f.crosses(chain) && (taken || explained(chain, slants[f], trains)) {
+		if n := f.to - f.from; !inPulsar[f] && !f.sharp && !f.crosses(chain) && (taken || explained(chain, slants[f], trains)) {
 			for _, link := range chain {
 				wing := (link.to - link.from) / 8
 				for at := max(link.from-wing, f.from-n, 0); at < min(link.to+2*wing, f.to+n, len(o.times)); at++ {

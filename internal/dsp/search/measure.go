@@ -191,7 +191,7 @@ func (p *program) findTrouble(ctx context.Context, env flow.Env, stretch, cohere
 	from, to := p.stretch(stretch)
 	blanks, marks := make([]uint16, to-from), make([]byte, to-from)
 	for cell, end := p.troublesOver(stretch); cell < end && p.Strict; cell++ {
-		found, err := pulse.FindTrouble(p.PulseSearch, cell, p.outlineReader(ctx, env, cell, coherent))
+		found, err := pulse.FindTrouble(p.PulseSearch, cell, p.Filterbank.Args.DMs[coherent], p.outlineReader(ctx, env, cell, coherent))
 		if err != nil {
 			return all, err
 		}

@@ -181,6 +181,20 @@ func TestABrightPulsarWithAShortSweepIsListedHoweverTheJobIsCut(t *testing.T) {
 	check(t, r.verify(t, job, table))
 }
 
+// Each of 32 channels is nearly one period after the last, so different pulses line up.
+func TestAFastPulsarWhosePulsesLineUpAcrossChannelsIsNoTrain(t *testing.T) {
+	const dm, period = 120, 0.00098
+	var pulses []burst
+	for at := 0.14; at < 0.18; at += period {
+		pulses = append(pulses, burst{at, dm, 64e-6, 40})
+	}
+	r := record(32, 2, pulses...)
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.Channels, a.Average, a.DMRange = 32, 1, "110:130:10" }))
+	table := r.run(t, job, usualShape).Results[0]
+	r.expect(t, table, pulses...)
+	check(t, r.verify(t, job, table))
+}
+
 func TestAFewSparksThatACoherentDMSpreadsHideNoBurst(t *testing.T) {
 	faint := burst{0.2621, 71, 1e-3, 0.3}
 	r := record(4, 2, faint).floats()
