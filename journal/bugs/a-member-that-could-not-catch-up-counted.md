@@ -16,4 +16,4 @@
 ## A reserve that was left behind
 
 The same tester once saw a member stay on its refuge, since the reserve on its own disk had not been given up while that hung. Each node now keeps giving up those of the homes that its member has left, which
-`TestAReserveThatWasLeftOnAnotherDiskIsGivenUp` shows. The script could not tell, here or in three of the tester's four runs: the member had not left its stalled disk after 65 s. Whether that is the fault tool's doing is not known.
+`TestAReserveThatWasLeftOnAnotherDiskIsGivenUp` shows. Its script is kept, now that [the member does move](a-member-that-could-not-die-was-not-replaced.md).

@@ -78,6 +78,7 @@ type Process struct {
 	cmd     *exec.Cmd
 	done    chan struct{}
 	applied chan recovery.Roster
+	changed func()
 	// silence counts the election timeouts since its last report.
 	silence atomic.Int64
 	drag    atomic.Int64 // the last that it was sent
@@ -114,10 +115,10 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p := &Process{cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1)}
+	p := &Process{cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1), changed: changed}
 	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), monotonic.Now()
 	p.send(spec)
-	go p.awaitSilence(spec.Timeouts.Election, changed)
+	go p.awaitSilence(spec.Timeouts.Election)
 	go func() {
 		var logging sync.WaitGroup
 		var full bool
@@ -141,7 +142,7 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 
 // awaitSilence stops believing a member that has stopped reporting, and in the end kills it, so that the node starts another.
 // It counts ticks, so that a pause of the whole node does not count.
-func (p *Process) awaitSilence(election time.Duration, changed func()) {
+func (p *Process) awaitSilence(election time.Duration) {
 	const doubted = 4
 	for ticks := time.Tick(election); ; {
 		select {
@@ -153,10 +154,10 @@ func (p *Process) awaitSilence(election time.Duration, changed func()) {
 		case silence == doubted:
 			state := p.State()
 			p.note(report{Learner: state.Learner, HasLog: state.HasLog})
-			changed()
+			p.changed()
 		case time.Duration(silence)*election > recovery.Timing(election).Hung():
 			slog.Warn("ending the catalog member on this node, which has stopped reporting")
-			_ = p.cmd.Process.Kill() // it may have ended just now
+			p.kill()
 			return
 		}
 	}
@@ -236,12 +237,27 @@ func (p *Process) Done() <-chan struct{} { return p.done }
 // Stop ends the process. One that waits on a hung disk may linger, but has given up its port and runs no more code.
 func (p *Process) Stop() {
 	p.send(order{Stop: true})
-	for range 2 {
-		select {
-		case <-p.done:
-			return
-		case <-time.After(stopGrace):
-			_ = p.cmd.Process.Kill() // it may have ended just now
-		}
+	if !p.endsSoon() {
+		p.kill()
+	}
+}
+
+func (p *Process) endsSoon() bool {
+	select {
+	case <-p.done:
+		return true
+	case <-time.After(stopGrace):
+		return false
+	}
+}
+
+// kill has the member count as ended, even if its process waits in the kernel for a disk that hangs. It will run no more of its code.
+func (p *Process) kill() {
+	_ = p.cmd.Process.Kill() // it may have ended just now
+	if !p.endsSoon() {
+		p.mu.Lock()
+		p.mu.state.Ended = true
+		p.mu.Unlock()
+		p.changed()
 	}
 }

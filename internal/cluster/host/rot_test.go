@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -99,6 +100,17 @@ func TestAMemberWithARottenRevisionDoesNotGoItsOwnWay(t *testing.T) {
 			c.awaitReplaced(0, rotten)
 		})
 	}
+}
+
+// A process that waits in the kernel for a hung disk outlasts its kill, and its pipes stay open.
+func TestAMemberThatCannotDieIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	pid, before := c.members()[0].PID, c.logs(0)[0]
+	pipe := must(os.OpenFile(fmt.Sprintf("/proc/%d/fd/1", pid), os.O_WRONLY, 0))
+	defer pipe.Close()
+	check(syscall.Kill(pid, syscall.SIGKILL))
+	c.awaitReplaced(0, before)
 }
 
 // Its last word was that it had a leader. Without it the other two can't admit node 1's new member.
