@@ -36,8 +36,8 @@ type wayRequest struct {
 	Free    int64        `json:"free"`
 }
 
-// makeWay is for a share whose group must move, and has found no room. It reports whether some is being made.
-func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place) bool {
+// makeWay is for a share whose group must move, and is stuck with errNoRoom or errNoNode. It reports whether room is being made.
+func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, stuck error) bool {
 	roster := k.files.Roster()
 	view := k.versions.View(roster)
 	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
@@ -59,7 +59,9 @@ func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place) b
 	if sh.group.K > 0 && !view.Out(place.Homes.At(slot)) { // it would sooner wait than crowd a rack
 		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.group.Crowds(roster, place.Homes.With(slot, site), slot) })
 	}
-	if len(open) == 0 || len(beside) == 0 {
+	// One that has no node may only be waiting for a narrower code, or for a rack.
+	lacksRoom := errors.Is(stuck, errNoRoom) || slices.ContainsFunc(open, func(site replica.Site) bool { return view(site).Full })
+	if !lacksRoom || len(open) == 0 || len(beside) == 0 {
 		return false
 	}
 	from, to := k.roomiestFirst(ctx, sh.group, open), k.roomiestFirst(ctx, sh.group, beside)[0]

@@ -84,7 +84,7 @@ var errHomesHaveAll = errors.New("the homes have the files")
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
 func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, stuck error) error {
 	homes, roster := place.Homes, k.files.Roster()
-	if k.makeWay(ctx, sh, place) {
+	if k.makeWay(ctx, sh, place, stuck) {
 		stuck = errMakingWay
 	}
 	if isStray(place, k.site(sh.segment)) {

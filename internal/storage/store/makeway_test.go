@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -93,4 +95,34 @@ func TestTheFullDisksOfARemovedNodeAreForgotten(t *testing.T) {
 	c.must(errIf(!isListed()))
 	c.retire(5)
 	c.must(errIf(isListed()))
+}
+
+// The stripes have two homes to replace, and one node to go to. They await a narrower code, and not room.
+func TestNoGroupMakesWayOnDisksThatHaveRoom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 8)
+	c.open = func(id int) segment.Disk { // each node has far more room than the one before
+		return cramped{Disk: c.disks[id], holds: func() int64 { return 40 << 20 << (id / perNode * 2) }}
+	}
+	c.sealsUnasked(false).ingestSmall("x", 64, api.Distribution{})
+	c.must(c.sealing("x", true)(c.ctx))
+	for node := range 4 {
+		c.ingestSmall(fmt.Sprint("y", node), 2, api.Distribution{OnSegments: []int{node * perNode}})
+	}
+	c.chores()
+	homes := func() (all []replica.Copy) {
+		for node := range 4 {
+			for _, p := range c.pieces(fmt.Sprint("y", node)) {
+				all = append(all, p.Copies[0])
+			}
+		}
+		return all
+	}
+	before := homes()
+	for node := 5; node < 8; node++ {
+		c.drain(node)
+	}
+	if c.tryRepairs(); !slices.Equal(homes(), before) {
+		t.Errorf("other rows went from %v to %v", before, homes())
+	}
 }
