@@ -8,3 +8,4 @@
 - **Cost.** A value of three or five decimals whose uncertainty is a bare whole number, with no flag, is refused too.
 - **Tests.** `TestALineThatTempo2WouldCutShortIsRefused`, `TestACommentWithASmallCIsHiddenFromTempo2`.
 - **What a second tester found.** A last group of one digit before an exponent, groups of four or six, seconds of an angle after a space, and two different `UNITS` were still taken. They are refused too (`TestTwoTimeScalesAreRefused`).
+- **What a third found.** Two `EPHVER`s, a parameter after a setting's value, and a space before an angle's fraction are refused too. tempo2 reads the end of a line of over 1,000 bytes as parameters, so a long comment is cut, and any other long line refused (`TestTwoVersionsOfAnEphemerisAreRefused`, `TestTheEndOfALongCommentIsHiddenFromTempo2`).

@@ -2,6 +2,7 @@ package polyco
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -18,7 +19,8 @@ var groupedDigits = regexp.MustCompile(`^[+-]?(` + strings.Join([]string{
 	`\d{1,3} \d{3}\b`,
 	`[\d:]*\.\d{3}(\d\d)? ([3-9]($| )|\d[DdEe(]|\d\d($|[^\d.]))`,
 	`[\d:]*\.\d+ \d{3,}($|[^\d.])`,
-	`\d+:\d+ \d\d`, // seconds of an angle
+	`\d+:\d+ \d\d`,    // seconds of an angle
+	`\d+:[\d:]+ \.\d`, // and their fraction
 }, "|") + `)`)
 
 // smallComment matches a line that begins with the word c. tempo2 takes only a capital for a comment.
@@ -26,6 +28,21 @@ var smallComment = regexp.MustCompile(`^\s*c\s`)
 
 // lineBreaks end a line for an editor, but not for tempo2.
 const lineBreaks = "\r\v\f\u0085\u2028\u2029"
+
+// longestLine is well within the 1,000 bytes that tempo2 reads as one. It takes the rest for more parameters.
+const longestLine = 900
+
+// shortComment cuts a long line's comment to that length.
+func shortComment(line string) string {
+	if len(line) <= longestLine {
+		return line
+	}
+	kept := line[:longestLine-1]
+	if words := strings.Fields(kept); strings.Contains(kept, "#") || len(words) > 0 && isComment(words[0]) {
+		return strings.ToValidUTF8(kept, "") + "\n"
+	}
+	return line
+}
 
 func checkLine(line string) error {
 	if remedy := remedyFor(line); remedy != "" {
@@ -39,6 +56,9 @@ func remedyFor(line string) string {
 	if strings.ContainsAny(strings.TrimSpace(line), lineBreaks) {
 		return "end each line with a newline"
 	}
+	if len(line) > longestLine {
+		return "make it shorter"
+	}
 	if smallComment.MatchString(line) {
 		return "begin a comment with #"
 	}
@@ -48,6 +68,8 @@ func remedyFor(line string) string {
 		return ""
 	}
 	switch name := parameterName(fields[0]); {
+	case hidesParameter(name, fields[1:]):
+		return "give each parameter a line of its own, and begin a comment with #"
 	case inert.MatchString(name) && name != "RM", strings.HasPrefix(name, "PSR"):
 		return ""
 	case strings.ContainsFunc(uncertainty.ReplaceAllString(line, ""), func(r rune) bool { return r > unicode.MaxASCII }):
@@ -60,6 +82,14 @@ func remedyFor(line string) string {
 		return "write the number with no spaces, and any uncertainty with a decimal point"
 	}
 	return ""
+}
+
+// hidesParameter reports whether tempo2 would take a word after a setting's value for another parameter. Lines that select arrivals have words of their own.
+func hidesParameter(name string, words []string) bool {
+	if !settings.MatchString(name) || len(words) < 2 || strings.Contains(name, "JUMP") || words[0][0] == '-' && !isNumber(words[0]) {
+		return false
+	}
+	return slices.ContainsFunc(words[1:], func(word string) bool { return tempo2Reads(parameterName(word)) })
 }
 
 // uncertainty matches one that follows a value as papers print it.

@@ -12,6 +12,7 @@ func TestALineThatTempo2WouldCutShortIsRefused(t *testing.T) {
 		"PX 1\u2028PMRA 2": true, "# a note\rPMRA 2": true, "PX 1\vPMRA 2": true,
 		"PX 0.120 1": false, "PX 0.120\u00a01": false, "PX 0.120 1 0.05": false, "PX 0.120 0.05": false, "PX 0.120 12.5": false,
 		"PX 1.206 6e-1": true, "PX 0.040 4(1)": true, "PX 0.7082 1896 5958": true, "PX 0.708218 965958": true, "DECJ -24:00 37.7": true,
+		"RAJ 18:00:02 .2005": true, "MODE 1 UNITS TCB": true, "MODE 1 # UNITS TCB": false, "JUMP TEL e 0.1": false, "TNEF -group PX 1.1": false,
 		"PX 0.1201 5e-2": false, "PX 30 5": false, "PX 1\r": false,
 	} {
 		if _, err := ForTempo2(lonePulsar + line + "\n"); (err != nil) != refused || refused && !strings.Contains(err.Error(), "misread") {
@@ -31,6 +32,19 @@ func TestTwoTimeScalesAreRefused(t *testing.T) {
 func TestACommentWithASmallCIsHiddenFromTempo2(t *testing.T) {
 	const par = lonePulsar + "c F0 473.7\n"
 	if got, err := ForTempo2(par); err != nil || !strings.HasSuffix(got, "\n# c F0 473.7\n") || CheckReading(par) == nil {
+		t.Errorf("it became %q, %v, and as it stands gets %v", got, err, CheckReading(par))
+	}
+}
+
+func TestTwoVersionsOfAnEphemerisAreRefused(t *testing.T) {
+	if _, err := ForTempo2(lonePulsar + "EPHVER 2\nEPHVER 5\n"); err == nil || !strings.Contains(err.Error(), "both EPHVER") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheEndOfALongCommentIsHiddenFromTempo2(t *testing.T) {
+	par := lonePulsar + "# " + strings.Repeat("x", 1200) + " PMRA 7\n"
+	if got, err := ForTempo2(par); err != nil || strings.Contains(got, "PMRA 7") || CheckReading(par) == nil {
 		t.Errorf("it became %q, %v, and as it stands gets %v", got, err, CheckReading(par))
 	}
 }

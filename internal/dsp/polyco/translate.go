@@ -29,6 +29,9 @@ func ForTempo2(par string) (string, error) {
 		if smallComment.MatchString(line) {
 			line = "# " + line
 		}
+		if !strings.ContainsAny(strings.TrimSpace(line), lineBreaks) {
+			line = shortComment(line)
+		}
 		if err := checkLine(line); err != nil { // before it can become a comment
 			return "", err
 		}
@@ -51,8 +54,10 @@ func CheckReading(par string) error {
 		if err := checkLine(line); err != nil {
 			return err
 		}
-		if f := strings.Fields(line); len(f) > 1 && parameterName(f[0]) == "UNITS" && !strings.EqualFold(f[1], e["UNITS"]) {
-			return errs.Invalid.Errorf("the ephemeris has both UNITS %.20s and UNITS %.20s: take out the line that is untrue", f[1], e["UNITS"])
+		for _, name := range []string{"UNITS", "EPHVER"} {
+			if f := strings.Fields(line); len(f) > 1 && parameterName(f[0]) == name && !strings.EqualFold(f[1], e[name]) {
+				return errs.Invalid.Errorf("the ephemeris has both %s %.20s and %s %.20s: take out the line that is untrue", name, f[1], name, e[name])
+			}
 		}
 	}
 	return cmp.Or(e.checkPosition(), e.checkOrbit())
