@@ -30,7 +30,7 @@ def test_voltages_keep_what_was_blanked_as_gaps(cluster, db, spoilt, name):
     assert left_out["listed"] == pytest.approx(0.004 + 0.025 + 0.005, abs=0.002)
     assert left_out["steady"] == pytest.approx(0.015, abs=0.005)
     assert len(job.result.gaps()) >= 27
-    guards = 3 * 1024 / (1 << 20)  # beside the listed time, and about one that trimming leaves at the ends
+    guards = 2 * 256 / (1 << 20)  # a block on each side of the listed time
     assert 1 - np.mean(job.result.weights[...]) == pytest.approx(left_out["impulses"] + 0.004 + guards, abs=0.001)
     assert cluster.run("info", name)["made_by"]["left_out"] == left_out
     cluster.run("verify", name)

@@ -34,6 +34,15 @@ const LoudestCarrier = 4
 // GradesCarriers reports whether that is measured. Otherwise every stop band is taken to ring for one block.
 func (r *Recipe) GradesCarriers() bool { return r.Args.Definition >= strictDefinition }
 
+// BearableCarrier returns the power, over the noise's, up to which a carrier needs no guard beside a gap. It rings
+// in only a few channels. A search adds them all, each over its own noise, and would lose more by the guards.
+func (r *Recipe) BearableCarrier() float64 {
+	if r.FeedsSearch() {
+		return max(1, float64(r.Results[0].frame())/4)
+	}
+	return 1
+}
+
 // GuardBlocks returns how many are left out on each side of a break in carriers of some grade.
 // If frames are dropped, it is a channel's window that rings, and not a stop band.
 func (r *Recipe) GuardBlocks(grade int) int64 {

@@ -154,7 +154,7 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost)
 	for pol, l := range gaps {
 		reach := (r.GuardBlocks(loudness) + 1) * r.Zap.Block
 		long[pol].plain = slices.DeleteFunc(slices.Clone(touching(l.plain, from-reach, to+reach)), func(g stretch) bool {
-			return r.GradesCarriers() && float64(g.to-g.from)*strongest <= brief
+			return r.GradesCarriers() && min(float64(g.to-g.from), brief)*strongest <= brief*r.BearableCarrier()
 		})
 	}
 	guards := j.guards(stretch{from, to}, r.GuardBlocks(loudness), long, union(times))

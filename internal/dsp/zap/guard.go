@@ -1,6 +1,7 @@
 package zap
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -51,10 +52,14 @@ func (t *tester) measureRinging(r *recipe.Recipe, c *cell) ringing {
 			grade, strongest = max(grade, 1+passed), max(strongest, (stopped-usual*bins)/noise)
 		}
 	}
+	brief := float64(briefGap)
 	if r.DropsFrames() {
-		return ringing{grade, briefUnfiltered / strongest}
+		brief = briefUnfiltered
 	}
-	return ringing{grade, briefGap / strongest}
+	if strongest /= r.BearableCarrier(); strongest <= 1 {
+		return ringing{grade, math.Inf(1)}
+	}
+	return ringing{grade, brief / strongest}
 }
 
 // gapsNear returns the ends of those of a cell's gaps that are over some length, and the times near it that are in one in every polarisation.

@@ -45,7 +45,8 @@
 //     mean spectrum, let the noise be B times the median of the other bins, and a stopped bin's excess be over that median. g is 0 if the
 //     excesses sum to at most the noise, and otherwise 1. Divide each by (1/2 + its distance inside the band, in bins)^2:
 //     g is 2, 3 or 4 if they then sum to over 20, 800 or 130,000 times the noise. A cell takes the greatest g, or 4 if no block is clean.
-//     A gap has no guard if its length times the greatest such sum, over the noise, is at most 64, or 24 if frames are dropped.
+//     A gap has no guard if its length times the greatest such sum, over the noise, is at most 64, or 24 if frames are dropped;
+//     longer gaps count as that long. In a search, the sum is first divided by a quarter of the channels that an input channel makes, if that is over 1.
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
