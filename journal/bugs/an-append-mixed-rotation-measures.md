@@ -14,4 +14,5 @@
 - **Cause.** A slice kept only its DM, and so that key could be compared only if the signal had it.
 - **Fix.** A slice, or a loaded `DataArray`, keeps the keys that end in `_REMOVED`, and an append always compares them.
 - **Cost.** A signal that an earlier package began from such slices needs `amend --header RM_REMOVED=...` before its next append.
+- **What a tester found in the fix.** An append that was `like` a plain signal, or a loaded `DataArray` of one, stated no key, and was taken. Both now say that nothing was removed, not even a DM.
 - **Test.** `test_a_slice_keeps_what_jobs_have_removed`.

@@ -40,7 +40,15 @@ def test_a_slice_keeps_what_jobs_have_removed(db, name, noise):
         for part in other[32:], other[32::2], other:
             with pytest.raises(chirpdb.Invalid, match="_REMOVED"):
                 db.ingest(signal, part, append=True)
+    with pytest.raises(chirpdb.Invalid, match="_REMOVED"):
+        db.ingest(name, noise(8, 1, 2), like=plain, append=True)
     pytest.importorskip("xarray")
+    with pytest.raises(chirpdb.Invalid, match="_REMOVED"):
+        db.ingest(name, plain.to_xarray().load(), append=True)
+    assert len(db.ingest(name, derotated.to_xarray()[32:].load(), append=True)) == 64
+    db.ingest(f"{name}.clean", noise(8, 1, 2), header={"DEDISPERSED_DM": 1}, freq_mhz=1400, bw_mhz=1)
+    with pytest.raises(chirpdb.Invalid, match="dedispersion"):
+        db.ingest(f"{name}.clean", plain.to_xarray().load(), append=True)
     assert db.ingest(f"{name}.loaded", derotated.to_xarray().load()).header == removed
 
 

@@ -364,10 +364,11 @@ class Client:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
-        elif stated := dedispersion_in(data):
-            described["header"] = described.get("header", {}) | stated
-        if fetched_from is not None and given_like is None and (removed := removals(fetched_from, appended_to)):
-            described["header"] = described.get("header", {}) | removed
+        elif (stated := dedispersion_in(data)) is not None:
+            described |= {"dedispersed": None, "header": described.get("header", {}) | stated}
+            described["header"] |= removals(stated, appended_to)
+        if (traced := fetched_from if given_like is None else given_like) is not None:
+            described["header"] = described.get("header", {}) | removals(traced.header, appended_to)
         source = Source(data)
         privacy = privacy_of([signal for signal in (given_like, fetched_from) if signal is not None], self._cluster)
         if model is None and whole:

@@ -55,11 +55,15 @@ def unwrapped(data: Any) -> Any:
     return data.data if isinstance(data, labelled) else data
 
 
-def dedispersion_in(data: Any) -> dict[str, str]:
-    """Return the keys with which a DataArray's attrs state a DM or RM removed. They outlast its `load`."""
+def dedispersion_in(data: Any) -> dict[str, str] | None:
+    """Return the keys with which a DataArray's attrs state a DM or RM removed. They outlast its `load`.
+
+    There are none if it came from a signal that had nothing removed. None means that nothing is known.
+    """
     attrs = data.attrs if unwrapped(data) is not data else {}
     texts = {str(key): str(value) for key, value in attrs.items()}
-    return {key: text for key, text in texts.items() if key.startswith("DEDISPERSED_") or key.endswith("_REMOVED")}
+    stated = {key: text for key, text in texts.items() if key.startswith("DEDISPERSED_") or key.endswith("_REMOVED")}
+    return stated if stated or "ref" in attrs else None
 
 
 def compute_from(array: Any, stand_in: object) -> Any:

@@ -77,8 +77,7 @@ def places_in_origin(data: Any, origin: Origin) -> tuple[NDArray[Any], NDArray[A
     return np.divmod(places.reshape(len(places), -1).astype(np.int64), signal.shape[1])
 
 
-def removals(fetched_from: Signal, appended_to: Signal | None) -> dict[str, str]:
-    """Return the keys that say what jobs have removed besides a DM. For an append, one that is lacking is 0."""
-    stated = fetched_from.header
+def removals(stated: dict[str, str], appended_to: Signal | None) -> dict[str, str]:
+    """Return a header's keys that say what jobs have removed besides a DM. For an append, one that it lacks is 0."""
     keys = {*stated, *(() if appended_to is None else appended_to.header)}
     return {key: stated.get(key, "0") for key in sorted(keys) if key.endswith("_REMOVED")}
