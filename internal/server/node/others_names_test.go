@@ -100,12 +100,14 @@ func TestResultsUnderOtherNames(t *testing.T) {
 			must(by.Run(ctx, request, nil))
 			return must(by.Info(ctx, into)).Ref()
 		}
-		admins := []client.Ref{run(admin, "hers"), run(admin, "hers"), run(admin, "his")}
+		first, between := run(admin, "hers"), run(annClient, "hers")
+		admins := []client.Ref{first, run(admin, "hers"), run(admin, "his")}
 		anns := []client.Ref{run(annClient, "remade"), run(admin, "remade")} // as a remake keeps her label
 		must(annClient.Drop(ctx, anns[0].String()))
 		if dropped := must(admin.DropLabel(ctx, "night")); !slices.Equal(dropped, admins) {
 			t.Errorf("his label dropped %v, and not %v", dropped, admins)
 		}
+		must(annClient.Drop(ctx, between.String()))
 		run(admin, "hers")
 		if dropped := must(annClient.DropLabel(ctx, "night")); !slices.Equal(dropped, anns[1:]) {
 			t.Errorf("her label dropped %v, and not %v", dropped, anns[1:])

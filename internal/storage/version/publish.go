@@ -305,20 +305,19 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	return v, changes, v.Finish(b, s.Clock.Now())
 }
 
-// labelledBy returns the LabelledBy of a new result. A label that its name has already stays whose it was, so that a remake takes nothing from its owner.
+// labelledBy returns the LabelledBy of a new result. A label that its name has already stays whose it was first, so that a remake takes nothing from its owner.
 func (s *Store) labelledBy(ctx context.Context, result *api.Signal) (string, error) {
 	if result.RunBy == "" || result.Label() == "" {
 		return "", nil
 	}
-	by := result.RunBy
 	for earlier, err := range s.Records(ctx, result.Name) {
 		if err != nil {
 			return "", err
 		} else if earlier.Label() == result.Label() {
-			by = earlier.LabelledBy
+			return earlier.LabelledBy, nil
 		}
 	}
-	return by, nil
+	return result.RunBy, nil
 }
 
 // Add gives the result a piece, which has some gaps.
