@@ -20,3 +20,11 @@
   It waits while a node is late, and refuses if its own files have anything of such a piece. The original, `accept-loss` or a disk that returns then mends it as usual.
 - **Wrong guess.** That this was all. The old holding stays as a spare with no pages, and a drain that narrowed the code waited for ever to read them. It now passes over a spare's page that is lost for good.
 - **Test.** `TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost`, `TestLostRowsHoldUpNeitherAcceptLossNorADrainAfterARestore`, `TestAVersionGivesUpNoRowsForAFullerListInLostAndFound`.
+
+## Open ingests still filled the disks
+
+- **Found by.** A model tester. Three ingests of 110 batches took disks from 77% to 98% full, and then no sealed recording could be brought back.
+- **Cause.** Only an ingest's pages took up stripes. The batches in none, up to 512, were given two copies.
+- **Fix.** The rebase covers the unbroken batches too, and deletes their records, if the closed form has their checksum. Folding them first was weighed, but that must read the base's page, which may be lost.
+- **Left.** Batches beyond a missing one still get two copies.
+- **Test.** `TestTheBatchesOfAnOpenIngestThatAreInNoPageTakeNoRoomAfterARestore`.

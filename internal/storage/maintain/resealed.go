@@ -30,40 +30,49 @@ func (k *Keeper) takeUpRows(ctx context.Context, v *version.Version) error {
 	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return err
 	}
-	paged := *v
-	paged.Tail = nil // those batches are mended one by one
-	if lost, err := k.versions.LostPage(ctx, paged.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
+	paged, prefix := *v, *v
+	paged.Tail = nil
+	if batches, _ := v.Unbroken(); len(batches) > 0 { // they too are taken up if they can be. Any others are mended one by one, which takes room
+		prefix.Tail = batches[:min(len(batches), catalog.MaxOps/2)]
+		if _, err := k.takeUpFullest(ctx, &prefix); err != nil {
+			return err
+		}
+	}
+	if lacks, err := k.takeUpFullest(ctx, &paged); err != nil || !lacks || !v.Open {
 		return err
-	} else if lost == nil && k.isInReach(ctx, &paged) {
-		return nil
+	}
+	return k.followSealedBase(ctx, v)
+}
+
+// takeUpFullest is takeUpRows for all that v lists. It also reports whether that lacks anything.
+func (k *Keeper) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
+	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
+		return false, err
+	} else if lost == nil && k.isInReach(ctx, v) {
+		return false, nil
 	}
 	early := k.whyEarly(ctx) // before the search, which it vouches for
 	var best *source
 	var lost map[signal.Box]bool
-	least := k.missingRows(ctx, pagesOf(&paged)) // the other rows are linked back under their own names
+	least := k.missingRows(ctx, pagesOf(v)) // the other rows are linked back under their own names
 	for src, err := range k.lostFormsOf(ctx, &v.Record) {
 		if err != nil {
-			return err
+			return true, err
 		}
 		code, unread := k.codeAt(ctx, src, 0)
-		lacking, rows, ok := k.lackingIn(ctx, src, &paged)
+		lacking, rows, ok := k.lackingIn(ctx, src, v)
 		switch {
 		case unread != nil || !ok:
 		case rows == 0 && (v.Seal != nil || !code.IsCopies()):
-			return k.replaceWith(ctx, v, src, nil)
+			return true, k.replaceWith(ctx, v, src, nil)
 		case rows < least:
 			best, lost, least = src, lacking, rows
 		}
 	}
-	switch {
-	case early != nil:
-		return early
-	case best != nil:
-		return k.replaceWith(ctx, v, best, lost)
-	case v.Open:
-		return k.followSealedBase(ctx, v)
+	if early != nil || best == nil {
+		return true, early
 	}
-	return nil
+	return true, k.replaceWith(ctx, v, best, lost)
 }
 
 // pagesOf returns a listed version as a source, with no gaps for any batches that it lacks.
@@ -77,11 +86,14 @@ func pagesOf(v *version.Version) *source {
 //
 // Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed.
 func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
-	lacking, roster, end := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals().To
+	lacking, roster, want := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals()
+	var sum uint64 // an open ingest may have closed with other batches
 	for p, err := range k.piecesOf(ctx, src) {
 		if err != nil {
 			return nil, 0, false
-		} else if len(p.Copies) > 0 || p.Box.From >= end {
+		} else if p.Box.From >= want.To {
+			break
+		} else if sum += p.Sum; len(p.Copies) > 0 {
 			continue
 		}
 		for own, err := range v.All().During(k.openOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
@@ -92,7 +104,7 @@ func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version)
 		}
 		lacking[p.Box], rows = true, rows+int64(p.Box.Streams)
 	}
-	return lacking, rows, rows == 0 || k.steady(roster) == nil // a node that is only late may have them
+	return lacking, rows, sum == want.Sum && (rows == 0 || k.steady(roster) == nil) // a node that is only late may have them
 }
 
 // whyEarly returns errMoving while stripes may be hidden, because nodes have yet to start or to sort their files. A repair would copy their rows twice.

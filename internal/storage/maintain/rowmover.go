@@ -119,11 +119,11 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		if err != nil {
 			return err
 		}
-		moving := parent // its own rows stay, unless their pages are lost
+		moving := parent.Totals() // its own rows stay, unless they are lost
 		if m.found != nil {
-			moving = old.Held
+			moving = old.All().Totals()
 		}
-		if err := m.move(ctx, w, old, from, moving.Totals()); err != nil {
+		if err := m.move(ctx, w, old, from, moving); err != nil {
 			return err
 		}
 		w.KeepsFormer = m.former.mustStay()

@@ -211,6 +211,38 @@ func TestAFirstIngestThatWasOpenAtTheBackupTakesUpItsStripes(t *testing.T) {
 	}
 }
 
+func TestTheBatchesOfAnOpenIngestThatAreInNoPageTakeNoRoomAfterARestore(t *testing.T) {
+	for _, appends := range []bool{false, true} {
+		t.Run(fmt.Sprint("appends=", appends), func(t *testing.T) {
+			t.Parallel()
+			const batch = 1 << 13
+			c, whole := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 1, 16*batch)
+			c.useLeaf(0)
+			for scan := range int64(2) {
+				part := whole.part(scan*8*batch, (scan+1)*8*batch)
+				r := part.request("x", api.Distribution{})
+				r.MostBatchSamples, r.Append = batch, scan > 0
+				if appends != r.Append {
+					c.send(part, r)
+					continue
+				}
+				c.leaveOpen(part, r, 0, 1, 2, 3, 4, 5, 6, 7)
+				backup := c.backup()
+				c.send(part, r)
+				c.sealAndFree("x")
+				noneWritten := c.watchRows(batch)
+				c.acceptLoss(backup)
+				c.eventually(c.healthy)
+				c.deleteLost()
+				c.send(part, r)
+				c.must(noneWritten())
+			}
+			c.must(c.reads("x", whole))
+			c.expectConsistent()
+		})
+	}
+}
+
 func TestAJoinAndItsMembersTakeUpTheirStripes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8).sealsUnasked(false).withBands()

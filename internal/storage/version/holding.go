@@ -239,13 +239,22 @@ func (s *Store) Fold(ctx context.Context, v *Version, batches []Batch) (ops []ca
 	if err := b.Continue(held.Tree); err != nil {
 		return nil, err
 	}
-	for _, batch := range batches[:min(len(batches), catalog.MaxOps/2)] {
+	batches = batches[:min(len(batches), catalog.MaxOps/2)]
+	for _, batch := range batches {
 		if err := b.Add(batch.Pieces...); err != nil {
 			return nil, err
 		}
-		ops = append(ops, catalog.Delete(BatchKey(held.ID.Owner, batch.Index)))
 	}
-	held.Folded += int64(len(ops))
+	ops = held.fold(batches)
 	held.Tree, err = b.Flush()
 	return append(ops, held.Put()), err
+}
+
+// fold counts the first batches of the tail as in the tree, and returns the changes that delete their records.
+func (h *Holding) fold(batches []Batch) (ops []catalog.Op) {
+	for _, batch := range batches {
+		ops = append(ops, catalog.Delete(BatchKey(h.ID.Owner, batch.Index)))
+	}
+	h.Folded += int64(len(batches))
+	return ops
 }

@@ -26,7 +26,7 @@ func (s *Store) ParentOf(ctx context.Context, open *Version) (*Holding, error) {
 	return s.Holding(ctx, open.Held.Parent)
 }
 
-// Rebase has an open append continue the mover's list, in place of its parent and of any of its own pages with the same rows. That may end the mover.
+// Rebase has an open append continue the mover's list, in place of its parent and of any of its own pages and batches with the same rows. That may end the mover.
 // Any rows beyond its base get a holding that no version has, as if that of the parent had been purged.
 func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with catalog.Op) (err error) {
 	next, ops := w.base, []catalog.Op{with}
@@ -84,12 +84,22 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 	if err != nil {
 		return change, err
 	}
-	held, was := v.Held, v.Held.Totals()
+	covered, _ := v.Unbroken()
+	covered = slices.DeleteFunc(slices.Clone(covered), func(b Batch) bool { return b.Pieces[0].Box.To > to.Totals().To })
+	held, was := v.Held, v.with(covered).Totals()
 	if held.Tree, err = s.graft(ctx, v, to); err != nil {
 		return change, err
 	}
 	if now := held.Totals(); now.Rows != was.Rows || now.Sum != was.Sum {
 		return change, errs.Corrupt.Errorf("the rows that %s continues changed as they were copied, so they stay where they were", v.Ref())
+	}
+	if len(covered) > 0 {
+		same, grown, err := s.Grow(ctx, &v.Record, was.Bytes)
+		if err != nil {
+			return change, err
+		}
+		change.add(same, append(grown, held.fold(covered)...)...)
+		v.Tail = v.Tail[len(covered):]
 	}
 	held.Parent, held.Trimmed = to.ID, true
 	if change.add(append(v.Writing(), v.Same), held.Put()); from == (HoldingID{}) {
@@ -112,7 +122,7 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 // graft returns an open append's tree, with a base's in place of the pages for those rows.
 func (s *Store) graft(ctx context.Context, v *Version, base *Holding) ([]manifest.Child, error) {
 	from := base.Totals().To
-	if v.Held.Totals().To == from {
+	if v.Held.Totals().To <= from {
 		return base.Tree, nil
 	}
 	b := s.NewBuilder(ctx, v.Ingest.Writer, v.Groups)
