@@ -11,6 +11,6 @@
 
 - **Found by.** Another model tester, in a recorded load in which no job ended for 54 s.
 - **Cause.** A search had reserved nine tenths of the free disk for its spill, and a recording then took a seventh. What was left to reserve was below zero, so nothing fitted, though over a third of the disk stayed free.
-- **Fix.** A hundredth of the free disk is always open to jobs, unless an earlier one is waiting for disk. Having drivers report the spill still to come was not tried: it would shorten the wait, and not end it.
+- **Fix.** While a large job runs, one that needs under a hundredth of the free disk may start. At first that held only if no other was waiting for disk, and a tester closed it with one medium job. Small jobs now pass such a job on any node, until the large one has ended. Having drivers report the spill still to come was not tried: it would shorten the wait, and not end it.
 - **Cost.** Small jobs can take a little of what a large one has reserved, as ingests can.
 - **Test.** `TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved`, which fails without the fix. The tester's script is kept.

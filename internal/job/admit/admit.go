@@ -103,13 +103,15 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 // Start gives grants to queued jobs in the order of their deadlines, until the nodes have no time for one.
 // A job that waits for room, or for its own user's jobs, holds up that user's later ones. Other users' may pass it,
 // but take none of the nodes or disk for which it waits, or it might never find them free.
+// While it waits for a large job's disk, though, small ones pass it anywhere.
 //
 // Whenever nothing runs it starts something. So a job whose disk was taken while it waited
 // gets its turn, and fails, rather than waiting for ever.
 func Start(jobs []*Job, c Cluster) (started []*Job) {
 	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant != nil })
 	slices.SortFunc(queue, func(a, b *Job) int { return cmp.Or(a.Due.Compare(b.Due), cmp.Compare(a.ID, b.ID)) })
-	heldUp, awaited := map[string]bool{}, map[int]bool{}
+	// awaitedSoon lacks the nodes of jobs that wait for a large one's disk.
+	heldUp, awaited, awaitedSoon := map[string]bool{}, map[int]bool{}, map[int]bool{}
 	var awaitedDisk int64
 	for _, job := range queue {
 		if heldUp[job.User] {
@@ -120,12 +122,19 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			break
 		}
 		grant, _ := v.cheapest()
-		if v.running > 0 && !v.hasRoom(grant, awaitedDisk) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return awaited[id] }) {
+		barred := awaited
+		if grant.Disk < v.sliver() {
+			barred = awaitedSoon
+		}
+		lacksDisk := v.running > 0 && !v.hasDisk(grant, awaitedDisk)
+		if lacksDisk || v.running > 0 && !v.hasMemory(grant) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return barred[id] }) {
 			heldUp[job.User], awaitedDisk = true, awaitedDisk+grant.Disk
 			for _, id := range grant.Nodes {
-				awaited[id] = true
+				if awaited[id] = true; !lacksDisk || v.sliver() == 0 {
+					awaitedSoon[id] = true
+				}
 			}
-			if len(awaited) >= len(v.holders)+len(v.others) || len(heldUp) > mostPassed {
+			if len(awaitedSoon) >= len(v.holders)+len(v.others) || len(heldUp) > mostPassed {
 				break
 			}
 			continue

@@ -137,10 +137,12 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 				return grant
 			}
 			for _, started := range round {
-				mayBePassed := func(j *Job) bool { // by another user, while it waits for its own, or for other nodes
+				mayBePassed := func(j *Job) bool { // by another user, while it waits for its own, for other nodes, or for a large job's disk
 					behindOwn := slices.ContainsFunc(jobs, func(own *Job) bool { return own != j && own.User == j.User && !own.Due.After(j.Due) })
 					meets := slices.ContainsFunc(wants(j).Nodes, func(id int) bool { return slices.Contains(started.Grant.Nodes, id) })
-					return j.User != started.User && (behindOwn || !meets)
+					large := slices.ContainsFunc(jobs, func(other *Job) bool { return other.Grant != nil && other.Grant.Disk > c.Disk/100 })
+					smallerThanItsWait := large && started.Grant.Disk < c.Disk/100 && wants(j).Disk >= c.Disk/100
+					return j.User != started.User && (behindOwn || !meets || smallerThanItsWait)
 				}
 				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) && !mayBePassed(j) }) {
 					t.Fatalf("job %s passed one that is due earlier", started.ID)

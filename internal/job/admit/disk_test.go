@@ -70,10 +70,20 @@ func TestWhatARunningJobHasTakenCountsOnce(t *testing.T) {
 func TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved(t *testing.T) {
 	large := needing("large", 2, 950, 900)
 	Start([]*Job{large}, withDisks(500, 0))
-	for disk, want := range map[int64]int{8: 1, 9: 0} {
-		if started := Start([]*Job{large, needing("small", 2, disk, 0)}, withDisks(400, 0)); len(started) != want {
-			t.Errorf("%d jobs of %d bytes start with 800 free", len(started), disk)
+	for disk, want := range map[int64]int{7: 1, 8: 0} {
+		for _, before := range [][]*Job{nil, {needing("medium", 2, 20, 0)}} {
+			if started := Start(append(before, large, needing("small", 2, disk, 0)), withDisks(400, 0)); len(started) != want {
+				t.Errorf("%d jobs of %d bytes start with 800 free, behind %d that wait", len(started), disk, len(before))
+			}
 		}
+	}
+}
+
+func TestSmallJobsStarveNoneThatNeedsAllTheDisk(t *testing.T) {
+	running := needing("running", 2, 7, 0)
+	Start([]*Job{running}, withDisks(400, 0))
+	if started := Start([]*Job{running, needing("large", 2, 800, 0), needing("small", 2, 7, 0)}, withDisks(400, 0)); len(started) > 0 {
+		t.Errorf("%s starts", started[0].ID)
 	}
 }
 

@@ -45,6 +45,7 @@ type view struct {
 	cluster Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
 	unwritten, spill int64
+	largest          int64 // of their grants of disk
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
@@ -111,6 +112,7 @@ func compareNodes(a, b *node, length float64) int {
 func (v *view) enter(job *Job, earlier bool) {
 	v.running++
 	v.unwritten, v.spill = v.unwritten+max(0, job.Grant.Disk-job.Grant.Spill-job.Written), v.spill+job.Grant.Spill
+	v.largest = max(v.largest, job.Grant.Disk)
 	for id, seconds := range job.Work {
 		if n := v.nodes[id]; n != nil {
 			if n.all += seconds; earlier {
@@ -287,10 +289,22 @@ func (v *view) hasTime() bool {
 	return slices.ContainsFunc(v.holders, soon) || slices.ContainsFunc(v.others, soon)
 }
 
-// hasRoom reports whether a grant's disk is free, beside some that is awaited, and its memory on all its nodes.
-// Ingests and losses may take what running jobs have reserved. A sliver of the disk is for small jobs even then.
-func (v *view) hasRoom(g *Grant, awaited int64) bool {
-	const sliver = 100
-	free := max(v.cluster.Disk-v.unwritten-max(0, v.spill-v.cluster.Spilled), v.cluster.Disk/sliver)
-	return g.Disk+awaited <= free && !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
+// sliver returns the disk that a small job may take while a large one runs, or else 0. That may run for hours, and
+// ingests or losses may have taken what it reserved.
+func (v *view) sliver() int64 {
+	if sliver := v.cluster.Disk / 100; v.largest > sliver {
+		return sliver
+	}
+	return 0
+}
+
+// hasDisk reports whether a grant's is free, beside some that is awaited.
+func (v *view) hasDisk(g *Grant, awaited int64) bool {
+	free := v.cluster.Disk - v.unwritten - max(0, v.spill-v.cluster.Spilled)
+	return g.Disk+awaited <= free || g.Disk < v.sliver()
+}
+
+// hasMemory reports whether a grant's is free on all its nodes.
+func (v *view) hasMemory(g *Grant) bool {
+	return !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
 }
