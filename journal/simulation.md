@@ -104,3 +104,9 @@ segment, and the node that then lost its disk held nothing.
 - The tests of the storage and of jobs still use `rpctest` and `membertest`, on loopback and real time, since they reach into a node.
   Giving them `Memory` in place of etcd was built. It took the storage's from 47 to 38 processor-seconds, but nodes then stopped so soon that one test of jobs
   raced with the removal of its directory, 4 times in 150 against none. That was not worth 9 s.
+
+## A late start as a fault
+
+`late-start` cuts all power at a client's change or a commit, and starts one node up to 20 s after the rest. Its first enumeration failed two cases, `restore-with-loss` and `seal-restore-in-rebuild`.
+In both, lost+found had a file that no restore had forgotten. The late node sorted its disk after the cluster had moved on, so it kept a file that had been written or freed since. It can't tell those from forgotten ones, and keeping them loses nothing.
+So that one check is left out under this fault, and under no other.

@@ -19,13 +19,15 @@ var ailments = map[string]func(*nemesis) error{
 	"slow-link": func(n *nemesis) error {
 		n.rig.Throttle(rig.Between([]int{n.victim}, n.rig.All(n.victim)), 200e3)
 		defer n.rig.Cut(nil)
-		n.endureAilment()
+		n.work.RequireVerdict(n.victim)
+		n.endure()
 		return nil
 	},
 	"slow-disk": func(n *nemesis) error {
 		d := pick(n, n.rig.Disks(n.victim)...)
 		err := d.Afflict(disk.Slow)
-		n.endureAilment()
+		n.work.RequireVerdict(n.victim)
+		n.endure()
 		return errors.Join(err, d.Cure(disk.Slow))
 	},
 	"stutter": func(n *nemesis) error {

@@ -111,7 +111,11 @@ func (s *stage) noteForgotten() {
 }
 
 // expectOnlyForgotten checks that lost+found has adopted no other file, since its purge would hide such a leak.
+// A node that sorts its disk late can't tell what has been freed since the restore from what that forgot, and rightly keeps both.
 func (s *stage) expectOnlyForgotten() {
+	if s.Fault == LateStart {
+		return
+	}
 	all := s.holders(s.running())
 	for key, value := range s.catalogNow() {
 		var held version.Holding

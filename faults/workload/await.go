@@ -78,10 +78,22 @@ func (w *Workload) AwaitVerdict(node int) (named bool) {
 	ctx, cancel := context.WithTimeout(w.life, 20*time.Second)
 	defer cancel()
 	for !named && sleep.For(ctx, pollPeriod) {
-		nodes, err := w.admin.Nodes(ctx)
-		named = err == nil && slices.ContainsFunc(nodes[node].Health, func(v api.Verdict) bool { return v.State != api.Down })
+		named = w.isNamed(ctx, node) == nil
 	}
 	return named
+}
+
+// RequireVerdict is AwaitVerdict for a part that is far slower than the rest, and so must be named.
+func (w *Workload) RequireVerdict(node int) {
+	w.Await(history.Finishes, func() error { return w.isNamed(w.life, node) })
+}
+
+func (w *Workload) isNamed(ctx context.Context, node int) error {
+	nodes, err := w.admin.Nodes(ctx)
+	if err == nil && !slices.ContainsFunc(nodes[node].Health, func(v api.Verdict) bool { return v.State != api.Down }) {
+		err = fmt.Errorf("no part of node %d is named as slow or flapping", node)
+	}
+	return err
 }
 
 // AwaitDown waits until the cluster shows a node as down.
