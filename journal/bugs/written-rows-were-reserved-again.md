@@ -12,5 +12,6 @@
 - **Found by.** Another model tester, in a recorded load in which no job ended for 54 s.
 - **Cause.** A search had reserved nine tenths of the free disk for its spill, and a recording then took a seventh. What was left to reserve was below zero, so nothing fitted, though over a third of the disk stayed free.
 - **Fix.** While a large job runs, one that needs under a hundredth of the free disk may start. At first that held only if no other was waiting for disk, and a tester closed it with one medium job. Small jobs now pass such a job on any node, until the large one has ended. Having drivers report the spill still to come was not tried: it would shorten the wait, and not end it.
-- **Cost.** Small jobs can take a little of what a large one has reserved, as ingests can.
-- **Test.** `TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved`, which fails without the fix. The tester's script is kept.
+- **What the fix broke.** The hundredth was at first a limit for each job. The same tester had 240 small jobs take a running job's room, which failed at its last task. It is now a limit on their sum, and never comes out of the room for results.
+- **Cost.** Small jobs can take that much of a large one's room for spill, and as much again under each new admitter. After that they wait, as they do if an ingest has taken the room of a result.
+- **Test.** `TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved`, and `TestSmallJobsTakeOnlyASliverOfASpillsRoomAndNoneOfAResults`. The testers' three scripts are kept.

@@ -42,6 +42,8 @@ type Job struct {
 	Work map[int]float64
 	// Written is the bytes of its grant's Disk that it has taken for good, and that are therefore no longer free.
 	Written int64
+	// lent is the disk of the small jobs that have started in its reservation. A new admitter counts afresh.
+	lent int64
 }
 
 // Grant is what a job is given.
@@ -122,15 +124,15 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			break
 		}
 		grant, _ := v.cheapest()
-		barred := awaited
-		if grant.Disk < v.sliver() {
+		small, barred := grant.Disk < v.sliver(), awaited
+		if small {
 			barred = awaitedSoon
 		}
-		lacksDisk := v.running > 0 && !v.hasDisk(grant, awaitedDisk)
-		if lacksDisk || v.running > 0 && !v.hasMemory(grant) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return barred[id] }) {
+		lacksDisk := v.running > 0 && grant.Disk+awaitedDisk > v.freeDisk()
+		if lacksDisk && !small || v.running > 0 && !v.hasMemory(grant) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return barred[id] }) {
 			heldUp[job.User], awaitedDisk = true, awaitedDisk+grant.Disk
 			for _, id := range grant.Nodes {
-				if awaited[id] = true; !lacksDisk || v.sliver() == 0 {
+				if awaited[id] = true; !lacksDisk || small || v.sliver() == 0 {
 					awaitedSoon[id] = true
 				}
 			}
@@ -142,6 +144,9 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 		if waitsForOwn(job, grant, jobs, c) {
 			heldUp[job.User] = true
 			continue
+		}
+		if lacksDisk {
+			v.largest.lent += grant.Disk
 		}
 		job.Take(grant)
 		c.Caches.Note(job)

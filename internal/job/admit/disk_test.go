@@ -68,13 +68,26 @@ func TestWhatARunningJobHasTakenCountsOnce(t *testing.T) {
 }
 
 func TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved(t *testing.T) {
-	large := needing("large", 2, 950, 900)
-	Start([]*Job{large}, withDisks(500, 0))
 	for disk, want := range map[int64]int{7: 1, 8: 0} {
 		for _, before := range [][]*Job{nil, {needing("medium", 2, 20, 0)}} {
+			large := needing("large", 2, 950, 900)
+			Start([]*Job{large}, withDisks(500, 0))
 			if started := Start(append(before, large, needing("small", 2, disk, 0)), withDisks(400, 0)); len(started) != want {
 				t.Errorf("%d jobs of %d bytes start with 800 free, behind %d that wait", len(started), disk, len(before))
 			}
+		}
+	}
+}
+
+func TestSmallJobsTakeOnlyASliverOfASpillsRoomAndNoneOfAResults(t *testing.T) {
+	for spill, want := range map[int64]int{900: 3, 0: 0} {
+		large, started := needing("large", 2, 1000, spill), 0
+		Start([]*Job{large}, withDisks(500, 0))
+		for range 20 { // each has ended when the next comes
+			started += len(Start([]*Job{large, needing("small", 2, 3, 0)}, withDisks(500, 0)))
+		}
+		if started != want {
+			t.Errorf("%d jobs of 3 bytes start beside one that has reserved all 1000, with %d for spill", started, spill)
 		}
 	}
 }

@@ -45,7 +45,7 @@ type view struct {
 	cluster Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
 	unwritten, spill int64
-	largest          int64 // of their grants of disk
+	largest          *Job // by its grant of disk
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
@@ -112,7 +112,9 @@ func compareNodes(a, b *node, length float64) int {
 func (v *view) enter(job *Job, earlier bool) {
 	v.running++
 	v.unwritten, v.spill = v.unwritten+max(0, job.Grant.Disk-job.Grant.Spill-job.Written), v.spill+job.Grant.Spill
-	v.largest = max(v.largest, job.Grant.Disk)
+	if v.largest == nil || job.Grant.Disk > v.largest.Grant.Disk {
+		v.largest = job
+	}
 	for id, seconds := range job.Work {
 		if n := v.nodes[id]; n != nil {
 			if n.all += seconds; earlier {
@@ -289,19 +291,19 @@ func (v *view) hasTime() bool {
 	return slices.ContainsFunc(v.holders, soon) || slices.ContainsFunc(v.others, soon)
 }
 
-// sliver returns the disk that a small job may take while a large one runs, or else 0. That may run for hours, and
-// ingests or losses may have taken what it reserved.
+// sliver returns the disk that small jobs may still take while a large one runs, or else 0. That may run for hours, and
+// ingests or losses may have taken what it reserved. The sliver comes out of spill, which is an estimate, and never out of results.
 func (v *view) sliver() int64 {
-	if sliver := v.cluster.Disk / 100; v.largest > sliver {
-		return sliver
+	all := v.cluster.Disk / 100
+	if v.largest == nil || v.largest.Grant.Disk <= all {
+		return 0
 	}
-	return 0
+	return max(0, min(all-v.largest.lent, v.cluster.Disk-v.unwritten))
 }
 
-// hasDisk reports whether a grant's is free, beside some that is awaited.
-func (v *view) hasDisk(g *Grant, awaited int64) bool {
-	free := v.cluster.Disk - v.unwritten - max(0, v.spill-v.cluster.Spilled)
-	return g.Disk+awaited <= free || g.Disk < v.sliver()
+// freeDisk returns what no running job has reserved.
+func (v *view) freeDisk() int64 {
+	return v.cluster.Disk - v.unwritten - max(0, v.spill-v.cluster.Spilled)
 }
 
 // hasMemory reports whether a grant's is free on all its nodes.
