@@ -70,6 +70,9 @@ So a candidate is summed again, which the self-check did anyway, without what lo
 Seeds 1 and 2 ran before the rules for giants and narrow bands. Two of their three misses were a sample wide, at S/N 10.0 and 10.2. Bursts under two samples keep about 0.85 of the ideal.
 Seed 3 was 110 s of pure noise, or 1.7 billion samples of series, and gave no pulse.
 
+After the fixes of dropouts, steps and trains, `bench/search/bursts.py SEED 7` ran on the new seeds 57201 to 57203, with commits 7ae9a93a and f6c93604.
+Each found 404 of 420 bursts: 350 of the 353 from S/N 10, missing the same three, and 54 of the 67 under it. Neither gave a false row in 231 s. The median S/N was 0.93 to 0.95 of the ideal in both.
+
 ## Other programs
 
 PRESTO 6.5.0 and riptide read the exports of 12 s of a pulsar of 123.7 ms. `accelsearch` found 123.71(8) ms, riptide's `ffa_search` 123.695, and `prepfold` folded it. `single_pulse_search.py` drew our `.singlepulse`.

@@ -6,6 +6,7 @@
 - **Cause.** A chain was judged by the whole samples at which its flashes began and ended. Those show no short sweep, and the end of a tail goes by its brightness. Impulses that overlap by chance have edges that do seem to sweep.
 - **Fix.** The centroid of each strip's power is fitted against its delay. A chain that leans is no impulse, spark or brief step. A strip in which most chains lean a little has a pulsar.
   A chain that leans is still left out if two to four trains explain it: it is like them in every strip, and no steadier or straighter than they could be. Blanks take an impulse's wings, and no longer follow a pulse that it crosses. Definition 4 is not released, and was amended.
+- **Cost.** None showed on noise, above the 20% by which runs of `BenchmarkAgainstItsFilterbank` differed on a busy machine.
 - **Tests.** `TestABrightPulsarWithAShortSweepIsNoTrain`, `TestABrightPulsarWithAShortSweepIsListedHoweverTheJobIsCut`, `TestABrightPulseKeepsItsMiddleBesideATrainOfSparks`, `TestAGiantInAPartOfTheBandLosesOnlyWhatATrainCrosses`, `TestManyTrainsAtOnceGiveNoRow` and two cases of `TestPulsesAndDriftsAreNeitherStepsNorTrains` fail without it.
 
 These are synthetic filterbanks. The rules were tuned on all but the second trial, whose seeds were new.
