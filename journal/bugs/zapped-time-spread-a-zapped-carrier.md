@@ -30,3 +30,4 @@ That gives the limits in `zap/guard.go`. A channel's window rings by 1e-5 of a f
 - **Test.** `TestACarrierThatIsLeftOutDoesNotRingBesideManyGaps`.
 - **What a tester found before it.** With 2.5% lost in runs of 16, a carrier of the noise's power cost a search 69% of its input. In numpy, such a carrier unguarded raises one value by at most 0.75 times the noise beside a gap of 16, and 5.5 times beside any. So guards now begin at the noise's power, and later for gaps under 64 samples.
 - **And after it.** Six times the noise still cost that search 69%. With no guards at gaps, 45 searches in 64 channels listed no false row, at up to 300 times the noise, and all kept their bursts at 6 times. So a search bears a carrier of a quarter as many times the noise as an input channel makes channels. As many times, and not a quarter, gave three stray rows in four channels. A yet brighter carrier beside as many gaps still costs 69% or more, and the job reports it. The test is `TestASearchBearsACarrierBesideManyDropouts`.
+- **Wrong guess.** That the channel's median was the noise to compare with. On a skirt 15 dB down, a tester's unguarded carrier gave 68 times the local noise. It is now compared with the bins beside it (`TestACarrierOnTheBandpassSkirtIsGuardedByTheNoiseThere`).

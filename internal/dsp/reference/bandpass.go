@@ -77,15 +77,22 @@ func grade(spectra []meanSpectrum, stops []stopBand) (highest int, strongest flo
 		var excess, loudness float64
 		for _, b := range stops {
 			first, end := b.binsIn(len(s))
+			below, above, sides := s.without(stops, 0, first), s.without(stops, end, len(s)), []float64{}
+			for _, side := range [][]float64{below[max(0, len(below)-8):], above[:min(8, len(above))]} {
+				if len(side) > 0 {
+					sides = append(sides, middleOf(side))
+				}
+			}
 			for bin := max(first, done); bin < end; bin++ {
 				inside := min(float64(bin)-(b.low+0.5)*n, (b.high+0.5)*n-float64(bin))
-				excess, loudness = excess+s[bin]-usual, loudness+(s[bin]-usual)/math.Pow(0.5+max(inside, 0), 2)
+				over := (s[bin] - slices.Max(append(sides, 0))) / slices.Min(append(sides, usual)) / n
+				excess, loudness = excess+over, loudness+over/math.Pow(0.5+max(inside, 0), 2)
 			}
 			done = max(done, end)
 		}
 		for i, limit := range []float64{math.Inf(-1), 20, 800, 130_000} {
-			if excess > usual*n && (i == 0 || loudness > limit*usual*n) {
-				highest, strongest = max(highest, i+1), max(strongest, excess/(usual*n))
+			if excess > 1 && loudness > limit {
+				highest, strongest = max(highest, i+1), max(strongest, excess)
 			}
 		}
 	}

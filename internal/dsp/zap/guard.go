@@ -34,22 +34,9 @@ func (t *tester) measureRinging(r *recipe.Recipe, c *cell) ringing {
 		return ringing{grade: recipe.LoudestCarrier}
 	}
 	for _, powers := range spectra {
-		n, free := len(powers), []float64{}
-		var stopped, bins, loudness, shares float64
-		for bin, power := range powers {
-			u := frequencyOf(bin, n)
-			at := slices.IndexFunc(c.stops, func(b band) bool { return holds(b, u, n) })
-			if at < 0 {
-				free = append(free, power)
-				continue
-			}
-			distance := 0.5 + max(0, min(u-c.stops[at].From, c.stops[at].To-u)*float64(n))
-			stopped, bins, loudness, shares = stopped+power, bins+1, loudness+power/(distance*distance), shares+1/(distance*distance)
-		}
-		usual := median(free)
-		if noise := usual * float64(n); stopped-usual*bins > noise {
-			passed, _ := slices.BinarySearch(louder[:], (loudness-usual*shares)/noise)
-			grade, strongest = max(grade, 1+passed), max(strongest, (stopped-usual*bins)/noise)
+		if power, loudness := carriersIn(powers, c.stops); power > 1 {
+			passed, _ := slices.BinarySearch(louder[:], loudness)
+			grade, strongest = max(grade, 1+passed), max(strongest, power)
 		}
 	}
 	brief := float64(briefGap)
@@ -60,6 +47,35 @@ func (t *tester) measureRinging(r *recipe.Recipe, c *cell) ringing {
 		return ringing{grade, math.Inf(1)}
 	}
 	return ringing{grade, brief / strongest}
+}
+
+// carriersIn returns the power and the loudness of what a mean spectrum has in some stop bands. Each rings into
+// the bins beside it, so it is compared with their noise, unless its own skirts have raised that above the usual.
+func carriersIn(powers []float64, stops []band) (power, loudness float64) {
+	n, free := len(powers), []float64{}
+	stopped, below := make([][]int, len(stops)), make([]int, len(stops))
+	for bin, p := range powers {
+		if at := slices.IndexFunc(stops, func(b band) bool { return holds(b, frequencyOf(bin, n), n) }); at < 0 {
+			free = append(free, p)
+		} else {
+			stopped[at], below[at] = append(stopped[at], bin), len(free)
+		}
+	}
+	usual := median(free)
+	for i, b := range stops {
+		noise, floor := usual, 0.0
+		for _, side := range [][]float64{free[max(0, below[i]-leastNeighbours):below[i]], free[below[i]:min(below[i]+leastNeighbours, len(free))]} {
+			if len(side) > 0 {
+				noise, floor = min(noise, median(side)), max(floor, median(side))
+			}
+		}
+		for _, bin := range stopped[i] {
+			u, excess := frequencyOf(bin, n), (powers[bin]-floor)/(noise*float64(n))
+			distance := 0.5 + max(0, min(u-b.From, b.To-u)*float64(n))
+			power, loudness = power+excess, loudness+excess/(distance*distance)
+		}
+	}
+	return power, loudness
 }
 
 // gapsNear returns the ends of those of a cell's gaps that are over some length, and the times near it that are in one in every polarisation.

@@ -113,3 +113,20 @@ func TestAModestCarrierNeedsNoGuardsBesideBriefGaps(t *testing.T) {
 		t.Errorf("noise of 2 is %.3f, and the job reports %v", level, left)
 	}
 }
+
+func TestACarrierOnTheBandpassSkirtIsGuardedByTheNoiseThere(t *testing.T) {
+	const samples, channels = cell / 2, 64
+	in := noise(1, samples)
+	x := signal.As[complex64](in.Data)
+	for i := len(x) - 1; i > 0; i-- { // at -0.25 cycles a sample, which is 1396 MHz, the noise is 22 dB down
+		x[i] += 0.9i * x[i-1]
+	}
+	addTone(x, 1.7, -0.25)
+	args := recipe.Args{Output: signal.Filterbank, Channels: channels, Average: 16, Interference: recipe.Interference{ZapBand: "1395.99:1396.01", ZapBy: recipe.ByFilter}}
+	result, _ := verified(t, in, args, signal.Gap{Streams: 1, From: 50_000, To: 54_096}, signal.Gap{Streams: 1, From: 90_100, To: 94_196})
+	for row := range slices.Chunk(signal.As[float32](result.Data)[:samples/16], samples/16/channels) {
+		if sorted := slices.Sorted(slices.Values(row)); sorted[len(row)-1] > 5*sorted[len(row)/2] {
+			t.Errorf("a channel of median %g reaches %g", sorted[len(row)/2], sorted[len(row)-1])
+		}
+	}
+}

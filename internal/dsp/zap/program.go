@@ -42,11 +42,12 @@
 //     band that holds no listed one, if that is more. Each bin gains 1e-9 of the whole. A bin within 1.001/B of a stop band is in it.
 //   - A carrier spreads where it starts or stops. So a cell with a stop band guards each block within g blocks of a gap, a listed time
 //     or an end. Of a gap that spares a polarisation, only the ends count, and a dropout counts only in its own cell. In a polarisation's
-//     mean spectrum, let the noise be B times the median of the other bins, and a stopped bin's excess be over that median. g is 0 if the
-//     excesses sum to at most the noise, and otherwise 1. Divide each by (1/2 + its distance inside the band, in bins)^2:
-//     g is 2, 3 or 4 if they then sum to over 20, 800 or 130,000 times the noise. A cell takes the greatest g, or 4 if no block is clean.
-//     A gap has no guard if its length times the greatest such sum, over the noise, is at most 64, or 24 if frames are dropped;
-//     longer gaps count as that long. In a search, the sum is first divided by a quarter of the channels that an input channel makes, if that is over 1.
+//     mean spectrum, take the median of all free bins, and of the nearest 8 on each side of a stop band. A stopped bin's excess is over
+//     the greater of the last two, in units of B times the least of the three. g is 0 if the excesses sum to at most 1, and otherwise 1.
+//     Divide each by (1/2 + its distance inside the band, in bins)^2: g is 2, 3 or 4 if they then sum to over 20, 800 or 130,000.
+//     A cell takes the greatest g, or 4 if no block is clean.
+//   - A gap has no guard if its length, up to 64, times the greatest sum of excesses is at most 64. If frames are dropped, both are 24.
+//     In a search, the sum is first divided by a quarter of the channels that an input channel makes, if that is over 1.
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
