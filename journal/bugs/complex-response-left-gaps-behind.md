@@ -11,3 +11,4 @@
 - **Cost.** One node reads the response before the job starts, if it is complex and the input has gaps or parts to leave out. A delay of half a sample widens a gap by 20 on each side. With a DM, a delay of over a tenth of the sweep's root costs each gap a whole sweep.
 - **Wrong guess.** That 1% of the sweep was slight. A fine channel's own sweep is far shorter, as [`--rm` showed](rm-halved-power-beside-gaps.md).
 - **Tests.** `TestAResponsesDelaysAreMeasured`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, `TestAPlainDelayMovesAGapAndLosesNothing` and `test_moved_gaps.py`.
+- **What a tester found in this fix.** A delay moved padded ends too, so such a detection is now refused once the delays are known. And an earlier result's own results escaped, so the check follows their inputs. An export or a Python copy of an earlier result still lists the old gaps: to refuse those would lock its samples in.

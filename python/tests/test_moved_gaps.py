@@ -41,8 +41,24 @@ def test_an_earlier_definitions_result_is_read_but_gives_no_wrong_weights(cluste
         late.weights[:]
     with pytest.raises(chirpdb.Invalid, match="run the filter again"):
         db.dedisperse(f"{name}.late", 0, output="filterbank")
+    with pytest.raises(chirpdb.Invalid, match="run the filter again"):
+        db.dedisperse(db.dedisperse(f"{name}.late", 1, definition=3).result, 1, output="filterbank")
+
+
+def test_padded_ends_are_not_weighed_through_a_delay(db, noise, name):
+    db.ingest(name, noise(SAMPLES // 2, 1, 1), freq_mhz=400, bw_mhz=1)
+    options = {"dm": 10, "edges": "pad", "output": "filterbank", "transform_length": SAMPLES}
+    db.filter(name, response=db.ingest(f"{name}.turn", 1j * delay(0)), **options)
+    with pytest.raises(chirpdb.Error, match="padded ends"):
+        db.filter(name, response=db.ingest(f"{name}.delay", delay(1024)), **options)
 
 
 def test_one_by_a_real_response_keeps_its_weights(cluster, db, noise, name):
     late = delayed(cluster, db, noise, name, np.ones(SAMPLES, np.float32), "--definition", "3")
     assert np.flatnonzero(late.weights[:] == 0).tolist() == list(range(5000, 6000))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A copy of an earlier filter's result has misplaced gaps")
+def test_a_copy_of_an_earlier_definitions_result_has_no_weight_where_it_is_empty(cluster, db, noise, name):
+    late = delayed(cluster, db, noise, name, delay(1024), "--definition", "3")
+    assert not db.ingest(f"{name}.copy", late).weights[6024:7024].any()

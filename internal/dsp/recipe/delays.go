@@ -3,6 +3,7 @@ package recipe
 import (
 	"math"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -22,6 +23,22 @@ func (s *Chirps) hides(delay int64) bool {
 // DelaysGaps reports whether the job makes voltages whose gaps a response can move. It must then have Args.Delays before it stores any.
 func (r *Recipe) DelaysGaps() bool {
 	return r.mayMoveSamples() && r.Gaps != nil && r.Results[0].Meta.Kind == signal.Voltage && r.Args.Definition >= strictDefinition
+}
+
+// NeedsDelays reports whether the job must have SetDelays called: if it DelaysGaps, or weighs padded ends that a response can move.
+func (r *Recipe) NeedsDelays() bool {
+	return r.DelaysGaps() || r.mayMoveGaps() && r.Args.Edges == Pad && r.Length > r.samples() && r.Args.Definition >= strictDefinition
+}
+
+// SetDelays gives the recipe its response's, and refuses those that would spoil the weights of detected power.
+func (r *Recipe) SetDelays(d Delays) error {
+	r.Args.Delays = &d
+	for i := range r.Results {
+		if !r.DelaysGaps() && d != (Delays{}) && !r.Results[i].Chirps.hides(max(-d.Least, d.Most)) {
+			return errs.Invalid.Errorf("the response delays the signal by %d to %d samples, which moves its padded ends, so the weights of a %s can't be known: use --edges trim or wrap", d.Least, d.Most, r.Args.Output)
+		}
+	}
+	return nil
 }
 
 // GapDelays returns those by which the job moves its gaps.

@@ -144,9 +144,12 @@ func (d *driver) replan(ctx context.Context) error {
 	return nil
 }
 
-// measureDelays saves those of the job's response, if they move any gaps and are not yet known.
+// measureDelays saves those of the job's response, if they matter and are not yet known.
 func (d *driver) measureDelays(ctx context.Context) error {
-	if d.problem.Recipe.DelaysGaps() && d.record.Delays == nil {
+	if !d.problem.Recipe.NeedsDelays() {
+		return nil
+	}
+	if d.record.Delays == nil {
 		r, response := *d.record, d.problem.Inputs[1]
 		delays, err := weight.MeasureDelays(ctx, response.Meta, response.Read)
 		if err != nil {
@@ -158,8 +161,7 @@ func (d *driver) measureDelays(ctx context.Context) error {
 		}
 		*d.record = r
 	}
-	d.problem.Recipe.Args.Delays = d.record.Delays
-	return nil
+	return d.problem.Recipe.SetDelays(*d.record.Delays)
 }
 
 // nextRun makes the record's plan the one to run.

@@ -46,8 +46,8 @@ type Snapshot struct {
 	handle  Handle
 	current atomic.Pointer[layout]
 	unpin   func()
-	// realResponse is set once CheckGapsPlaced has seen that it was made by one.
-	realResponse atomic.Bool
+	// gapsPlaced is set once CheckGapsPlaced has passed.
+	gapsPlaced atomic.Bool
 	// members are those of a join that can be read, and lacking says why any other can't.
 	members []member
 	lacking error

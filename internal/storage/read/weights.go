@@ -40,21 +40,40 @@ func (snap *Snapshot) ReadWeights(ctx context.Context, box signal.Box, dst []flo
 	return weight.Apply(ctx, snap.Meta, snap.Gaps, box, dst)
 }
 
-// CheckGapsPlaced refuses voltages that were filtered by a definition which left their gaps in place, unless the response is known to be real.
+// CheckGapsPlaced refuses voltages that were filtered by a definition which left their gaps in place, unless the
+// response is known to be real. It also refuses what such a definition made from them, as far as the inputs are still stored.
 func (snap *Snapshot) CheckGapsPlaced(ctx context.Context) error {
-	made := snap.Made
-	if made == nil || made.Response.Name == "" || made.Args().MovesGaps() || snap.Kind != signal.Voltage || !snap.HasGaps() || snap.realResponse.Load() {
+	const longestChain = 16 // loaded records could name each other
+	if snap.Kind != signal.Voltage || snap.gapsPlaced.Load() {
 		return nil
 	}
-	response, err := New(snap.store).Peek(ctx, made.Response.String())
-	if err != nil && !errors.Is(err, errs.NotFound) {
-		return err
+	for s, steps := snap, 0; s != nil && s.Made != nil && !s.Made.Args().MovesGaps() && s.HasGaps() && steps < longestChain; steps++ {
+		made := s.Made
+		response, err := snap.source(ctx, made.Response, made.ResponseChecksum)
+		if err != nil {
+			return err
+		}
+		if made.Response.Name != "" && (response == nil || response.Coding.Complex) {
+			return errs.Invalid.Errorf("%s was filtered by definition %d, which left its gaps in place, and its response is complex or gone, so the weights of %s can't be known: run the filter again, or read only the samples", s.Ref(), made.Args().Definition, snap.Ref())
+		}
+		if s, err = snap.source(ctx, made.Input, made.InputChecksum); err != nil {
+			return err
+		}
 	}
-	if err != nil || response.Coding.Complex || cmp.Or(made.ResponseChecksum, response.Checksum) != response.Checksum {
-		return errs.Invalid.Errorf("%s was filtered by definition %d, which left its gaps in place, and its response is complex or gone, so its weights can't be known: run the filter again, or read only its samples", snap.Ref(), made.Args().Definition)
-	}
-	snap.realResponse.Store(true)
+	snap.gapsPlaced.Store(true)
 	return nil
+}
+
+// source returns a version that a result was made from, or nil if it is gone.
+func (snap *Snapshot) source(ctx context.Context, ref signal.Ref, checksum string) (*Snapshot, error) {
+	if ref.Name == "" {
+		return nil, nil
+	}
+	found, err := New(snap.store).Peek(ctx, ref.String())
+	if errors.Is(err, errs.NotFound) || err == nil && cmp.Or(checksum, found.Checksum) != found.Checksum {
+		return nil, nil
+	}
+	return found, err
 }
 
 // HasGaps reports whether the version has any gap.
