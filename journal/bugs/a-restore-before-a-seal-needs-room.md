@@ -20,6 +20,10 @@
   It waits while a node is late, and refuses if its own files have anything of such a piece. The original, `accept-loss` or a disk that returns then mends it as usual.
 - **Wrong guess.** That this was all. The old holding stays as a spare with no pages, and a drain that narrowed the code waited for ever to read them. It now passes over a spare's page that is lost for good.
 - **Test.** `TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost`, `TestLostRowsHoldUpNeitherAcceptLossNorADrainAfterARestore`, `TestAVersionGivesUpNoRowsForAFullerListInLostAndFound`.
+- **That fix made a bug,** which a model tester found. It took a damaged file in lost+found for none, so a piece with some sound pages was listed as lost, and `accept-loss` zeroed it whole.
+  A stripe with any damaged file is now linked as it is, and is then mended or sealed around as any other. No piece is listed as lost while a node has a damaged file of it or its stripe.
+  So a recording that was moved as copies, and has a piece that is damaged in all of them, takes up nothing, as before.
+  Tests: `TestARestoreTakesUpAStripeThatCanBeMendedOnlyPageByPage`, and the two after it.
 
 ## Open ingests still filled the disks
 

@@ -67,7 +67,7 @@ func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]repli
 			return nil, err
 		}
 		bySum[sum] = pieces
-		files, sums = append(files, sought{pieces[0].Copies[0].File, pieces[0].Size}), append(sums, sum)
+		files, sums = append(files, sought{Name: pieces[0].Copies[0].File, Size: pieces[0].Size}), append(sums, sum)
 	}
 	if len(bySum) < 2 {
 		return slices.Collect(maps.Values(bySum)), nil

@@ -23,6 +23,8 @@ const mostInHand = 64 * version.Chunk
 type sightedStripe struct {
 	*replica.Stripe
 	seen [][]sighting // by role
+	// asItIs says that it is to be linked even if it can't be read, and that seen has its damaged files.
+	asItIs bool
 }
 
 // sight looks for the files of some stripes.
@@ -31,7 +33,7 @@ func (k *Keeper) sight(ctx context.Context, stripes []*replica.Stripe) (sighted 
 		var files []sought
 		for _, st := range some {
 			for _, m := range st.Members {
-				files = append(files, sought{m.File, m.Size})
+				files = append(files, sought{Name: m.File, Size: m.Size})
 			}
 		}
 		seen, err := k.where(ctx, files)
@@ -39,10 +41,34 @@ func (k *Keeper) sight(ctx context.Context, stripes []*replica.Stripe) (sighted 
 			return nil, err
 		}
 		for _, st := range some {
-			sighted, seen = append(sighted, sightedStripe{st, seen[:len(st.Members)]}), seen[len(st.Members):]
+			sighted, seen = append(sighted, sightedStripe{Stripe: st, seen: seen[:len(st.Members)]}), seen[len(st.Members):]
 		}
 	}
 	return sighted, nil
+}
+
+// sightRemains looks for the damaged files of those stripes that can't be read, since some of their pages may be.
+func (k *Keeper) sightRemains(ctx context.Context, stripes []sightedStripe) error {
+	roster := k.files.Roster()
+	for i, st := range stripes {
+		if _, readable := st.homes(roster, k.versions.View(roster)); readable {
+			continue
+		}
+		var files []sought
+		for _, m := range st.Members {
+			files = append(files, sought{Name: m.File, Size: m.Size, Damaged: true})
+		}
+		damaged, err := k.where(ctx, files)
+		if err != nil {
+			return err
+		}
+		for role, copies := range damaged {
+			if len(st.seen[role]) == 0 && len(copies) > 0 {
+				st.seen[role], stripes[i].asItIs = copies, true
+			}
+		}
+	}
+	return nil
 }
 
 // homes returns those that the stripe is to have, or false if too few of its files have been seen.
@@ -56,7 +82,7 @@ func (st sightedStripe) homes(r *replica.Roster, view placement.View) (placement
 	return placement.WhereItLies(r, view, st.Stripe, holders)
 }
 
-// linkStripes gives w links to the files of those stripes that can be read, and returns what it is to list, by their old names.
+// linkStripes gives w links to the files of those stripes that can be read or are to stay as they are, and returns what it is to list, by their old names.
 // A file that is missing is left to repair.
 func (k *Keeper) linkStripes(ctx context.Context, w *version.Mover, stripes []sightedStripe) (map[segment.Name]*replica.Stripe, error) {
 	roster, linked := k.files.Roster(), map[segment.Name]*replica.Stripe{}
@@ -64,7 +90,7 @@ func (k *Keeper) linkStripes(ctx context.Context, w *version.Mover, stripes []si
 	var files []replica.Copy
 	for _, st := range stripes {
 		homes, ok := st.homes(roster, view)
-		if !ok {
+		if !ok && (!st.asItIs || homes.Len() == 0) {
 			continue
 		}
 		own := st.At(homes.Sites())
@@ -74,7 +100,7 @@ func (k *Keeper) linkStripes(ctx context.Context, w *version.Mover, stripes []si
 			if i >= 0 {
 				files = append(files, st.seen[role][i].Copy)
 			}
-			w.Short = w.Short || i < 0 || view.Unfit(m.Site)
+			w.Short = w.Short || st.asItIs || i < 0 || view.Unfit(m.Site)
 		}
 		linked[st.Name()] = own
 	}
@@ -121,6 +147,9 @@ func (m *rowMover) linkRun(ctx context.Context, w *version.Mover, run []replica.
 		}
 	}
 	sighted, err := m.sight(ctx, whole)
+	if err == nil && len(m.unfound) > 0 {
+		err = m.sightRemains(ctx, sighted)
+	}
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,8 @@ func pagesOf(v *version.Version) *source {
 
 // lackingIn returns the pieces of a version that a source can't give, and their rows. ok says that the version may take it up, and list those as lost.
 //
-// Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed.
+// Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed,
+// and the mover sees to the source's damaged files.
 func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
 	lacking, roster, want := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals()
 	var sum uint64 // an open ingest may have closed with other batches

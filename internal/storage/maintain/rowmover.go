@@ -45,7 +45,7 @@ type rowMover struct {
 	code placement.Code
 	// found, if it is set, is where the rows are read, in place of the version's own files.
 	found *source
-	// unfound has its pieces that are to be listed as lost.
+	// unfound has its pieces that can't be read whole. Each is listed as lost if nothing is left of it.
 	unfound map[signal.Box]bool
 	// links says that it has stripes of that code, which are to stay as they are.
 	links bool
@@ -229,7 +229,8 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 
 // lacks reports whether the move may go without a piece of which it has found no copy.
 func (m *rowMover) lacks(ctx context.Context, p replica.Piece) bool {
-	return m.unfound[p.Box] || m.former.lack(ctx, p)
+	//guard:take-up-damaged m.mayBeDamaged(ctx, p)
+	return m.unfound[p.Box] && !m.mayBeDamaged(ctx, p) || m.former.lack(ctx, p)
 }
 
 // addLost has w list a lost piece, with two homes on which it could be restored.

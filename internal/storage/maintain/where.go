@@ -25,9 +25,11 @@ const wherePath = "/node/maintain/where"
 type sought struct {
 	Name segment.Name `json:"name"`
 	Size int64        `json:"size"`
+	// Damaged asks for its damaged copies, in place of the whole ones.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
-// sighting is a whole copy of one of the files sought.
+// sighting is a copy of one of the files sought.
 type sighting struct {
 	replica.Copy
 	Sought  int       `json:"sought"`           // its place in the question
@@ -37,7 +39,11 @@ type sighting struct {
 func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
 	for i, f := range files {
 		for id, seg := range k.files.Local() {
-			for _, name := range seg.NamesOf(f.Name, f.Size) {
+			namesOf := seg.NamesOf
+			if f.Damaged {
+				namesOf = seg.DamagedNamesOf
+			}
+			for _, name := range namesOf(f.Name, f.Size) {
 				written, _ := seg.Written(name)
 				seen = append(seen, sighting{replica.Copy{Site: k.site(id), File: name}, i, written})
 			}
@@ -68,6 +74,18 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 	return seen, ctx.Err()
 }
 
+// mayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
+func (k *Keeper) mayBeDamaged(ctx context.Context, p replica.Piece) bool {
+	var files []sought
+	for _, file := range append(siblingsOf(p), p) {
+		for _, c := range slices.Concat(file.Copies, file.Spare) {
+			files = append(files, sought{Name: c.File, Size: file.Size, Damaged: true})
+		}
+	}
+	seen, err := k.where(ctx, files)
+	return err != nil || len(slices.Concat(seen...)) > 0
+}
+
 // apartFirst orders the sightings of a file by segment, but with one from each node before any other.
 func apartFirst(seen []sighting) (apart []sighting) {
 	var others []sighting
@@ -94,10 +112,10 @@ func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Cop
 			continue
 		}
 		for _, c := range p.Copies {
-			files, pieceOf = append(files, sought{c.File, p.Size}), append(pieceOf, i)
+			files, pieceOf = append(files, sought{Name: c.File, Size: p.Size}), append(pieceOf, i)
 		}
 		for _, c := range p.Spare {
-			files, pieceOf, spared = append(files, sought{c.File, p.Size}), append(pieceOf, i), true
+			files, pieceOf, spared = append(files, sought{Name: c.File, Size: p.Size}), append(pieceOf, i), true
 		}
 	}
 	links := make([][]replica.Copy, len(chunk.pieces))
@@ -165,7 +183,7 @@ func (k *Keeper) locateFiles(ctx context.Context, pieces []replica.Piece) error 
 	for i, p := range pieces {
 		pieces[i].Copies = nil
 		for j, c := range p.Copies {
-			if f := (sought{c.File, p.Size}); found[i][j].Readable() {
+			if f := (sought{Name: c.File, Size: p.Size}); found[i][j].Readable() {
 				pieces[i].Copies = append(pieces[i].Copies, c)
 			} else if replica.ReadableCopies(found[i]) == 0 && !slices.Contains(files[max(0, len(files)-len(p.Copies)):], f) {
 				files, of = append(files, f), append(of, &pieces[i])

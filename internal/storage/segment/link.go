@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // Link durably gives a file a second name, name.As(owner). Doing so again does nothing.
@@ -69,6 +71,16 @@ func (s *Segment) NamesOf(file Name, size int64) (names []Name) {
 			}
 		}
 		tried = known
+	}
+	return names
+}
+
+// DamagedNamesOf returns those under which it is here, but is not whole.
+func (s *Segment) DamagedNamesOf(file Name, size int64) (names []Name) {
+	for _, e := range s.EntriesOf(file) {
+		if errors.Is(s.Check(e.Name, size), errs.Corrupt) {
+			names = append(names, e.Name)
+		}
 	}
 	return names
 }

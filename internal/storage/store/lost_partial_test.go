@@ -81,6 +81,66 @@ func TestLostRowsHoldUpNeitherAcceptLossNorADrainAfterARestore(t *testing.T) {
 	}
 }
 
+// withRottenStripe has a backup from before x was sealed in one stripe, whose files have four pages each.
+func withRottenStripe(t *testing.T, harm func(c *cluster, members []replica.Member)) (*cluster, *source) {
+	t.Parallel()
+	const piece = 4 * segment.PageSize
+	c, src := newCluster(t, 8).sealsUnasked(false), newSource(1, signal.Int8, 1, 4*piece)
+	r := src.request("x", api.Distribution{})
+	r.MostBatchSamples = piece
+	c.send(src, r)
+	backup := c.backup()
+	c.sealAndFree("x")
+	harm(c, c.fullStripe().Members)
+	c.acceptLoss(backup)
+	c.eventually(func() error { return errIf(c.record("x").Seal == nil) })
+	return c, src
+}
+
+func TestARestoreTakesUpAStripeThatCanBeMendedOnlyPageByPage(t *testing.T) {
+	c, src := withRottenStripe(t, func(c *cluster, members []replica.Member) {
+		for i, m := range members[:narrow.M+1] {
+			c.rot(m.Copy, i*segment.PageSize)
+		}
+	})
+	c.soon(func() error { return errors.Join(c.reads("x", src), c.isSealed("x", narrow, false)) })
+}
+
+func TestARestoreKeepsTheSoundPagesOfAPieceThatCannotBeMended(t *testing.T) {
+	for _, lost := range []int{2, 3} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			c, _ := withRottenStripe(t, func(c *cluster, members []replica.Member) {
+				c.lose(members[len(members)-lost:]...)
+				c.rot(members[0].Copy, 0)
+			})
+			var info api.SignalInfo
+			c.eventually(func() (err error) {
+				info, err = c.stores[0].AcceptLoss(c.ctx, ann, "x")
+				return err
+			})
+			if want := int64(1+4*(lost-narrow.M)) * segment.PageSize; info.GapSamples != want {
+				t.Errorf("%d samples became gaps, want %d", info.GapSamples, want)
+			}
+		})
+	}
+}
+
+//proves:take-up-damaged
+func TestAMovedPieceWhoseCopiesAreDamagedIsNotListedAsLost(t *testing.T) {
+	c := newChain(t, 4)
+	backup, held := c.backup(), c.record("x").Holding
+	c.moveAway("x")
+	for file := range c.onDisk() {
+		if file.File == c.pieces("x")[0].Copies[0].File {
+			c.rot(file, 0)
+		}
+	}
+	c.acceptLoss(backup)
+	c.eventually(c.adoptionIsOver)
+	c.refused(errs.Unavailable, c.stores[0].Mend(c.ctx, c.record("x").Ref()))
+	c.must(errIf(c.record("x").Holding != held))
+}
+
 func (c *cluster) adoptionIsOver() error {
 	health, err := c.stores[0].Health(c.ctx)
 	return errors.Join(err, errIf(health.LostAndFound))
