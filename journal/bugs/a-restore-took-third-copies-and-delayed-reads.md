@@ -12,5 +12,6 @@
 - **Cause.** Lost+found already had two copies of its files, so they were deleted.
 - **Fix.** A file with a copy on one more node is adopted again, with links to all its copies.
 - **Cost.** Such a file is in two holdings, so a rebuild may copy it twice. Nothing shows whether the late copy was a third, or a second that adoption has replaced, so both are kept while there is room.
+- **Wrong at first.** The further home of a file's group was counted as having it, though it may be there only for pages. The test then failed 4 times in 50, and since then never in as many.
 - **Not chosen.** Keeping the unclaimed link, which nothing would repair or drain.
 - **Test.** `TestLostAndFoundKeepsTheThirdCopiesOfANodeThatStartsLate`.

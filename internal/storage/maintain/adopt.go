@@ -259,7 +259,10 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 		for i, p := range listed {
 			//guard:adopted-twice located[i].Margin(found[i]) >= replica.LeastMargin => len(found[i]) > 0
 			if located[i].Margin(found[i]) >= replica.LeastMargin {
-				name, has := p.Copies[0].File.First(), slices.Concat(located[i].Copies, v.Groups.FurtherCopies(p))
+				name, has := p.Copies[0].File.First(), located[i].Copies
+				if len(p.Further) > 0 { // or its group's further homes are only for other files
+					has = slices.Concat(has, v.Groups.FurtherCopies(p))
+				}
 				asked[name].Copies = slices.Concat(asked[name].Copies, has)
 				kept[name] = kept[name] || len(worthKeeping(roster, asked[name].Copies)) == len(worthKeeping(roster, has))
 			}
