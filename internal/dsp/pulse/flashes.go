@@ -25,6 +25,8 @@ const (
 	crossingLengths = 3
 	// Flashes are sharp if they last under sharpShare of an impulse's spread, with any neighbours that are within holeShare of that.
 	sharpShare, holeShare = 0.5, 0.125
+	// A flash ends at the first dip, so its tail is sought for tailLengths times as long as it was under fadingDeviations, if it has fadingPoints.
+	tailDeviations, leastTail, tailLengths, fadingDeviations, fadingPoints = 0.2, 2, 4, 5, 3
 	// A flash of loneDeviations with none near it in the next strips is an impulse too, if a strip has loneChannels.
 	loneDeviations, loneChannels = 12, 4
 )
@@ -33,6 +35,7 @@ const (
 type flash struct {
 	from, to   int
 	deviations float64
+	tail       int  // the points after it that are still raised
 	sharp      bool // too brief for an impulse, which the coherent DM would have spread
 }
 
@@ -42,20 +45,41 @@ func (s strip) flashes() (all []flash) {
 	from, sum := 0, 0.0
 	for t := 0; t <= len(s.points) && s.noise > 0; t++ {
 		if t < len(s.points) && s.points[t].Weight > 0 {
-			p := s.points[t]
-			if up := (p.height() - s.usual[t/s.span].To) * math.Sqrt(float64(p.Weight)); up > edgeDeviations*s.noise {
+			if up := s.up(t); up > edgeDeviations*s.noise {
 				sum += up
 				continue
 			}
 		}
 		if t > from {
 			if deviations := sum / s.noise / math.Sqrt(float64(t-from)); deviations > flashDeviations {
-				all = append(all, flash{from: from, to: t, deviations: deviations})
+				all = append(all, flash{from: from, to: t, deviations: deviations, tail: s.tail(from, t)})
 			}
 		}
 		from, sum = t+1, 0
 	}
 	return all
+}
+
+// up returns how far a point that has weight is over the usual, on the scale of the strip's noise.
+func (s strip) up(t int) float64 {
+	return (s.points[t].height() - s.usual[t/s.span].To) * math.Sqrt(float64(s.points[t].Weight))
+}
+
+// tail returns the number of points after a flash, [from, to), that add up to the most over tailDeviations, if that is over leastTail.
+func (s strip) tail(from, to int) (n int) {
+	most := 0
+	for t := from; t < to && to-from >= fadingPoints; t++ {
+		if s.up(t) < fadingDeviations*s.noise {
+			most += tailLengths
+		}
+	}
+	sum, best := 0.0, float64(leastTail)
+	for t := to; t < min(to+most, len(s.points)) && s.points[t].Weight > 0; t++ {
+		if sum += min(s.up(t)/s.noise, edgeDeviations) - tailDeviations; sum > best {
+			n, best = t+1-to, sum
+		}
+	}
+	return n
 }
 
 // noteSharp is given a strip's flashes, and the samples over which an impulse is spread there. A faint one may be in pieces.

@@ -209,6 +209,19 @@ func TestAGiantInAPartOfTheBandLosesOnlyWhatATrainCrosses(t *testing.T) {
 	}
 }
 
+// Their tails last longer where they are brighter, so what a blank leaves of them seems to sweep.
+func TestSparksThatDecayAndSlopeGiveNoRow(t *testing.T) {
+	f := noise(newSearch(t, recipe.Args{DMRange: "0:4:0.05", Channels: 32, Average: 4, Searching: recipe.Searching{MaxWidth: 0.0005, CoherentStep: 400}}, 3*4096), 5)
+	for i := range 30 {
+		for c := range f.power {
+			f.shine(scattered, float64(100+400*i), 0, 16, float64(2+i%7)*math.Pow(100, float64(c)/32)/12, c, c+1)
+		}
+	}
+	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) > 0 {
+		t.Errorf("found %d pulses: %+v", len(got), got)
+	}
+}
+
 func TestManyTrainsAtOnceGiveNoRow(t *testing.T) {
 	for name, spoil := range map[string]func(filterbank){
 		"one in each strip": func(f filterbank) {

@@ -18,7 +18,7 @@ const (
 	// It has at most manyTrains times their usual strips. If it leans, it may only be impulses that happen
 	// to overlap: it has over severalTrains times those, and is not straight in straightStrips bright ones.
 	severalTrains, manyTrains, straightStrips = 1.3, 4, 4
-	// A flash goes with one of wingParts of its length before it, and two after, where a tail lies.
+	// A flash goes with its tail, and with one of wingParts of its length on either side.
 	wingParts = 8
 )
 
@@ -153,10 +153,10 @@ func (t *trainFinder) find(from, to int64) (blanks []uint16, marks []byte) {
 // blank adds the chain of a flash to the blanks that begin at some sample. It goes whole, since what was
 // left of it might pass for a pulse, but only within the flash's length of that, since it may cross one.
 func (t *trainFinder) blank(c chain, own flash, blanks []uint16, from int64) {
-	first, end := max(0, 2*own.from-own.to), min(2*own.to-own.from, len(t.times))
+	first, end := max(0, 2*own.from-own.to), min(2*own.to+own.tail-own.from, len(t.times))
 	for strip, f := range c.flashes {
 		wing := (f.to - f.from) / wingParts
-		for point := max(first, f.from-wing); point < min(f.to+2*wing, end); point++ {
+		for point := max(first, f.from-wing); point < min(f.to+f.tail+wing, end); point++ {
 			if at := t.sample(point) - from; 0 <= at && at < int64(len(blanks)) {
 				blanks[at] |= 1 << strip
 			}

@@ -10,6 +10,7 @@ import (
 type flash struct {
 	strip, from, to int
 	deviations      float64
+	tail            int
 	sharp           bool
 }
 
@@ -21,6 +22,18 @@ func (s *outlineStrip) flashes(strip int) (all []flash) {
 			f.deviations += up(t)
 		}
 		if f.to, f.deviations = t, f.deviations/math.Sqrt(float64(t-f.from)); f.deviations > 4.5 {
+			fading := 0
+			for at := f.from; at < t; at++ {
+				if up(at) < 5 && t-f.from > 2 {
+					fading++
+				}
+			}
+			sum, best := 0.0, 2.0
+			for at := t; at < min(t+4*fading, len(s.heights)) && s.weights[at] > 0; at++ {
+				if sum += min(1.5, up(at)) - 0.2; sum > best {
+					f.tail, best = at+1-t, sum
+				}
+			}
 			all = append(all, f)
 		}
 	}

@@ -150,7 +150,7 @@ func (o *outline) trains(dm float64) (samples [][]int64, swept []bool) {
 		if n := f.to - f.from; !inPulsar[f] && !f.sharp && !f.crosses(chain) && (taken || explained(chain, slants[f], trains)) {
 			for _, link := range chain {
 				wing := (link.to - link.from) / 8
-				for at := max(link.from-wing, f.from-n, 0); at < min(link.to+2*wing, f.to+n, len(o.times)); at++ {
+				for at := max(link.from-wing, f.from-n, 0); at < min(link.to+link.tail+wing, f.to+f.tail+n, len(o.times)); at++ {
 					samples[link.strip] = append(samples[link.strip], o.times[at])
 				}
 			}
