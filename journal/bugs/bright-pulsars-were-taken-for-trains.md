@@ -15,8 +15,8 @@ These are synthetic filterbanks. The rules were tuned on all but the second tria
 |---|---|---|---|
 | 320 pulsars that sweep by 0.1 to 0.8 of their width: rows, of 3,054 with no search for sparks or trains | 2,478 | | 3,051 |
 | 120 filterbanks with 1 to 32 trains, and one burst of S/N 15: bursts found | 0 | 82 | 118 |
-| and false rows | 4,832 | 1,049 | 51 |
-| 1,152 pulses of S/N 20 to 600 among like trains, many with too short a sweep to list: found | 623 | 738 | 835 |
+| and false rows | 4,832 | 1,049 | 48 |
+| 1,152 pulses of S/N 20 to 600 among like trains, many with too short a sweep to list: found | 623 | 738 | 834 |
 | and false rows | 1,048 | 144 | 0 |
 
 ## What failed
@@ -29,5 +29,5 @@ These are synthetic filterbanks. The rules were tuned on all but the second tria
 
 ## Left
 
-Impulses that overlap in two or three neighbouring strips are, in an outline, just what a pulse in those strips is. To take them would take real pulses too, so they can still give a row: `TestNarrowTrainsThatKeepInStepGiveNoRow` is expected to fail. The far ends of long tails gave three rows of S/N 7.
+Impulses that overlap in two or three neighbouring strips are, in an outline, just what a pulse in those strips is. To take them would take real pulses too, so they can still give a row: `TestNarrowTrainsThatKeepInStepGiveNoRow` is expected to fail.
 A pulse is still lost if it is like the trains around it, and sweeps by no more than a few times its width. Among three such trains, 5 to 7 of 8 were found, where 6 to 8 had been.
