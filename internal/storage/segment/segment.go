@@ -317,7 +317,10 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 	err := s.unlessHung(func() error {
 		return s.queue.do(ctx, Job, func() error {
 			s.unfinished.Delete(name.String())
-			return s.disk.Remove(name.String())
+			if err := s.disk.Remove(name.String()); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return s.removeMissing(name)
 		})
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -326,6 +329,15 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 	s.forget(name)
 	s.settle()
 	return nil
+}
+
+// removeMissing is for a file that seems to be gone. So do all, while a disk is away for too short a time to be found failed.
+// A disk that has been found so is compared with its index when it returns.
+func (s *Segment) removeMissing(name Name) error {
+	if _, err := s.disk.Size(s.probeName()); errors.Is(err, fs.ErrNotExist) && s.Status().Failure == nil {
+		return errs.Unavailable.Errorf("the disk of segment %d is not in its place", s.ID)
+	}
+	return s.disk.Remove(name.String()) // it may just have come back
 }
 
 // Status is the state of a segment's disk.

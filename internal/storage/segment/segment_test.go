@@ -245,3 +245,20 @@ func BenchmarkWrite(b *testing.B) {
 	})
 	b.StopTimer()
 }
+
+func TestAFileIsNotForgottenWhileItsDiskIsHidden(t *testing.T) {
+	dir, name := t.TempDir(), segment.Name{Owner: 1, Serial: 1}
+	s := open(segment.Dir(dir))
+	if err := write(t, s, name, noise(100)); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)); err != nil || s.Remove(t.Context(), name) == nil {
+		t.Fatalf("it was removed from an empty directory, or %v", err)
+	}
+	if err := errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)); err != nil || len(s.Files(1)) != 1 {
+		t.Fatalf("the index has %v, or %v", s.Files(1), err)
+	}
+	if err := errors.Join(s.Remove(t.Context(), name), s.Remove(t.Context(), name)); err != nil || len(s.Files(1)) != 0 {
+		t.Errorf("the index has %v, or %v", s.Files(1), err)
+	}
+}
