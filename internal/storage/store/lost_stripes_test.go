@@ -238,6 +238,9 @@ func TestTheBatchesOfAnOpenIngestThatAreInNoPageTakeNoRoomAfterARestore(t *testi
 				c.must(noneWritten())
 			}
 			c.must(c.reads("x", whole))
+			for node := range c.stores { // the check does the chores itself
+				c.halt(node)
+			}
 			c.expectConsistent()
 		})
 	}
