@@ -10,5 +10,7 @@
   A former goes with its holding, or once the version lacks nothing. One that holds up a drain counts as stripes that must go. Reads and `accept-loss` take what they can from damaged older files. A decoding that fails goes on page by page.
 - **Cost.** Each seal around a loss keeps one more set of parity, until all the rows are back or the version is dropped. A decoding of a stripe that is lost fails twice.
 - **Tried or left.** Preferring the old stripes to the copies as the spare would have lost whatever an old disk had of the copies. Not sealing at all in those cases would have left the stripe's other pieces with one copy.
-  A drain that needs a narrower code still frees the old stripes. An open append that is behind a move, and only takes another base, has no new holding to keep a former. `accept-loss` decodes no page of a piece that can't be decoded whole, since only the whole has a checksum.
+  A drain that needs a narrower code still frees the old stripes. An open append that is behind a move, and only takes another base, has no new holding to keep a former.
+- **Still open.** `accept-loss` decodes no page of a piece that can't be decoded whole, as another model tester showed. Only the whole has a checksum, and no member is left over to check a page by.
+  A source can be wrong though its pages pass, so such pages could be wrong samples where there are now gaps. That was not built. The old version keeps its files. `TestTheDecodablePagesOfALostPieceAreSalvaged` is expected to fail.
 - **Test.** `store/former_test.go`.

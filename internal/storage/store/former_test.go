@@ -3,11 +3,13 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -191,4 +193,16 @@ func TestAStripeIsMendedIfNoPageIsBadInTooManyOfItsFiles(t *testing.T) {
 			c.run().soon(func() error { return errors.Join(second(c.safe()), c.isSealed("x", narrow, false)) })
 		})
 	}
+}
+
+func TestTheDecodablePagesOfALostPieceAreSalvaged(t *testing.T) {
+	c := withPagedStripe(t)
+	members := c.firstStripe().Members
+	c.lose(members[0], members[4])
+	c.rot(members[5].Copy, 0)
+	info, err := c.stores[0].AcceptLoss(c.ctx, ann, "x")
+	if c.must(err); info.GapSamples != segment.PageSize {
+		err = fmt.Errorf("%d samples became gaps, and one page has %d", info.GapSamples, segment.PageSize)
+	}
+	knownbug.Expect(t, "`accept-loss` gives up all of a sealed piece whose file is lost, if any page of it can't be decoded", err)
 }
