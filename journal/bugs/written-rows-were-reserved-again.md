@@ -15,3 +15,11 @@
 - **What the fix broke.** The hundredth was at first a limit for each job. The same tester had 240 small jobs take a running job's room, which failed at its last task. It is now a limit on their sum, and never comes out of the room for results.
 - **Cost.** Small jobs can take that much of a large one's room for spill, and as much again under each new admitter. After that they wait, as they do if an ingest has taken the room of a result.
 - **Test.** `TestSmallJobsStartThoughAnIngestHasTakenWhatALargeOneReserved`, and `TestSmallJobsTakeOnlyASliverOfASpillsRoomAndNoneOfAResults`. The testers' three scripts are kept.
+
+## Jobs filled the disks to the brim
+
+- **Found by.** The same tester. With the sum bounded, its large job still stood at 136 of 138 tasks with full disks, as it sometimes did before any of this.
+- **Cause, inferred.** Jobs were let in until their sum was exactly the free disk. But disks fill unevenly, each row needs two of them, and a job that has just ended is in no report yet.
+- **Fix.** A running job keeps an eighth more than its results take, until it ends.
+- **Cost.** Jobs that would only just fit together run in turn.
+- **Test.** `TestJobsDoNotFillTheDisksToTheBrimBesideOneThatIsNearlyDone`. `TestWhatARunningJobHasTakenCountsOnce` allows for that eighth, and is still exact.

@@ -60,7 +60,8 @@ func TestWhatARunningJobHasTakenCountsOnce(t *testing.T) {
 	large := needing("large", 2, 800, 300)
 	Start([]*Job{large}, withDisks(500, 0))
 	large.Written = 400
-	for disk, want := range map[int64]int{200: 1, 201: 0} {
+	const left = 200 - 500/slackShare
+	for disk, want := range map[int64]int{left: 1, left + 1: 0} {
 		if started := Start([]*Job{large, needing("small", 2, disk, 0)}, withDisks(200, 100)); len(started) != want {
 			t.Errorf("%d jobs of %d bytes start beside one that was granted 800 of 1000", len(started), disk)
 		}
@@ -89,6 +90,15 @@ func TestSmallJobsTakeOnlyASliverOfASpillsRoomAndNoneOfAResults(t *testing.T) {
 		if started != want {
 			t.Errorf("%d jobs of 3 bytes start beside one that has reserved all 1000, with %d for spill", started, spill)
 		}
+	}
+}
+
+func TestJobsDoNotFillTheDisksToTheBrimBesideOneThatIsNearlyDone(t *testing.T) {
+	large := needing("large", 2, 800, 0)
+	Start([]*Job{large}, withDisks(500, 0))
+	large.Written = 790
+	if started := Start([]*Job{large, needing("other", 2, 50, 0)}, withDisks(30, 0)); len(started) > 0 {
+		t.Error("a job takes the last 50 bytes but the 10 that another needs")
 	}
 }
 

@@ -62,3 +62,15 @@ func TestNoJobTakesTheDiskThatAnEarlierOneWaitsFor(t *testing.T) {
 		t.Errorf("%d jobs started, but the second must wait for disk, and the third behind it", len(started))
 	}
 }
+
+func TestNoSmallJobTakesTheMemoryThatAnEarlierOneWaitsFor(t *testing.T) {
+	c := Cluster{Memory: map[int]int64{0: 100}, Disk: 1000}
+	var jobs []*Job
+	for i, needs := range []struct{ memory, disk int64 }{{60, 100}, {60, 100}, {1, 1}} {
+		a := &plan.Alternatives{Holders: []int{0}, Plans: []plan.Alternative{{Holders: 1, Work: 0.01, Speed: 1, Seconds: 0.01, Memory: needs.memory, Disk: needs.disk}}}
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), User: fmt.Sprint(i), Length: a.Length(), Alternatives: a, Due: epoch.Add(time.Duration(i) * time.Second)})
+	}
+	if started := Start(jobs, c); len(started) != 1 {
+		t.Errorf("%d jobs started, but the second must wait for memory, and the third behind it", len(started))
+	}
+}

@@ -19,6 +19,9 @@ const (
 	mostMemory = 0.45
 )
 
+// A running job keeps 1/slackShare more room than its results take.
+const slackShare = 8
+
 // node is one node as one job finds it.
 type node struct {
 	id        int
@@ -45,7 +48,9 @@ type view struct {
 	cluster Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
 	unwritten, spill int64
-	largest          *Job // by its grant of disk
+	// slack is kept for their results too, since disks fill unevenly, and reports of their room are late.
+	slack   int64
+	largest *Job // by its grant of disk
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
@@ -111,6 +116,7 @@ func compareNodes(a, b *node, length float64) int {
 // enter counts a running job's work and reservations.
 func (v *view) enter(job *Job, earlier bool) {
 	v.running++
+	v.slack += (job.Grant.Disk - job.Grant.Spill) / slackShare
 	v.unwritten, v.spill = v.unwritten+max(0, job.Grant.Disk-job.Grant.Spill-job.Written), v.spill+job.Grant.Spill
 	if v.largest == nil || job.Grant.Disk > v.largest.Grant.Disk {
 		v.largest = job
@@ -292,7 +298,7 @@ func (v *view) hasTime() bool {
 }
 
 // sliver returns the disk that small jobs may still take while a large one runs, or else 0. That may run for hours, and
-// ingests or losses may have taken what it reserved. The sliver comes out of spill, which is an estimate, and never out of results.
+// ingests or losses may have taken what it reserved. The sliver comes out of spill and slack, which are estimates, and never out of results.
 func (v *view) sliver() int64 {
 	all := v.cluster.Disk / 100
 	if v.largest == nil || v.largest.Grant.Disk <= all {
@@ -303,7 +309,7 @@ func (v *view) sliver() int64 {
 
 // freeDisk returns what no running job has reserved.
 func (v *view) freeDisk() int64 {
-	return v.cluster.Disk - v.unwritten - max(0, v.spill-v.cluster.Spilled)
+	return v.cluster.Disk - v.unwritten - v.slack - max(0, v.spill-v.cluster.Spilled)
 }
 
 // hasMemory reports whether a grant's is free on all its nodes.
