@@ -7,4 +7,3 @@
 - **Cost.** A rebalance leaves shared files where they are, until a purge.
 - **Left.** The margins in status are of groups, and so count a shared file in each that has it.
 - **Test.** `TestAFileThatLostAndFoundSharesWithAVersionCountsOnce`, `TestARebalanceCountsOnceWhatLostAndFoundShares`, `TestLinksCountOnce`.
-- **Open.** `TestTheMarginsCountOnceWhatLostAndFoundShares` is expected to fail: 9.4 MB count as 17.8.

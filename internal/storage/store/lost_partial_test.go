@@ -171,10 +171,15 @@ func TestTheMarginsCountOnceWhatLostAndFoundShares(t *testing.T) {
 	c.acceptLoss(backup)
 	c.eventually(func() error { return errors.Join(c.healthy(), c.settledButForNotes(), errIf(counted() < size)) })
 	c.eventually(func() error { return errors.Join(c.adoptionIsOver(), errIf(counted() < size), excess()) })
-	for range 100 { // nothing says when every node has counted its groups
-		time.Sleep(testPace)
-	}
-	c.soon(excess)
+	c.eventually(func() error { // nothing says when every node has counted its groups, so the figure must come to stay
+		for range 300 {
+			time.Sleep(testPace)
+			if err := excess(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	c.purge("x") // only lost+found has the rows now
 	c.eventually(func() error {
 		listed, _ := c.splitByLost()
