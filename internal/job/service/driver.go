@@ -292,13 +292,18 @@ func (d *driver) reread(ctx context.Context) (*record, bool) {
 	}
 }
 
+// panicked logs the cause that has just been recovered, and returns the job's error.
+func (d *driver) panicked(cause any) error {
+	slog.Error("a driver panicked", "job", d.id, "cause", cause, "stack", string(debug.Stack()))
+	return errs.Internal.Errorf("the job's driver panicked on node %d: %v", d.Peers.Self(), cause)
+}
+
 // try turns a panic into the job's failure. Otherwise the job would be handed
 // to one node after another, and stop each of them.
 func (d *driver) try(ctx context.Context) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			slog.Error("a driver panicked", "job", d.id, "cause", cause, "stack", string(debug.Stack()))
-			err = errs.Internal.Errorf("the job's driver panicked on node %d: %v", d.Peers.Self(), cause)
+			err = d.panicked(cause)
 		}
 	}()
 	if err := d.countTakeover(ctx); err != nil {

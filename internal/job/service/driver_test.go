@@ -38,6 +38,15 @@ func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
 	c.verify(0, job)
 }
 
+func TestALedgerThatPanicsEndsOnlyItsRun(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	r := &run{driver: &driver{Service: c.nodes[0]}, ctx: t.Context(), events: make(chan func() error)}
+	go r.solve(nil)
+	if err := r.await(nil); err == nil || !strings.Contains(err.Error(), "panicked") {
+		t.Errorf("the run ends with %v", err)
+	}
+}
+
 func TestADriverThatPanicsFailsOnlyItsJob(t *testing.T) {
 	c := newCluster(t, 3, smallMemory)
 	c.on("/run", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
