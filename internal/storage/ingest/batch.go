@@ -82,7 +82,7 @@ func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, e
 
 // PutBatch stores one batch, whose samples are the whole of body. Once it
 // returns nil, the batch is synced on two nodes and recorded in the catalog.
-// Sending a batch again does nothing, unless it differs, which is refused.
+// Sending a batch again restores what is lost of it, and is refused if it differs.
 func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, body io.Reader) error {
 	s := in.versions
 	if b.Again != nil {

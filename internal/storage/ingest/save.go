@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,14 +78,18 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 		if v, err = in.state(ctx, caller, b.Ref, true); err != nil {
 			return err
 		}
-		return in.compare(ctx, v, b)
+		saved, err := in.piecesAt(ctx, v, b.whole.Box.From)
+		if err != nil {
+			return err
+		}
+		return in.confirm(ctx, v, b, saved)
 	}
 	key := version.BatchKey(v.Ingest.Writer, b.Index)
 	if err := in.add(ctx, v, b, key); !errors.Is(err, version.ErrRaced) {
 		return err
 	}
 	in.states.Remove(b.Ref)
-	if _, err := in.state(ctx, caller, b.Ref, false); err != nil {
+	if v, err = in.state(ctx, caller, b.Ref, false); err != nil {
 		return err
 	}
 	e, err := s.Catalog.Get(ctx, key)
@@ -95,7 +100,19 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 	if err != nil {
 		return err
 	}
-	return b.sameAs(saved[0].Pieces)
+	return in.confirm(ctx, v, b, saved[0].Pieces)
+}
+
+// confirm acknowledges a batch that is listed already, as some pieces. Its sender may then delete it, so any that may be lost are stored again.
+func (in *Ingester) confirm(ctx context.Context, v *version.Version, b *saving, saved []replica.Piece) error {
+	if err := b.sameAs(saved); err != nil {
+		return err
+	}
+	_, found, err := in.versions.SurveyCopies(ctx, v.Groups, saved, replica.ByReread)
+	if err != nil || !slices.ContainsFunc(found, mayBeLost) {
+		return err
+	}
+	return in.heal(ctx, b)
 }
 
 // add writes and commits a batch, unless its key is taken. It looks before it writes, since lost+found
