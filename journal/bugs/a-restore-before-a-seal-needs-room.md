@@ -24,6 +24,7 @@
   A stripe with any damaged file is now linked as it is, and is then mended or sealed around as any other. No piece is listed as lost while a node has a damaged file of it or its stripe.
   So a recording that was moved as copies, and has a piece that is damaged in all of them, takes up nothing, as before.
   Tests: `TestARestoreTakesUpAStripeThatCanBeMendedOnlyPageByPage`, and the two after it.
+- **Open.** `TestARestoreTakesUpTheOtherMovedPiecesBesideOneThatIsDamaged` is expected to fail. No fix was tried: a move would have to link damaged copies as they are, which it can do only for stripes.
 
 ## Open ingests still filled the disks
 

@@ -11,3 +11,4 @@
 - **Cost.** Such a recording keeps the backup's distribution in name, while its rows lie as they were moved. One that was moved within the same distribution is no longer listed in lost+found, since it needs no copy.
 - **Also.** A spare that was freed after the backup was still counted on: a move kept it, and gave up the proven stripes before the new ones were proven. It now keeps those. `info` shows such a spare until its week ends.
 - **Test.** `store/lost_moved_test.go`.
+- **Open.** `TestInfoShowsNoSpareThatWasFreedAfterTheBackup` is expected to fail. No fix was tried: it would give up a spare on the evidence of missing files, which a late node may yet have.

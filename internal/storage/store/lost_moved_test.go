@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -72,6 +73,21 @@ func TestAMoveDoesNotCountOnASpareThatWasFreedAfterTheBackup(t *testing.T) {
 	if v := c.record("x"); v.Spare != proven {
 		t.Errorf("its new stripes are unproven, and it keeps %v in place of the proven ones", v.Spare)
 	}
+}
+
+func TestInfoShowsNoSpareThatWasFreedAfterTheBackup(t *testing.T) {
+	c := newChain(t, 8)
+	c.must(c.sealing("x", false)(c.ctx))
+	backup := c.backup()
+	c.sealAndFree("x")
+	c.acceptLoss(backup)
+	c.eventually(c.adoptionIsOver)
+	c.must(errors.Join(c.stores[0].Mend(c.ctx, c.record("x").Ref()), c.reads("x", c.first)))
+	info, err := c.peek("x").Info(c.ctx)
+	if c.must(err); !info.Seal.SpareUntil.IsZero() {
+		err = fmt.Errorf("it is shown as %s", info.Seal)
+	}
+	knownbug.Expect(t, "After a restore with loss, `info` may show a spare that has been freed", err)
 }
 
 func TestAPurgeDoesNotAdviseDroppingWhatLostAndFoundWillMend(t *testing.T) {

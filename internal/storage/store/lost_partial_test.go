@@ -10,9 +10,11 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 func TestARestoreTakesUpTheOtherStripesBesideOneThatIsLost(t *testing.T) {
@@ -125,8 +127,8 @@ func TestARestoreKeepsTheSoundPagesOfAPieceThatCannotBeMended(t *testing.T) {
 	}
 }
 
-//proves:take-up-damaged
-func TestAMovedPieceWhoseCopiesAreDamagedIsNotListedAsLost(t *testing.T) {
+// withRottenMove restores a backup from before x was moved. Every copy of its first piece has been damaged since. It also returns the backup's holding.
+func withRottenMove(t *testing.T) (chained, version.HoldingID) {
 	c := newChain(t, 4)
 	backup, held := c.backup(), c.record("x").Holding
 	c.moveAway("x")
@@ -137,8 +139,24 @@ func TestAMovedPieceWhoseCopiesAreDamagedIsNotListedAsLost(t *testing.T) {
 	}
 	c.acceptLoss(backup)
 	c.eventually(c.adoptionIsOver)
+	return c, held
+}
+
+//proves:take-up-damaged
+func TestAMovedPieceWhoseCopiesAreDamagedIsNotListedAsLost(t *testing.T) {
+	c, held := withRottenMove(t)
 	c.refused(errs.Unavailable, c.stores[0].Mend(c.ctx, c.record("x").Ref()))
 	c.must(errIf(c.record("x").Holding != held))
+}
+
+func TestARestoreTakesUpTheOtherMovedPiecesBesideOneThatIsDamaged(t *testing.T) {
+	c, _ := withRottenMove(t)
+	c.refused(errs.Unavailable, c.stores[0].Mend(c.ctx, c.record("x").Ref()))
+	snap, err := c.stores[0].Peek(c.ctx, "x")
+	if err == nil {
+		err = matches(c.ctx, snap, c.first, snap.Range(1024, snap.Samples))
+	}
+	knownbug.Expect(t, "After a restore with loss, one damaged piece keeps a moved recording unreadable", err)
 }
 
 func (c *cluster) adoptionIsOver() error {
