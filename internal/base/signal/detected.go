@@ -3,8 +3,11 @@ package signal
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // DetectedKey marks, in its header, a complex signal that was made from detected
@@ -68,4 +71,21 @@ func (m Meta) RemovedRM() float64 {
 		return 0
 	}
 	return rm
+}
+
+// listSummary is what a job records of a feed's option that had a value for each channel.
+var listSummary = regexp.MustCompile(`^list-[0-9a-f]{16}$`)
+
+// CheckRemovals refuses a header with a value for one of those keys that no job could have recorded.
+func (m Meta) CheckRemovals() error {
+	for _, key := range []string{RemovedRMKey, RemovedGainKey, RemovedPhaseKey, RemovedDelayKey} {
+		text := m.Header[key]
+		if text == "" || key != RemovedRMKey && listSummary.MatchString(text) {
+			continue
+		}
+		if v, err := strconv.ParseFloat(text, 64); err != nil || math.IsNaN(v-v) {
+			return errs.Invalid.Errorf("the header's %s is %.40q, but must be a finite number: give --header %s=NUMBER to ingest or amend, or no number if nothing was removed", key, text, key)
+		}
+	}
+	return nil
 }

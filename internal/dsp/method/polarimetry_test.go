@@ -109,6 +109,19 @@ func TestPolarimetryIsNotUndoneTwice(t *testing.T) {
 	}
 }
 
+func TestAnRMIsNotTakenFromOneThatIsNoNumber(t *testing.T) {
+	for _, p := range []recipe.Polarimetry{{RM: 300}, {ZeroRM: true}, {}} {
+		for _, removed := range []string{"abc", "nan"} {
+			in := linearNoise(1 << 10).Meta
+			in.Header = map[string]string{"FD_POLN": "LIN", signal.RemovedRMKey: removed}
+			_, err := recipe.Resolve(recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0}, Polarimetry: p}, in, nil)
+			if refused := err != nil && strings.Contains(err.Error(), signal.RemovedRMKey); refused != (p.RM != 0 || p.ZeroRM) {
+				t.Errorf("%+v after %s gave %v", p, removed, err)
+			}
+		}
+	}
+}
+
 func TestPolarimetryThatWouldBeAGuessIsRefused(t *testing.T) {
 	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0}, Polarimetry: recipe.Polarimetry{RM: 300, FeedGain: []float64{2}}}
 	for _, c := range []struct {

@@ -92,6 +92,9 @@ func (d *Derotation) Response(channel int, u float64) [2][2]complex128 {
 // derotate makes the job's input that of its Derotation, if it asks for one.
 func (r *Recipe) derotate() error {
 	p, in := r.Args.Polarimetry, r.Input
+	if err := in.CheckRemovals(); err != nil && !p.isEmpty() { // an earlier release took any text
+		return err
+	}
 	p.ZeroRM = p.ZeroRM && p.RM == 0 && in.RemovedRM() != 0 && r.Args.Definition >= strictDefinition
 	if p.isEmpty() {
 		return nil

@@ -141,7 +141,7 @@ func checkShortBatches(r api.IngestRequest) error {
 	return nil
 }
 
-// checkProcessing refuses a start, a fold or a dedispersion that no recorder or job could have made.
+// checkProcessing refuses a start, a fold, a dedispersion or a derotation that no recorder or job could have made.
 // Voltages may have the constant 0, which means that it is not known, and no job will then dedisperse them.
 // Dumps are not held to it, since earlier releases stored such signals.
 func checkProcessing(m signal.Meta) error {
@@ -156,7 +156,7 @@ func checkProcessing(m signal.Meta) error {
 		return errs.Invalid.Errorf("a dedispersion can't have the constant %g and the reference %g MHz: give a positive constant, such as %g, and a reference that is positive, or 0 for each channel's centre",
 			d.Constant, d.ReferenceMHz, recipe.DispersionConstant)
 	}
-	return nil
+	return m.CheckRemovals()
 }
 
 // BeginIngest opens a version for batches, or finds the one that the same source

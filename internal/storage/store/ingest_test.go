@@ -317,3 +317,31 @@ func TestClosingKeepsEverySavedBatchAndMakesGapsOfTheRest(t *testing.T) {
 	c.must(c.stores[0].PutBatch(c.ctx, ann, api.Batch{Ref: in.Ref, Index: 1 << 20, Samples: 10}, bytes.NewReader(pipe.raw)))
 	c.refused(errs.Invalid, second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})))
 }
+
+func TestWhatAHeaderSaysWasRemovedMustBeANumber(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), newSource(1, signal.Int8, 1, 100)
+	c.ingest("x", src, api.Distribution{})
+	give := func(name, key, value string) (ingested, amended error) {
+		r := src.request(name, api.Distribution{})
+		r.Meta.Header = map[string]string{key: value}
+		return second(c.stores[0].BeginIngest(c.ctx, ann, r)), second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "x", Header: r.Meta.Header}))
+	}
+	const list = "list-0123456789abcdef"
+	for _, key := range []string{signal.RemovedRMKey, signal.RemovedGainKey, signal.RemovedPhaseKey, signal.RemovedDelayKey} {
+		good, bad := []string{"1.5e2", ""}, []string{"abc", "nan", "-Inf", "1e999", "1,2", "list-1"}
+		if key == signal.RemovedRMKey {
+			bad = append(bad, list)
+		} else {
+			good = append(good, list)
+		}
+		for _, value := range bad {
+			ingested, amended := give("y", strings.ToLower(key), value)
+			c.refusedFor(errs.Invalid, key, ingested)
+			c.refusedFor(errs.Invalid, key, amended)
+		}
+		for i, value := range good {
+			c.must(errors.Join(give(fmt.Sprint(key, i), key, value)))
+		}
+	}
+}
