@@ -305,7 +305,7 @@ Neither run reached `faults/nemesis`.
 
 ## Twenty-four tests that were eased before 7ae9a93a
 
-A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825, and another judged the weaker ones again at a1571fe9. One is as strict, fourteen are restored, and nine are still weaker: 5, 7, 8, 9, 10, 13, 15, 19 and 20. The remedy for 5 has since been applied.
+A model tester listed these from reading c9599387..7ae9a93a. A model checker that had written none of them judged each against 3914f825, and others judged the weaker ones again at a1571fe9 and d5085181. One is as strict, twenty-two are restored, and one is still weaker: 13.
 **It did not itself read the 264 commits of de4f56ff..7ae9a93a**, but for these changes; the section above is another model's. Verdicts come from reading, unless a run is named. Nobody else has checked its own changes, in 29d82bf5.
 
 | # | Test | Verdict |
@@ -314,22 +314,22 @@ A model tester listed these from reading c9599387..7ae9a93a. A model checker tha
 | 2 | A job with two homes away | **Restored**, as `seal-rebuild-job`. Any fault still excuses a hold-up. |
 | 3 | A purge just after a restore | **Restored**, as two `TestAPurgeJustAfterARestore…` that count links. 25 runs passed, and both fail without `collect-linked`. |
 | 4 | A checkpoint that vanishes | **Restored** with its fix, as `TestSavedProgressIsMendedThoughNothingReadsIt`. |
-| 5 | `filesLeftBy` collects three times | Weaker in part. The nodes must now reach the count unaided, within a minute. But the test ends when they first do, so it misses late copies, which are still untraced. Require that the count stays. **Applied:** it must be the same three of the collectors' rounds later. Ten runs passed. |
+| 5 | `filesLeftBy` collects three times | **Restored.** The nodes must reach the count unaided, and it must be the same three of the collectors' rounds later. The late copies were never traced. |
 | 6 | A refusal by full disks | **Restored** in kind: only "being deleted to make room" may precede `Overloaded`. 25 runs passed. The immediate check met that error in 2 of 17 runs even `withTwoCopies`, where pages still have third copies. |
-| 7 | Claims after a leader's pause | Weaker. With one try, no claim failed in 20 runs. But one run, badly starved, kept only 33 of 40 leases, so that was not landed. Trace that, and then allow one try. |
-| 8 | Simulated nodes start at once | Weaker. Add a late start as a fault. |
-| 9 | A crash's cost | Weak. `overOneNode` allows twice the time, and is the only limit on time behind a slow link. Bound those cases by the lost share and its bytes. |
-| 10 | Seats in uneven racks | Weaker, by a trade that the manual states. Have the status name such a layout, and test that. |
+| 7 | Claims after a leader's pause | **Restored.** A claim after the pause has one try. The lost leases were [traced](bugs/other-tests-starved-the-leases-holders.md), and all 40 must still be kept. |
+| 8 | Simulated nodes start at once | **Restored**, as a scenario and a fault, both named `late-start`. CI runs four cases of the fault, and `make sim` the rest. Under it, lost+found is [not checked for strays](simulation.md#a-late-start-as-a-fault). |
+| 9 | A crash's cost | **Restored.** Behind a slow link, the time is bounded by the lost share and its bytes. The four such cases took 25% to 71% of that. |
+| 10 | Seats in uneven racks | **Restored** as far as the stated trade allows. `catalog status` names each rack that the catalog needs, and 20,000 layouts check which. No test reads the line that it prints. |
 | 11 | The simulation's sample | **Restored.** Every scenario runs, with an enumerated case. |
 | 12 | A result's commit beside a drain; the second janitor's error | **Restored**, on four nodes. 25 runs passed. The first also passes without `publish-looks-again`, so it is no proof of that guard. |
-| 13 | Shared bytes count once; a replacement before a start by hand | Weaker in part. The first is fixed, and an ordinary check. The second is still an expected failure. |
+| 13 | Shared bytes count once; a replacement before a start by hand | **Weaker** in part. The first is an ordinary check again, but of less (see the last section). The second is still an expected failure, and a known issue. |
 | 14 | Third copies after a restore; a read after a second one | **Restored** with [their fix](bugs/a-restore-took-third-copies-and-delayed-reads.md). The two cases that it leaves have no test. |
-| 15 | `crowdOut` | Weaker in part. The worker really forgets its run, so the fault can't go unheard. It still needs a deadline, and the restart before a task. |
+| 15 | `crowdOut` | **Restored.** It has a deadline, and restarts a worker both before and after a task. It fails if no restart came. |
 | 16 | A slow node's tasks | **Restored.** All are counted, and the strays are bounded. |
 | 17 | Limits of flapping and lag | **Restored.** Both sides of each are tested: returns of 2 and 12 s, and waking 75 and 76 ms late. So are a drain and a rebuild that need a marked node. |
 | 18 | The simulation's check for leaks | **Restored.** Lost+found is checked before its purge, and a load's keys are excused by kind. Any file of a name that changed after the backup is excused. |
-| 19 | Health under faults | Weaker. Aim faults at its calls, and require the verdict on real processes. |
-| 20 | Two tests that don't always fail without their fixes | Weaker in part. By its author's runs, the first failed 400 of 400 without its guard. The second's new scenario, `cut-in-audit`, catches its bug in only 4 of 10. |
+| 19 | Health under faults | **Restored.** Four faults at pings and probes must change no verdict, and real processes must name the node with a slow disk or link. One that stutters or flaps need not be named there. |
+| 20 | Two tests that don't always fail without their fixes | **Restored.** By its author's runs, the first failed 400 of 400 without its guard. `cut-in-audit` requires the audit to outlast the cut: it failed 10 of 10 without the fix, and passed 5 of 5 with it. |
 | 21 | Three tests with two copies only | **Restored.** Each has a form with three copies. That of sparing a node leaves out a damaged copy. |
 | 22 | 300 calls with a tick of a minute | As strict. Its subject is one connection whose calls end apart, and both checks stand. Resending has its own tests. |
 | 23 | A wait for surplus copies | **Restored.** The wait has gone. 42 runs passed, 22 of them on crowded cores. |
@@ -362,7 +362,7 @@ The same checker read every hunk that alters a test or harness of 7ae9a93a, and 
 | Script of | Verdict |
 |---|---|
 | Bugs 220 and 225 | Sound. They state no feeds, which is now rightly refused. Copies that differ only by `FD_POLN=LIN` were run, and both were `kept`. |
-| Bug 192 | Sound. It was run, and stops at "nothing was lost", which means that the version read back right unaided. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` covers the ingest, but neither reads the join. |
+| Bug 192 | Sound. It was run, and stops at "nothing was lost", which means that the version read back right unaided. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` covers the ingest, and has since come to read the join. |
 | A gap that a complex response leaves behind | Sound, but not run. It accepts a refusal of its first job, and the refusal comes at its second, as `TestGapsAreNotWeighedThroughAComplexResponse` checks. So its look at SQL's `power` is never reached. |
 
 ## Changes since 434cf011
@@ -392,7 +392,7 @@ No stored record or fault case's seed was changed. Verdicts come from reading, u
 
 | Change | Verdict |
 |---|---|
-| `make guards` tries a removal three times | **Weaker**: it reruns until it passes. A test that catches a removal half the time is accepted seven times in eight, and a chance failure has three tries to count as proof. Allow one try, and mend any test that then passes. |
+| `make guards` tries a removal three times | **Weaker**: it reruns until it passes. A test that catches a removal half the time is accepted seven times in eight, and a chance failure has three tries to count as proof. Allow one try, and mend any test that then passes. **Applied:** it has one try again. |
 | `TestNoRowsOfAnAppendBecomeGapsWhileTheirSpareIsOutOfReach` | Stricter. In ten runs it passed with its guard, and failed at the first try without it. |
 | A package may take 20 minutes | As strict. That only ends a hang, and no test's own limit changed. |
 | `internal/cluster/host` runs alone | As strict, with the same limits and ten minutes in all. It no longer meets the chance load of other packages, so row 7's lost leases are less likely to show. |
@@ -407,3 +407,30 @@ A model checker that wrote neither change read both, in "Record the cost of find
 |---|---|
 | `TestASearchOnUnevenMachinesMakesItsFilterbankOnce` | As strict, about a recorded cost. 06d15bfa raised the wire bytes a sample from 3.99, 4.02 and 4.02 to 5.95, 6.07 and 6.07. Both limits rose by 2, so their margins fell from 0.38 and 0.78 to 0.33 and 0.73. The seeds and cases are the same, and still nothing may be redone. |
 | `test_voltages_keep_what_was_blanked_as_gaps` | As strict. It still allows 0.001 either way. Its centre rose by 0.00293 for the four-block guards of 55b495d3, to 0.04795, and it obtains 0.04763. Two thirds of that rise follow from the rule. The third for the ends is an estimate. |
+
+## Changes since 9d41ca60
+
+A model checker that had written none of them read every hunk that alters a test, harness or guard of 9d41ca60, and the new tests, **as far as 93193ea5**. Two were **weaker**, one of which is mended, and one is a little looser.
+No seed was changed, nor a time limit raised. Verdicts come from reading, unless a run is named.
+
+| Tests | Verdict |
+|---|---|
+| `TestAnyQueueDrainsInOrderAndWithinMemory` | **Weaker** than its new promise. A small job may pass one that waits for a large job's disk, but the test excuses a wait for memory too. With `!lacksDisk` left out of `awaitedSoon`'s rule, all of `admit`'s tests passed. Add three users' jobs on one node, needing 60, 60 and 1 of its 100 in memory, and 100, 100 and 1 of 1,000 in disk: only one may start. That passed, and failed without the rule. **Applied**, as `TestNoSmallJobTakesTheMemoryThatAnEarlierOneWaitsFor`. |
+| `TestTheMarginsCountOnceWhatLostAndFoundShares` | **Weaker** than the expected failure that it replaced, which allowed no excess after a clear status. It allows one for up to a minute, and since 261c14a7 then requires 300 ticks with none. In 6 runs of 6, bytes still counted twice for 4 to 7 ticks, and never in the 290 after. Close that window, or keep an expected failure for it. |
+| `TestAZappedTimeDoesNotSpreadAZappedCarrier` | **Looser** by 6%. It rightly leaves dropped values out of its median, which lowers its figure from 9.2 to 8.7 against the same 15. Allow 14. Its case by frames is new. |
+| `TestGapsAreNotReportedAsInterference`, `test_voltages_keep_what_was_blanked_as_gaps` | As strict. They follow narrower guards, and allow less to be lost. |
+| A delayed gap's weights | Stricter. Right weights replace a refusal, which Python's tests still require of definition 3. |
+| Two tests of an append's spare | Sound. They asserted its loss, and still require the old stripes to go. |
+| `TestAJoinDoesNotComeBackOverAMemberWhoseFilesHaveGone`, `TestAStripeThatHasLostRowsForGoodHoldsUpNoRemoval` | Sound. Only their preparation changed. |
+| `TestWhatARunningJobHasTakenCountsOnce` | As strict. Its boundary moved by the new slack, and is still checked to the byte. |
+| The request to remake a fold | As strict. It sees the turn held at another call, and counts the calls. |
+| `make test`, and the simulation's two halves | As strict. Together they run every scenario, with the same cases. |
+| 007b6963's seats, `crowdOut`, late start and faults at pings | Stricter, with every old check kept. All but the late start were run, and passed. |
+| d44d04be's full disk | Stricter. The recovery's case is the same, and a rejoin's is added. |
+| The other expected failures that became checks; the rest | As strict or stricter: shared helpers, new signatures and added cases. No new test is empty. |
+
+| Script of | Verdict |
+|---|---|
+| Bugs 130 and 134 | The refusal is sound. Their ephemerides have no `UNITS`, and a `TZRMJD` a year or more away, so the two scales part by hundreds of turns. Copies that differ only by `UNITS TDB` or `UNITS TCB` were all `kept`, and all still fail on 73ec1df. |
+| [A zapped time beside a carrier](bugs/zapped-time-spread-a-zapped-carrier.md) | Neither is at fault. It passes as it is, with 6 against its 12, now that its job goes by frames again. By filter, one seed of six gives 12.7, at a weight of 0.054. Noise alone gives up to 10 there, and no value times its weight passes 6.6. |
+| Bug 192 | Sound. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` requires the version and its join to be unreadable, and then to read right. Without the fix it failed 3 of 3, with the script's "exists". |
