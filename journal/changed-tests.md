@@ -417,7 +417,7 @@ No seed was changed, nor a time limit raised. Verdicts come from reading, unless
 |---|---|
 | `TestAnyQueueDrainsInOrderAndWithinMemory` | **Weaker** than its new promise. A small job may pass one that waits for a large job's disk, but the test excuses a wait for memory too. With `!lacksDisk` left out of `awaitedSoon`'s rule, all of `admit`'s tests passed. Add three users' jobs on one node, needing 60, 60 and 1 of its 100 in memory, and 100, 100 and 1 of 1,000 in disk: only one may start. That passed, and failed without the rule. **Applied**, as `TestNoSmallJobTakesTheMemoryThatAnEarlierOneWaitsFor`. |
 | `TestTheMarginsCountOnceWhatLostAndFoundShares` | **Weaker** than the expected failure that it replaced, which allowed no excess after a clear status. It allows one for up to a minute, and since 261c14a7 then requires 300 ticks with none. In 6 runs of 6, bytes still counted twice for 4 to 7 ticks, and never in the 290 after. Close that window, or keep an expected failure for it. |
-| `TestAZappedTimeDoesNotSpreadAZappedCarrier` | **Looser** by 6%. It rightly leaves dropped values out of its median, which lowers its figure from 9.2 to 8.7 against the same 15. Allow 14. Its case by frames is new. |
+| `TestAZappedTimeDoesNotSpreadAZappedCarrier` | **Looser** by 6%. It rightly leaves dropped values out of its median, which lowers its figure from 9.2 to 8.7 against the same 15. Allow 14. Its case by frames is new. **Applied.** |
 | `TestGapsAreNotReportedAsInterference`, `test_voltages_keep_what_was_blanked_as_gaps` | As strict. They follow narrower guards, and allow less to be lost. |
 | A delayed gap's weights | Stricter. Right weights replace a refusal, which Python's tests still require of definition 3. |
 | Two tests of an append's spare | Sound. They asserted its loss, and still require the old stripes to go. |

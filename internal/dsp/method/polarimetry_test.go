@@ -155,7 +155,7 @@ func TestAZappedTimeDoesNotSpreadAZappedCarrier(t *testing.T) {
 		made := verified(t, args, withCarrier(linearNoise(1<<16), 400))
 		powers := slices.Sorted(slices.Values(signal.As[float32](made.Data)[:int64(made.Meta.Streams())*made.Meta.Samples]))
 		kept := slices.DeleteFunc(powers, func(p float32) bool { return p == 0 })
-		if peak := kept[len(kept)-1] / kept[len(kept)/2]; peak > 15 {
+		if peak := kept[len(kept)-1] / kept[len(kept)/2]; peak > 14 {
 			t.Errorf("by %s, the filterbank peaks at %g times its median", args.ZapBy, peak)
 		}
 	}
