@@ -94,8 +94,10 @@ model:
 model-long:
 	for m in $(MODELS); do grep '^[a-z]' $${m%/*}/long.txt | COMPACT=1 xargs -L1 -P2 scripts/spin.sh $$m || exit; done
 
+# Each of these processes keeps about four cores busy.
+RACERS ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 6)))
 race:
-	$(VECTOR) bash scripts/race.sh $(PACKAGES) $(CONCURRENT)
+	$(VECTOR) bash scripts/race.sh $(RACERS) $(CONCURRENT)
 
 # Compiles those tests, but neither links nor runs them.
 race-compile:

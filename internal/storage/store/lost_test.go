@@ -355,8 +355,20 @@ func keepsAllWithout(t *testing.T, sorted bool, failed []int, late ...int) {
 			holders[name] = append(holders[name], file.Node)
 		}
 	}
+	// A repair may move a group that had a home on a failed disk, and then deletes only what it has copied.
+	wasMoved := func(name segment.Name) bool {
+		sound := func(all map[replica.Copy]bool) (copies int) {
+			for file := range all {
+				if file.File == name && !slices.Contains(failed, file.Segment) {
+					copies++
+				}
+			}
+			return copies
+		}
+		return sound(c.onDisk()) >= sound(files)
+	}
 	for file := range files {
-		if _, err := c.disks[file.Segment].Size(file.File.String()); sorted && errors.Is(err, fs.ErrNotExist) {
+		if _, err := c.disks[file.Segment].Size(file.File.String()); sorted && errors.Is(err, fs.ErrNotExist) && !wasMoved(file.File) {
 			t.Fatalf("%v has been deleted", file)
 		}
 		if nodes := holders[original(file.File)]; len(nodes) < replica.Copies {
