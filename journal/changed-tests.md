@@ -434,3 +434,14 @@ No seed was changed, nor a time limit raised. Verdicts come from reading, unless
 | Bugs 130 and 134 | The refusal is sound. Their ephemerides have no `UNITS`, and a `TZRMJD` a year or more away, so the two scales part by hundreds of turns. Copies that differ only by `UNITS TDB` or `UNITS TCB` were all `kept`, and all still fail on 73ec1df. |
 | [A zapped time beside a carrier](bugs/zapped-time-spread-a-zapped-carrier.md) | Neither is at fault. It passes as it is, with 6 against its 12, now that its job goes by frames again. By filter, one seed of six gives 12.7, at a weight of 0.054. Noise alone gives up to 10 there, and no value times its weight passes 6.6. |
 | Bug 192 | Sound. `TestTheOriginalHealsAnEarlierVersionWithFilesOfItsOwn` requires the version and its join to be unreadable, and then to read right. Without the fix it failed 3 of 3, with the script's "exists". |
+
+## Changes since 93193ea5
+
+A model checker that had written none of them read every hunk that alters a test or the Makefile, as far as c3d95f44. One is **weaker**.
+
+| Change | Verdict |
+|---|---|
+| `keepsAllWithout`: was the old assertion wrong? | Yes. A hand-over deletes only what the new homes have, and lost+found later links by name on every node. In a trial, both copies of an unknown append's top page were on the failed disks, and the rows that it shares were handed over before any link. It came back whole in 21 runs of 21, 11 of them after a purge. A move during the linking itself was not tried. The manual's "No file is deleted" holds of files, but not of each copy. |
+| `keepsAllWithout`: is the new one as strict? | **Weaker**. `wasMoved` only counts copies, and third copies are made after its first count, so it excuses a deletion with no move. It does fail without its guards. With `collect-linked` left out on node 0 alone, the old test failed 10 runs of 10, and the new one 3. Also require that the disk is no longer a home of the file's group. That failed 10 of 10 there, passed 10 with a forced move, and passed 40 of the four tests as they are. |
+| `TestAZappedTimeDoesNotSpreadAZappedCarrier` | Stricter: 14 for 15, as was asked above. It was not run. |
+| `make race` | As strict, with the same tests and limits. On 32 cores it has five processes of seven threads, for four of nine. It was not run. |
