@@ -442,6 +442,6 @@ A model checker that had written none of them read every hunk that alters a test
 | Change | Verdict |
 |---|---|
 | `keepsAllWithout`: was the old assertion wrong? | Yes. A hand-over deletes only what the new homes have, and lost+found later links by name on every node. In a trial, both copies of an unknown append's top page were on the failed disks, and the rows that it shares were handed over before any link. It came back whole in 21 runs of 21, 11 of them after a purge. A move during the linking itself was not tried. The manual's "No file is deleted" holds of files, but not of each copy. |
-| `keepsAllWithout`: is the new one as strict? | **Weaker**. `wasMoved` only counts copies, and third copies are made after its first count, so it excuses a deletion with no move. It does fail without its guards. With `collect-linked` left out on node 0 alone, the old test failed 10 runs of 10, and the new one 3. Also require that the disk is no longer a home of the file's group. That failed 10 of 10 there, passed 10 with a forced move, and passed 40 of the four tests as they are. |
+| `keepsAllWithout`: is the new one as strict? | **Weaker**. `wasMoved` only counts copies, and third copies are made after its first count, so it excuses a deletion with no move. It does fail without its guards. With `collect-linked` left out on node 0 alone, the old test failed 10 runs of 10, and the new one 3. Also require that the disk is no longer a home of the file's group. That failed 10 of 10 there, passed 10 with a forced move, and passed 40 of the four tests as they are. **Applied**, as the checker wrote it. |
 | `TestAZappedTimeDoesNotSpreadAZappedCarrier` | Stricter: 14 for 15, as was asked above. It was not run. |
 | `make race` | As strict, with the same tests and limits. On 32 cores it has five processes of seven threads, for four of nine. It was not run. |

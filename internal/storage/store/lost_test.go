@@ -322,6 +322,13 @@ func keepsAllWithout(t *testing.T, sorted bool, failed []int, late ...int) {
 	c := newCluster(t, 4)
 	c.ingest("x", small(1), api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired})
 	c.chores()
+	v, err := c.stores[0].Load(c.ctx, c.peek("x").Ref())
+	c.must(err)
+	pieces := map[segment.Name]replica.Piece{}
+	for p, err := range v.Files(c.stores[0].Opener(c.ctx, segment.Job, v.Groups)) {
+		c.must(err)
+		pieces[p.Copies[0].File] = p
+	}
 	files, out := c.onDisk(), new(atomic.Bool)
 	out.Store(true)
 	for _, id := range failed { // which might have an append to x
@@ -356,7 +363,14 @@ func keepsAllWithout(t *testing.T, sorted bool, failed []int, late ...int) {
 		}
 	}
 	// A repair may move a group that had a home on a failed disk, and then deletes only what it has copied.
-	wasMoved := func(name segment.Name) bool {
+	// The count alone would not show that, since third copies are made meanwhile.
+	wasMoved := func(gone replica.Copy) bool {
+		name := gone.File
+		groups, err := c.stores[0].Groups(c.ctx)
+		c.must(err)
+		if p, ok := pieces[name]; !ok || groups.Find(p).Place.Homes.Has(gone.Site) {
+			return false
+		}
 		sound := func(all map[replica.Copy]bool) (copies int) {
 			for file := range all {
 				if file.File == name && !slices.Contains(failed, file.Segment) {
@@ -368,7 +382,7 @@ func keepsAllWithout(t *testing.T, sorted bool, failed []int, late ...int) {
 		return sound(c.onDisk()) >= sound(files)
 	}
 	for file := range files {
-		if _, err := c.disks[file.Segment].Size(file.File.String()); sorted && errors.Is(err, fs.ErrNotExist) && !wasMoved(file.File) {
+		if _, err := c.disks[file.Segment].Size(file.File.String()); sorted && errors.Is(err, fs.ErrNotExist) && !wasMoved(file) {
 			t.Fatalf("%v has been deleted", file)
 		}
 		if nodes := holders[original(file.File)]; len(nodes) < replica.Copies {
