@@ -51,7 +51,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// cluster is some stores in one process, with real sockets and a real catalog.
+// cluster is some stores in one process. Outside memnet.Test it has real sockets and a real catalog.
 type cluster struct {
 	skew     atomic.Pointer[map[int]time.Duration] // of each node's clock
 	leaf     int                                   // pieces in a leaf
