@@ -23,8 +23,11 @@ const (
 	// strictDefinition is the first in which no filter carries anything out of a blank, a gap or an end, no
 	// polarimetry is undone twice or by a guess, no term of an ephemeris is dropped, and no default depends on the other pulsars of a job.
 	strictDefinition = 4
+	// faithfulDefinition is the first in which little weight can't become much power, voltages keep the power of
+	// 2-bit samples, and a reference outside the band moves a result's start.
+	faithfulDefinition = 5
 	// Definition is the one that a request gets unless it names another.
-	Definition = 4
+	Definition = faithfulDefinition
 )
 
 func (a Args) settleDefinition() (int, error) {
