@@ -306,14 +306,18 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 }
 
 // labelledBy returns the LabelledBy of a new result. A label that its name has already stays whose it was first, so that a remake takes nothing from its owner.
+// Dropped versions don't count, though their records last until their files have gone. A drop changes the name's head, and so fails a commit that it overtakes.
 func (s *Store) labelledBy(ctx context.Context, result *api.Signal) (string, error) {
 	if result.RunBy == "" || result.Label() == "" {
 		return "", nil
 	}
-	for earlier, err := range s.Records(ctx, result.Name) {
+	for e, err := range s.all(ctx, versionsOf(result.Name), catalog.ListOptions{}) {
 		if err != nil {
 			return "", err
-		} else if earlier.Label() == result.Label() {
+		}
+		if earlier, err := decode(e); err != nil {
+			return "", err
+		} else if !earlier.Dropped && earlier.Label() == result.Label() {
 			return earlier.LabelledBy, nil
 		}
 	}
