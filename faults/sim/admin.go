@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -139,7 +140,7 @@ var adminScenarios = map[string]scenario{
 		for tries := 0; tries < 1000 && !inDoubt(); tries++ {
 			time.Sleep(tick / 10)
 		}
-		heal := s.network.cut(cut{machine: first})
+		heal := s.network.Cut(memnet.Cut{Machine: first})
 		s.countOut()
 		if time.Sleep(20 * tick); !inDoubt() {
 			s.log.Miss(history.Repaired, "the audit of node %d has ended while it was cut off", first)
@@ -177,7 +178,7 @@ var adminScenarios = map[string]scenario{
 }
 
 func (s *stage) addNode() {
-	_, err := s.dir.AddNode(hostOf(s.nodes()), 1, s.place)
+	_, err := s.dir.AddNode(memnet.HostOf(s.nodes()), 1, s.place)
 	s.must(errors.Join(err, s.dir.FinishAdding()))
 	s.addMachine()
 }

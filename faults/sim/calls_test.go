@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -135,7 +136,7 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		time.Sleep(time.Until(epoch))
+		time.Sleep(time.Until(memnet.Epoch))
 		dir, ctx := filepath.Join(t.TempDir(), "cluster"), t.Context()
 		k, err := newCluster(Case{Scenario: "idle", Seed: 8}, dir, history.NewLog(io.Discard))
 		must(k, err)

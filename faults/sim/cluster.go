@@ -2,7 +2,9 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
@@ -27,12 +30,18 @@ const repairAfter = 6 * time.Second
 // tick is the pace of the nodes' background work, as much faster than usual as repairAfter is shorter.
 const tick = repairAfter / 30
 
+// outside is the machine of the clients, which nothing cuts off. The others are numbered as their nodes are.
+const outside = -1
+
+// catalogPort is where each machine's member of the catalog listens.
+var _, catalogPort, _ = net.SplitHostPort(config.Address(fmt.Sprint("host:", config.DefaultPort)).Catalog())
+
 // cluster is the machines of one case. Their settings are real files, and all else is in memory.
 type cluster struct {
 	Case
 	dir     *config.Cluster
 	log     *history.Log
-	network *network
+	network *memnet.Network
 	raft    raft
 	faults  *injector
 	life    context.Context
@@ -68,7 +77,7 @@ type process struct {
 	*cluster
 	node     int
 	identity *trust.Identity
-	sockets  *sockets
+	sockets  *memnet.Sockets
 	life     context.Context
 	kill     context.CancelFunc
 	// asked ends when the node is asked to stop.
@@ -78,16 +87,16 @@ type process struct {
 }
 
 func newCluster(c Case, dir string, log *history.Log) (_ *cluster, err error) {
-	k := &cluster{Case: c, memory: 64 << 20, log: log, network: newNetwork(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
+	k := &cluster{Case: c, memory: 64 << 20, log: log, network: memnet.New(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
 	k.faults = &injector{cluster: k, random: rand.New(rand.NewPCG(c.Seed, c.hash())), first: make(chan struct{}), over: make(chan struct{}), counts: map[string]int{}, failing: map[string]time.Time{}}
 	var hosts []string
 	for n := range c.nodes() {
-		hosts = append(hosts, hostOf(n))
+		hosts = append(hosts, memnet.HostOf(n))
 	}
 	if k.dir, err = config.Init(dir, hosts, 1, nil); err != nil {
 		return nil, err
 	}
-	k.dir.Dial = (&sockets{network: k.network, machine: outside}).dial
+	k.dir.Dial = k.network.Process(outside).Dial
 	k.life, k.end = context.WithCancel(context.Background())
 	k.tasks.Go(func() {
 		for sleep.For(k.life, heartbeat) {
@@ -151,7 +160,7 @@ func (c *cluster) running() (nodes []int) {
 }
 
 func (c *cluster) countOut() {
-	in := slices.DeleteFunc(c.running(), c.network.isCut)
+	in := slices.DeleteFunc(c.running(), c.network.IsCut)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.machines)-len(in) >= 2 {
@@ -184,7 +193,7 @@ func (c *cluster) boot(nodes ...int) {
 }
 
 func (c *cluster) bootAfter(n int, last []*process) {
-	p := &process{cluster: c, node: n, sockets: &sockets{network: c.network, machine: n}, ended: make(chan struct{})}
+	p := &process{cluster: c, node: n, sockets: c.network.Process(n), ended: make(chan struct{})}
 	p.life, p.kill = context.WithCancel(c.life)
 	p.asked, p.stop = context.WithCancel(p.life)
 	c.machines[n].process = p
@@ -228,7 +237,7 @@ func (p *process) run() error {
 	}
 	p.identity = c.Identity
 	c.Env = p.Defect.In(node.Env{
-		Dial: p.sockets.dial, Listen: p.sockets.listen, Intercept: p.intercept, Disk: p.openDisk, Scratch: p.scratch, Members: p,
+		Dial: p.sockets.Dial, Listen: p.sockets.Listen, Intercept: p.intercept, Disk: p.openDisk, Scratch: p.scratch, Members: p,
 		Machine: load.Idle{ID: uint64(p.node + 1), Cores: c.Cores, Free: 1 << 40},
 	}, p.faults.isArmed)
 	return node.Run(priority.Apart(p.asked), c)
@@ -287,11 +296,11 @@ func (c *cluster) down(power bool, nodes ...int) (up func()) {
 	for _, n := range nodes {
 		m, keep := c.machines[n], (*segmenttest.Disk).Clone
 		if power {
-			heals, keep = append(heals, c.network.cut(cut{machine: n})), (*segmenttest.Disk).Crashed
+			heals, keep = append(heals, c.network.Cut(memnet.Cut{Machine: n})), (*segmenttest.Disk).Crashed
 		}
 		m.downs++
 		c.crashed = true
-		m.process.sockets.end()
+		m.process.sockets.End()
 		m.disk = keep(m.disk)
 		m.process.kill()
 	}

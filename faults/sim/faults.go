@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/checkup"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -198,7 +199,7 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 	case Stop:
 		c.restart(later, s.callee)
 	case LoseCatalog:
-		in.atEnd(c.network.cut(cut{s.callee.node, true}))
+		in.atEnd(c.network.Cut(memnet.Cut{Machine: s.callee.node, Port: catalogPort}))
 	default:
 	}
 	if f != Fail && f != Full && f != Late {
@@ -234,7 +235,7 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 		c.interrupt(time.Second+later, true, s.callee.node)
 		c.interrupt(time.Second, true, all...)
 	case CutCaller:
-		heal := c.network.cut(cut{machine: s.caller})
+		heal := c.network.Cut(memnet.Cut{Machine: s.caller})
 		in.pending.Go(func() { time.Sleep(outage); heal() })
 	}
 	return result, !slices.Contains([]Fault{Fail, Full, Lose, Late}, f)
@@ -243,7 +244,7 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 // intercept makes steps of the calls that a process is sent.
 func (p *process) intercept(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: machineAt(r.RemoteAddr), callee: p}
+		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: memnet.MachineAt(r.RemoteAddr), callee: p}
 		if path, public := strings.CutPrefix(r.URL.Path, "/v1/"); public {
 			s.name = strings.ToLower(r.Method) + ":" + kindOf(path)
 		} else if s.caller == outside || strings.HasPrefix(r.URL.Path, checkup.Prefix) && s.name != p.Step {

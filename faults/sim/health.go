@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -75,8 +76,8 @@ func (s *stage) hasVerdicts(want ...string) (complaint error) {
 }
 
 func (s *stage) slowLink(node int) (cure func()) {
-	s.network.throttle(node, 200e3)
-	return func() { s.network.throttle(node, 0) }
+	s.network.Throttle(node, 200e3)
+	return func() { s.network.Throttle(node, 0) }
 }
 
 func (s *stage) slowDisk(node int) (cure func()) {
@@ -92,7 +93,7 @@ func (s *stage) flap(node int) (cure func()) {
 	cured := make(chan struct{})
 	s.tasks.Go(func() {
 		for s.life.Err() == nil {
-			heal := s.network.cut(cut{machine: node})
+			heal := s.network.Cut(memnet.Cut{Machine: node})
 			sleep.For(s.life, 4*time.Second)
 			heal()
 			select {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
@@ -28,7 +29,7 @@ func (m *member) serve() {
 	m.group.store.Register(m.server)
 	pb.RegisterClusterServer(m.server, m)
 	pb.RegisterMaintenanceServer(m.server, m)
-	port, err := m.sockets.listen(m.spec.Listen)
+	port, err := m.sockets.Listen(m.spec.Listen)
 	if err != nil {
 		m.end()
 		return
@@ -39,7 +40,7 @@ func (m *member) serve() {
 
 func (m *member) answer(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	from, _ := peer.FromContext(ctx)
-	s := step{name: describe(request, info.FullMethod), caller: machineAt(from.Addr.String()), callee: m.process}
+	s := step{name: describe(request, info.FullMethod), caller: memnet.MachineAt(from.Addr.String()), callee: m.process}
 	s.id = func() string { return fmt.Sprint(s.caller, request) }
 	if overhear := m.overhear.Load(); overhear != nil {
 		(*overhear)(s, request)

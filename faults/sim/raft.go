@@ -272,7 +272,7 @@ func (r *raft) replicate(g *group) {
 	voters, rev := 0, g.store.Rev()
 	for _, replica := range g.Replicas {
 		m := g.running[replica.ID]
-		if m != nil && replica.Addr != "" && m.life.Err() == nil && !m.network.isCut(m.node) {
+		if m != nil && replica.Addr != "" && m.life.Err() == nil && !m.network.IsCut(m.node) {
 			if inTouch = append(inTouch, m); !replica.Learner {
 				voting = append(voting, m)
 			}
@@ -293,7 +293,7 @@ func (r *raft) replicate(g *group) {
 		led := g.leader != nil && slices.Contains(inTouch, m)
 		if m.setLed(led); led {
 			r.logs[m.spec.Dir] = raftLog{g.store, rev}
-		} else if slices.Contains(g.removed, id) && !m.network.isCut(m.node) {
+		} else if slices.Contains(g.removed, id) && !m.network.IsCut(m.node) {
 			m.end()
 		}
 	}

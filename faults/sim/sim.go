@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/defect"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
 
@@ -116,12 +117,9 @@ func (c Case) rackOf(node int) string {
 	return fmt.Sprint("rack", node%wideRacks)
 }
 
-// epoch is when a case begins. A bubble's clock starts in 2000, before the dates from which the product counts.
-var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-
 // Run runs a case, within a bubble of synctest's. The cluster's settings go in dir, and the record to out as it is made.
 func Run(c Case, dir string, out io.Writer) (o Outcome, err error) {
-	time.Sleep(time.Until(epoch))
+	time.Sleep(time.Until(memnet.Epoch))
 	log, buffers := history.NewLog(out), memory.InUse()
 	k, err := newCluster(c, dir, log)
 	if err != nil {

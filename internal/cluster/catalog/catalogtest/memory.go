@@ -158,6 +158,8 @@ func (m *Memory) read(r *pb.RangeRequest) *pb.RangeResponse {
 func (m *Memory) Txn(_ context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if clashes(r.Success) || clashes(r.Failure) {
 		return nil, rpctypes.ErrGRPCDuplicateKey
+	} else if max(len(r.Compare), len(r.Success), len(r.Failure)) > catalog.MaxOps+16 { // as package etcd sets it
+		return nil, rpctypes.ErrGRPCTooManyOps
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
