@@ -41,6 +41,18 @@ func Distribution(layout string, nodes []client.Node, n int) (d client.Distribut
 	return d, nil
 }
 
+// distribution returns where a recording goes among a cluster's nodes.
+func (r *Recording) distribution(nodes []client.Node) (client.Distribution, error) {
+	if r.Holders == nil {
+		return Distribution(r.Layout, nodes, packedOn)
+	}
+	var holders []client.Node
+	for _, node := range r.Holders {
+		holders = append(holders, nodes[node])
+	}
+	return Distribution(r.Layout, holders, len(holders))
+}
+
 // LayOut is Distribution on a running cluster.
 func LayOut(ctx context.Context, c *client.Client, layout string, n int) (client.Distribution, error) {
 	nodes, err := c.Nodes(ctx)

@@ -1,16 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,13 +18,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
 
 // Phases are the kinds of load that Mixed can run.
 var Phases = []string{"steady", "bursts", "flood", "full", "quiet"}
 
-// checksAtOnce is how many chains' first results wait for the reference, and so take room, at a time.
-const checksAtOnce = 3
+// practiceSamples is each node's share of the recording on which the nodes practise.
+const practiceSamples = 1 << 20
 
 // packedOn is how many nodes have the first copies of a signal that is not even.
 const packedOn = 3
@@ -48,19 +48,19 @@ type Mixed struct {
 	// Hog is a shell command that loads this machine. In each phase that has jobs, it rests and runs in turns of HogTurn.
 	Hog     string
 	HogTurn time.Duration
-	// NoReference compares results only with the first of their kind. That saves most of the set-up on a small client,
+	// NoReference compares results only with that of the same job alone. That saves much time on a small client,
 	// but misses an error that every run makes. It suits an older build, some of whose results the reference can't check.
 	NoReference bool
-	// NoAlone runs each chain only once before the load, and several at a time. That shortens the set-up
+	// NoAlone runs each chain only once after the load, and several at a time. That saves time
 	// on a cluster that is dear to hold, but the times alone and the slowdowns then mean little.
 	NoAlone bool
 	Log     io.Writer
 
-	response string        // the name of the signal that filters
-	scan     client.Source // what the recorders ingest
+	scan client.Source // what the recorders ingest
 }
 
-// Run checks and times each chain alone, and then runs a quiet phase and those asked for.
+// Run runs a quiet phase and those asked for. Only then does it check and time each chain alone, so the load meets
+// recordings that no job has read or cached.
 func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
 	var names []string
 	var spans []time.Duration
@@ -75,22 +75,30 @@ func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
 	if err := m.ingest(ctx); err != nil {
 		return nil, err
 	}
-	if err := m.timeAlone(ctx); err != nil {
+	if err := m.practise(ctx); err != nil {
 		return nil, err
 	}
-	// This opens connections, and outlasts the removal of the results so far.
+	// This opens connections, and outlasts the removal of the practice.
 	if _, err := m.phase(ctx, "warm-up", m.Duration/20); err != nil {
 		return nil, err
 	}
+	var tallies []*tally
 	for i, name := range names {
-		result, err := m.phase(ctx, name, spans[i])
+		t, err := m.phase(ctx, name, spans[i])
 		if err != nil {
 			return nil, err
 		}
-		result.Print(m.Log) // so that a later failure does not lose it
-		results = append(results, result)
+		jobs := t.jobs.summary()
+		m.announce("%d jobs, not yet checked, had a p50 of %.2f s and a p95 of %.2f", jobs.Count, jobs.P50, jobs.P95)
+		tallies = append(tallies, t)
 	}
-	return results, nil
+	err = m.checkAlone(ctx)
+	for i, t := range tallies {
+		if results = append(results, t.phase(names[i], spans[i])); err != nil { // they may show the cause
+			results[i].Print(m.Log)
+		}
+	}
+	return results, err
 }
 
 // parsePhase reads NAME or NAME:DURATION.
@@ -118,7 +126,7 @@ func (m *Mixed) ingest(ctx context.Context) error {
 		return err
 	}
 	for _, s := range m.signals {
-		if s.Distribution, err = Distribution(s.layout, nodes, packedOn); err != nil {
+		if s.Distribution, err = s.distribution(nodes); err != nil {
 			return err
 		}
 		s.Sealed = m.Sealed
@@ -128,24 +136,53 @@ func (m *Mixed) ingest(ctx context.Context) error {
 		}
 		s.stored = stored
 	}
-	if m.scan, err = recording(ctx, Observation{Samples: scanSamples}); err != nil {
-		return err
+	for _, chain := range m.chains {
+		if s := chain.signal; chain.steps[0].Op == client.Filter {
+			response, err := recording(ctx, Observation{Samples: s.Samples, Float: true})
+			if err != nil {
+				return err
+			}
+			response.Meta.FreqMHz, response.Meta.BWMHz = 0, 0 // a plain array suits any band
+			info, err := c.Ingest(ctx, newName(), response, client.IngestOptions{})
+			if err != nil {
+				return err
+			}
+			s.response = info.Name
+		}
 	}
-	response, err := recording(ctx, Observation{Samples: m.signals[0].Samples, Float: true})
-	if err != nil {
-		return err
-	}
-	response.Meta.FreqMHz, response.Meta.BWMHz = 0, 0 // a plain array suits any band
-	info, err := c.Ingest(ctx, newName(), response, client.IngestOptions{})
-	m.response = info.Name
+	m.scan, err = recording(ctx, Observation{Samples: scanSamples})
 	return err
 }
 
-func (m *Mixed) dropInputs(ctx context.Context) (err error) {
-	if m.response != "" {
-		_, err = m.Users[0].Purge(ctx, m.response)
+// practise runs some jobs on every node, which so learns its rates and makes its connections.
+func (m *Mixed) practise(ctx context.Context) (err error) {
+	c := m.Users[0]
+	nodes, err := c.Nodes(ctx)
+	if err != nil {
+		return err
 	}
+	o := Observation{Samples: practiceSamples * int64(len(nodes))}
+	o.DM = o.DMFor(o.Samples / 10)
+	stored, err := o.Ingest(ctx, c, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stored.Drop(context.WithoutCancel(ctx), c)) }()
+	for _, by := range []string{method.Subbands, method.Transpose, method.Subbands} {
+		job, err := c.Run(ctx, client.JobRequest{Args: client.Args{Op: client.Dedisperse, DMs: []float64{o.DM}}, Input: stored.Name, Method: by, Width: len(nodes)}, nil)
+		if err = cmp.Or(err, DropResults(ctx, c, job)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Mixed) dropInputs(ctx context.Context) (err error) {
 	for _, s := range m.signals {
+		if s.response != "" {
+			_, failure := m.Users[0].Purge(ctx, s.response)
+			err = errors.Join(err, failure)
+		}
 		if s.stored != nil {
 			err = errors.Join(err, s.stored.Drop(ctx, m.Users[0]))
 		}
@@ -155,56 +192,6 @@ func (m *Mixed) dropInputs(ctx context.Context) (err error) {
 
 func (m *Mixed) announce(format string, args ...any) {
 	fmt.Fprintf(m.Log, "%s: %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
-}
-
-// timeAlone runs each chain twice, one job at a time, and keeps each step's better time.
-// The first results are checked by the reference, while the next jobs run.
-func (m *Mixed) timeAlone(ctx context.Context) error {
-	m.announce("checking %d chains", len(m.chains))
-	user := m.Users[0]
-	var turn sync.Mutex
-	inTurn := func(ctx context.Context, r client.JobRequest) (client.Job, error) {
-		if !m.NoAlone {
-			turn.Lock()
-			defer turn.Unlock()
-		}
-		return user.Run(ctx, r, nil)
-	}
-	checks, checking := errgroup.WithContext(ctx)
-	checks.SetLimit(checksAtOnce)
-	if m.NoAlone {
-		checks.SetLimit(max(checksAtOnce, runtime.GOMAXPROCS(0)))
-	}
-	for _, c := range m.chains {
-		checks.Go(func() error {
-			return m.run(checking, user, c, inTurn, func(s *step, job client.Job) (err error) {
-				s.alone = job.Seconds
-				if m.NoReference {
-					s.sample, err = takeSample(checking, user, lastResult(job))
-				} else {
-					s.sample, err = c.signal.stored.sampleOf(checking, user, job)
-				}
-				return err
-			})
-		})
-	}
-	err := checks.Wait()
-	if m.NoAlone {
-		return err
-	}
-	m.announce("timing them alone")
-	for _, c := range m.chains {
-		if err != nil {
-			break
-		}
-		err = m.run(ctx, user, c, inTurn, func(s *step, job client.Job) error {
-			s.alone = math.Min(s.alone, job.Seconds)
-			fmt.Fprintf(m.Log, "%.3f s alone: %v %s %s, DM %.4g, %d channels, edges %q, by %s on %d nodes\n",
-				s.alone, c.signal, s.Op, s.Output, s.DMs, s.Channels, s.Edges, job.Method, job.Nodes)
-			return s.sample.matches(ctx, user, job)
-		})
-	}
-	return err
 }
 
 // runner runs one job to its end.
@@ -224,7 +211,7 @@ func (m *Mixed) run(ctx context.Context, user *client.Client, c *chain, run runn
 			request.Method = m.Method
 		}
 		if s.Op == client.Filter {
-			request.Response = m.response
+			request.Response = c.signal.response
 		}
 		job, failure := run(ctx, request)
 		if failure != nil {
@@ -246,20 +233,21 @@ func (m *Mixed) offer(ctx context.Context, userNumber int, c *chain, t *tally, e
 	user := m.Users[userNumber]
 	atOnce := func(ctx context.Context, r client.JobRequest) (client.Job, error) { return user.Run(ctx, r, nil) }
 	return t.unlessWrong(m.run(ctx, user, c, atOnce, func(s *step, job client.Job) error {
-		if t.addJob(c.signal, s.alone, job); s == c.steps[len(c.steps)-1] {
+		if t.addJob(c.signal, s, job); s == c.steps[len(c.steps)-1] {
 			ended()
 		}
-		return s.sample.matches(ctx, user, job)
+		return s.see(ctx, user, job)
 	}))
 }
 
 // phase offers one kind of load for a span, and waits for the jobs to end.
-func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Phase, error) {
+func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (*tally, error) {
 	began, users := time.Now(), len(m.Users)-1
 	until := began.Add(span)
 	m.announce("phase %s begins", name)
 	busy := probe.ProcessorTime()
 	t, flood := newTally(until, m.Log), newTally(until, m.Log)
+	outer := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	at := func(after time.Duration, do func() error) {
 		group.Go(func() error {
@@ -314,10 +302,9 @@ func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Pha
 	}
 	m.traffic(ctx, group, t)
 	err := group.Wait()
-	result := t.phase(name, span)
-	result.FloodJobs = int(flood.inTime)
-	result.ClientBusy = (probe.ProcessorTime() - busy).Seconds() / time.Since(began).Seconds() / float64(runtime.GOMAXPROCS(0))
-	return result, err
+	t.counts.FloodJobs = int(flood.inTime)
+	t.counts.ClientBusy = (probe.ProcessorTime() - busy).Seconds() / time.Since(began).Seconds() / float64(runtime.GOMAXPROCS(0))
+	return t, cmp.Or(err, t.traceSlowest(outer, m.Users[0]))
 }
 
 // flood runs one of a flood's jobs, unless the phase ends first.
@@ -333,8 +320,8 @@ func (m *Mixed) flood(ctx context.Context, until time.Time, t *tally) error {
 	case errors.Is(err, errs.Cancelled):
 		return nil
 	case err == nil:
-		t.addJob(c.signal, c.steps[0].alone, job)
-		err = c.steps[0].sample.Check(ctx, user, job)
+		t.addJob(c.signal, c.steps[0], job)
+		err = errors.Join(c.steps[0].see(ctx, user, job), DropResults(ctx, user, job))
 	}
 	return t.unlessWrong(err)
 }

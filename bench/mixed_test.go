@@ -23,8 +23,8 @@ func TestAPhaseMayHaveItsOwnLength(t *testing.T) {
 
 func TestAJobThatOutlastsItsPhaseCountsInPart(t *testing.T) {
 	tally := newTally(time.Now().Add(-time.Hour), io.Discard)
-	tally.addJob(&scriptSignal{log2: 22}, 1, client.Job{Seconds: 4 * 3600})
-	tally.addJob(&scriptSignal{log2: 22}, 1, client.Job{Seconds: 1})
+	tally.addJob(&Recording{Log2: 22}, &step{}, client.Job{Seconds: 4 * 3600})
+	tally.addJob(&Recording{Log2: 22}, &step{}, client.Job{Seconds: 1})
 	if got := tally.phase("full", time.Hour).JobsAnHour; math.Abs(got-0.75) > 0.01 {
 		t.Errorf("counted %g jobs", got)
 	}

@@ -52,6 +52,10 @@ func (s *Stored) sampleOf(ctx context.Context, c *client.Client, job client.Job)
 func lastResult(job client.Job) api.JobResult { return job.Results[len(job.Results)-1] }
 
 func takeSample(ctx context.Context, c *client.Client, result api.JobResult) (*Sample, error) {
+	return takeWindows(ctx, c, result, windows)
+}
+
+func takeWindows(ctx context.Context, c *client.Client, result api.JobResult, windows int) (*Sample, error) {
 	info, err := c.Info(ctx, versionOf(result))
 	if err != nil {
 		return nil, err
@@ -90,14 +94,10 @@ func (s *Sample) checkAll(ctx context.Context, c *client.Client, job client.Job)
 
 // Check compares a window of a job's last result with the sample, and drops them all.
 func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) error {
-	if err := s.matches(ctx, c, job); err != nil {
+	if err := s.matchesIn(ctx, c, job, s.windows[rand.IntN(windows):][:1]); err != nil {
 		return err
 	}
 	return DropResults(ctx, c, job)
-}
-
-func (s *Sample) matches(ctx context.Context, c *client.Client, job client.Job) error {
-	return s.matchesIn(ctx, c, job, s.windows[rand.IntN(windows):][:1])
 }
 
 func (s *Sample) matchesIn(ctx context.Context, c *client.Client, job client.Job, some []window) error {

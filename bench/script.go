@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -38,28 +39,37 @@ var receivers = []receiver{
 // Script is the signals and requests of a mixed load. It depends only on its arguments.
 type Script struct {
 	seed    uint64
-	signals []*scriptSignal
+	crowd   bool // NewCrowd drew it
+	signals []*Recording
 	chains  []*chain
 }
 
-type scriptSignal struct {
+// Recording is one of a script's signals.
+type Recording struct {
 	Observation
-	log2   int
-	layout string
-	stored *Stored
+	Log2   int // of the samples in all its streams, rounded
+	Layout string
+	// Holders are the nodes that it is packed on, each with one segment. If there are none, its Layout chooses.
+	Holders []int
+
+	stored   *Stored
+	response string // the name of the signal that filters it
 }
 
 // chain is one or more jobs that a user runs in turn, each on the result of the one before.
 type chain struct {
-	signal *scriptSignal
+	signal *Recording
 	weight float64
 	steps  []*step
 }
 
 type step struct {
 	client.Args
-	sample *Sample
-	alone  float64 // seconds, on an idle cluster
+	checked *Sample
+	alone   float64 // seconds, on an idle cluster
+
+	mu   sync.Mutex
+	seen []window // one of each result that it gave under load
 }
 
 // chainsPerSignal is how many different things users ask of one signal.
@@ -78,8 +88,8 @@ func NewScript(seed uint64, log2s []int, signalsPerSize int, layouts []string, s
 	for size, log2 := range log2s {
 		for rank := range signalsPerSize {
 			signal, dms := drawSignal(random, log2, 2*size+rank, rank%2 == 1)
-			if signal.layout = layouts[rank%len(layouts)]; log2 > 30 { // three disks might not hold it
-				signal.layout = Even
+			if signal.Layout = layouts[rank%len(layouts)]; log2 > 30 { // three disks might not hold it
+				signal.Layout = Even
 			}
 			s.signals = append(s.signals, signal)
 			weight := math.Exp2(float64(smallest-log2)/2) / float64(1+rank)
@@ -107,7 +117,7 @@ func NewScript(seed uint64, log2s []int, signalsPerSize int, layouts []string, s
 }
 
 // drawSignal takes the first receiver from turn on that has DMs whose sweeps fit the signal, and returns those too.
-func drawSignal(random *rand.Rand, log2, turn int, awkward bool) (*scriptSignal, []float64) {
+func drawSignal(random *rand.Rand, log2, turn int, awkward bool) (*Recording, []float64) {
 	for ; ; turn++ {
 		r := receivers[turn%len(receivers)]
 		samples := int64(1) << log2 / int64(r.NChan*r.NPol)
@@ -120,13 +130,13 @@ func drawSignal(random *rand.Rand, log2, turn int, awkward bool) (*scriptSignal,
 		if len(dms) > 0 {
 			// The pulsar's own DM is small, since a pulse that crosses the whole band slowly is dear to generate.
 			o := Observation{Band: r.Band, Samples: samples, DM: min(slices.Min(dms), r.DMFor(1<<log2/8)), Seed: random.Uint64()}
-			return &scriptSignal{Observation: o, log2: log2}, dms
+			return &Recording{Observation: o, Log2: log2}, dms
 		}
 	}
 }
 
 // drawSteps draws a dedispersion. Its output takes turns, so that even a short script has them all.
-func (s *scriptSignal) drawSteps(random *rand.Rand, dms []float64, turn int) []*step {
+func (s *Recording) drawSteps(random *rand.Rand, dms []float64, turn int) []*step {
 	dm := oneOf(random, dms...)
 	a := client.Args{Op: client.Dedisperse, DMs: []float64{dm}, Edges: oneOf(random, "trim", "trim", "trim", "pad", "wrap")}
 	if s.NChan > 1 {
@@ -180,6 +190,9 @@ type arrival struct {
 // fall off as 1/rank. Unless burst is 0, every second one comes in the middle of its period of that
 // length, as scripts that fire on the minute do. The chains and users are the same either way.
 func (s *Script) arrivals(users int, rate float64, span, burst time.Duration) (all []arrival) {
+	if s.crowd {
+		return s.crowdArrivals(users, rate, span, burst)
+	}
 	random := rand.New(rand.NewPCG(s.seed, 1))
 	for at := time.Duration(0); ; {
 		if at += time.Duration(random.ExpFloat64() / rate * float64(time.Second)); at >= span {
@@ -198,13 +211,13 @@ func (s *Script) arrivals(users int, rate float64, span, burst time.Duration) (a
 func (s *Script) floodChain() *chain {
 	chosen := s.chains[0]
 	for _, c := range s.chains {
-		if len(c.steps) == 1 && c.signal.log2 <= 30 && c.signal.log2 > chosen.signal.log2 {
+		if len(c.steps) == 1 && c.signal.Log2 <= 30 && c.signal.Log2 > chosen.signal.Log2 {
 			chosen = c
 		}
 	}
 	return chosen
 }
 
-func (s *scriptSignal) String() string {
-	return fmt.Sprintf("2^%d (%d x %d x %d at %g MHz, %s)", s.log2, s.NChan, s.NPol, s.Samples, s.FreqMHz, s.layout)
+func (s *Recording) String() string {
+	return fmt.Sprintf("2^%d (%d x %d x %d at %g MHz, %s)", s.Log2, s.NChan, s.NPol, s.Samples, s.FreqMHz, s.Layout)
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,10 @@ func TestASeedFixesTheArrivals(t *testing.T) {
 
 func TestEveryScriptIsValid(t *testing.T) {
 	for seed := range uint64(6) {
-		for _, c := range NewScript(seed, []int{22, 24, 26, 28, 30, 33}, 4, Layouts, 0.25, 1.2).chains {
+		for _, c := range slices.Concat(
+			NewScript(seed, []int{22, 24, 26, 28, 30, 33}, 4, Layouts, 0.25, 1.2).chains,
+			NewCrowd(seed, 75, []int{26, 30, 33}, 12, 0.2).chains, NewCrowd(seed, 3, []int{22, 24}, 12, 0.2).chains,
+		) {
 			pulsar, err := c.signal.generator()
 			if err != nil {
 				t.Fatalf("%v: %v", c.signal, err)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
@@ -22,7 +24,10 @@ type Phase struct {
 	Jobs  Latency `json:"jobs"`
 	Sizes []Size  `json:"sizes"`
 	// Each has every job, the slowest first.
-	Each []TimedJob `json:"each"`
+	Each    []TimedJob `json:"each"`
+	Slowest Slowest    `json:"slowest"`
+	// WireBytes is what the jobs sent between nodes, for each sample of their inputs.
+	WireBytes float64 `json:"wire_bytes"`
 	// These are parts of a job's time.
 	Queued   Latency `json:"queued"`
 	Planning Latency `json:"planning"`
@@ -58,6 +63,25 @@ type TimedJob struct {
 	client.Job
 	On    string  `json:"on"`
 	Alone float64 `json:"alone"`
+
+	on *Recording
+	of *step
+}
+
+// Slowest is what the slowest twentieth of a phase's jobs waited for.
+type Slowest struct {
+	// Alone is the median of their seconds on an idle cluster.
+	Alone float64 `json:"alone"`
+	// Seconds is their time in all. Of that, they awaited Admission for some, and the tasks on their critical paths spent Path.
+	// The rest went in the driver's calls, the start and the commit.
+	Seconds   float64   `json:"seconds"`
+	Admission float64   `json:"admission"`
+	Path      api.Spent `json:"path"`
+}
+
+func (s Slowest) String() string {
+	return fmt.Sprintf("the slowest twentieth take %.2f s alone; they spent %.0f%% awaiting admission, and %.0f%% in tasks on their critical paths: %v",
+		s.Alone, 100*s.Admission/s.Seconds, 100*s.Path.Total()/s.Seconds, s.Path)
 }
 
 func (j TimedJob) String() string {
@@ -103,6 +127,9 @@ func (p Phase) Print(to io.Writer) {
 	row("lists", p.Lists)
 	row("acknowledgements", p.Acks)
 	row("  of bursts", p.BurstAcks)
+	if p.Slowest.Seconds > 0 {
+		fmt.Fprintf(w, "%.1f wire bytes a sample; %v\n", p.WireBytes, p.Slowest)
+	}
 	for _, job := range p.Each[:min(slowestPrinted, len(p.Each))] {
 		fmt.Fprintln(w, job)
 	}
@@ -119,28 +146,20 @@ type tally struct {
 	mu     sync.Mutex // guards the rest
 	counts Phase
 	inTime float64
-	sizes  map[int]*sizeWaits
 	down   map[int]bool
 }
 
 type sizeWaits struct{ loaded, alone, slowdown waits }
 
 func newTally(until time.Time, log io.Writer) *tally {
-	return &tally{until: until, log: log, sizes: map[int]*sizeWaits{}, down: map[int]bool{}}
+	return &tally{until: until, log: log, down: map[int]bool{}}
 }
 
-func (t *tally) addJob(on *scriptSignal, alone float64, job client.Job) {
+func (t *tally) addJob(on *Recording, of *step, job client.Job) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.counts.Each = append(t.counts.Each, TimedJob{job, on.String(), alone})
-	log2 := on.log2
-	if t.sizes[log2] == nil {
-		t.sizes[log2] = &sizeWaits{}
-	}
+	t.counts.Each = append(t.counts.Each, TimedJob{Job: job, On: on.String(), on: on, of: of})
 	t.jobs.add(job.Seconds)
-	t.sizes[log2].loaded.add(job.Seconds)
-	t.sizes[log2].alone.add(alone)
-	t.sizes[log2].slowdown.add(job.Seconds / alone)
 	t.queued.add(job.QueuedSeconds)
 	t.planning.add(job.PlanSeconds)
 	t.commit.add(job.CommitSeconds)
@@ -183,17 +202,57 @@ func (t *tally) unlessWrong(err error) error {
 	return nil
 }
 
+func (t *tally) slowestFirst() []TimedJob {
+	return slices.SortedFunc(slices.Values(t.counts.Each), func(a, b TimedJob) int { return cmp.Compare(b.Seconds, a.Seconds) })
+}
+
+func slowestTwentieth(jobs int) int { return (jobs + 19) / 20 }
+
+// traceSlowest adds up the critical paths of the slowest jobs, once all have ended. The cluster keeps only recent jobs' timelines.
+func (t *tally) traceSlowest(ctx context.Context, c *client.Client) error {
+	for _, job := range t.slowestFirst()[:slowestTwentieth(len(t.counts.Each))] {
+		timeline, err := c.Timeline(ctx, job.ID)
+		if errors.Is(err, errs.NotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		s := &t.counts.Slowest
+		s.Seconds, s.Admission = s.Seconds+job.Seconds, s.Admission+job.QueuedSeconds
+		s.Path.Add(CriticalPath(timeline), 1)
+	}
+	return nil
+}
+
 // phase sums up, once all calls have ended.
 func (t *tally) phase(name string, span time.Duration) Phase {
 	p := t.counts
-	slices.SortFunc(p.Each, func(a, b TimedJob) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	p.Each = t.slowestFirst()
 	p.Name, p.JobsAnHour, p.Down = name, t.inTime/span.Hours(), slices.Sorted(maps.Keys(t.down))
 	p.Jobs, p.Reads, p.Lists, p.Acks = t.jobs.summary(), t.reads.summary(), t.lists.summary(), t.acks.summary()
 	p.Queued, p.Planning, p.Commit, p.Nodes = t.queued.summary(), t.planning.summary(), t.commit.summary(), t.nodes.summary()
 	p.BurstAcks, p.OverPredicted = t.burstAcks.summary(), t.overPredicted.summary()
-	for _, log2 := range slices.Sorted(maps.Keys(t.sizes)) {
-		s := t.sizes[log2]
+	sizes, samples := map[int]*sizeWaits{}, 0.0
+	var slowestAlone waits
+	for i := range p.Each {
+		job := &p.Each[i]
+		job.Alone = job.of.alone
+		s := cmp.Or(sizes[job.on.Log2], &sizeWaits{})
+		sizes[job.on.Log2] = s
+		if s.loaded.add(job.Seconds); job.Alone > 0 {
+			s.alone.add(job.Alone)
+			s.slowdown.add(job.Seconds / job.Alone)
+		}
+		if i < slowestTwentieth(len(p.Each)) {
+			slowestAlone.add(job.Alone)
+		}
+		samples += float64(job.on.Samples) * float64(job.on.NChan*job.on.NPol)
+		p.WireBytes += float64(job.WireBytes)
+	}
+	for _, log2 := range slices.Sorted(maps.Keys(sizes)) {
+		s := sizes[log2]
 		p.Sizes = append(p.Sizes, Size{log2, s.loaded.summary(), s.alone.summary(), s.slowdown.summary()})
 	}
+	p.WireBytes, p.Slowest.Alone = p.WireBytes/max(1, samples), slowestAlone.summary().P50
 	return p
 }

@@ -21,26 +21,33 @@ import (
 
 func init() {
 	mixed := bench.Mixed{Log: os.Stderr}
-	var users, signals int
+	var users, signals, recordings int
 	var log2s []int
 	var seed uint64
 	var mirrors string
 	var layouts []string
 	var sweeps []float64
+	var crowd bool
+	var folds float64
 	cmd := &cobra.Command{
 		Use:   "mixed",
 		Short: "Time many users' jobs, beside reads, listings and ingests",
-		Long: "Check and time each kind of job alone, and then run phases of load. The same flags give the same arrivals.\n" +
+		Long: "Run phases of load, and then check and time each kind of job alone. The same flags give the same arrivals.\n" +
 			"It needs the cluster's directory, in which it adds the users bench-0, bench-1 and so on. The phases:\n" +
 			"  steady  jobs arrive at random, at --rate\n" +
 			"  bursts  the same jobs, but half of them come together, once in each --burst, as does a burst of ingests\n" +
 			"  flood   as steady, while one more user keeps --flood jobs submitted\n" +
 			"  full    each of --workers users starts a job as soon as the last has ended\n" +
-			"  quiet   no jobs, for a fifth of --for; one always comes first",
+			"  quiet   no jobs, for a fifth of --for; one always comes first\n" +
+			"With --crowd the traffic is more uneven: most recordings are packed, a few are very popular, some have hundreds of\n" +
+			"channels, and bursts last 3 s. The most popular lie on the nodes whose numbers end in 7, so put any hogs there.",
 		Args: cobra.NoArgs,
 		RunE: benchmarking(func(ctx context.Context, admin *client.Client) (err error) {
-			if min(users, signals, mixed.Workers, mixed.Flood) < 1 || !(mixed.Rate > 0 && mixed.Rate <= 1e3) || min(mixed.Duration, mixed.Burst, mixed.HogTurn) <= 0 {
-				return errs.Invalid.Errorf("--users, --signals, --workers, --flood, --for, --burst and --hog-turn must be positive, and --rate too, up to 1000")
+			if min(users, signals, recordings, mixed.Workers, mixed.Flood) < 1 || !(mixed.Rate > 0 && mixed.Rate <= 1e3) || min(mixed.Duration, mixed.Burst, mixed.HogTurn) <= 0 {
+				return errs.Invalid.Errorf("--users, --signals, --recordings, --workers, --flood, --for, --burst and --hog-turn must be positive, and --rate too, up to 1000")
+			}
+			if !(folds >= 0 && folds <= 1) {
+				return errs.Invalid.Errorf("--folds must be between 0 and 1")
 			}
 			if len(log2s) == 0 || slices.Min(log2s) < 22 || slices.Max(log2s) > 40 {
 				return errs.Invalid.Errorf("each --log2 must be between 22 and 40")
@@ -55,7 +62,15 @@ func init() {
 				return err
 			}
 			slices.Sort(log2s)
-			mixed.Script = bench.NewScript(seed, slices.Compact(log2s), signals, layouts, sweeps...)
+			log2s = slices.Compact(log2s)
+			mixed.Script = bench.NewScript(seed, log2s, signals, layouts, sweeps...)
+			if crowd {
+				nodes, err := admin.Nodes(ctx)
+				if err != nil {
+					return err
+				}
+				mixed.Script = bench.NewCrowd(seed, len(nodes), log2s, recordings, folds)
+			}
 			result, err := mixed.Run(ctx)
 			if err != nil {
 				return err
@@ -86,8 +101,13 @@ func init() {
 	f.StringVar(&mixed.Hog, "hog", "", "a shell `command` that loads this machine, off and on while jobs run")
 	f.DurationVar(&mixed.HogTurn, "hog-turn", 5*time.Second, "how long it rests, and then runs")
 	f.BoolVar(&mixed.NoReference, "no-reference", false, "compare results only with each other, as when timing an older build")
-	f.BoolVar(&mixed.NoAlone, "no-alone", false, "shorten the set-up, by not timing each job on an idle cluster")
-	cmd.MarkFlagsMutuallyExclusive("mirrors", "layouts")
+	f.BoolVar(&mixed.NoAlone, "no-alone", false, "save time, by not timing each job on an idle cluster")
+	f.BoolVar(&crowd, "crowd", false, "offer a crowd's traffic, with sizes all through the range of --log2, and a few jobs of each size over 2^30")
+	f.IntVar(&recordings, "recordings", 12, "of a crowd")
+	f.Float64Var(&folds, "folds", 0.2, "the share of a crowd's jobs that are folds")
+	cmd.MarkFlagsMutuallyExclusive("crowd", "mirrors", "layouts")
+	cmd.MarkFlagsMutuallyExclusive("crowd", "signals")
+	cmd.MarkFlagsMutuallyExclusive("crowd", "sweeps")
 	benchCommand.AddCommand(cmd)
 }
 
