@@ -63,7 +63,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 			pause = 0
 		}
 		if !monotonic.Now().Before(deadline) || !sleep.For(ctx, pause) {
-			job.Seconds = s.Clock.Since(job.Submitted).Seconds()
+			age(&job, s.Clock.Now())
 			return job, ctx.Err()
 		}
 	}
@@ -83,7 +83,7 @@ func (s *Service) WithProgress(ctx context.Context, job api.Job) api.Job {
 			job.Tasks, job.TasksDone = live.Job.Tasks, live.Job.TasksDone
 		}
 	}
-	job.Seconds = s.Clock.Since(job.Submitted).Seconds()
+	age(&job, s.Clock.Now())
 	return job
 }
 

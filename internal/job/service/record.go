@@ -206,7 +206,8 @@ func (r *record) held() []signal.Ref {
 
 // abort ends a job without a result.
 func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.JobState, cause error, conds ...catalog.Cond) error {
-	job.State, job.Error, job.Seconds = state, errs.From(cause), s.Clock.Since(r.Submitted).Seconds()
+	age(&job, s.Clock.Now())
+	job.State, job.Error = state, errs.From(cause)
 	ops := append(r.ending(job), version.Release(r.writer()))
 	if state == api.Cancelled {
 		ops = append(ops, event.Of(ctx, "cancel", event.Job, r.ID, "owner "+r.User))
@@ -220,7 +221,19 @@ func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.J
 
 func (r *record) start(at time.Time) {
 	r.State, r.Started, r.Epoch = api.Running, at, r.Epoch+1
-	r.QueuedSeconds = max(0, at.Sub(r.Submitted).Seconds()-r.PlanSeconds)
+	r.QueuedSeconds = queuedUntil(&r.Job, at)
+}
+
+// queuedUntil returns the seconds that a job has waited, if it is in the queue until some time.
+func queuedUntil(job *api.Job, at time.Time) float64 {
+	return max(0, at.Sub(job.Submitted).Seconds()-job.PlanSeconds)
+}
+
+// age brings the times of an unfinished job up to the present.
+func age(job *api.Job, now time.Time) {
+	if job.Seconds = now.Sub(job.Submitted).Seconds(); job.State == api.Queued {
+		job.QueuedSeconds = queuedUntil(job, now)
+	}
 }
 
 // demand returns the job as admission sees it. If it is running, it is taken to be
