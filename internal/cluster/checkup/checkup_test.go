@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
@@ -59,41 +60,44 @@ func runAll(t *testing.T, loads []health.Load) (*membertest.Cluster, []*rpctest.
 }
 
 func TestANodeAmidSlowNeighboursIsNamed(t *testing.T) {
-	t.Parallel()
-	const slow = 7
-	loads := slices.Repeat([]health.Load{{DiskPerMiB: time.Millisecond}}, 20)
-	for node := range slow {
-		loads[node].DiskPerMiB *= 10
-	}
-	members, _ := runAll(t, loads)
-	view, limit := members.Views[0], time.After(time.Minute)
-	for node := range slow {
-		for changed := view.Changed(); !slices.ContainsFunc(view.Health().Verdicts(node), func(v health.Verdict) bool { return v.Part == health.OfThroughput }); changed = view.Changed() {
-			select {
-			case <-changed:
-			case <-limit:
-				t.Fatalf("node %d is not named", node)
+	memnet.Test(t, func(t *testing.T) {
+		const slow = 7
+		loads := slices.Repeat([]health.Load{{DiskPerMiB: time.Millisecond}}, 20)
+		for node := range slow {
+			loads[node].DiskPerMiB *= 10
+		}
+		members, _ := runAll(t, loads)
+		view, limit := members.Views[0], time.After(time.Minute)
+		for node := range slow {
+			for changed := view.Changed(); !slices.ContainsFunc(view.Health().Verdicts(node), func(v health.Verdict) bool { return v.Part == health.OfThroughput }); changed = view.Changed() {
+				select {
+				case <-changed:
+				case <-limit:
+					t.Fatalf("node %d is not named", node)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestANodeThatWasSilentButKeptItsLeaseIsTrustedAgain(t *testing.T) {
-	members, nets := runAll(t, make([]health.Load, 4))
-	await := func(want health.State) {
-		view, limit := members.Views[0], time.After(time.Minute)
-		for changed := view.Changed(); view.Health().Node(2) != want; changed = view.Changed() {
-			select {
-			case <-changed:
-			case <-limit:
-				t.Fatalf("node 2 is not %s, but has the verdicts %v", want, view.Health().Verdicts(2))
+	memnet.Test(t, func(t *testing.T) {
+		members, nets := runAll(t, make([]health.Load, 4))
+		await := func(want health.State) {
+			view, limit := members.Views[0], time.After(time.Minute)
+			for changed := view.Changed(); view.Health().Node(2) != want; changed = view.Changed() {
+				select {
+				case <-changed:
+				case <-limit:
+					t.Fatalf("node 2 is not %s, but has the verdicts %v", want, view.Health().Verdicts(2))
+				}
 			}
 		}
-	}
-	nets[2].Stop()
-	await(health.Down)
-	nets[2].Start()
-	await(health.Sound)
+		nets[2].Stop()
+		await(health.Down)
+		nets[2].Start()
+		await(health.Sound)
+	})
 }
 
 func TestASlowProbeCountsOnlyOnceTheNextBearsItOut(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 )
 
@@ -148,36 +149,40 @@ func TestSpeedsAreNotLearntFromColdMemoryOrOthersReads(t *testing.T) {
 }
 
 func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
-	nodes, release := rpctest.New(t, 4), make(chan struct{})
-	defer close(release)
-	other := NewMonitor(Config{Node: 1})
-	other.SetUsage(func() Usage { return Usage{Tasks: 5} })
-	NewPicture(other, nodes[1].Peers).Routes(nodes[1].Mux)
-	nodes[2].Mux.HandleFunc(reportPath, func(http.ResponseWriter, *http.Request) { <-release })
-	gatherer := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
-	gatherer.Routes(nodes[0].Mux)
-	go gatherer.Gather(t.Context(), func() []int { return []int{0, 1, 2} })
-	for p := NewPicture(NewMonitor(Config{Node: 3}), nodes[3].Peers); ; time.Sleep(10 * time.Millisecond) {
-		p.Copy(t.Context(), 0)
-		got := p.Cached([]int{0, 1, 2})
-		if got[2].Node != 2 || got[2].Age != unknownAge || got[2].Cores < 1 {
-			t.Fatalf("the silent node: %+v", got[2])
+	memnet.Test(t, func(t *testing.T) {
+		nodes, release := rpctest.New(t, 4), make(chan struct{})
+		defer close(release)
+		other := NewMonitor(Config{Node: 1})
+		other.SetUsage(func() Usage { return Usage{Tasks: 5} })
+		NewPicture(other, nodes[1].Peers).Routes(nodes[1].Mux)
+		nodes[2].Mux.HandleFunc(reportPath, func(http.ResponseWriter, *http.Request) { <-release })
+		gatherer := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
+		gatherer.Routes(nodes[0].Mux)
+		go gatherer.Gather(t.Context(), func() []int { return []int{0, 1, 2} })
+		for p := NewPicture(NewMonitor(Config{Node: 3}), nodes[3].Peers); ; time.Sleep(10 * time.Millisecond) {
+			p.Copy(t.Context(), 0)
+			got := p.Cached([]int{0, 1, 2})
+			if got[2].Node != 2 || got[2].Age != unknownAge || got[2].Cores < 1 {
+				t.Fatalf("the silent node: %+v", got[2])
+			}
+			if got[1].Tasks == 5 && got[1].Age < unknownAge {
+				return
+			}
 		}
-		if got[1].Tasks == 5 && got[1].Age < unknownAge {
-			return
-		}
-	}
+	})
 }
 
 func TestACallerThatLeftDoesNotKeepThePictureFromTheNext(t *testing.T) {
-	nodes := rpctest.New(t, 2)
-	gatherer, p := NewPicture(NewMonitor(Config{}), nodes[0].Peers), NewPicture(NewMonitor(Config{Node: 1}), nodes[1].Peers)
-	gatherer.Routes(nodes[0].Mux)
-	left, leave := context.WithCancel(t.Context())
-	leave()
-	if p.Copy(left, 0); !p.copied.IsZero() {
-		t.Error("the picture counts as fresh")
-	}
+	memnet.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 2)
+		gatherer, p := NewPicture(NewMonitor(Config{}), nodes[0].Peers), NewPicture(NewMonitor(Config{Node: 1}), nodes[1].Peers)
+		gatherer.Routes(nodes[0].Mux)
+		left, leave := context.WithCancel(t.Context())
+		leave()
+		if p.Copy(left, 0); !p.copied.IsZero() {
+			t.Error("the picture counts as fresh")
+		}
+	})
 }
 
 func TestPictureAsksALargeClusterInTurn(t *testing.T) {

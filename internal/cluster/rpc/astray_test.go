@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
@@ -82,18 +83,19 @@ func TestACallOnADeadConnectionToALivePeerIsSentAgain(t *testing.T) {
 }
 
 func TestASlowCallIsNotSentAgain(t *testing.T) {
-	t.Parallel()
-	nodes := rpctest.New(t, 2)
-	var calls atomic.Int32
-	nodes[1].Mux.Handle("POST /node/slow", rpc.JSON(func(context.Context, int) (int32, error) {
-		calls.Add(1)
-		time.Sleep(3500 * time.Millisecond)
-		return calls.Load(), nil
-	}))
-	var got int
-	if err := nodes[0].Call(t.Context(), 1, "/node/slow", 0, &got); err != nil || got != 1 {
-		t.Errorf("it arrived %d times; error %v", got, err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 2)
+		var calls atomic.Int32
+		nodes[1].Mux.Handle("POST /node/slow", rpc.JSON(func(context.Context, int) (int32, error) {
+			calls.Add(1)
+			time.Sleep(3500 * time.Millisecond)
+			return calls.Load(), nil
+		}))
+		var got int
+		if err := nodes[0].Call(t.Context(), 1, "/node/slow", 0, &got); err != nil || got != 1 {
+			t.Errorf("it arrived %d times; error %v", got, err)
+		}
+	})
 }
 
 func TestCallsAtOnceShareAConnectionAndEndApart(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 )
@@ -68,16 +69,17 @@ func TestAHandlersPanicIsLogged(t *testing.T) {
 }
 
 func TestABusyPeerIsWaitedFor(t *testing.T) {
-	t.Parallel()
-	nodes := rpctest.New(t, 2)
-	nodes[1].Mux.Handle("POST /node/slow", rpc.JSON(func(_ context.Context, name string) (int, error) {
-		time.Sleep(3 * time.Second)
-		return 0, errs.NotFound.Errorf("no %s", name)
-	}))
-	err := nodes[0].Call(t.Context(), 1, "/node/slow", "pulsar", nil)
-	if !errors.Is(err, errs.NotFound) || err.Error() != "no pulsar" || nodes[0].Suspect(1) {
-		t.Errorf("got %v; suspect %v", err, nodes[0].Suspect(1))
-	}
+	memnet.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 2)
+		nodes[1].Mux.Handle("POST /node/slow", rpc.JSON(func(_ context.Context, name string) (int, error) {
+			time.Sleep(3 * time.Second)
+			return 0, errs.NotFound.Errorf("no %s", name)
+		}))
+		err := nodes[0].Call(t.Context(), 1, "/node/slow", "pulsar", nil)
+		if !errors.Is(err, errs.NotFound) || err.Error() != "no pulsar" || nodes[0].Suspect(1) {
+			t.Errorf("got %v; suspect %v", err, nodes[0].Suspect(1))
+		}
+	})
 }
 
 func TestASilentPeerIsSuspectUntilItAnswers(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/job/archive"
@@ -60,52 +61,54 @@ func listed(t testing.TB, a archive.Archive, user string, most int) (ids []strin
 }
 
 func TestJobsAddedInAnyOrderAndTwiceAreFoundOnce(t *testing.T) {
-	const jobs = 600
-	ctx, a, random := t.Context(), newArchive(t), rand.New(rand.NewPCG(1, 2))
-	batches := make([][]api.Job, 12)
-	var all, ofOne []string
-	for n := range jobs {
-		job, batch := jobOf(n), n*len(batches)/jobs
-		job.Request.Into = strings.Repeat("long", 2000) // for many pages
-		if random.IntN(10) == 0 {
-			batch = random.IntN(len(batches))
+	memnet.Test(t, func(t *testing.T) {
+		const jobs = 600
+		ctx, a, random := t.Context(), newArchive(t), rand.New(rand.NewPCG(1, 2))
+		batches := make([][]api.Job, 12)
+		var all, ofOne []string
+		for n := range jobs {
+			job, batch := jobOf(n), n*len(batches)/jobs
+			job.Request.Into = strings.Repeat("long", 2000) // for many pages
+			if random.IntN(10) == 0 {
+				batch = random.IntN(len(batches))
+			}
+			batches[batch], all = append(batches[batch], job), append(all, job.ID)
+			if job.User == "user7" {
+				ofOne = append(ofOne, job.ID)
+			}
 		}
-		batches[batch], all = append(batches[batch], job), append(all, job.ID)
-		if job.User == "user7" {
-			ofOne = append(ofOne, job.ID)
+		for _, batch := range append(batches, batches[3]) {
+			check(t, a.Add(ctx, batch))
 		}
-	}
-	for _, batch := range append(batches, batches[3]) {
-		check(t, a.Add(ctx, batch))
-	}
-	slices.Reverse(all)
-	slices.Reverse(ofOne)
-	if !slices.Equal(listed(t, a, "", 0), all) || !slices.Equal(listed(t, a, "user7", 0), ofOne) {
-		t.Fatal("the listings differ from what was added")
-	}
-	for n := 0; n < jobs; n += 7 {
-		want := jobOf(n)
-		id, _, err := a.Key(ctx, want.User, want.Request.Key)
-		check(t, err)
-		if got, err := a.Get(ctx, id); err != nil || got.ID != want.ID || got.Seconds != want.Seconds {
-			t.Fatalf("the key of %s gave %s, %v", want.ID, id, err)
+		slices.Reverse(all)
+		slices.Reverse(ofOne)
+		if !slices.Equal(listed(t, a, "", 0), all) || !slices.Equal(listed(t, a, "user7", 0), ofOne) {
+			t.Fatal("the listings differ from what was added")
 		}
-	}
-	for _, id := range []string{"", "\x00", "é", idOf(jobs), idOf(3) + "0", "zzz"} {
-		if _, err := a.Get(ctx, id); !errors.Is(err, errs.NotFound) {
-			t.Errorf("job %q gave %v", id, err)
+		for n := 0; n < jobs; n += 7 {
+			want := jobOf(n)
+			id, _, err := a.Key(ctx, want.User, want.Request.Key)
+			check(t, err)
+			if got, err := a.Get(ctx, id); err != nil || got.ID != want.ID || got.Seconds != want.Seconds {
+				t.Fatalf("the key of %s gave %s, %v", want.ID, id, err)
+			}
 		}
-	}
+		for _, id := range []string{"", "\x00", "é", idOf(jobs), idOf(3) + "0", "zzz"} {
+			if _, err := a.Get(ctx, id); !errors.Is(err, errs.NotFound) {
+				t.Errorf("job %q gave %v", id, err)
+			}
+		}
 
-	check(t, a.Trim(ctx, idOf(jobs/2), archive.Budget))
-	if left := listed(t, a, "", 0); len(left) < jobs/2 || len(left) == jobs || !slices.Equal(left, all[:len(left)]) {
-		t.Errorf("with the older half expired, %d jobs are left", len(left))
-	}
-	const budget = 30 << 10
-	check(t, a.Trim(ctx, "", budget))
-	if size := bytesUnder(t, a, "job/archive/page/"); size == 0 || size > budget {
-		t.Errorf("the pages take %d bytes", size)
-	}
+		check(t, a.Trim(ctx, idOf(jobs/2), archive.Budget))
+		if left := listed(t, a, "", 0); len(left) < jobs/2 || len(left) == jobs || !slices.Equal(left, all[:len(left)]) {
+			t.Errorf("with the older half expired, %d jobs are left", len(left))
+		}
+		const budget = 30 << 10
+		check(t, a.Trim(ctx, "", budget))
+		if size := bytesUnder(t, a, "job/archive/page/"); size == 0 || size > budget {
+			t.Errorf("the pages take %d bytes", size)
+		}
+	})
 }
 
 func bytesUnder(t testing.TB, a archive.Archive, prefix string) (size int) {

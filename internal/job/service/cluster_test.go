@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -57,7 +59,7 @@ func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *
 	return newClusterOn(t, make([]load.Config, nodes), memory, skews...)
 }
 
-// newClusterOn has a node for each machine, of which the zero value is this one.
+// newClusterOn has a node for each machine, of which the zero value is this one or, on virtual time, an idle one.
 func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...time.Duration) *testCluster {
 	return newClusterUnder(t.Context(), t, machines, memory, skews...)
 }
@@ -79,7 +81,12 @@ func newClusterUnder(ctx context.Context, t *testing.T, machines []load.Config, 
 				return fillingDisk{slowDisk{failingDisk{segment.Dir(dir), &c.disksFailed[id]}, &c.diskDelays[id]}, &c.disksFull}
 			},
 		}})
-		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, Cores: machines[id].Cores, Machine: machines[id].Machine, DisksBusy: store.Files.Busy})
+		machine := machines[id]
+		if machine.Machine == nil && memnet.Of(t) != nil { // the kernel's counters follow the wall clock
+			machine.Cores = cmp.Or(machine.Cores, 4)
+			machine.Machine = load.Idle{Cores: machine.Cores, Free: 1 << 40}
+		}
+		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, Cores: machine.Cores, Machine: machine.Machine, DisksBusy: store.Files.Busy})
 		picture := load.NewPicture(monitor, link.Peers)
 		s := New(Config{
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -106,92 +107,96 @@ func (c *testCluster) awaitCopiesOff(j *nearlyDone, node int) {
 }
 
 func TestUncommittedRowsOnAFailedDiskAreCopiedAgain(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	j := c.nearlyDone()
-	sick, _ := j.awayFromDriver()
-	c.disksFailed[sick.Node].Store(true)
-	c.awaitCopiesOff(j, sick.Node)
-	j.release()
-	c.verify(0, c.wait(0, j.ID))
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		j := c.nearlyDone()
+		sick, _ := j.awayFromDriver()
+		c.disksFailed[sick.Node].Store(true)
+		c.awaitCopiesOff(j, sick.Node)
+		j.release()
+		c.verify(0, c.wait(0, j.ID))
+	})
 }
 
 func TestRowsThatLoseBothCopiesCostOnlyTheirTask(t *testing.T) {
 	for name, killed := range map[string]bool{"found by the commit": false, "found by a copy": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 4, smallMemory)
-			j := c.nearlyDone()
-			first, second := j.awayFromDriver()
-			if c.must(os.Remove(c.pathOf(second))); killed {
-				c.kill(first.Node)
-			} else {
-				c.must(os.Remove(c.pathOf(first)))
-				_, err := j.driver.Catalog.Commit(t.Context(), nil, maintain.AskAudit(first.Node)...)
-				c.must(err)
-			}
-			j.release()
-			via := j.driver.Peers.Self()
-			c.verify(via, c.wait(via, j.ID))
-			if <-j.driver.done; j.driver.record.Run != 1 {
-				t.Error("the job started afresh")
-			}
+			memnet.Test(t, func(t *testing.T) {
+				c := newCluster(t, 4, smallMemory)
+				j := c.nearlyDone()
+				first, second := j.awayFromDriver()
+				if c.must(os.Remove(c.pathOf(second))); killed {
+					c.kill(first.Node)
+				} else {
+					c.must(os.Remove(c.pathOf(first)))
+					_, err := j.driver.Catalog.Commit(t.Context(), nil, maintain.AskAudit(first.Node)...)
+					c.must(err)
+				}
+				j.release()
+				via := j.driver.Peers.Self()
+				c.verify(via, c.wait(via, j.ID))
+				if <-j.driver.done; j.driver.record.Run != 1 {
+					t.Error("the job started afresh")
+				}
+			})
 		})
 	}
 }
 
 // The holder chooses the site, and would choose that node if it reached it and it were alone in its rack.
 func TestRowsAreNotCopiedToANodeThatTheDriverCannotReach(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	j := c.nearlyDone()
-	lone, files := j.pieces()[0], j.driver.Store.Files
-	holder := lone.Copies[slices.IndexFunc(lone.Copies, func(held replica.Copy) bool { return held.Node != j.driver.Peers.Self() })]
-	away := slices.IndexFunc(c.nodes, func(s *Service) bool { return s != j.driver.Service && s != c.nodes[holder.Node] })
-	c.kill(away)
-	lone.Copies = []replica.Copy{holder}
-	_, _, err := files.AddSecondCopies(t.Context(), "another", []replica.Piece{lone})
-	c.must(err)
-	barred := false
-	for key := range j.recopies.Range {
-		order := key.(*replica.Recopy)
-		barred = barred || slices.Contains(order.To.Not, replica.Site{Segment: away, Node: away})
-	}
-	if j.release(); !barred {
-		t.Error("the holder was free to choose that node")
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		j := c.nearlyDone()
+		lone, files := j.pieces()[0], j.driver.Store.Files
+		holder := lone.Copies[slices.IndexFunc(lone.Copies, func(held replica.Copy) bool { return held.Node != j.driver.Peers.Self() })]
+		away := slices.IndexFunc(c.nodes, func(s *Service) bool { return s != j.driver.Service && s != c.nodes[holder.Node] })
+		c.kill(away)
+		lone.Copies = []replica.Copy{holder}
+		_, _, err := files.AddSecondCopies(t.Context(), "another", []replica.Piece{lone})
+		c.must(err)
+		barred := false
+		for key := range j.recopies.Range {
+			order := key.(*replica.Recopy)
+			barred = barred || slices.Contains(order.To.Not, replica.Site{Segment: away, Node: away})
+		}
+		if j.release(); !barred {
+			t.Error("the holder was free to choose that node")
+		}
+	})
 }
 
 // It still takes orders, but the rows that it keeps don't count.
 func TestAJobGoesOnWithoutAWorkerThatHasLostOnlyTheCatalog(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	request, stopped, victims := c.request(), make(chan struct{}), make(chan int, 1)
-	request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
-	var job api.Job
-	var victim int
-	var ordered sync.Map // the victim's tasks that store rows
-	var repeats atomic.Int32
-	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		order := orderIn(r)
-		if c.nodes[node].driverOf(order.Run.Job) == nil {
-			select {
-			case victims <- node:
-			default:
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		request, stopped, victims := c.request(), make(chan struct{}), make(chan int, 1)
+		request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
+		var job api.Job
+		var victim int
+		var ordered sync.Map // the victim's tasks that store rows
+		var repeats atomic.Int32
+		c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			order := orderIn(r)
+			if c.nodes[node].driverOf(order.Run.Job) == nil {
+				select {
+				case victims <- node:
+				default:
+				}
 			}
-		}
-		if <-stopped; node == victim && order.Task.Stage == len(job.Stages)-1 && !order.Spare {
-			if _, before := ordered.LoadOrStore(order.Task, nil); before {
-				repeats.Add(1)
+			if <-stopped; node == victim && order.Task.Stage == len(job.Stages)-1 && !order.Spare {
+				if _, before := ordered.LoadOrStore(order.Task, nil); before {
+					repeats.Add(1)
+				}
 			}
+			next.ServeHTTP(w, r)
+		})
+		job = c.submit(request)
+		victim = <-victims
+		c.members.Stop(victim)
+		close(stopped)
+		if c.awaitAndVerify((victim+1)%4, job); repeats.Load() > 0 {
+			t.Errorf("it was given %d of its tasks again", repeats.Load())
 		}
-		next.ServeHTTP(w, r)
 	})
-	job = c.submit(request)
-	victim = <-victims
-	c.members.Stop(victim)
-	close(stopped)
-	if c.awaitAndVerify((victim+1)%4, job); repeats.Load() > 0 {
-		t.Errorf("it was given %d of its tasks again", repeats.Load())
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -39,16 +40,18 @@ func (o *overtaker) Commit(ops []catalog.Op) func(error) {
 
 //proves:job-commit-record checkpoint-record
 func TestADriverCommitsNothingOverARecordThatHasChanged(t *testing.T) {
-	for _, prefix := range []string{"table/nameless/", version.RecordPrefix} {
-		o := &overtaker{prefix: prefix, outcome: make(chan error, 1)}
-		c := newClusterUnder(catalog.WithTracer(t.Context(), o), t, make([]load.Config, 3), smallMemory)
-		o.c = c
-		c.verify(0, c.wait(0, c.submit(c.longRequest()).ID))
-		if !o.fired.Load() {
-			t.Fatalf("the job committed nothing under %s", prefix)
+	memnet.Test(t, func(t *testing.T) {
+		for _, prefix := range []string{"table/nameless/", version.RecordPrefix} {
+			o := &overtaker{prefix: prefix, outcome: make(chan error, 1)}
+			c := newClusterUnder(catalog.WithTracer(t.Context(), o), t, make([]load.Config, 3), smallMemory)
+			o.c = c
+			c.verify(0, c.wait(0, c.submit(c.longRequest()).ID))
+			if !o.fired.Load() {
+				t.Fatalf("the job committed nothing under %s", prefix)
+			}
+			if err := <-o.outcome; !errors.Is(err, errs.Conflict) {
+				t.Errorf("the commit under %s gave %v", prefix, err)
+			}
 		}
-		if err := <-o.outcome; !errors.Is(err, errs.Conflict) {
-			t.Errorf("the commit under %s gave %v", prefix, err)
-		}
-	}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -70,18 +71,20 @@ func (f slowFile) Write(data []byte) (int, error) {
 }
 
 func TestASlowJobNamesTheDisk(t *testing.T) {
-	c := newCluster(t, 3, 64<<20)
-	c.diskDelays[2].Store(int64(time.Second))
-	// The job would get round the disk too soon to count as slow.
-	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		time.Sleep(400 * time.Millisecond)
-		next.ServeHTTP(w, r)
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 64<<20)
+		c.diskDelays[2].Store(int64(time.Second))
+		// The job would get round the disk too soon to count as slow.
+		c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			time.Sleep(400 * time.Millisecond)
+			next.ServeHTTP(w, r)
+		})
+		job, err := c.nodes[0].Submit(t.Context(), alice, c.request())
+		c.must(err)
+		job = c.wait(0, job.ID)
+		c.verify(0, job)
+		if h := job.Holdup; h == nil || h.Node != 2 || h.Resource != api.HeldByDisk || *h.Segment != 2 {
+			t.Errorf("a job of %.1f s was held up by %v", job.Seconds, h)
+		}
 	})
-	job, err := c.nodes[0].Submit(t.Context(), alice, c.request())
-	c.must(err)
-	job = c.wait(0, job.ID)
-	c.verify(0, job)
-	if h := job.Holdup; h == nil || h.Node != 2 || h.Resource != api.HeldByDisk || *h.Segment != 2 {
-		t.Errorf("a job of %.1f s was held up by %v", job.Seconds, h)
-	}
 }

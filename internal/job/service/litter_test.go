@@ -14,30 +14,34 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
 // A worker stores some rows and restarts, so nobody knows of them. The disks are then full for as long as they have any of that run's.
 func TestAJobThatItsOwnLostRowsCrowdOutStartsAfreshWithoutThem(t *testing.T) {
-	t.Parallel()
 	t.Run("whole", func(t *testing.T) {
-		t.Parallel()
-		crowdOut(t, (*testCluster).request, 0, afterTask, 0)
+		memnet.Test(t, func(t *testing.T) {
+			crowdOut(t, (*testCluster).request, 0, afterTask, 0)
+		})
 	})
 	t.Run("between calls", func(t *testing.T) {
-		t.Parallel()
-		crowdOut(t, (*testCluster).longRequest, 0, beforeTask, 0)
+		memnet.Test(t, func(t *testing.T) {
+			crowdOut(t, (*testCluster).longRequest, 0, beforeTask, 0)
+		})
 	})
 	t.Run("with a checkpoint", func(t *testing.T) {
-		t.Parallel()
-		crowdOut(t, (*testCluster).longRequest, 1, afterTask, 0)
+		memnet.Test(t, func(t *testing.T) {
+			crowdOut(t, (*testCluster).longRequest, 1, afterTask, 0)
+		})
 	})
 }
 
 func TestAJobThatGaveUpItsCheckpointStillWaitsForDisksThatOthersHaveFilled(t *testing.T) {
-	t.Parallel()
-	crowdOut(t, (*testCluster).longRequest, 1, afterTask, stallLimit+2*longestPause)
+	memnet.Test(t, func(t *testing.T) {
+		crowdOut(t, (*testCluster).longRequest, 1, afterTask, stallLimit+2*longestPause)
+	})
 }
 
 // restartTime is when a worker restarts.
@@ -128,28 +132,29 @@ func (c *testCluster) expectAnotherDriverToWait(id string) {
 
 // No call fails, so only the next try's joins can show the restart.
 func TestAWorkerThatRestartsWhileItsJobWaitsForRoomMayHaveLeftRows(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, smallMemory)
-	c.disksFull.Store(true)
-	joined := make([]atomic.Bool, len(c.nodes))
-	c.on(worker.JoinPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		if joined[node].Swap(true) {
-			c.restartWorker(node, orderIn(r).Run)
-		}
-		next.ServeHTTP(w, r)
-	})
-	job := c.submit(c.request())
-	var d *driver
-	c.await("the job to be held up", func() bool {
-		return slices.ContainsFunc(c.nodes, func(s *Service) bool {
-			d = s.driverOf(job.ID)
-			return d != nil && d.tracker.status().Error != nil
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, smallMemory)
+		c.disksFull.Store(true)
+		joined := make([]atomic.Bool, len(c.nodes))
+		c.on(worker.JoinPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if joined[node].Swap(true) {
+				c.restartWorker(node, orderIn(r).Run)
+			}
+			next.ServeHTTP(w, r)
 		})
+		job := c.submit(c.request())
+		var d *driver
+		c.await("the job to be held up", func() bool {
+			return slices.ContainsFunc(c.nodes, func(s *Service) bool {
+				d = s.driverOf(job.ID)
+				return d != nil && d.tracker.status().Error != nil
+			})
+		})
+		c.disksFull.Store(false)
+		c.verify(0, c.wait(0, job.ID))
+		<-d.done
+		if !d.crowdedByItself(errs.Overloaded) {
+			t.Error("the job would not have started afresh on full disks")
+		}
 	})
-	c.disksFull.Store(false)
-	c.verify(0, c.wait(0, job.ID))
-	<-d.done
-	if !d.crowdedByItself(errs.Overloaded) {
-		t.Error("the job would not have started afresh on full disks")
-	}
 }

@@ -5,10 +5,10 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"sync"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
@@ -16,7 +16,9 @@ import (
 // The workers join after a move, when the manifest that the driver planned on has gone.
 func TestAJobKeepsItsPlanWhenItsInputIsSplitByStream(t *testing.T) {
 	for _, method := range []string{"blocks", "subbands", "transpose"} {
-		t.Run(method, func(t *testing.T) { splitInMidJob(t, method) })
+		t.Run(method, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) { splitInMidJob(t, method) })
+		})
 	}
 }
 
@@ -34,18 +36,17 @@ func splitInMidJob(t *testing.T, method string) {
 	_, err = store.CloseIngest(ctx, alice, api.CloseIngest{Ref: in.Ref, Samples: c.input.Meta.Samples})
 	c.must(err)
 
-	split := sync.OnceValue(func() error {
-		_, err := store.Redistribute(ctx, alice, api.RedistributeRequest{Signal: "pair", Distribution: api.Distribution{Key: api.ByStream}})
-		return err
+	split := memnet.OnceFunc(func() {
+		if _, err := store.Redistribute(ctx, alice, api.RedistributeRequest{Signal: "pair", Distribution: api.Distribution{Key: api.ByStream}}); err != nil {
+			t.Error(err)
+		}
 	})
 	c.on(worker.JoinPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
 		var join worker.Join
 		if json.NewDecoder(r.Body).Decode(&join) != nil {
 			return // the driver has hung up
 		}
-		if err := split(); err != nil {
-			t.Error(err)
-		}
+		split()
 		if join.Run.Number > 1 {
 			t.Errorf("the job has started again, as run %d", join.Run.Number)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -75,85 +76,92 @@ func (c *testCluster) awaitSavedTwice(r *record) {
 }
 
 func TestSavedProgressIsMendedThoughNoNodesStateChanges(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	r, release, _ := c.holdLastSection(c.longRequest())
-	defer release()
-	for _, holder := range r.Checkpoint.Copies {
-		c.loseSaved(r, holder.Node)
-		for _, p := range c.savedFiles(r) { // as a read or the scrubber would find
-			for _, lost := range p.Copies {
-				_ = c.nodes[lost.Node].Store.Files.Local()[lost.Segment].Scrub(t.Context(), lost.File, p.Size)
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		r, release, _ := c.holdLastSection(c.longRequest())
+		defer release()
+		for _, holder := range r.Checkpoint.Copies {
+			c.loseSaved(r, holder.Node)
+			for _, p := range c.savedFiles(r) { // as a read or the scrubber would find
+				for _, lost := range p.Copies {
+					_ = c.nodes[lost.Node].Store.Files.Local()[lost.Segment].Scrub(t.Context(), lost.File, p.Size)
+				}
 			}
+			c.awaitSavedTwice(r)
 		}
-		c.awaitSavedTwice(r)
-	}
+	})
 }
 
 func TestSavedProgressIsMendedThoughNothingReadsIt(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, smallMemory)
-	r, release, _ := c.holdLastSection(c.longRequest())
-	defer release()
-	var paths []string
-	for _, p := range c.savedFiles(r) {
-		if lost := p.Copies[0]; lost.Node == r.Checkpoint.Copies[0].Node {
-			paths = append(paths, c.pathOf(lost))
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		r, release, _ := c.holdLastSection(c.longRequest())
+		defer release()
+		var paths []string
+		for _, p := range c.savedFiles(r) {
+			if lost := p.Copies[0]; lost.Node == r.Checkpoint.Copies[0].Node {
+				paths = append(paths, c.pathOf(lost))
+			}
 		}
-	}
-	for _, path := range paths {
-		c.must(os.RemoveAll(path))
-	}
-	c.await("the files are back", func() bool { // a survey would itself find them missing
-		return !slices.ContainsFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
+		for _, path := range paths {
+			c.must(os.RemoveAll(path))
+		}
+		c.await("the files are back", func() bool { // a survey would itself find them missing
+			return !slices.ContainsFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
+		})
 	})
 }
 
 func TestSavedProgressOutlastsOneLossAfterAnother(t *testing.T) {
 	for _, output := range []signal.Kind{signal.Voltage, signal.Filterbank} {
 		t.Run(string(output), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 4, smallMemory)
-			request := c.longRequest()
-			request.Output, request.SecondCopy = output, plan.Sent
-			r, release, repeated := c.holdLastSection(request)
-			for _, holder := range r.Checkpoint.Copies {
-				c.wipeSaved(r, holder.Node)
-				c.awaitSavedTwice(r)
-			}
-			c.kill(r.Driver)
-			release()
-			survivor := (r.Driver + 1) % 4
-			if c.verify(survivor, c.wait(survivor, r.ID)); repeated() {
-				t.Error("an earlier section was repeated")
-			}
+			memnet.Test(t, func(t *testing.T) {
+				c := newCluster(t, 4, smallMemory)
+				request := c.longRequest()
+				request.Output, request.SecondCopy = output, plan.Sent
+				r, release, repeated := c.holdLastSection(request)
+				for _, holder := range r.Checkpoint.Copies {
+					c.wipeSaved(r, holder.Node)
+					c.awaitSavedTwice(r)
+				}
+				c.kill(r.Driver)
+				release()
+				survivor := (r.Driver + 1) % 4
+				if c.verify(survivor, c.wait(survivor, r.ID)); repeated() {
+					t.Error("an earlier section was repeated")
+				}
+			})
 		})
 	}
 }
 
 func TestStatusCountsSavedProgress(t *testing.T) {
-	c := newCluster(t, 4, smallMemory)
-	r, release, _ := c.holdLastSection(c.longRequest())
-	defer release()
-	away := r.Checkpoint.Copies[0].Node
-	c.kill(away) // it is not yet lost, so nothing is mended
-	health, err := c.nodes[(away+1)%4].Store.Health(t.Context())
-	if err != nil || !slices.Contains(health.Unfinished, "job "+r.ID) {
-		t.Errorf("status has %+v: %v", health, err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		r, release, _ := c.holdLastSection(c.longRequest())
+		defer release()
+		away := r.Checkpoint.Copies[0].Node
+		c.kill(away) // it is not yet lost, so nothing is mended
+		health, err := c.nodes[(away+1)%4].Store.Health(t.Context())
+		if err != nil || !slices.Contains(health.Unfinished, "job "+r.ID) {
+			t.Errorf("status has %+v: %v", health, err)
+		}
+	})
 }
 
 func TestACheckpointOnNodesThatAreLongDownIsNotTakenForLost(t *testing.T) {
-	c := newCluster(t, 4, smallMemory)
-	r, release, _ := c.holdLastSection(c.longRequest())
-	defer release()
-	for _, holder := range r.Checkpoint.Copies {
-		c.kill(holder.Node)
-	}
-	s := c.nodes[slices.IndexFunc([]int{0, 1, 2}, func(node int) bool { return !replica.OnNode(r.Checkpoint.Copies, node) })]
-	// This store counts a node as lost as soon as it is down.
-	files := replica.New(replica.Config{Node: s.Peers.Self(), Catalog: s.Catalog, Members: s.Members, Peers: s.Peers, RepairAfter: time.Nanosecond})
-	if err := version.New(version.Config{Catalog: s.Catalog, Files: files}).ReadSaved(t.Context(), *r.Checkpoint, 0, make([]byte, 1)); err == nil || errs.From(err).Kind != errs.Unavailable || !s.Store.ProgressOutOfReach(t.Context(), r.ID, r.writer()) {
-		t.Errorf("got %v", err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, smallMemory)
+		r, release, _ := c.holdLastSection(c.longRequest())
+		defer release()
+		for _, holder := range r.Checkpoint.Copies {
+			c.kill(holder.Node)
+		}
+		s := c.nodes[slices.IndexFunc([]int{0, 1, 2}, func(node int) bool { return !replica.OnNode(r.Checkpoint.Copies, node) })]
+		// This store counts a node as lost as soon as it is down.
+		files := replica.New(replica.Config{Node: s.Peers.Self(), Catalog: s.Catalog, Members: s.Members, Peers: s.Peers, RepairAfter: time.Nanosecond})
+		if err := version.New(version.Config{Catalog: s.Catalog, Files: files}).ReadSaved(t.Context(), *r.Checkpoint, 0, make([]byte, 1)); err == nil || errs.From(err).Kind != errs.Unavailable || !s.Store.ProgressOutOfReach(t.Context(), r.ID, r.writer()) {
+			t.Errorf("got %v", err)
+		}
+	})
 }

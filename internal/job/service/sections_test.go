@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
@@ -116,98 +117,105 @@ func TestANewDriverGoesOnFromTheLastCheckpoint(t *testing.T) {
 		"fine channels": func(r *api.JobRequest) { r.Output, r.Period, r.Bins, r.Channels = signal.Profile, 0.003, 32, 16 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 4, smallMemory)
-			request := c.longRequest()
-			change(&request)
-			r, release, repeated := c.holdLastSection(request)
-			c.kill(r.Driver)
-			release()
-			survivor := (r.Driver + 1) % 4
-			job := c.wait(survivor, r.ID)
-			c.verify(survivor, job)
-			if repeated() || job.TasksDone != job.Tasks {
-				t.Errorf("%d of %d tasks were done; an earlier section was repeated: %v", job.TasksDone, job.Tasks, repeated())
-			}
+			memnet.Test(t, func(t *testing.T) {
+				c := newCluster(t, 4, smallMemory)
+				request := c.longRequest()
+				change(&request)
+				r, release, repeated := c.holdLastSection(request)
+				c.kill(r.Driver)
+				release()
+				survivor := (r.Driver + 1) % 4
+				job := c.wait(survivor, r.ID)
+				c.verify(survivor, job)
+				if repeated() || job.TasksDone != job.Tasks {
+					t.Errorf("%d of %d tasks were done; an earlier section was repeated: %v", job.TasksDone, job.Tasks, repeated())
+				}
+			})
 		})
 	}
 }
 
 func TestAJobThatEndsLeavesNoCheckpoints(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, smallMemory)
-	r, release, _ := c.holdLastSection(c.longRequest())
-	if c.filesOf(r.ID) == 0 {
-		t.Error("a running job's files were collected")
-	}
-	first := c.nodes[r.Driver].driverOf(r.ID)
-	_, err := c.nodes[0].Cancel(t.Context(), alice, r.ID)
-	c.must(err)
-	<-first.done
-	release()
-	if n := c.filesLeftBy(r.ID, 0); n > 0 {
-		t.Errorf("a cancelled job left %d files", n)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, smallMemory)
+		r, release, _ := c.holdLastSection(c.longRequest())
+		if c.filesOf(r.ID) == 0 {
+			t.Error("a running job's files were collected")
+		}
+		first := c.nodes[r.Driver].driverOf(r.ID)
+		_, err := c.nodes[0].Cancel(t.Context(), alice, r.ID)
+		c.must(err)
+		<-first.done
+		release()
+		if n := c.filesLeftBy(r.ID, 0); n > 0 {
+			t.Errorf("a cancelled job left %d files", n)
+		}
 
-	c.intercept.Store(nil)
-	job := c.wait(0, c.submit(c.longRequest()).ID)
-	c.verify(0, job)
-	out, err := c.nodes[0].Store.Peek(t.Context(), "out")
-	c.must(err)
-	want := replica.Copies * int(out.Count+1) // one page lists them
-	if n := c.filesLeftBy(job.ID, want); n != want {
-		t.Errorf("a finished job left %d files, and its result has %d", n, want)
-	}
+		c.intercept.Store(nil)
+		job := c.wait(0, c.submit(c.longRequest()).ID)
+		c.verify(0, job)
+		out, err := c.nodes[0].Store.Peek(t.Context(), "out")
+		c.must(err)
+		want := replica.Copies * int(out.Count+1) // one page lists them
+		if n := c.filesLeftBy(job.ID, want); n != want {
+			t.Errorf("a finished job left %d files, and its result has %d", n, want)
+		}
+	})
 }
 
 func TestAJobWhoseCheckpointIsLostStartsAfresh(t *testing.T) {
-	c := newCluster(t, 3, smallMemory)
-	r, release, repeated := c.holdLastSection(c.longRequest())
-	for _, lost := range r.Checkpoint.Copies {
-		c.must(c.nodes[lost.Node].Store.Files.Local()[lost.Segment].Discard(t.Context(), lost.File, 0))
-	}
-	release()
-	job := c.wait(0, r.ID)
-	if c.verify(0, job); !repeated() || job.TasksDone != job.Tasks || job.TasksRedone < r.TasksSaved {
-		t.Errorf("%d of %d tasks were done, and %d again", job.TasksDone, job.Tasks, job.TasksRedone)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, smallMemory)
+		r, release, repeated := c.holdLastSection(c.longRequest())
+		for _, lost := range r.Checkpoint.Copies {
+			c.must(c.nodes[lost.Node].Store.Files.Local()[lost.Segment].Discard(t.Context(), lost.File, 0))
+		}
+		release()
+		job := c.wait(0, r.ID)
+		if c.verify(0, job); !repeated() || job.TasksDone != job.Tasks || job.TasksRedone < r.TasksSaved {
+			t.Errorf("%d of %d tasks were done, and %d again", job.TasksDone, job.Tasks, job.TasksRedone)
+		}
+	})
 }
 
 func TestAFailedSelfCheckCostsALongJobOnlyItsSection(t *testing.T) {
-	c := newCluster(t, 3, smallMemory)
-	var failed sync.Map // by section
-	var again atomic.Bool
-	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		order := orderIn(r)
-		if order.Run.Section == 0 {
-			again.Store(order.Run.Number > 1)
-		} else if _, before := failed.LoadOrStore(order.Run.Section, true); !before {
-			_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Corrupt.Errorf("a flipped bit"))})
-			return
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, smallMemory)
+		var failed sync.Map // by section
+		var again atomic.Bool
+		c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			order := orderIn(r)
+			if order.Run.Section == 0 {
+				again.Store(order.Run.Number > 1)
+			} else if _, before := failed.LoadOrStore(order.Run.Section, true); !before {
+				_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Corrupt.Errorf("a flipped bit"))})
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+		job := c.wait(0, c.submit(c.longRequest()).ID)
+		c.verify(0, job)
+		if _, many := failed.Load(maxRuns); !many || again.Load() || job.TasksDone != job.Tasks {
+			t.Errorf("%d of %d tasks were done; enough sections failed: %v; the first was repeated: %v", job.TasksDone, job.Tasks, many, again.Load())
 		}
-		next.ServeHTTP(w, r)
 	})
-	job := c.wait(0, c.submit(c.longRequest()).ID)
-	c.verify(0, job)
-	if _, many := failed.Load(maxRuns); !many || again.Load() || job.TasksDone != job.Tasks {
-		t.Errorf("%d of %d tasks were done; enough sections failed: %v; the first was repeated: %v", job.TasksDone, job.Tasks, many, again.Load())
-	}
 }
 
 func TestALongJobThatKeepsFailingItsSelfCheckEnds(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, smallMemory)
-	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		if orderIn(r).Run.Section == 0 {
-			next.ServeHTTP(w, r)
-		} else {
-			_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Corrupt.Errorf("a flipped bit"))})
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, smallMemory)
+		c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if orderIn(r).Run.Section == 0 {
+				next.ServeHTTP(w, r)
+			} else {
+				_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Corrupt.Errorf("a flipped bit"))})
+			}
+		})
+		job := c.wait(0, c.submit(c.longRequest()).ID)
+		if job.State != api.Failed || job.Error.Kind != errs.Corrupt || c.filesLeftBy(job.ID, 0) > 0 {
+			t.Errorf("the job is %s, and left %d files: %v", job.State, c.filesOf(job.ID), job.Error)
 		}
 	})
-	job := c.wait(0, c.submit(c.longRequest()).ID)
-	if job.State != api.Failed || job.Error.Kind != errs.Corrupt || c.filesLeftBy(job.ID, 0) > 0 {
-		t.Errorf("the job is %s, and left %d files: %v", job.State, c.filesOf(job.ID), job.Error)
-	}
 }
 
 // orderIn returns the order that a request carries, and leaves it there.
@@ -237,29 +245,33 @@ func TestTheAdmitterHearsOfLaterSections(t *testing.T) {
 }
 
 func TestACheckpointIsNeverIgnored(t *testing.T) {
-	c := newCluster(t, 2, smallMemory)
-	forced, spectrum, free := c.request(), c.request(), c.request()
-	spectrum.Method, spectrum.Args, free.Method = "", recipe.Args{Op: recipe.FFT}, ""
-	for _, request := range []api.JobRequest{forced, spectrum} {
-		request.Checkpoint = 10
-		if _, err := c.nodes[0].Submit(t.Context(), alice, request); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "--checkpoint") {
-			t.Errorf("%s by transposes, with checkpoints: %v", request.Op, err)
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, smallMemory)
+		forced, spectrum, free := c.request(), c.request(), c.request()
+		spectrum.Method, spectrum.Args, free.Method = "", recipe.Args{Op: recipe.FFT}, ""
+		for _, request := range []api.JobRequest{forced, spectrum} {
+			request.Checkpoint = 10
+			if _, err := c.nodes[0].Submit(t.Context(), alice, request); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "--checkpoint") {
+				t.Errorf("%s by transposes, with checkpoints: %v", request.Op, err)
+			}
 		}
-	}
-	free.Checkpoint = 10
-	d, err := c.nodes[0].draft(t.Context(), alice, free, toExplain)
-	c.must(err)
-	if slices.ContainsFunc(d.Alternatives.Plans, func(b plan.Alternative) bool { return b.AllToAll }) {
-		t.Error("a job that asks for checkpoints may be given a transpose")
-	}
+		free.Checkpoint = 10
+		d, err := c.nodes[0].draft(t.Context(), alice, free, toExplain)
+		c.must(err)
+		if slices.ContainsFunc(d.Alternatives.Plans, func(b plan.Alternative) bool { return b.AllToAll }) {
+			t.Error("a job that asks for checkpoints may be given a transpose")
+		}
+	})
 }
 
 func TestATransposeOfTooManyTilesIsRefused(t *testing.T) {
-	c := newCluster(t, 2, 128<<20)
-	c.repeatRaw("long", 1<<15)
-	request := c.request()
-	request.Input = "long"
-	if _, err := c.nodes[0].Explain(t.Context(), alice, request); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "list of its tiles") {
-		t.Errorf("got %v", err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 128<<20)
+		c.repeatRaw("long", 1<<15)
+		request := c.request()
+		request.Input = "long"
+		if _, err := c.nodes[0].Explain(t.Context(), alice, request); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "list of its tiles") {
+			t.Errorf("got %v", err)
+		}
+	})
 }

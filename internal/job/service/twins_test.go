@@ -9,45 +9,48 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 func TestTwinsCommitOnTwoNodes(t *testing.T) {
-	const mostPage = 16 << 10 // bytes: the result's page is smaller, and each of its pieces larger
-	// One node may rightly relieve the other, if that is slow for a while, or take the rows of a write that stalls. But not in every job.
-	for jobs, stolen, diverted := 0, int64(1), int64(0); stolen+diverted > 0; jobs++ {
-		if jobs == 16 {
-			t.Fatal("in every job, some twins shared a node, or sent their rows away")
-		}
-		// Each job has its own cluster, where it must make the only version.
-		began := time.Now()
-		c := newCluster(t, 2, smallMemory)
-		request := c.request()
-		request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
-		var put atomic.Int64
-		c.on("", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-			switch r.URL.Path {
-			case "/node/replica/get": // a node whose own disk was slow for a moment would read the input from the other
-				httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
-				return
-			case "/node/replica/put":
-				if r.ContentLength > mostPage && time.Since(began) >= 500*time.Millisecond { // no write has stalled sooner
-					put.Add(r.ContentLength)
-				}
+	memnet.Test(t, func(t *testing.T) {
+		const mostPage = 16 << 10 // bytes: the result's page is smaller, and each of its pieces larger
+		// One node may rightly relieve the other, if that is slow for a while, or take the rows of a write that stalls. But not in every job.
+		for jobs, stolen, diverted := 0, int64(1), int64(0); stolen+diverted > 0; jobs++ {
+			if jobs == 16 {
+				t.Fatal("in every job, some twins shared a node, or sent their rows away")
 			}
-			next.ServeHTTP(w, r)
-		})
-		job := c.wait(0, c.submit(request).ID)
-		c.intercept.Store(nil)
-		c.verify(0, job)
-		// Both nodes have all the input, so the stage has only the edge series to move, and those of any task
-		// that was stolen. With its overlaps, a task takes about 32 bytes of series for each of its samples.
-		stolen, diverted = c.stolenSamples(job), put.Load()
-		if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen+diverted {
-			t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples, and %d bytes put on the other node", job.SecondCopy, last, stolen, diverted)
+			// Each job has its own cluster, where it must make the only version.
+			began := time.Now()
+			c := newCluster(t, 2, smallMemory)
+			request := c.request()
+			request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
+			var put atomic.Int64
+			c.on("", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+				switch r.URL.Path {
+				case "/node/replica/get": // a node whose own disk was slow for a moment would read the input from the other
+					httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
+					return
+				case "/node/replica/put":
+					if r.ContentLength > mostPage && time.Since(began) >= 500*time.Millisecond { // no write has stalled sooner
+						put.Add(r.ContentLength)
+					}
+				}
+				next.ServeHTTP(w, r)
+			})
+			job := c.wait(0, c.submit(request).ID)
+			c.intercept.Store(nil)
+			c.verify(0, job)
+			// Both nodes have all the input, so the stage has only the edge series to move, and those of any task
+			// that was stolen. With its overlaps, a task takes about 32 bytes of series for each of its samples.
+			stolen, diverted = c.stolenSamples(job), put.Load()
+			if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen+diverted {
+				t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples, and %d bytes put on the other node", job.SecondCopy, last, stolen, diverted)
+			}
 		}
-	}
+	})
 }
 
 // stolenSamples returns the samples of the tasks that one node ran, or tried to, as well as their twins.
@@ -80,15 +83,19 @@ func (c *testCluster) stolenSamples(job api.Job) (samples int64) {
 }
 
 func TestTwinsOnOneNodeAreCopied(t *testing.T) {
-	c := newCluster(t, 3, smallMemory)
-	request := c.request()
-	request.SecondCopy, request.Width = plan.Computed, 1
-	c.verify(0, c.wait(0, c.submit(request).ID))
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, smallMemory)
+		request := c.request()
+		request.SecondCopy, request.Width = plan.Computed, 1
+		c.verify(0, c.wait(0, c.submit(request).ID))
+	})
 }
 
 func TestTwinsSurviveTheLossOfANode(t *testing.T) {
 	for _, method := range []string{method.Subbands, method.Transpose} {
-		t.Run(method, func(t *testing.T) { loseATwin(t, method) })
+		t.Run(method, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) { loseATwin(t, method) })
+		})
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
@@ -21,8 +22,12 @@ import (
 )
 
 func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
-	t.Run("by sockets", func(t *testing.T) { fetchFromEverywhere(t, rpctest.New(t, 3), 3, 0) })
-	t.Run("from housemates, of which one has spilled", func(t *testing.T) { fetchFromEverywhere(t, rpctest.Housemates(rpctest.New(t, 3)), 2, 256<<10) })
+	memnet.Test(t, func(t *testing.T) { fetchFromEverywhere(t, rpctest.New(t, 3), 3, 0) })
+}
+
+// Housemates find each other through the kernel's sockets.
+func TestTilesComeBackFromHousematesOfWhichOneHasSpilledInRealTime(t *testing.T) {
+	fetchFromEverywhere(t, rpctest.Housemates(rpctest.New(t, 3)), 2, 256<<10)
 }
 
 func fetchFromEverywhere(t *testing.T, nodes []*rpctest.Node, spilling int, expected int64) {
@@ -162,71 +167,75 @@ func TestACrowdedStoreLendsNothing(t *testing.T) {
 }
 
 func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
-	nodes := rpctest.New(t, 2)
-	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
-	store.Routes(nodes[1].Mux)
-	store.Open("run")
-	set, _ := NewSet([]int{1 << 20})
-	store.Put("run", flow.Task{}, 0, set)
-	if _, err := store.Shrink(0); err != nil {
-		t.Fatal(err)
-	}
-	if err := set.file.file.(*os.File).Truncate(500_000); err != nil {
-		t.Fatal(err)
-	}
-	for _, want := range []error{errs.Unavailable, errs.NotFound} {
-		if _, err := NewFetcher(store, nodes[0].Peers, "run", 1).Fetch(t.Context(), Fetch{Parts: []flow.Part{{Bytes: flow.Rest}}, Holders: []int{1}}); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
+	memnet.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 2)
+		store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+		store.Routes(nodes[1].Mux)
+		store.Open("run")
+		set, _ := NewSet([]int{1 << 20})
+		store.Put("run", flow.Task{}, 0, set)
+		if _, err := store.Shrink(0); err != nil {
+			t.Fatal(err)
 		}
-	}
+		if err := set.file.file.(*os.File).Truncate(500_000); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range []error{errs.Unavailable, errs.NotFound} {
+			if _, err := NewFetcher(store, nodes[0].Peers, "run", 1).Fetch(t.Context(), Fetch{Parts: []flow.Part{{Bytes: flow.Rest}}, Holders: []int{1}}); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	})
 }
 
 func TestTilesThatADiskSpoilsAreLostAndItGetsNoMore(t *testing.T) {
 	for name, asker := range map[string]int{"to their holder": 1, "to another node": 0} {
 		t.Run(name, func(t *testing.T) {
-			const size = 3<<20 + 5
-			nodes := rpctest.New(t, 2)
-			store := NewStore([]string{t.TempDir(), t.TempDir()}, load.NewMonitor(load.Config{}))
-			var files []*os.File
-			store.Scratch = func(dir string) (disk.ScratchFile, error) {
-				f, err := os.CreateTemp(dir, "")
-				files = append(files, f)
-				return f, err
-			}
-			store.Routes(nodes[1].Mux)
-			store.Open("run")
-			spill := func(task int) {
-				set, tiles := NewSet([]int{size})
-				clear(tiles[0])
-				store.Put("run", flow.Task{Index: task}, 0, set)
-				if _, err := store.Shrink(0); err != nil {
+			memnet.Test(t, func(t *testing.T) {
+				const size = 3<<20 + 5
+				nodes := rpctest.New(t, 2)
+				store := NewStore([]string{t.TempDir(), t.TempDir()}, load.NewMonitor(load.Config{}))
+				var files []*os.File
+				store.Scratch = func(dir string) (disk.ScratchFile, error) {
+					f, err := os.CreateTemp(dir, "")
+					files = append(files, f)
+					return f, err
+				}
+				store.Routes(nodes[1].Mux)
+				store.Open("run")
+				spill := func(task int) {
+					set, tiles := NewSet([]int{size})
+					clear(tiles[0])
+					store.Put("run", flow.Task{Index: task}, 0, set)
+					if _, err := store.Shrink(0); err != nil {
+						t.Fatal(err)
+					}
+				}
+				fetch := func(task int) error {
+					tiles, err := NewFetcher(store, nodes[asker].Peers, "run", 1).Fetch(t.Context(), Fetch{
+						Parts: []flow.Part{{Task: flow.Task{Index: task}, Offset: 7, Bytes: flow.Rest}}, Holders: []int{1}, Slow: func(int) {},
+					})
+					tiles.Release()
+					return err
+				}
+				for task := range 3 { // the first and the last share a disk
+					spill(task)
+				}
+				if _, err := files[0].WriteAt([]byte{1}, size-1); err != nil {
 					t.Fatal(err)
 				}
-			}
-			fetch := func(task int) error {
-				tiles, err := NewFetcher(store, nodes[asker].Peers, "run", 1).Fetch(t.Context(), Fetch{
-					Parts: []flow.Part{{Task: flow.Task{Index: task}, Offset: 7, Bytes: flow.Rest}}, Holders: []int{1}, Slow: func(int) {},
-				})
-				tiles.Release()
-				return err
-			}
-			for task := range 3 { // the first and the last share a disk
-				spill(task)
-			}
-			if _, err := files[0].WriteAt([]byte{1}, size-1); err != nil {
-				t.Fatal(err)
-			}
-			if blame, ok := errors.AsType[*HolderError](fetch(0)); !ok || blame.Holder != 1 {
-				t.Fatalf("the fetch of a damaged tile blames %v", blame)
-			}
-			if err := fetch(1); err != nil || store.Has("run", flow.Task{Index: 0}) || store.Has("run", flow.Task{Index: 2}) {
-				t.Errorf("the rotten disk's tiles are kept, or the other's are not: %v", err)
-			}
-			for task := 3; task < 5; task++ {
-				if spill(task); filepath.Dir(files[task].Name()) == filepath.Dir(files[0].Name()) {
-					t.Error("the rotten disk was given more")
+				if blame, ok := errors.AsType[*HolderError](fetch(0)); !ok || blame.Holder != 1 {
+					t.Fatalf("the fetch of a damaged tile blames %v", blame)
 				}
-			}
+				if err := fetch(1); err != nil || store.Has("run", flow.Task{Index: 0}) || store.Has("run", flow.Task{Index: 2}) {
+					t.Errorf("the rotten disk's tiles are kept, or the other's are not: %v", err)
+				}
+				for task := 3; task < 5; task++ {
+					if spill(task); filepath.Dir(files[task].Name()) == filepath.Dir(files[0].Name()) {
+						t.Error("the rotten disk was given more")
+					}
+				}
+			})
 		})
 	}
 }

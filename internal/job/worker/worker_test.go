@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
@@ -76,68 +77,78 @@ func order(t *testing.T, w *Worker, o Order) Outcome {
 func whereWordsAre() Holders { return ListHolders(words, func(t flow.Task) int { return t.Index }, 99) }
 
 func TestATaskFindsItsPartsByItsOrderOrByAsking(t *testing.T) {
-	workers, driver := spellers(t)
-	driver.Handle("POST "+HoldersPath, rpc.JSON(func(context.Context, Where) (Holders, error) { return whereWordsAre(), nil }))
-	for _, holders := range []Holders{whereWordsAre(), nil} {
-		got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{holders}})
-		if string(got.Report.Proof) != "chirp" || got.Report.Wire == 0 {
-			t.Errorf("with holders %v: %+v", holders, got)
+	memnet.Test(t, func(t *testing.T) {
+		workers, driver := spellers(t)
+		driver.Handle("POST "+HoldersPath, rpc.JSON(func(context.Context, Where) (Holders, error) { return whereWordsAre(), nil }))
+		for _, holders := range []Holders{whereWordsAre(), nil} {
+			got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{holders}})
+			if string(got.Report.Proof) != "chirp" || got.Report.Wire == 0 {
+				t.Errorf("with holders %v: %+v", holders, got)
+			}
 		}
-	}
+	})
 }
 
 func TestFreedTilesAreMissedAndReportedToTheNextDriver(t *testing.T) {
-	workers, _ := spellers(t)
-	order(t, workers[0], Order{Task: flow.Task{Index: 1}, Serial: 1, Free: []flow.Task{{}}})
-	got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
-	if got.Holder == nil || *got.Holder != 0 || got.Error.Kind != errs.NotFound {
-		t.Errorf("a fetch of freed tiles gave %+v", got)
-	}
-	joined, err := workers[0].join(t.Context(), Join{Run: testRun, Epoch: 2})
-	if err != nil || len(joined.Held) != 2 {
-		t.Fatalf("it holds %+v: %v", joined.Held, err)
-	}
-	for _, report := range joined.Held {
-		if report.Freed != (report.Task.Index == 0) {
-			t.Errorf("it reports %+v", report)
+	memnet.Test(t, func(t *testing.T) {
+		workers, _ := spellers(t)
+		order(t, workers[0], Order{Task: flow.Task{Index: 1}, Serial: 1, Free: []flow.Task{{}}})
+		got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
+		if got.Holder == nil || *got.Holder != 0 || got.Error.Kind != errs.NotFound {
+			t.Errorf("a fetch of freed tiles gave %+v", got)
 		}
-	}
-	if _, err := workers[0].runTask(t.Context(), Order{Run: testRun, Epoch: 1}); !errors.Is(err, errs.Conflict) {
-		t.Errorf("the old driver was told %v", err)
-	}
+		joined, err := workers[0].join(t.Context(), Join{Run: testRun, Epoch: 2})
+		if err != nil || len(joined.Held) != 2 {
+			t.Fatalf("it holds %+v: %v", joined.Held, err)
+		}
+		for _, report := range joined.Held {
+			if report.Freed != (report.Task.Index == 0) {
+				t.Errorf("it reports %+v", report)
+			}
+		}
+		if _, err := workers[0].runTask(t.Context(), Order{Run: testRun, Epoch: 1}); !errors.Is(err, errs.Conflict) {
+			t.Errorf("the old driver was told %v", err)
+		}
+	})
 }
 
 func TestAPanicFailsOnlyItsTask(t *testing.T) {
-	workers, _ := spellers(t)
-	got := order(t, workers[0], Order{Task: flow.Task{Stage: 1, Index: 1}})
-	if tasks, _ := workers[0].cores.usage(); got.Error == nil || !strings.Contains(got.Error.Message, "a bug") || tasks != 0 {
-		t.Errorf("got %+v, with %d tasks left on cores", got, tasks)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		workers, _ := spellers(t)
+		got := order(t, workers[0], Order{Task: flow.Task{Stage: 1, Index: 1}})
+		if tasks, _ := workers[0].cores.usage(); got.Error == nil || !strings.Contains(got.Error.Message, "a bug") || tasks != 0 {
+			t.Errorf("got %+v, with %d tasks left on cores", got, tasks)
+		}
+	})
 }
 
 func TestANodeFetchesBroadcastPartsOnce(t *testing.T) {
-	workers, _ := spellers(t)
-	workers[1].mu.runs[testRun].stages[0].Broadcast = true
-	for attempt := range 2 {
-		got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
-		if string(got.Report.Proof) != "chirp" || (got.Report.Wire > 0) != (attempt == 0) {
-			t.Errorf("attempt %d: %+v", attempt, got)
+	memnet.Test(t, func(t *testing.T) {
+		workers, _ := spellers(t)
+		workers[1].mu.runs[testRun].stages[0].Broadcast = true
+		for attempt := range 2 {
+			got := order(t, workers[1], Order{Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
+			if string(got.Report.Proof) != "chirp" || (got.Report.Wire > 0) != (attempt == 0) {
+				t.Errorf("attempt %d: %+v", attempt, got)
+			}
 		}
-	}
+	})
 }
 
 func TestATaskFetchesWhileTheCoresAreBusy(t *testing.T) {
-	workers, _ := spellers(t)
-	leave, err := workers[1].cores.enter(t.Context(), time.Time{}, 0, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer leave()
-	workers[0].forget(testRun) // so that the task ends at its fetch
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	got, err := workers[1].runTask(ctx, Order{Run: testRun, Epoch: 1, Due: time.Now(), Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
-	if err != nil || got.Holder == nil {
-		t.Errorf("it never asked the holder: %+v, %v", got, err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		workers, _ := spellers(t)
+		leave, err := workers[1].cores.enter(t.Context(), time.Time{}, 0, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer leave()
+		workers[0].forget(testRun) // so that the task ends at its fetch
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		got, err := workers[1].runTask(ctx, Order{Run: testRun, Epoch: 1, Due: time.Now(), Task: flow.Task{Stage: 1}, Holders: []Holders{whereWordsAre()}})
+		if err != nil || got.Holder == nil {
+			t.Errorf("it never asked the holder: %+v, %v", got, err)
+		}
+	})
 }

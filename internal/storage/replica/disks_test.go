@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
@@ -61,24 +62,25 @@ func TestFullDisksAreBlamedWhileANodeIsDownUnlessItsReturnWouldDo(t *testing.T) 
 		"the only other has room for ingest": {free: []int64{forIngest, roomy}, lost: true, want: errs.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, len(test.free), func(config *Config) {
-				open := config.Disk
-				config.Disk = func(dir string) segment.Disk { return roomDisk{open(dir), test.free[config.Node]} }
-				if config.RepairAfter = time.Hour; test.lost {
-					config.RepairAfter = time.Nanosecond
+			memnet.Test(t, func(t *testing.T) {
+				c := newCluster(t, len(test.free), func(config *Config) {
+					open := config.Disk
+					config.Disk = func(dir string) segment.Disk { return roomDisk{open(dir), test.free[config.Node]} }
+					if config.RepairAfter = time.Hour; test.lost {
+						config.RepairAfter = time.Nanosecond
+					}
+				})
+				s, down := c.stores[0], len(test.free)-1
+				c.publish(func(r *Roster) bool { return len(r.free) == len(c.disks) && r.IsLive(down) })
+				c.members.Stop(down)
+				c.nets[down].Stop()
+				for changed := s.members.Changed(); s.members.Live(down); changed = s.members.Changed() {
+					<-changed
+				}
+				if _, err := s.Write(c.ctx, test.class, NewName(1), Blob(1), []byte{1}, Target{}); !errors.Is(err, test.want) {
+					t.Errorf("got %v", err)
 				}
 			})
-			s, down := c.stores[0], len(test.free)-1
-			c.publish(func(r *Roster) bool { return len(r.free) == len(c.disks) && r.IsLive(down) })
-			c.members.Stop(down)
-			c.nets[down].Stop()
-			for changed := s.members.Changed(); s.members.Live(down); changed = s.members.Changed() {
-				<-changed
-			}
-			if _, err := s.Write(c.ctx, test.class, NewName(1), Blob(1), []byte{1}, Target{}); !errors.Is(err, test.want) {
-				t.Errorf("got %v", err)
-			}
 		})
 	}
 }

@@ -5,16 +5,18 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 func TestAnyBoxOfAPackedPieceIsRead(t *testing.T) {
-	t.Parallel()
-	for _, form := range packed.Forms {
-		readAnyBox(t, form)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		for _, form := range packed.Forms {
+			readAnyBox(t, form)
+		}
+	})
 }
 
 func readAnyBox(t *testing.T, form packed.Form) {
@@ -56,18 +58,19 @@ func readAnyBox(t *testing.T, form packed.Form) {
 }
 
 func TestRowsThatChangeOnTheirWayToTheDisksAreRestored(t *testing.T) {
-	t.Parallel()
-	c, data := newCluster(t, 2), noise(leastStep+1)
-	w, err := c.stores[0].StreamPiece(c.ctx, "job", Blob(leastStep+1).Box, leastStep+1, Hints{})
-	c.must(err)
-	first, err := w.Next(leastStep)
-	c.must(err)
-	copy(first, data)
-	last, err := w.Next(1)
-	c.must(err)
-	copy(last, data[leastStep:])
-	first[0] ^= 1 // no copy has begun on it, since they take more at a time
-	p, err := w.Close()
-	c.must(err)
-	c.holds(p, Copies, data)
+	memnet.Test(t, func(t *testing.T) {
+		c, data := newCluster(t, 2), noise(leastStep+1)
+		w, err := c.stores[0].StreamPiece(c.ctx, "job", Blob(leastStep+1).Box, leastStep+1, Hints{})
+		c.must(err)
+		first, err := w.Next(leastStep)
+		c.must(err)
+		copy(first, data)
+		last, err := w.Next(1)
+		c.must(err)
+		copy(last, data[leastStep:])
+		first[0] ^= 1 // no copy has begun on it, since they take more at a time
+		p, err := w.Close()
+		c.must(err)
+		c.holds(p, Copies, data)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
@@ -48,57 +49,60 @@ func (c *cluster) onGet(node int, before func(*http.Request)) {
 }
 
 func TestASlowCopyIsNotLeftForOneThatIsOutOfReach(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	p, reader := c.written(noise(1<<17)), c.stores[2]
-	c.members.Stop(1)
-	var asked [2]atomic.Bool
-	timeout := reader.reads.timeout(p.Size, leastReadTimeout)
-	c.onGet(0, func(*http.Request) { asked[0].Store(true); time.Sleep(timeout + leastReadTimeout) })
-	c.onGet(1, func(*http.Request) { asked[1].Store(true) })
-	for changed := reader.members.Changed(); reader.members.Live(1); changed = reader.members.Changed() {
-		<-changed
-	}
-	c.must(reader.FetchRows(c.ctx, segment.Interactive, p, p, make([]byte, p.Size)))
-	if !asked[0].Load() || asked[1].Load() {
-		t.Error("the read turned to a node that is down")
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		p, reader := c.written(noise(1<<17)), c.stores[2]
+		c.members.Stop(1)
+		var asked [2]atomic.Bool
+		timeout := reader.reads.timeout(p.Size, leastReadTimeout)
+		c.onGet(0, func(*http.Request) { asked[0].Store(true); time.Sleep(timeout + leastReadTimeout) })
+		c.onGet(1, func(*http.Request) { asked[1].Store(true) })
+		for changed := reader.members.Changed(); reader.members.Live(1); changed = reader.members.Changed() {
+			<-changed
+		}
+		c.must(reader.FetchRows(c.ctx, segment.Interactive, p, p, make([]byte, p.Size)))
+		if !asked[0].Load() || asked[1].Load() {
+			t.Error("the read turned to a node that is down")
+		}
+	})
 }
 
 func TestASlowLastCopyIsAskedAgain(t *testing.T) {
-	t.Parallel()
-	c, data := newCluster(t, 2), noise(1<<17)
-	p, got := c.written(data), make([]byte, len(data))
-	p.Copies = p.Copies[:1]
-	var asked atomic.Int32
-	c.onGet(0, func(r *http.Request) {
-		if asked.Add(1) == 1 {
-			_, _ = io.Copy(io.Discard, r.Body)
-			<-r.Context().Done()
+	memnet.Test(t, func(t *testing.T) {
+		c, data := newCluster(t, 2), noise(1<<17)
+		p, got := c.written(data), make([]byte, len(data))
+		p.Copies = p.Copies[:1]
+		var asked atomic.Int32
+		c.onGet(0, func(r *http.Request) {
+			if asked.Add(1) == 1 {
+				_, _ = io.Copy(io.Discard, r.Body)
+				<-r.Context().Done()
+			}
+		})
+		ctx, cancel := context.WithTimeout(c.ctx, hung/2)
+		defer cancel()
+		if err := c.stores[1].FetchRows(ctx, segment.Interactive, p, p, got); err != nil || asked.Load() != 2 || !bytes.Equal(got, data) {
+			t.Errorf("after %d requests: %v", asked.Load(), err)
 		}
 	})
-	ctx, cancel := context.WithTimeout(c.ctx, hung/2)
-	defer cancel()
-	if err := c.stores[1].FetchRows(ctx, segment.Interactive, p, p, got); err != nil || asked.Load() != 2 || !bytes.Equal(got, data) {
-		t.Errorf("after %d requests: %v", asked.Load(), err)
-	}
 }
 
 func TestTwoRuinedCopiesRestoreEachOtherAndCanBeLinked(t *testing.T) {
-	t.Parallel()
-	c, data := newCluster(t, 2), noise(3<<20)
-	p := c.written(data)
-	for i, held := range p.Copies {
-		c.disks[held.Segment].Edit(held.File.String(), func(f []byte) { segmenttest.RuinParity(f); f[i<<21] ^= 1 })
-	}
-	c.must(c.stores[0].Restore(c.ctx, segment.Background, p, p.Copies[0]))
-	c.must(c.stores[0].Overwrite(c.ctx, p.Copies[1], data))
-	failures := c.stores[0].Link(c.ctx, append(p.Copies, Copy{Site{0, 0}, NewName(1)}), 2)
-	if c.must(errors.Join(failures[:2]...)); !errors.Is(failures[2], errs.NotFound) {
-		t.Errorf("a missing file gave %v", failures[2])
-	}
-	for i := range p.Copies {
-		p.Copies[i].File = p.Copies[i].File.As(2)
-	}
-	c.holds(p, Copies, data)
+	memnet.Test(t, func(t *testing.T) {
+		c, data := newCluster(t, 2), noise(3<<20)
+		p := c.written(data)
+		for i, held := range p.Copies {
+			c.disks[held.Segment].Edit(held.File.String(), func(f []byte) { segmenttest.RuinParity(f); f[i<<21] ^= 1 })
+		}
+		c.must(c.stores[0].Restore(c.ctx, segment.Background, p, p.Copies[0]))
+		c.must(c.stores[0].Overwrite(c.ctx, p.Copies[1], data))
+		failures := c.stores[0].Link(c.ctx, append(p.Copies, Copy{Site{0, 0}, NewName(1)}), 2)
+		if c.must(errors.Join(failures[:2]...)); !errors.Is(failures[2], errs.NotFound) {
+			t.Errorf("a missing file gave %v", failures[2])
+		}
+		for i := range p.Copies {
+			p.Copies[i].File = p.Copies[i].File.As(2)
+		}
+		c.holds(p, Copies, data)
+	})
 }

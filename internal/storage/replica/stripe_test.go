@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -147,142 +148,153 @@ func (c *cluster) surveyed(p Piece) []Condition {
 }
 
 func TestAStripeIsReadAndRebuiltAfterAnyLossesThatItShouldSurvive(t *testing.T) {
-	c := newCluster(t, 7, func(c *Config) { c.Buffers = 1 << 20 }) // which is less than any of them needs
-	pieces, data := c.sealed()
-	st := pieces[0].Stripe
-	if len(pieces[0].Companions()) != 3 || pieces[1].Companions() != nil {
-		t.Errorf("the companions are %v", pieces[0].Companions())
-	}
-	for a := range st.Members {
-		for b := range a {
-			c.lose(st.Members[a])
-			c.lose(st.Members[b])
-			for role, p := range pieces {
-				got := make([]byte, p.Size-10)
-				c.must(c.stores[6].FetchSpan(c.ctx, segment.Job, p, segment.Span{From: 7, To: p.Size - 3}, got))
-				margin := 0
-				if st.isFiller(a) || st.isFiller(b) {
-					margin = 1
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7, func(c *Config) { c.Buffers = 1 << 20 }) // which is less than any of them needs
+		pieces, data := c.sealed()
+		st := pieces[0].Stripe
+		if len(pieces[0].Companions()) != 3 || pieces[1].Companions() != nil {
+			t.Errorf("the companions are %v", pieces[0].Companions())
+		}
+		for a := range st.Members {
+			for b := range a {
+				c.lose(st.Members[a])
+				c.lose(st.Members[b])
+				for role, p := range pieces {
+					got := make([]byte, p.Size-10)
+					c.must(c.stores[6].FetchSpan(c.ctx, segment.Job, p, segment.Span{From: 7, To: p.Size - 3}, got))
+					margin := 0
+					if st.isFiller(a) || st.isFiller(b) {
+						margin = 1
+					}
+					if found := c.surveyed(p); !bytes.Equal(got, data[role][7:p.Size-3]) || p.Margin(found) != margin {
+						t.Fatalf("without %d and %d, role %d is misread or has conditions %v", a, b, role, found)
+					}
 				}
-				if found := c.surveyed(p); !bytes.Equal(got, data[role][7:p.Size-3]) || p.Margin(found) != margin {
-					t.Fatalf("without %d and %d, role %d is misread or has conditions %v", a, b, role, found)
+				for _, role := range []int{a, b} {
+					c.must(c.stores[role].Restore(c.ctx, segment.Background, st.File(role), st.Members[role].Copy))
 				}
-			}
-			for _, role := range []int{a, b} {
-				c.must(c.stores[role].Restore(c.ctx, segment.Background, st.File(role), st.Members[role].Copy))
-			}
-			if found := slices.Concat(c.surveyed(st.File(a)), c.surveyed(st.File(b))); !AllSound(found) {
-				t.Fatalf("after roles %d and %d were rebuilt, they are %v", a, b, found)
+				if found := slices.Concat(c.surveyed(st.File(a)), c.surveyed(st.File(b))); !AllSound(found) {
+					t.Fatalf("after roles %d and %d were rebuilt, they are %v", a, b, found)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestASealedPieceIsLostOnlyWhenTooManyHomesSaySo(t *testing.T) {
-	c := newCluster(t, 6)
-	pieces, data := c.sealed()
-	p, members := pieces[0], pieces[0].Stripe.Members
-	read := func(p Piece) error { return c.stores[2].FetchRows(c.ctx, segment.Job, p, p, make([]byte, p.Size)) }
-	c.lose(members[0])
-	c.lose(members[1])
-	c.nets[4].Stop()
-	if err, found := read(p), c.surveyed(p); !errors.Is(err, ErrNoCopy) || errors.Is(err, ErrEveryCopyBad) || AllGone(found) || p.Margin(found) != -1 {
-		t.Errorf("with a third home away it is %v: %v", found, err)
-	}
-	c.lose(members[5])
-	if err, found := read(p), c.surveyed(p); !errors.Is(err, ErrEveryCopyBad) || !LostForGood(found) {
-		t.Errorf("with three files gone it is %v: %v", found, err)
-	}
-	c.must(read(pieces[2]))
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6)
+		pieces, data := c.sealed()
+		p, members := pieces[0], pieces[0].Stripe.Members
+		read := func(p Piece) error { return c.stores[2].FetchRows(c.ctx, segment.Job, p, p, make([]byte, p.Size)) }
+		c.lose(members[0])
+		c.lose(members[1])
+		c.nets[4].Stop()
+		if err, found := read(p), c.surveyed(p); !errors.Is(err, ErrNoCopy) || errors.Is(err, ErrEveryCopyBad) || AllGone(found) || p.Margin(found) != -1 {
+			t.Errorf("with a third home away it is %v: %v", found, err)
+		}
+		c.lose(members[5])
+		if err, found := read(p), c.surveyed(p); !errors.Is(err, ErrEveryCopyBad) || !LostForGood(found) {
+			t.Errorf("with three files gone it is %v: %v", found, err)
+		}
+		c.must(read(pieces[2]))
 
-	c.nets[4].Start()
-	stray := Copy{Site{3, 1}, members[1].File.First()}
-	c.must(c.stores[0].Overwrite(c.ctx, stray, data[1]))
-	p.Stripe = p.Stripe.At(p.Stripe.Sites())
-	p.Stripe.Elsewhere = []Copy{stray}
-	if c.must(read(p)); LostForGood(c.surveyed(p)) {
-		t.Error("a file that is elsewhere was not counted")
-	}
+		c.nets[4].Start()
+		stray := Copy{Site{3, 1}, members[1].File.First()}
+		c.must(c.stores[0].Overwrite(c.ctx, stray, data[1]))
+		p.Stripe = p.Stripe.At(p.Stripe.Sites())
+		p.Stripe.Elsewhere = []Copy{stray}
+		if c.must(read(p)); LostForGood(c.surveyed(p)) {
+			t.Error("a file that is elsewhere was not counted")
+		}
+	})
 }
 
 //proves:seal-source-sum
 func TestRowsThatFailTheirChecksumAreNotSealed(t *testing.T) {
-	c := newCluster(t, 3)
-	o, _ := c.sealing(1, 400, 800)
-	c.must(c.stores[0].Overwrite(c.ctx, o.Pieces[0].Copies[0], make([]byte, 400)))
-	if _, failures := c.stores[0].SealAll(c.ctx, []Sealing{o}); !errors.Is(failures[0], errs.Corrupt) {
-		t.Errorf("the seal gave %v", failures[0])
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		o, _ := c.sealing(1, 400, 800)
+		c.must(c.stores[0].Overwrite(c.ctx, o.Pieces[0].Copies[0], make([]byte, 400)))
+		if _, failures := c.stores[0].SealAll(c.ctx, []Sealing{o}); !errors.Is(failures[0], errs.Corrupt) {
+			t.Errorf("the seal gave %v", failures[0])
+		}
+	})
 }
 
 //proves:decode-sum
 //proves:restore-member-sum
 func TestAWrongDecodingIsNeitherServedNorStored(t *testing.T) {
-	c := newCluster(t, 6)
-	pieces, data := c.sealed()
-	p, members := pieces[0], pieces[0].Stripe.Members
-	falsify := func(role int) { // its pages still pass their checksums
-		c.must(c.stores[0].Overwrite(c.ctx, members[role].Copy, make([]byte, members[role].Size)))
-	}
-	falsify(0)
-	falsify(1)
-	to, got := Copy{Site{3, 1}, members[0].File}, make([]byte, p.Size)
-	c.must(c.stores[1].Restore(c.ctx, segment.Background, p.Stripe.File(0), to)) // which first takes the source that it has at hand
-	c.holds(Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{to}}, 1, data[0])
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6)
+		pieces, data := c.sealed()
+		p, members := pieces[0], pieces[0].Stripe.Members
+		falsify := func(role int) { // its pages still pass their checksums
+			c.must(c.stores[0].Overwrite(c.ctx, members[role].Copy, make([]byte, members[role].Size)))
+		}
+		falsify(0)
+		falsify(1)
+		to, got := Copy{Site{3, 1}, members[0].File}, make([]byte, p.Size)
+		c.must(c.stores[1].Restore(c.ctx, segment.Background, p.Stripe.File(0), to)) // which first takes the source that it has at hand
+		c.holds(Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{to}}, 1, data[0])
 
-	c.lose(members[0])
-	falsify(4)
-	if err := c.stores[2].FetchRows(c.ctx, segment.Job, p, p, got); !errors.Is(err, ErrNoCopy) {
-		t.Errorf("a read gave %v", err)
-	}
-	if err := c.stores[0].Restore(c.ctx, segment.Background, p.Stripe.File(0), members[0].Copy); err == nil || c.stores[0].Local()[0].Has(members[0].File, p.Size) {
-		t.Errorf("a rebuild gave %v, or left a file", err)
-	}
+		c.lose(members[0])
+		falsify(4)
+		if err := c.stores[2].FetchRows(c.ctx, segment.Job, p, p, got); !errors.Is(err, ErrNoCopy) {
+			t.Errorf("a read gave %v", err)
+		}
+		if err := c.stores[0].Restore(c.ctx, segment.Background, p.Stripe.File(0), members[0].Copy); err == nil || c.stores[0].Local()[0].Has(members[0].File, p.Size) {
+			t.Errorf("a rebuild gave %v, or left a file", err)
+		}
+	})
 }
 
 func TestReadersShareOneDecoding(t *testing.T) {
-	c := newCluster(t, 7)
-	pieces, data := c.sealed()
-	c.lose(pieces[0].Stripe.Members[0])
-	for _, s := range c.stores {
-		s.cache.dirs = []string{t.TempDir()}
-	}
-	var readers sync.WaitGroup
-	for node, s := range c.stores {
-		readers.Go(func() {
-			box := signal.Box{Stream: 1, Streams: 1, From: 100 + int64(node), To: 200 + int64(node)*10_000}
-			got := make([]byte, 2*box.Len())
-			_, err := s.ReadBox(c.ctx, segment.Job, signal.Ref{}, signal.ComplexInt8, pieces[:1], box, got)
-			if err != nil || !bytes.HasPrefix(data[0][len(data[0])/2+2*node:], got) {
-				t.Errorf("%v was misread: %v", box, err)
-			}
-		})
-	}
-	readers.Wait()
-	var decoded int64
-	for _, s := range c.stores {
-		decoded += s.Decoded()
-	}
-	if decoded != pieces[0].Size {
-		t.Errorf("%d bytes were decoded, for a piece of %d", decoded, pieces[0].Size)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		pieces, data := c.sealed()
+		c.lose(pieces[0].Stripe.Members[0])
+		for _, s := range c.stores {
+			s.cache.dirs = []string{t.TempDir()}
+		}
+		var readers sync.WaitGroup
+		for node, s := range c.stores {
+			readers.Go(func() {
+				box := signal.Box{Stream: 1, Streams: 1, From: 100 + int64(node), To: 200 + int64(node)*10_000}
+				got := make([]byte, 2*box.Len())
+				_, err := s.ReadBox(c.ctx, segment.Job, signal.Ref{}, signal.ComplexInt8, pieces[:1], box, got)
+				if err != nil || !bytes.HasPrefix(data[0][len(data[0])/2+2*node:], got) {
+					t.Errorf("%v was misread: %v", box, err)
+				}
+			})
+		}
+		readers.Wait()
+		var decoded int64
+		for _, s := range c.stores {
+			decoded += s.Decoded()
+		}
+		if decoded != pieces[0].Size {
+			t.Errorf("%d bytes were decoded, for a piece of %d", decoded, pieces[0].Size)
+		}
+	})
 }
 
 func TestAReadGoesRoundHomesThatStall(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 7)
-	pieces, data := c.sealed()
-	p, got := pieces[0], make([]byte, pieces[0].Size)
-	source := 1
-	if c.stores[6].Decoder(&p) == source {
-		source = 2
-	}
-	for _, node := range []int{0, source} {
-		c.onGet(node, func(*http.Request) { <-c.ctx.Done() })
-	}
-	if c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got)); !bytes.Equal(got, data[0]) {
-		t.Error("the piece was misread")
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		pieces, data := c.sealed()
+		p, got := pieces[0], make([]byte, pieces[0].Size)
+		source := 1
+		if c.stores[6].Decoder(&p) == source {
+			source = 2
+		}
+		for _, node := range []int{0, source} {
+			c.onGet(node, func(*http.Request) { <-c.ctx.Done() })
+		}
+		if c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got)); !bytes.Equal(got, data[0]) {
+			t.Error("the piece was misread")
+		}
+	})
 }
 
 func TestANodeDecodesATenthOfItsReadsForSpeed(t *testing.T) {
@@ -300,21 +312,22 @@ func TestANodeDecodesATenthOfItsReadsForSpeed(t *testing.T) {
 }
 
 func TestAPieceThatKeepsArrivingIsNotDecoded(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 7)
-	pieces, data := c.sealed()
-	var asked atomic.Bool
-	c.nets[0].Mux.HandleFunc("POST 127.0.0.1"+getPath, func(w http.ResponseWriter, r *http.Request) {
-		if asked.Swap(true) {
-			c.stores[0].serveGet(w, r)
-			return
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		pieces, data := c.sealed()
+		var asked atomic.Bool
+		c.nets[0].Mux.HandleFunc("POST 127.0.0.1"+getPath, func(w http.ResponseWriter, r *http.Request) {
+			if asked.Swap(true) {
+				c.stores[0].serveGet(w, r)
+				return
+			}
+			_, _ = w.Write(data[0][:codeWindow]) // the read fails if this does
+			<-c.ctx.Done()
+		})
+		p, got := pieces[0], make([]byte, pieces[0].Size)
+		c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got))
+		if !bytes.Equal(got, data[0]) || slices.ContainsFunc(c.stores, func(s *Store) bool { return s.Decoded() > 0 }) {
+			t.Error("the piece was misread, or decoded")
 		}
-		_, _ = w.Write(data[0][:codeWindow]) // the read fails if this does
-		<-c.ctx.Done()
 	})
-	p, got := pieces[0], make([]byte, pieces[0].Size)
-	c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got))
-	if !bytes.Equal(got, data[0]) || slices.ContainsFunc(c.stores, func(s *Store) bool { return s.Decoded() > 0 }) {
-		t.Error("the piece was misread, or decoded")
-	}
 }

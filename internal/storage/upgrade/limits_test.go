@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -22,8 +23,7 @@ import (
 )
 
 // Nothing can be dropped while the gate is shut, so a migration that needed room would never end.
-func TestAFullCatalogIsMigrated(t *testing.T) {
-	t.Parallel()
+func TestAFullCatalogIsMigratedOnRealEtcd(t *testing.T) {
 	c := membertest.New(t, 1, 1)
 	c.Catalogs[0] = catalogtest.Client(t, 0, catalogtest.StartSmall(t, 1))
 	makeOld(t, c)
@@ -70,53 +70,56 @@ func upgraderWithin(c *membertest.Cluster, memory int64, scratch func() (disk.Sc
 }
 
 func TestAnUpgradeKeepsNothingInMemoryForEachVersion(t *testing.T) {
-	const versions, slack = 20_000, 2 << 20
-	u := upgraderWithin(withOldVersions(t, versions), slack, func() (disk.ScratchFile, error) { return disk.Scratch(nil).Create(t.TempDir()) })
-	u.shelf = u.newShelf()
-	old, err1 := u.readOldAccess(t.Context())
-	traced, err2 := u.oldVersions(t.Context())
-	archives, err3 := u.readArchives(t.Context(), time.Time{})
-	all := []any{infer(old, u.shelf), traced, archives}
-	must(t, errors.Join(err1, err2, err3, u.shelf.Err()))
-	held := heapInUse()
-	runtime.KeepAlive(all)
-	u.shelf.Close()
-	u.evidence = evidence{}
-	if held -= heapInUse(); held > slack {
-		t.Errorf("it holds %d bytes for each version", held/versions)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		const versions, slack = 20_000, 2 << 20
+		u := upgraderWithin(withOldVersions(t, versions), slack, func() (disk.ScratchFile, error) { return disk.Scratch(nil).Create(t.TempDir()) })
+		u.shelf = u.newShelf()
+		old, err1 := u.readOldAccess(t.Context())
+		traced, err2 := u.oldVersions(t.Context())
+		archives, err3 := u.readArchives(t.Context(), time.Time{})
+		all := []any{infer(old, u.shelf), traced, archives}
+		must(t, errors.Join(err1, err2, err3, u.shelf.Err()))
+		held := heapInUse()
+		runtime.KeepAlive(all)
+		u.shelf.Close()
+		u.evidence = evidence{}
+		if held -= heapInUse(); held > slack {
+			t.Errorf("it holds %d bytes for each version", held/versions)
+		}
+	})
 }
 
 //proves:migration-shelf
 func TestAnUpgradeWhoseScratchFileFailsCommitsNoGuess(t *testing.T) {
-	t.Parallel()
-	const versions = 600
-	migrated := func(memory int64, failures int) (entries []string) {
-		c := withOldVersions(t, versions)
-		tries := 0
-		u := upgraderWithin(c, memory, func() (disk.ScratchFile, error) {
-			if tries++; tries%2 == 1 {
-				return nil, syscall.ENOSPC
+	memnet.Test(t, func(t *testing.T) {
+		const versions = 600
+		migrated := func(memory int64, failures int) (entries []string) {
+			c := withOldVersions(t, versions)
+			tries := 0
+			u := upgraderWithin(c, memory, func() (disk.ScratchFile, error) {
+				if tries++; tries%2 == 1 {
+					return nil, syscall.ENOSPC
+				}
+				return disk.Scratch(nil).Create(t.TempDir())
+			})
+			for err := u.Step(t.Context()); err != nil; err = u.Step(t.Context()) {
+				if failures--; !errors.Is(err, syscall.ENOSPC) {
+					t.Fatal(err)
+				}
 			}
-			return disk.Scratch(nil).Create(t.TempDir())
-		})
-		for err := u.Step(t.Context()); err != nil; err = u.Step(t.Context()) {
-			if failures--; !errors.Is(err, syscall.ENOSPC) {
-				t.Fatal(err)
+			if failures > 0 {
+				t.Error("too few migrations failed")
 			}
-		}
-		if failures > 0 {
-			t.Error("too few migrations failed")
-		}
-		for _, prefix := range []string{version.RecordPrefix, access.RecordPrefix, oldHeadPrefix} {
-			for e, err := range c.Catalogs[0].All(t.Context(), prefix, catalog.ListOptions{}) {
-				must(t, err)
-				entries = append(entries, e.Key+string(e.Value))
+			for _, prefix := range []string{version.RecordPrefix, access.RecordPrefix, oldHeadPrefix} {
+				for e, err := range c.Catalogs[0].All(t.Context(), prefix, catalog.ListOptions{}) {
+					must(t, err)
+					entries = append(entries, e.Key+string(e.Value))
+				}
 			}
+			return entries
 		}
-		return entries
-	}
-	if want, got := migrated(shelfMemory, 0), migrated(64<<10, 2); len(want) < 3*versions || !slices.Equal(got, want) {
-		t.Errorf("it left %d keys, which differ from the %d of an upgrade in memory", len(got), len(want))
-	}
+		if want, got := migrated(shelfMemory, 0), migrated(64<<10, 2); len(want) < 3*versions || !slices.Equal(got, want) {
+			t.Errorf("it left %d keys, which differ from the %d of an upgrade in memory", len(got), len(want))
+		}
+	})
 }

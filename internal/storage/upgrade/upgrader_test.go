@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
@@ -99,89 +100,94 @@ func TestTheTableHasTheKnownMigrations(t *testing.T) {
 }
 
 func TestANewClusterMigratesNothing(t *testing.T) {
-	t.Parallel()
-	ctx := catalog.WithTracer(t.Context(), onCommit(func(ops []catalog.Op) { t.Errorf("it changed %s", ops[0].Key()) }))
-	must(t, upgraderOn(membertest.New(t, 1, 1), 0, table...).Await(ctx))
+	memnet.Test(t, func(t *testing.T) {
+		ctx := catalog.WithTracer(t.Context(), onCommit(func(ops []catalog.Op) { t.Errorf("it changed %s", ops[0].Key()) }))
+		must(t, upgraderOn(membertest.New(t, 1, 1), 0, table...).Await(ctx))
+	})
 }
 
 func TestACatalogWithAnUnknownMigrationIsRefused(t *testing.T) {
-	t.Parallel()
-	c := withOldCatalog(t, 1)
-	commit(t, c, catalog.PutMigration("of-the-future", catalog.MigrationBegun))
-	err := upgraderOn(c, 0, renaming("old", first)).Await(t.Context())
-	if !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "of-the-future") || count(t, c.Catalogs[0], "old") != records {
-		t.Errorf("it went on, or gave %v", err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := withOldCatalog(t, 1)
+		commit(t, c, catalog.PutMigration("of-the-future", catalog.MigrationBegun))
+		err := upgraderOn(c, 0, renaming("old", first)).Await(t.Context())
+		if !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "of-the-future") || count(t, c.Catalogs[0], "old") != records {
+			t.Errorf("it went on, or gave %v", err)
+		}
+	})
 }
 
 func TestMigrationsResumeAfterACrashAtAnyCommit(t *testing.T) {
-	t.Parallel()
-	c, table := membertest.New(t, 1, 1), []Migration{renaming("old", first), renaming(first, second)}
-	cat := c.Catalogs[0]
-	for survives, crashed := int64(0), true; crashed; survives++ {
-		makeOld(t, c)
-		var commits atomic.Int64
-		ctx, crash := context.WithCancel(t.Context())
-		crashed = upgraderOn(c, 0, table...).Step(catalog.WithTracer(ctx, onCommit(func(ops []catalog.Op) {
-			if ops[0].Key() != progressKey && commits.Add(1) > survives {
-				crash()
+	memnet.Test(t, func(t *testing.T) {
+		c, table := membertest.New(t, 1, 1), []Migration{renaming("old", first), renaming(first, second)}
+		cat := c.Catalogs[0]
+		for survives, crashed := int64(0), true; crashed; survives++ {
+			makeOld(t, c)
+			var commits atomic.Int64
+			ctx, crash := context.WithCancel(t.Context())
+			crashed = upgraderOn(c, 0, table...).Step(catalog.WithTracer(ctx, onCommit(func(ops []catalog.Op) {
+				if ops[0].Key() != progressKey && commits.Add(1) > survives {
+					crash()
+				}
+			}))) != nil
+			crash()
+			changed := count(t, cat, "old") < records
+			if states, err := cat.Migrations(t.Context()); err != nil || changed && states[first] == "" {
+				t.Errorf("after %d commits, records have changed, and the migrations are %v, %v", survives, states, err)
 			}
-		}))) != nil
-		crash()
-		changed := count(t, cat, "old") < records
-		if states, err := cat.Migrations(t.Context()); err != nil || changed && states[first] == "" {
-			t.Errorf("after %d commits, records have changed, and the migrations are %v, %v", survives, states, err)
+			const each = 2 + records/batchOps + 1
+			if !crashed && commits.Load() != 2*each {
+				t.Errorf("two migrations took %d commits", commits.Load())
+			}
+			must(t, upgraderOn(c, 0, table...).Await(t.Context()))
+			if n := count(t, cat, second); n != records {
+				t.Errorf("after a crash at commit %d, %d records were migrated", survives+1, n)
+			}
 		}
-		const each = 2 + records/batchOps + 1
-		if !crashed && commits.Load() != 2*each {
-			t.Errorf("two migrations took %d commits", commits.Load())
-		}
-		must(t, upgraderOn(c, 0, table...).Await(t.Context()))
-		if n := count(t, cat, second); n != records {
-			t.Errorf("after a crash at commit %d, %d records were migrated", survives+1, n)
-		}
-	}
+	})
 }
 
 func TestAnotherNodeTakesOverFromOneThatStalls(t *testing.T) {
-	t.Parallel()
-	c := withOldCatalog(t, 3)
-	c.Stop(2) // which nobody waits for
-	stalled, wake, late := make(chan struct{}), make(chan struct{}), make(chan error)
-	go func() {
-		late <- upgraderOn(c, 0, Migration{Name: first, Catalog: func(u *Upgrader, ctx context.Context) error {
-			close(stalled)
-			<-wake
-			return u.commit(ctx, nil, catalog.Put("test/0", []byte("late")))
-		}}).Step(t.Context())
-	}()
-	<-stalled
-	must(t, upgraderOn(c, 1, renaming("old", first)).Await(t.Context()))
-	close(wake)
-	if err := <-late; !errors.Is(err, errs.Conflict) || count(t, c.Catalogs[1], first) != records {
-		t.Errorf("the stalled node's commit gave %v", err)
-	}
+	memnet.Test(t, func(t *testing.T) {
+		c := withOldCatalog(t, 3)
+		c.Stop(2) // which nobody waits for
+		stalled, wake, late := make(chan struct{}), make(chan struct{}), make(chan error)
+		go func() {
+			late <- upgraderOn(c, 0, Migration{Name: first, Catalog: func(u *Upgrader, ctx context.Context) error {
+				close(stalled)
+				<-wake
+				return u.commit(ctx, nil, catalog.Put("test/0", []byte("late")))
+			}}).Step(t.Context())
+		}()
+		<-stalled
+		must(t, upgraderOn(c, 1, renaming("old", first)).Await(t.Context()))
+		close(wake)
+		if err := <-late; !errors.Is(err, errs.Conflict) || count(t, c.Catalogs[1], first) != records {
+			t.Errorf("the stalled node's commit gave %v", err)
+		}
+	})
 }
 
 func TestAFailingMigrationShowsItsProblemAndIsTriedAgain(t *testing.T) {
-	t.Parallel()
-	c, tries := withOldCatalog(t, 2), 0
-	var once sync.Once
-	table := []Migration{{Name: first}, {Name: second}}
-	table[1].Catalog = func(_ *Upgrader, ctx context.Context) error {
-		if tries++; tries == 1 {
-			return errors.New("no luck")
-		}
-		once.Do(func() {
-			if m, err := upgraderOn(c, 1, table...).Progress(ctx); err != nil || m.Name != second || m.Step != 2 || m.Steps != 2 || m.Problem != "no luck" {
-				t.Errorf("another node sees %v, %v", m, err)
+	memnet.Test(t, func(t *testing.T) {
+		c, tries := withOldCatalog(t, 2), 0
+		var once sync.Once
+		table := []Migration{{Name: first}, {Name: second}}
+		table[1].Catalog = func(_ *Upgrader, ctx context.Context) error {
+			if tries++; tries == 1 {
+				return errors.New("no luck")
 			}
-		})
-		return nil
-	}
-	u := upgraderOn(c, 0, table...)
-	must(t, u.Await(t.Context()))
-	if m, err := u.Progress(t.Context()); m != nil || err != nil || tries < 2 {
-		t.Errorf("after %d tries the progress is %v, %v", tries, m, err)
-	}
+			once.Do(func() {
+				if m, err := upgraderOn(c, 1, table...).Progress(ctx); err != nil || m.Name != second || m.Step != 2 || m.Steps != 2 || m.Problem != "no luck" {
+					t.Errorf("another node sees %v, %v", m, err)
+				}
+			})
+			return nil
+		}
+		u := upgraderOn(c, 0, table...)
+		must(t, u.Await(t.Context()))
+		if m, err := u.Progress(t.Context()); m != nil || err != nil || tries < 2 {
+			t.Errorf("after %d tries the progress is %v, %v", tries, m, err)
+		}
+	})
 }
