@@ -3,7 +3,6 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -30,9 +29,6 @@ const (
 	// mostSlices bounds the places at which one split can cut a group.
 	mostSlices = 1024
 )
-
-// errNoRoom says that the disks can't take a group that has to move, whole or split.
-var errNoRoom = errors.New("the disks have no room for the group")
 
 // roomRequest asks whether a segment has room for what it lacks of a group.
 type roomRequest struct {
@@ -73,22 +69,23 @@ func (k *Keeper) askRoom(ctx context.Context, site replica.Site, r roomRequest) 
 	return reply, err
 }
 
-// book has the site in one slot of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it, or else errNoRoom.
-func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot int) error {
+// book has the site in one slot of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it.
+// booked is false if no disk can take the group, whole or split.
+func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot int) (booked bool, _ error) {
 	site := place.Next.At(slot)
 	if place.Homes.Has(site) {
-		return nil
+		return true, nil
 	}
 	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
 	request := roomRequest{Group: sh.group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.group, Place: place}), Book: true, Place: place.Rev}
 	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
-		return err
+		return err == nil, err
 	}
 	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
 	request.Room = placement.Sum(size.Slices).Room
 	request.Distinct = request.Room < size.Room
 	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
-		return err
+		return err == nil, err
 	}
 	request.Book = false
 	roster := k.files.Roster()
@@ -99,7 +96,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 		sites, rooms, err = k.redirect(ctx, request, place, slot, short, nil)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	k.files.EmptyCaches(ctx) // for the next try, and for other groups
 	// A move that can't end fills the disks only if some rows lack a copy.
@@ -111,7 +108,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 		k.reclaimer.askAll(ctx)
 	}
 	if to == nil {
-		return errNoRoom
+		return false, nil
 	}
 	goals := slices.Repeat([]placement.Slots{*place.Next}, len(to))
 	for i, disk := range to {
@@ -119,7 +116,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 			goals[i] = goals[i].With(slot, sites[disk])
 		}
 	}
-	return cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
+	return false, cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
 // fitsButForHalfCopy reports whether a group would fit, given also the room that its own files take on the site that it is going to.

@@ -17,39 +17,39 @@ func anySite(replica.Site) bool { return true }
 func ignore([]held) error { return nil }
 
 // compare gives a group's homes whatever they lack of a share's files.
-func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, digest segment.Digest) placement.Outcome {
 	return k.compareWith(ctx, sh, place, digest, anySite)
 }
 
 // compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
-func (k *Keeper) compareInReach(ctx context.Context, sh share, place placement.Place, digest segment.Digest) error {
+func (k *Keeper) compareInReach(ctx context.Context, sh share, place placement.Place, digest segment.Digest) placement.Outcome {
 	if sh.group.K == 0 {
-		return nil
+		return placement.Outcome{}
 	}
 	view := k.versions.View(k.files.Roster())
-	return k.repairer.oncePerDoubt(sh, func() error {
+	return k.repairer.oncePerDoubt(sh, func() placement.Outcome {
 		return k.compareWith(ctx, sh, place, digest, func(home replica.Site) bool { return !view.Out(home) })
 	})
 }
 
-func (r *repairer) oncePerDoubt(sh share, compare func() error) error {
+func (r *repairer) oncePerDoubt(sh share, compare func() placement.Outcome) placement.Outcome {
 	r.mu.Lock()
 	state := cmp.Or(r.states[sh], &shareState{doubts: 1})
 	doubts, done := state.doubts, state.doubts == max(state.compared, state.comparedInReach)
 	r.mu.Unlock()
 	if done {
-		return nil
-	} else if err := compare(); err != nil {
-		return err
+		return placement.Outcome{}
+	} else if out := compare(); !out.Done() {
+		return out
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state.comparedInReach = doubts
-	return nil
+	return placement.Outcome{}
 }
 
 // compareWith is compare for only some homes.
-func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Place, digest segment.Digest, with func(replica.Site) bool) error {
+func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
 	here, homes := k.site(sh.segment), place.Homes
 	digests := map[segment.Need]segment.Digest{}
 	if homes.Has(here) {
@@ -65,7 +65,7 @@ func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Plac
 		for need, digest := range digests {
 			reply, err := k.send(ctx, offer{Group: sh.group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
 			if err != nil {
-				return err
+				return failed(err)
 			}
 			if same = same && reply.Same; reply.Files < digest.Files {
 				lacking = append(lacking, homes.At(slot))
@@ -78,12 +78,12 @@ func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Plac
 	if len(differing) > 0 {
 		k.repairer.setLacking(sh, lacking)
 		result, err := k.spread(ctx, sh, place, homes, differing, ignore)
-		if err := cmp.Or(err, result.err()); err != nil {
-			return err
+		if out := result.or(err); !out.Done() {
+			return out
 		}
 	}
 	k.repairer.setLacking(sh, nil)
-	return nil
+	return placement.Outcome{}
 }
 
 func (r *repairer) setLacking(sh share, homes []replica.Site) {

@@ -57,11 +57,11 @@ func (q exposure) covers(g placement.Group, place placement.Place, here replica.
 		return asked(here) || homes.Any(asked) || q.Coming && goal.Any(asked)
 	}
 	layouts := []placement.Slots{homes, goal}
-	if isStray(place, here) && place.Further.Has(here) { // it vouches for nothing, but may have the last copies
+	if place.IsStray(here) && place.Further.Has(here) { // it vouches for nothing, but may have the last copies
 		if here.Node == *q.Beside && g.Margin(homes, asked) < 0 {
 			return true
 		}
-	} else if isStray(place, here) { // it may have what any one home lacks
+	} else if place.IsStray(here) { // it may have what any one home lacks
 		for slot := range homes.Len() {
 			layouts = append(layouts, homes.With(slot, here))
 		}

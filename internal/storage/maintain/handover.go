@@ -3,7 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -17,77 +17,77 @@ import (
 // This file deletes the files of a share whose group has left its segment.
 
 // handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
-func (k *Keeper) handOver(ctx context.Context, sh share) error {
-	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+func (k *Keeper) handOver(ctx context.Context, sh share) placement.Outcome {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) placement.Outcome {
 		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
-			return version.ErrRaced
+			return failed(version.ErrRaced)
 		}
-		var unplaced error
+		var unplaced placement.Outcome
 		view, asked := k.versions.View(k.files.Roster()), anySite
 		if place.Homes.Any(view.Out) && (placement.Housed{Group: sh.group, Place: place}).MayDoWithout(view.Out) {
-			unplaced, asked = errWaiting, func(home replica.Site) bool { return !view.Out(home) }
+			unplaced.Wait, asked = placement.HomeOut, func(home replica.Site) bool { return !view.Out(home) }
 		}
 		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(asked), func(files []held) error {
 			//guard:handover-further-filled k.passOn(ctx, sh, place, files) => error(nil)
 			if err := k.passOn(ctx, sh, place, files); err != nil {
-				unplaced, files = fmt.Errorf("%w, though %w", err, errHomesHaveAll), slices.DeleteFunc(files, needsFurther)
+				unplaced, files = placement.Outcome{Err: err, HomesWhole: true}, slices.DeleteFunc(files, needsFurther)
 			}
 			//guard:handover-keeps-further k.isFurtherCopy(f, place)
 			return discard(slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) }))
 		})
-		return cmp.Or(err, result.err(), unplaced)
+		return cmp.Or(result.or(err), unplaced)
 	})
 }
 
-// isStray reports whether a site neither is one of a group's homes nor is to be.
-func isStray(place placement.Place, site replica.Site) bool {
-	return !place.Homes.Has(site) && !place.Goal().Has(site)
-}
-
 // whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
-func (k *Keeper) whileLeaving(ctx context.Context, sh share, work deletion) error {
-	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]held) error) error {
-		//guard:handover-stray !isStray(place, k.site(sh.segment))
-		if !isStray(place, k.site(sh.segment)) {
-			return version.ErrRaced
+func (k *Keeper) whileLeaving(ctx context.Context, sh share, work deletion) placement.Outcome {
+	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]held) error) placement.Outcome {
+		//guard:handover-stray !place.IsStray(k.site(sh.segment))
+		if !place.IsStray(k.site(sh.segment)) {
+			return failed(version.ErrRaced)
 		}
 		return work(place, discard)
 	})
 }
 
 // deletion discards some files of a share, given the place of its group.
-type deletion func(place placement.Place, discard func([]held) error) error
+type deletion func(place placement.Place, discard func([]held) error) placement.Outcome
 
 // whileDeleting runs a deletion.
 //
 // The group might be sent here meanwhile, by a node that would count on these very files. So this
 // segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
-func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) error {
+func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) placement.Outcome {
 	if _, busy := k.leaving.LoadOrStore(sh, true); busy {
-		return errWaiting
+		return placement.Outcome{Wait: placement.Deleting}
 	}
 	defer k.leaving.Delete(sh)
 	entries, err := k.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
 	if err != nil {
-		return err
+		return failed(err)
 	}
 	groups, err := k.versions.GroupsSince(ctx, entries[0].Rev)
 	if err != nil {
-		return err
+		return failed(err)
 	}
 	place, ok := groups.Of(sh.group)
 	if !ok {
-		return version.ErrSplit
+		return failed(version.ErrSplit)
 	}
 	restore := catalog.LastRestore(entries[1])
-	return work(place, func(files []held) error {
+	unsorted := errors.New(string(placement.Unsorted))
+	out := work(place, func(files []held) error {
 		// Until they are sorted they could only be set aside, and lost+found would keep copies of versions that were never lost.
 		if slices.ContainsFunc(files, func(f held) bool { return f.seg.AwaitsSorting(f.Name.Owner, restore) }) {
-			return errWaiting
+			return unsorted
 		}
 		return k.discard(ctx, files, restore)
 	})
+	if errors.Is(out.Err, unsorted) {
+		return placement.Outcome{Wait: placement.Unsorted}
+	}
+	return out
 }
 
 // staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving

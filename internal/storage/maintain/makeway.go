@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -19,14 +18,7 @@ import (
 //
 // Invariant: they go only to a disk with more room than all those have together, so no two groups push others to and fro.
 
-const (
-	makeWayPath = "/node/maintain/make-way"
-	// wayPaces is the longest between tries while room is being made.
-	wayPaces = 3
-)
-
-// errMakingWay is errNoRoom while room is being made.
-var errMakingWay = fmt.Errorf("%w, until others have made way", errNoRoom)
+const makeWayPath = "/node/maintain/make-way"
 
 // wayRequest asks a segment to send some Room of its groups to a site that has so much Free.
 type wayRequest struct {
@@ -36,8 +28,8 @@ type wayRequest struct {
 	Free    int64        `json:"free"`
 }
 
-// makeWay is for a share whose group must move, and is stuck with errNoRoom or errNoNode. It reports whether room is being made.
-func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, stuck error) bool {
+// makeWay is for a share whose group must move, and has no room or no node to go to. It reports whether room is being made.
+func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, stuck placement.Cause) bool {
 	roster := k.files.Roster()
 	view := k.versions.View(roster)
 	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
@@ -60,7 +52,7 @@ func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, s
 		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.group.Crowds(roster, place.Homes.With(slot, site), slot) })
 	}
 	// One that has no node may only be waiting for a narrower code, or for a rack.
-	lacksRoom := errors.Is(stuck, errNoRoom) || slices.ContainsFunc(open, func(site replica.Site) bool { return view(site).Full })
+	lacksRoom := stuck == placement.NoRoom || slices.ContainsFunc(open, func(site replica.Site) bool { return view(site).Full })
 	if !lacksRoom || len(open) == 0 || len(beside) == 0 {
 		return false
 	}

@@ -192,15 +192,15 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 	return err
 }
 
-// outcome counts the files of a share that were offered.
-type outcome struct {
+// tally counts the files of a share that were offered.
+type tally struct {
 	unreadable int // those that could not be copied
 	unreached  int // those of them of which a copy may yet be read
 }
 
 // spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
 // A file of a stripe belongs in one slot, so it counts if that one has it, whatever the others lack.
-func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to placement.Slots, slots []int, done func([]held) error) (result outcome, _ error) {
+func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to placement.Slots, slots []int, done func([]held) error) (result tally, _ error) {
 	seg := k.files.Local()[sh.segment]
 	for entries := range k.batchesOf(sh) {
 		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, from)
@@ -287,11 +287,7 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 	return files, offers, holdings, err
 }
 
-var errUnreadable = errors.New("can't be read")
-
-func (o outcome) err() error {
-	if o.unreadable > 0 {
-		return errs.Unavailable.Errorf("%d of its files %w", o.unreadable, errUnreadable)
-	}
-	return nil
+// or returns the outcome of a try that ended with these offers, and with an error or none.
+func (t tally) or(err error) placement.Outcome {
+	return cmp.Or(failed(err), placement.Outcome{Unreadable: t.unreadable})
 }

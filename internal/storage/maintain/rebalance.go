@@ -306,11 +306,11 @@ func (r *repairer) prospectOf(sh share) prospect {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := r.states[sh] // a part that has just split off has none
-	if state == nil || state.failures < 3 && state.waits < retryPaces {
+	if state == nil || !state.KeepsFailing() && state.Waits < retryPaces {
 		return prospect{HasFiles: true}
 	}
-	hopeless := max(state.failures, state.waits) >= mostFailures || errors.Is(state.failure, errNoRoom) || errors.Is(state.failure, errNoNode)
-	return prospect{true, fmt.Sprintf("some rows on segment %d can't be moved yet: %v", sh.segment, state.failure), hopeless}
+	hopeless := max(state.Failures, state.Waits) >= mostFailures || state.Last.Stuck != ""
+	return prospect{true, fmt.Sprintf("some rows on segment %d can't be moved yet: %v", sh.segment, state.Last), hopeless}
 }
 
 // carve splits the groups of which only parts should move, and returns the moves.

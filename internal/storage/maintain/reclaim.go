@@ -43,7 +43,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	for sh, now := range r.sharesOfNeed(groups, segment.FurtherIfRoom) {
 		// A share that is to be handed over counts too, since a group soon leaves a further home that lacks room.
 		here, h := r.site(sh.segment), placement.Housed{Group: sh.group, Place: now.place}
-		if step := h.Next(here, view, true); h.Place.Homes.Has(here) || step != placement.Rest && step != placement.HandOver {
+		if step := h.Next(here, view, true); h.Place.Homes.Has(here) || step != placement.StepRest && step != placement.StepHandOver {
 			continue
 		}
 		if yielding = append(yielding, sh); r.failures[sh] < reclaimTries {
@@ -64,10 +64,10 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 		if failures[sh] = r.failures[sh]; failures[sh] >= reclaimTries && r.ticks%waitPaces != 0 {
 			continue
 		}
-		if err := r.giveBack(ctx, sh); err == nil {
+		if out := r.giveBack(ctx, sh); out.Done() {
 			failures[sh] = 0
-		} else if !errors.Is(err, errWaiting) { // as when the repairer is doing the same
-			failures[sh], failure = failures[sh]+1, cmp.Or(failure, err)
+		} else if out.Failed() { // it waits if the repairer is doing the same
+			failures[sh], failure = failures[sh]+1, cmp.Or(failure, error(out))
 		}
 	}
 	r.failures = failures
@@ -75,11 +75,11 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 }
 
 // giveBack hands a share over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
-func (r *reclaimer) giveBack(ctx context.Context, sh share) error {
+func (r *reclaimer) giveBack(ctx context.Context, sh share) placement.Outcome {
 	if err := r.repairer.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
-		return errWaiting
+		return placement.Outcome{Wait: placement.Regrouped}
 	} else if err != nil {
-		return err
+		return failed(err)
 	}
 	return r.handOver(ctx, sh)
 }

@@ -1,9 +1,7 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,9 +20,6 @@ import (
 // share to all the new ones, remembers that it has, and asks the other old homes. The last to finish commits.
 
 const givenPath = "/node/maintain/given"
-
-// errWaiting says that a share's move can go no further until another node has done its part.
-var errWaiting = errors.New("another of the group's homes has yet to give its files")
 
 // attempt is one try at a move. If the place changes, or a new home starts again and so may have lost what it was given, another begins.
 type attempt struct {
@@ -50,7 +45,7 @@ type givenAnswer struct {
 	// Done says that the new homes have all of its Files, of which there may be none.
 	Done  bool `json:"done"`
 	Files int  `json:"files"`
-	// NoRoom says that its last try ended in errNoRoom.
+	// NoRoom says that its last try found no room.
 	NoRoom bool `json:"no_room,omitempty"`
 }
 
@@ -69,30 +64,31 @@ func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (try atte
 }
 
 // finishMove does a share's part in filling its group's new homes, and commits the move if nobody else's part is left.
-func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) error {
+// Unless it fails, it returns what holds the move up, if anything.
+func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) (held placement.Cause, _ error) {
 	s, next := k.versions, *place.Next
 	try, unstarted, err := k.attemptAt(ctx, place)
 	if err != nil {
-		return err
+		return "", err
 	}
 	home := place.Homes.Has(k.site(sh.segment))
 	if home {
-		if err := k.give(ctx, sh, place, try); err != nil {
-			return err
+		if held, err := k.give(ctx, sh, place, try); held != "" || err != nil {
+			return held, err
 		}
 	}
-	files, err := k.givenByHomes(ctx, sh.group, place, try)
-	if err != nil {
-		return err
+	files, held, err := k.givenByHomes(ctx, sh.group, place, try)
+	if held != "" || err != nil {
+		return held, err
 	}
 	if !home { // its share keeps growing until they are done
-		if err := k.give(ctx, sh, place, try); err != nil {
-			return err
+		if held, err := k.give(ctx, sh, place, try); held != "" || err != nil {
+			return held, err
 		}
 	}
 	//guard:rehouse-maintained sh.group.Margin(next, s.View(k.files.Roster()).Maintained) < 0
 	if sh.group.Margin(next, s.View(k.files.Roster()).Maintained) < 0 {
-		return errs.Unavailable.Errorf("too many of nodes %v, which are to have the group, are under maintenance", next.Nodes())
+		return "", errs.Unavailable.Errorf("too many of nodes %v, which are to have the group, are under maintenance", next.Nodes())
 	}
 	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.group: place.MovedTo(next)})
 	//guard:rehouse-stamp files == 0
@@ -102,16 +98,16 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 		}
 	}
 	//guard:rehouse-starts unstarted
-	return s.Commit(ctx, slices.Concat(conds, unstarted), ops...)
+	return "", s.Commit(ctx, slices.Concat(conds, unstarted), ops...)
 }
 
 // give offers a share to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as hurt.
-func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try attempt) error {
+func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try attempt) (held placement.Cause, _ error) {
 	if k.hasGiven(sh, try) {
-		return nil
+		return "", nil
 	}
 	if _, err := k.labelOrMark(ctx); err != nil {
-		return err
+		return "", err
 	}
 	// One new home can be filled while another is away.
 	digest, roster := k.digestOf(sh), k.files.Roster()
@@ -119,34 +115,35 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	slots := slices.DeleteFunc(slices.Clone(due), func(slot int) bool { return !k.files.Reachable(roster, place.Next.At(slot).Node) })
 	var booked []int
 	for _, slot := range slots {
-		if err := k.book(ctx, sh, place, slot); err == nil {
+		if ok, err := k.book(ctx, sh, place, slot); err != nil {
+			return "", err
+		} else if ok {
 			booked = append(booked, slot)
-		} else if !errors.Is(err, errNoRoom) {
-			return err
 		}
 	}
 	if len(booked) < len(slots) { // and one can while another lacks room
 		k.gifts.Store(sh, gift{try, digest, true})
-		if !slices.ContainsFunc(booked, func(slot int) bool { return !place.Homes.Has(place.Next.At(slot)) }) {
-			return errNoRoom
+		if slices.ContainsFunc(booked, func(slot int) bool { return !place.Homes.Has(place.Next.At(slot)) }) {
+			if _, err := k.spread(ctx, sh, place, *place.Next, booked, ignore); err != nil {
+				return "", err
+			}
 		}
-		_, err := k.spread(ctx, sh, place, *place.Next, booked, ignore)
-		return cmp.Or(err, errNoRoom)
+		return placement.NoRoom, nil
 	}
 	k.gifts.Delete(sh)
 	result, err := k.spread(ctx, sh, place, *place.Next, slots, ignore)
 	switch {
 	case err != nil:
-		return err
+		return "", err
 	//guard:rehouse-both-reached len(slots) < len(due)
 	case len(slots) < len(due):
-		return errWaiting
+		return placement.NewHomeOut, nil
 	//guard:rehouse-all-copied result.unreached > 0
 	case result.unreached > 0:
-		return errs.Unavailable.Errorf("%d of its files could not be copied, though they may not be lost", result.unreached)
+		return "", errs.Unavailable.Errorf("%d of its files could not be copied, though they may not be lost", result.unreached)
 	}
 	k.gifts.Store(sh, gift{try, digest, false})
-	return nil
+	return "", nil
 }
 
 func (k *Keeper) hasGiven(sh share, try attempt) bool {
@@ -154,8 +151,8 @@ func (k *Keeper) hasGiven(sh share, try attempt) bool {
 	return ok && last == gift{try, k.digestOf(sh), false}
 }
 
-// givenByHomes returns how many files a group's old homes have given, or errWaiting if one may have more, or errNoRoom if it found none for them.
-func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, _ error) {
+// givenByHomes returns how many files a group's old homes have given, or else what holds one of them up.
+func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, held placement.Cause, _ error) {
 	roster, stopped := k.files.Roster(), false
 	// A stripe's home that keeps its slot has nothing to give but news of stripes, which enough others have too.
 	silent := place.Homes.Where(k.versions.View(roster).Out)
@@ -174,24 +171,24 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 			if enough && place.Next.At(slot) == home {
 				continue
 			}
-			//guard:rehouse-awaits-home return 0, errWaiting => continue
-			return 0, errWaiting
+			//guard:rehouse-awaits-home return 0, placement.HomeOut, nil => continue
+			return 0, placement.HomeOut, nil
 		}
 		if err := k.peers.Call(ctx, home.Node, givenPath, givenQuestion{home.Segment, g, try}, &answer); err != nil {
-			return 0, fmt.Errorf("asking node %d whether it has given its files: %w", home.Node, err)
+			return 0, "", fmt.Errorf("asking node %d whether it has given its files: %w", home.Node, err)
 		} else if answer.NoRoom {
-			return 0, errNoRoom
+			return 0, placement.NoRoom, nil
 		}
 		//guard:rehouse-all-given !answer.Done
 		if !answer.Done {
-			return 0, errWaiting
+			return 0, placement.OtherPusher, nil
 		}
 		files += answer.Files
 	}
 	if stopped && files == 0 {
-		return 0, errWaiting
+		return 0, placement.HomeOut, nil
 	}
-	return files, nil
+	return files, "", nil
 }
 
 func (k *Keeper) givenHere(ctx context.Context, q givenQuestion) (answer givenAnswer, _ error) {

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"reflect"
+	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -15,90 +18,151 @@ import (
 
 // This file takes one share through its steps. repairer.go decides when.
 
-// repair takes a share's next step. It returns ErrRaced when it has changed the group's place, as another step follows.
-func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) error {
+// failed returns the outcome of a try that ended with an error, or with none.
+func failed(err error) placement.Outcome { return placement.Outcome{Err: err} }
+
+// untilSettled repeats a try while it loses races, or changes the group's place.
+func untilSettled(ctx context.Context, try func() placement.Outcome) (last placement.Outcome) {
+	err := version.UntilSettled(ctx, func() error {
+		last = try()
+		return last.Err
+	})
+	last.Err = err
+	return last
+}
+
+// repair takes a share's next step. It fails with ErrRaced when it has changed the group's place, as another step follows.
+func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) placement.Outcome {
 	s := k.versions
 	place, err := s.PlaceOf(ctx, sh.group) // ErrSplit leaves the share in doubt, until its parts take over at the next tick
 	if err != nil {
-		return err
+		return failed(err)
 	}
 	within, err := k.listOf(ctx, sh.group)
 	if err != nil {
-		return err
+		return failed(err)
 	}
-	moveTo := func(goal placement.Slots) error {
+	h, live, seen := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster()), map[replica.Site]placement.Fitness{}
+	view := placement.View(func(site replica.Site) placement.Fitness {
+		if _, ok := seen[site]; !ok {
+			seen[site] = live(site)
+		}
+		return seen[site]
+	})
+	// Tests fail wherever placement.Decide, given the same facts, would choose otherwise.
+	var facts placement.Facts
+	shard := placement.Shard{Housed: h, Site: k.site(sh.segment)}
+	chose := func(want placement.Action) {
+		got, err := placement.Decide(shard, view, facts)
+		if want.Why == "" {
+			want.Why = got.Why
+		}
+		if testing.Testing() && (err != nil || !reflect.DeepEqual(got, want)) {
+			panic(fmt.Sprintf("Decide chose %+v (%v), and not %+v, for %+v", got, err, want, shard))
+		}
+		if name := os.Getenv("CHOICES"); name != "" {
+			f, _ := os.OpenFile(name, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+			fmt.Fprintln(f, got.Do, "/", got.Why, "/", got.DropsSurplus)
+			f.Close()
+		}
+	}
+	for _, shard.Compared = range []bool{true, false} {
+		step := h.Next(shard.Site, view, shard.Compared)
+		yields := !place.Homes.Has(shard.Site) && (step == placement.StepRest || step == placement.StepHandOver)
+		if testing.Testing() && (shard.IsIdle(view) != (step == placement.StepRest || step == placement.StepWait) || shard.Compared && shard.MayYield(view) != yields) {
+			panic(fmt.Sprintf("step %d does not fit %+v", step, shard))
+		}
+	}
+	setPlace := func(next placement.Place) placement.Outcome {
+		chose(placement.Action{Do: placement.SetGoal, Place: next})
+		return failed(cmp.Or(s.SetPlace(ctx, sh.group, next), version.ErrRaced))
+	}
+	moveTo := func(goal placement.Slots) placement.Outcome {
 		place.Next = &goal
-		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
+		return setPlace(place)
 	}
-	h, view := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster())
-	if k.isNeedless(ctx, sh, place, view) {
+	compareInReach := func(why placement.Cause) placement.Outcome {
+		chose(placement.Action{Do: placement.CompareInReach, Why: why})
+		return cmp.Or(k.compareInReach(ctx, sh, place, digest), placement.Outcome{Wait: why})
+	}
+	stay := func(why placement.Cause) placement.Outcome {
+		a := placement.Action{Do: placement.Stay, Why: why, DropsSurplus: place.IsStray(shard.Site)}
+		chose(a)
+		return k.stay(ctx, sh, place, digest, a)
+	}
+	if facts.HomesWhole = new(k.isNeedless(ctx, sh, place, view)); *facts.HomesWhole {
 		return moveTo(place.Homes)
 	}
 	step := h.Next(k.site(sh.segment), view, false)
 	switch step {
-	case placement.Rest, placement.Wait:
-		return errWaiting
-	case placement.Rehouse:
-		if k.awaitsRack(ctx, h, view) {
-			return cmp.Or(k.compareInReach(ctx, sh, place, digest), errWaiting)
+	case placement.StepRest, placement.StepWait:
+		chose(placement.Action{Do: placement.Wait})
+		return placement.Outcome{Wait: placement.HomeOut}
+	case placement.StepRehouse:
+		if facts.MarginShown = new(k.awaitsRack(ctx, h, view)); *facts.MarginShown {
+			return compareInReach(placement.RackOut)
 		}
 		if goal, ok := s.ReplaceSites(h, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
-			return cmp.Or(s.SetPlace(ctx, sh.group, h.Rehoused(goal, view)), version.ErrRaced)
+			facts.Replaced = &goal
+			return setPlace(h.Rehoused(goal, view))
 		}
-		if !h.MayMoveInPart(view) {
-			k.freeRoom(ctx)
-			return k.stay(ctx, sh, place, digest, errNoNode)
+		if facts.Replaced = new(place.Goal()); !h.MayMoveInPart(view) {
+			return stay(placement.NoNode)
 		}
 		fallthrough
-	case placement.Give:
-		if err = k.finishMoveQuickly(ctx, sh, place); errors.Is(err, errNoRoom) {
-			return k.stay(ctx, sh, place, digest, err)
-		} else if errors.Is(err, errWaiting) && place.Homes.Any(func(home replica.Site) bool { return view.Out(home) && !view.Unfit(home) }) {
-			return cmp.Or(k.compareInReach(ctx, sh, place, digest), err) // that may be for hours, and a move fills only the slots that change
+	case placement.StepGive:
+		chose(placement.Action{Do: placement.Push})
+		if facts.PushHeld, err = k.finishMoveQuickly(ctx, sh, place); facts.PushHeld == "" {
+			return failed(cmp.Or(err, version.ErrRaced))
+		} else if facts.PushHeld == placement.NoRoom {
+			return stay(placement.NoRoom)
+		} else if place.Homes.Any(func(home replica.Site) bool { return view.Out(home) && !view.Unfit(home) }) {
+			return compareInReach(facts.PushHeld)
 		}
-		return cmp.Or(err, version.ErrRaced)
-	case placement.Compare, placement.HandOver:
-		if out := place.Homes.Any(view.Out); out && step == placement.Compare {
-			return cmp.Or(k.compareInReach(ctx, sh, place, digest), errWaiting)
+		chose(placement.Action{Do: placement.Wait})
+		return placement.Outcome{Wait: facts.PushHeld}
+	case placement.StepCompare, placement.StepHandOver:
+		if out := place.Homes.Any(view.Out); out && step == placement.StepCompare {
+			return compareInReach(placement.HomeOut)
 		} else if goal, ok := s.PartRacks(h, within); ok && !out {
+			facts.Parted = &goal
 			return moveTo(goal)
-		} else if step == placement.Compare {
-			if err := k.compare(ctx, sh, place, digest); err != nil {
-				return err
+		} else if facts.Parted = &goal; step == placement.StepCompare {
+			chose(placement.Action{Do: placement.Compare})
+			if out := k.compare(ctx, sh, place, digest); !out.Done() {
+				return out
 			}
 			return k.shed(ctx, sh, place)
 		}
 	}
-	if err = k.handOver(ctx, sh); errors.Is(err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
-		return cmp.Or(k.dropSurplus(ctx, sh), err)
+	chose(placement.Action{Do: placement.HandOver})
+	out := k.handOver(ctx, sh)
+	if errors.Is(out.Err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
+		return cmp.Or(k.dropSurplus(ctx, sh), out)
 	}
-	return err
+	return out
 }
 
-var errNoNode = errors.New("there is no node for another copy")
-
-// errHomesHaveAll is in the chain of the error of a share that can't move, but is not in doubt.
-var errHomesHaveAll = errors.New("the homes have the files")
-
-// stay is the step of a share that should move, but has nowhere to go. It always fails. That may last until disks are added,
+// stay is the step of a share that should move, but has nowhere to go. It is never done. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
-func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, stuck error) error {
-	homes, roster := place.Homes, k.files.Roster()
+func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
+	if a.Why == placement.NoNode {
+		k.freeRoom(ctx)
+	}
+	stuck, view := a.Why, k.versions.View(k.files.Roster())
 	if k.makeWay(ctx, sh, place, stuck) {
-		stuck = errMakingWay
+		stuck = placement.MakingWay
 	}
-	if isStray(place, k.site(sh.segment)) {
-		if err := k.dropSurplus(ctx, sh); err != nil {
-			return fmt.Errorf("%w, and %w", stuck, err)
-		}
+	if a.DropsSurplus {
+		out = k.dropSurplus(ctx, sh)
 	}
-	if homes.Any(k.versions.View(roster).Out) {
-		return cmp.Or(k.compareInReach(ctx, sh, place, digest), errs.Unavailable.Errorf("%w", stuck))
+	if out.Done() && place.Homes.Any(view.Out) {
+		return cmp.Or(k.compareInReach(ctx, sh, place, digest), placement.Outcome{Stuck: stuck})
+	} else if out.Done() {
+		out = cmp.Or(k.compare(ctx, sh, place, digest), placement.Outcome{HomesWhole: true})
 	}
-	if err := k.compare(ctx, sh, place, digest); err != nil {
-		return fmt.Errorf("%w, and %w", stuck, err)
-	}
-	return errs.Unavailable.Errorf("%w, though %w", stuck, errHomesHaveAll)
+	out.Stuck = stuck
+	return out
 }
 
 // listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
@@ -129,8 +193,8 @@ func (k *Keeper) Repair(ctx context.Context) (failure error) {
 		return err
 	}
 	for sh, now := range k.shares(groups) {
-		if err := version.UntilSettled(ctx, func() error { return k.repair(ctx, sh, now.digest) }); !errors.Is(err, errWaiting) {
-			failure = errors.Join(failure, err)
+		if out := untilSettled(ctx, func() placement.Outcome { return k.repair(ctx, sh, now.digest) }); out.Failed() {
+			failure = errors.Join(failure, out)
 		}
 	}
 	return failure

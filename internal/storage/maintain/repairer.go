@@ -3,7 +3,6 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -60,12 +59,8 @@ type shareState struct {
 	standing                       // at the last tick
 	busy            bool
 	untraced        bool // it was here at the start, and may be where a forgotten move left it
-	failures        int
-	failure         error // of the last try
-	marked          bool  // the last try failed only for files that can't be read, whose versions are now marked as hurt
-	waiting         bool  // the last try ended in errWaiting
-	waits           int   // such tries since the place last changed
-	due             time.Time
+	placement.Tries
+	due time.Time
 }
 
 // margin returns how many more nodes the share's group may lose, as far as this node knows.
@@ -122,7 +117,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 			state.due = time.Time{}
 		}
 		if place.Rev != state.place.Rev {
-			state.waits = 0
+			state.Waits = 0
 		}
 		state.standing, states[sh] = now, state
 	}
@@ -145,7 +140,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 func (r *repairer) stuck(sh share) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.states[sh] != nil && r.states[sh].marked
+	return r.states[sh] != nil && r.states[sh].Last.Unreadable > 0
 }
 
 // nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
@@ -241,7 +236,7 @@ func (r *repairer) nextDue(own *line) (sh share, ok bool) {
 func (r *repairer) needsWork(view placement.View, sh share, state *shareState) bool {
 	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.place.Homes.Any(view.Out)
 	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, compared)
-	return step != placement.Rest && step != placement.Wait
+	return step != placement.StepRest && step != placement.StepWait
 }
 
 // mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the
@@ -268,36 +263,26 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	state.busy = true
 	r.mu.Unlock()
 
-	err := version.UntilSettled(ctx, func() error {
+	out := untilSettled(ctx, func() placement.Outcome {
 		if err := r.retraceOnce(ctx, sh); err != nil {
-			return err
+			return failed(err)
 		}
 		return r.repair(ctx, sh, digest)
 	})
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
-	if state.failure = err; state.waiting { // the home that finishes last commits, so this is only for one that never does
-		state.waits++
-		state.failures, state.due = 0, monotonic.Now().Add(time.Duration(min(state.waits, retryPaces))*r.versions.Pace)
-		return
+	tries, pause := state.After(out)
+	if tries.KeepsFailing() && !state.KeepsFailing() && ctx.Err() == nil {
+		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", out)
 	}
-	if err == nil {
-		state.compared, state.failures = doubts, 0
-		return
-	}
-	if errors.Is(err, errHomesHaveAll) {
+	state.busy, state.Tries = false, tries
+	if out.Done() || out.HomesWhole {
 		state.compared = doubts
 	}
-	if state.failures++; state.failures == 3 && ctx.Err() == nil { // the first are often a node that is stopping
-		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", err)
+	if pause > 0 {
+		state.due = monotonic.Now().Add(time.Duration(pause) * r.versions.Pace)
 	}
-	paces := min(state.failures, retryPaces)
-	if errors.Is(err, errMakingWay) {
-		paces = min(paces, wayPaces)
-	}
-	state.due = monotonic.Now().Add(time.Duration(paces) * r.versions.Pace)
 }
 
 // backlog is what a node has yet to compare.
@@ -318,7 +303,7 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	for sh, state := range r.states {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
 		live := !state.place.Homes.Any(func(home replica.Site) bool { return !roster.IsLive(home.Node) }) && !roster.Failed[sh.segment]
-		shown := state.failures >= 3 && state.marked || (state.failures >= 3 || state.waiting) && !live
+		shown := state.KeepsFailing() && state.Last.Unreadable > 0 || (state.KeepsFailing() || state.Last.Wait != "") && !live
 		if state.compared == state.doubts {
 			continue
 		}

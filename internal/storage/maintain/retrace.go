@@ -21,7 +21,7 @@ const retraceTries = 5
 func (r *repairer) retraceOnce(ctx context.Context, sh share) error {
 	r.mu.Lock()
 	state := cmp.Or(r.states[sh], &shareState{untraced: !r.begun})
-	untraced, patient := state.untraced, state.failures < retraceTries
+	untraced, patient := state.untraced, state.Failures < retraceTries
 	r.mu.Unlock()
 	if !untraced {
 		return nil

@@ -239,7 +239,7 @@ func (m *rowMover) addLost(w *version.Mover, p replica.Piece, to placement.Place
 	for role := range replica.Copies {
 		home, ok := m.files.Choose(to.Target, role)
 		if !ok {
-			return errs.Unavailable.Errorf("%w", errNoNode)
+			return errs.Unavailable.Errorf("%s", placement.NoNode)
 		}
 		homes, to.Kept[role] = append(homes, home), &replica.Copy{Site: home}
 	}

@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,7 +23,7 @@ func (k *Keeper) isFurtherCopy(f held, place placement.Place) bool {
 }
 
 // shed deletes the files that a further home should not have, or those that a home has under another slot's name as well as its own.
-func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) error {
+func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) placement.Outcome {
 	seg, slot := k.files.Local()[sh.segment], slices.Index(place.Homes.Sites(), k.site(sh.segment))
 	for entries := range k.batchesOf(sh) {
 		var doubles []held
@@ -38,28 +37,28 @@ func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) erro
 		if len(doubles) == 0 {
 			continue
 		}
-		err := k.whileDeleting(ctx, sh, func(now placement.Place, discard func([]held) error) error {
+		out := k.whileDeleting(ctx, sh, func(now placement.Place, discard func([]held) error) placement.Outcome {
 			//guard:double-same-place now.Rev != place.Rev
 			if now.Rev != place.Rev {
-				return version.ErrRaced
+				return failed(version.ErrRaced)
 			}
 			if sh.group.K > 0 { // they are another home's files, and no copies of this one's
 				result, err := k.spread(ctx, sh, now, now.Homes, now.Homes.Where(func(home replica.Site) bool { return home != k.site(sh.segment) }), func(files []held) error {
 					return discard(slices.DeleteFunc(files, func(f held) bool { return !isMisnamed(f.Entry, slot) }))
 				})
-				return cmp.Or(err, result.err())
+				return result.or(err)
 			}
-			return discard(slices.DeleteFunc(doubles, func(f held) bool {
+			return failed(discard(slices.DeleteFunc(doubles, func(f held) bool {
 				l, _ := parseLabel(f.Label)
 				//guard:double-has-own !seg.Has(l.nameIn(slot), l.Size)
 				return !seg.Has(l.nameIn(slot), l.Size)
-			}))
+			})))
 		})
-		if err != nil {
-			return err
+		if !out.Done() {
+			return out
 		}
 	}
-	return nil
+	return placement.Outcome{}
 }
 
 // passOn gives a group's further homes those of a stray's files that they should have, so that its leaving costs no copy.

@@ -31,16 +31,16 @@ type vouchRequest struct {
 }
 
 // dropSurplus deletes the files of a stray share that have two sound copies elsewhere. No file of a stripe has that.
-func (k *Keeper) dropSurplus(ctx context.Context, sh share) error {
+func (k *Keeper) dropSurplus(ctx context.Context, sh share) placement.Outcome {
 	if sh.group.K > 0 {
-		return nil
+		return placement.Outcome{}
 	}
-	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) error {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) placement.Outcome {
 		witnesses := k.witnessesOf(ctx, sh, place)
 		for entries := range k.batchesOf(sh) {
 			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, place)
 			if err != nil {
-				return err
+				return failed(err)
 			}
 			files = slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) })
 			//guard:surplus-reread true
@@ -48,10 +48,10 @@ func (k *Keeper) dropSurplus(ctx context.Context, sh share) error {
 				files = k.surplus(ctx, sh.group, place.Homes, witnesses, files, reread)
 			}
 			if err := discard(files); err != nil {
-				return err
+				return failed(err)
 			}
 		}
-		return nil
+		return placement.Outcome{}
 	})
 }
 

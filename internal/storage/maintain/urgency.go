@@ -40,7 +40,7 @@ func (k *Keeper) isNeedless(ctx context.Context, sh share, place placement.Place
 
 // finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.
 // It then returns ErrRaced, as it does if a site is found unsound while it is being filled.
-func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placement.Place) error {
+func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placement.Place) (held placement.Cause, _ error) {
 	s := k.versions
 	changed, roster := s.Members.Changed(), k.files.Roster()
 	laggards := place.Laggards(s.View(roster))
@@ -49,7 +49,7 @@ func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placemen
 		request := roomRequest{Group: sh.group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.group, Place: place})}
 		unsound := slices.DeleteFunc(slices.Clone(roster.Sites), roster.Sound)
 		if _, _, err := k.redirect(ctx, request, place, slot, short, unsound); err != nil {
-			return err
+			return "", err
 		}
 	}
 	filling, stop := context.WithCancelCause(ctx)
@@ -66,9 +66,9 @@ func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placemen
 			}
 		}
 	}()
-	err := k.finishMove(filling, sh, place)
+	held, err := k.finishMove(filling, sh, place)
 	if errors.Is(context.Cause(filling), version.ErrRaced) {
-		return version.ErrRaced
+		return "", version.ErrRaced
 	}
-	return err
+	return held, err
 }

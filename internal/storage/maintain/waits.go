@@ -2,13 +2,13 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -36,7 +36,8 @@ func (r *repairer) waitsHere(_ context.Context, node int) (w waits, _ error) {
 				w.Nodes = append(w.Nodes, site.Node)
 			}
 		}
-		w.NoNode, w.NoRoom = w.NoNode || errors.Is(state.failure, errNoNode), w.NoRoom || errors.Is(state.failure, errNoRoom)
+		stuck := state.Last.Stuck
+		w.NoNode, w.NoRoom = w.NoNode || stuck == placement.NoNode, w.NoRoom || stuck == placement.NoRoom || stuck == placement.MakingWay
 	}
 	return w, nil
 }

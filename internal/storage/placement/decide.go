@@ -3,145 +3,200 @@ package placement
 import (
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// This file has the two decisions about a group: how safe it is, and what is to be done next. Both hold for any
-// k+m homes of which k suffice. Two copies are 1+1.
+// This file decides every step of a repair. It does no I/O: package repair finds the facts and carries out the actions.
 
-// Margin returns how many more nodes a group on some homes may lose, whichever they are: those that have a home which
-// is not in doubt, less the k that a read needs. Below zero, its pieces may be out of reach.
-//
-// Invariant: every home that is not in doubt has its file of every committed piece.
-func (g Group) Margin(homes Slots, inDoubt func(replica.Site) bool) int {
-	return replica.Margin(g.Needs(), homes.Sites(), func(slot int) bool { return !inDoubt(homes.At(slot)) })
+// Shard is one site's files of a group.
+type Shard struct {
+	Housed
+	Site replica.Site
+	// Compared says that the homes were found to have those files, and that nothing since could have cost them any.
+	Compared bool
 }
 
-// Fitness is what a node knows of a site. The zero value is one in good order.
-type Fitness struct {
-	// Unfit says that it should hold nothing: its disk has Failed, its node is lost, or it is being drained or has flapped too long.
-	Unfit, Failed bool
-	// OnlyFlaps says that it is up, and is Unfit for no other reason than that it has flapped too long.
-	OnlyFlaps bool
-	// Away says that a call to its node is unlikely to be answered.
-	Away bool
-	Full bool
-	// Maintained says that its node may be stopped at any moment, and Stopped that it has been.
-	Maintained, Stopped bool
-	// Unsound says that it is up, but slow or flapping.
-	Unsound bool
-	Absence replica.Absence
+// Facts are what takes calls to other nodes, or a random draw, to find out. Each is unset until Decide has asked for it.
+type Facts struct {
+	// HomesWhole says that no home has fewer files than another.
+	HomesWhole *bool
+	// MarginShown says that any further homes on which the group's margin depends have all its files.
+	MarginShown *bool
+	// Replaced is the goal with other sites in the Unwanted slots, or the same goal if there are none.
+	Replaced *Slots
+	// Parted is the homes with one moved out of a crowded rack, or the same homes if none need be or can be.
+	Parted *Slots
+	// PushHeld is why the Push that was just tried could not end the move.
+	PushHeld Cause
 }
 
-// Out reports whether the site's files can't be read now.
-func (f Fitness) Out() bool { return f.Failed || f.Away }
+// Verb is the kind of an Action.
+type Verb string
 
-// View gives the fitness of any site.
-type View func(replica.Site) Fitness
-
-// Out reports whether a site's files can't be read now.
-func (v View) Out(site replica.Site) bool { return v(site).Out() }
-
-// Unfit reports whether a site should hold nothing.
-func (v View) Unfit(site replica.Site) bool { return v(site).Unfit }
-
-// Spent reports whether a site is unfit for more than flapping.
-func (v View) Spent(site replica.Site) bool {
-	f := v(site)
-	return f.Unfit && !f.OnlyFlaps
-}
-
-// Maintained reports whether a site's node may be stopped at any moment.
-func (v View) Maintained(site replica.Site) bool { return v(site).Maintained }
-
-// Bars reports whether a site is too unfit for one slot of a group's goal. One that only flaps is the last resort for a file that must move,
-// and it keeps its own file until that has: a verdict on health may steer a copy, but never prevent one.
-func (h Housed) Bars(view View, slot int, site replica.Site) bool {
-	homes := h.Place.Homes
-	switch f := view(site); {
-	case !f.OnlyFlaps:
-		return f.Unfit
-	case homes.Has(site):
-		return !homes.Any(view.Spent)
-	}
-	was := view(homes.At(slot))
-	return was.OnlyFlaps || !was.Unfit && !was.Full
-}
-
-// Unwanted returns the slots of a group's goal that need another site. Each is barred, or is not yet a home and can't
-// become one: it is full, or stopped, or too much of the goal is under maintenance.
-func (h Housed) Unwanted(view View) (slots []int) {
-	goal := h.Place.Goal()
-	for slot, site := range goal.All() {
-		f := view(site)
-		if f.Unfit && h.Bars(view, slot, site) || !h.Place.Homes.Has(site) && (f.Full || f.Stopped || f.Maintained && h.Group.Margin(goal, view.Maintained) < 0) {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
-}
-
-// ToFill returns the slots of a group's goal that must have every file before its move ends. With whole copies that is all.
-// With stripes it is those that change, so a move can end though another home is lost, and no node is left to take its place.
-func (h Housed) ToFill() (slots []int) {
-	for slot, site := range h.Place.Goal().All() {
-		if h.Group.K == 0 || site != h.Place.Homes.At(slot) {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
-}
-
-// MayMoveInPart reports whether a group's move should go on, although no sites can be found for its Unwanted slots.
-func (h Housed) MayMoveInPart(view View) bool {
-	return h.Place.Next != nil && !slices.ContainsFunc(h.Unwanted(view), func(slot int) bool { return slices.Contains(h.ToFill(), slot) })
-}
-
-// MayDoWithout reports whether a group of stripes can go on with a move, and hand over, while some homes are out. The rest could lose
-// another node, and are too many to have all missed a stripe that can be decoded.
-func (h Housed) MayDoWithout(out func(replica.Site) bool) bool {
-	margin := h.Group.Margin(h.Place.Homes, out)
-	//guard:without-margin margin >= replica.LeastMargin => true
-	//guard:without-witnesses h.Group.K+margin > h.Group.Code().M => true
-	return h.Group.K > 0 && margin >= replica.LeastMargin && h.Group.K+margin > h.Group.Code().M
-}
-
-// Step is what a segment is to do with its files of a group.
-type Step int
-
-// The steps.
+// The verbs. After one of the first four, the caller sets that field of the Facts and decides again.
 const (
-	Rest     Step = iota
-	Wait          // for a home that is away, or for its own disk
-	Rehouse       // choose other sites for the Unwanted slots
-	Give          // offer its files to the group's next homes, and end the move if it is the last to
-	Compare       // offer the other homes what they lack
-	HandOver      // delete each file that the homes have
+	AskHomesWhole  Verb = "ask whether the homes are whole"
+	AskMarginShown Verb = "ask whether the margin is shown"
+	AskReplaced    Verb = "ask for replacements"
+	AskParted      Verb = "ask for another rack"
+
+	// Rest and Wait do nothing.
+	Rest Verb = "rest"
+	Wait Verb = "wait"
+	// SetGoal begins, redirects or calls off a move.
+	SetGoal Verb = "set the goal"
+	// Push copies the shard to the group's new homes, and ends the move if no other home has yet to.
+	Push Verb = "push"
+	// Compare copies to the other homes whatever they lack. CompareInReach does so for those that are not out, and then waits.
+	Compare        Verb = "compare"
+	CompareInReach Verb = "compare in reach"
+	// Stay is for a group that should move but has nowhere to go. It looks for room, and compares the homes meanwhile.
+	Stay Verb = "stay"
+	// HandOver deletes each file that the homes show they have.
+	HandOver Verb = "hand over"
 )
 
-// Next returns the step for a site that has files of a group. compared says that nothing has put the homes in doubt since it last offered them those.
+// Action is a shard's next step.
+type Action struct {
+	Do Verb
+	// Why is the cause of a Wait, a CompareInReach or a Stay.
+	Why Cause
+	// Place is what a SetGoal is to commit.
+	Place Place
+	// DropsSurplus lets a Stay delete the files that have two sound copies elsewhere.
+	DropsSurplus bool
+}
+
+// Decide returns a shard's next step, or an error if that would break one of these invariants:
 //
-// Invariant: nothing is handed over by a home, during a move, or while any home is unfit, or is away and
-// can't be done without. No move is carried on to a site that is unwanted. A site rests only as a home, or a further one, of a group that is where it should be.
-func (h Housed) Next(here replica.Site, view View, compared bool) Step {
-	switch homes := h.Place.Homes; {
-	case len(h.Unwanted(view)) > 0:
-		return Rehouse
-	case h.Place.Next != nil:
-		return Give
-	case view(here).Failed:
-		return Wait
-	case homes.Any(view.Out):
-		if h.Group.K > 0 && homes.Has(here) && !compared { // the rest of a stripe's homes can mend each other meanwhile
-			return Compare
-		} else if !homes.And(h.Place.Further).Has(here) && h.MayDoWithout(view.Out) {
-			return HandOver
-		}
-		return Wait
-	case !homes.Has(here) && !h.Place.Further.Has(here):
-		return HandOver
-	case !compared:
-		return Compare
+//  1. Nothing is deleted from a home, or from a site that is to be one.
+//  2. The sites of a new goal are on different nodes, unless the group's were not.
+//  3. Every wait names its cause.
+func Decide(s Shard, view View, f Facts) (Action, error) {
+	a := s.decide(view, f)
+	broken := ""
+	switch p := s.Place; {
+	case (a.Do == HandOver || a.DropsSurplus) && !p.IsStray(s.Site):
+		broken = "deletes from a home"
+	case a.Do == SetGoal && a.Place.Goal().sharesNode() && !p.Homes.sharesNode() && !p.Goal().sharesNode():
+		broken = "puts two homes on one node"
+	case (a.Do == Wait || a.Do == CompareInReach || a.Do == Stay) && a.Why == "":
+		broken = "waits without a cause"
+	default:
+		return a, nil
 	}
-	return Rest
+	return Action{}, errs.Internal.Errorf("the next step for group %s on segment %d, %q, %s", s.Group, s.Site.Segment, a.Do, broken)
+}
+
+// IsIdle reports whether a shard has nothing to do until its group's place or some site's fitness changes. That takes no facts.
+func (s Shard) IsIdle(view View) bool {
+	do := s.decide(view, Facts{}).Do
+	return do == Rest || do == Wait
+}
+
+// MayYield reports whether a shard could be handed over for the sake of its room: it is on no home, and the homes are in good order.
+func (s Shard) MayYield(view View) bool {
+	s.Compared = true
+	do := s.decide(view, Facts{Parted: &s.Place.Homes}).Do
+	return !s.Place.Homes.Has(s.Site) && (do == Rest || do == HandOver)
+}
+
+// IsStray reports whether a site neither is one of a group's homes nor is to be.
+func (p Place) IsStray(site replica.Site) bool { return !p.Homes.Has(site) && !p.Goal().Has(site) }
+
+func (s Shard) decide(view View, f Facts) Action {
+	if f.PushHeld != "" {
+		return s.whilePushIsHeld(view, f.PushHeld)
+	}
+	// A move of stripes goes on if a home has come back without its files: one node would take far longer to decode them all than the cluster does.
+	if s.Place.Needless(view) {
+		if s.Group.K > 0 && f.HomesWhole == nil {
+			return Action{Do: AskHomesWhole}
+		} else if s.Group.K == 0 || *f.HomesWhole {
+			return s.sendTo(s.Place.Homes)
+		}
+	}
+	switch {
+	case len(s.Unwanted(view)) > 0:
+		return s.rehouse(view, f)
+	case s.Place.Next != nil:
+		return Action{Do: Push}
+	case view(s.Site).Failed:
+		return Action{Do: Wait, Why: DiskFailed}
+	case s.Place.Homes.Any(view.Out):
+		return s.whileHomeIsOut(view)
+	}
+	return s.atRest(f)
+}
+
+// rehouse decides for a group whose goal has Unwanted slots.
+func (s Shard) rehouse(view View, f Facts) Action {
+	switch mayAwait := s.MayAwaitRack(view); {
+	case mayAwait && f.MarginShown == nil:
+		return Action{Do: AskMarginShown}
+	case mayAwait && *f.MarginShown:
+		return Action{Do: CompareInReach, Why: RackOut}
+	case f.Replaced == nil:
+		return Action{Do: AskReplaced}
+	case *f.Replaced != s.Place.Goal():
+		return Action{Do: SetGoal, Place: s.Rehoused(*f.Replaced, view)}
+	case s.MayMoveInPart(view):
+		return Action{Do: Push}
+	}
+	return s.stay(NoNode)
+}
+
+// whilePushIsHeld decides for a move that can't end yet. A home may be away for hours, and a move fills only the slots that change, so the rest are compared meanwhile.
+func (s Shard) whilePushIsHeld(view View, why Cause) Action {
+	switch {
+	case why == NoRoom:
+		return s.stay(why)
+	case s.Place.Homes.Any(func(home replica.Site) bool { return view.Out(home) && !view.Unfit(home) }):
+		return Action{Do: CompareInReach, Why: why}
+	}
+	return Action{Do: Wait, Why: why}
+}
+
+// whileHomeIsOut decides for a group that is not to move, though a home can't be read. Only the homes of stripes can mend each other meanwhile.
+func (s Shard) whileHomeIsOut(view View) Action {
+	switch {
+	case s.Group.K > 0 && s.Place.Homes.Has(s.Site) && !s.Compared:
+		return Action{Do: CompareInReach, Why: HomeOut}
+	case !s.belongs() && s.MayDoWithout(view.Out):
+		return Action{Do: HandOver}
+	}
+	return Action{Do: Wait, Why: HomeOut}
+}
+
+// atRest decides for a group whose homes are all fit and within reach.
+func (s Shard) atRest(f Facts) Action {
+	switch {
+	case s.belongs() && s.Compared:
+		return Action{Do: Rest}
+	case f.Parted == nil:
+		return Action{Do: AskParted}
+	case *f.Parted != s.Place.Homes:
+		return s.sendTo(*f.Parted)
+	case s.belongs():
+		return Action{Do: Compare}
+	}
+	return Action{Do: HandOver}
+}
+
+// belongs reports whether the shard is on a home, or on a further one.
+func (s Shard) belongs() bool { return s.Place.Homes.Has(s.Site) || s.Place.Further.Has(s.Site) }
+
+func (s Shard) sendTo(goal Slots) Action {
+	s.Place.Next = &goal
+	return Action{Do: SetGoal, Place: s.Place}
+}
+
+func (s Shard) stay(why Cause) Action {
+	return Action{Do: Stay, Why: why, DropsSurplus: s.Place.IsStray(s.Site)}
+}
+
+// sharesNode reports whether two of the sites are on one node.
+func (s Slots) sharesNode() bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(s.Nodes())))) < s.Len()
 }

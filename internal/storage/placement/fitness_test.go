@@ -75,18 +75,18 @@ func TestEveryStepKeepsItsInvariant(t *testing.T) {
 			whole := settled && hasFullMargin(h, view) && !view(here).Failed
 			step, belongs := h.Next(here, view, compared), homes.And(h.Place.Further).Has(here)
 			if seen[step] = true; !map[Step]bool{
-				Rest:     whole && belongs && compared,
-				Compare:  !compared && (whole && belongs || h.Group.K > 0 && settled && homes.Has(here) && !view(here).Failed),
-				HandOver: !belongs && (whole || h.Group.K > 0 && settled && !view(here).Failed && h.Group.Margin(homes, view.Out) > max(0, h.Group.Code().M-h.Group.K)),
-				Wait:     settled && !whole,
-				Give:     h.Place.Next != nil && !goal.Any(view.Spent) && (needy || !goal.Any(view.Unfit)) && !goal.Any(unfillable),
-				Rehouse:  !settled,
+				StepRest:     whole && belongs && compared,
+				StepCompare:  !compared && (whole && belongs || h.Group.K > 0 && settled && homes.Has(here) && !view(here).Failed),
+				StepHandOver: !belongs && (whole || h.Group.K > 0 && settled && !view(here).Failed && h.Group.Margin(homes, view.Out) > max(0, h.Group.Code().M-h.Group.K)),
+				StepWait:     settled && !whole,
+				StepGive:     h.Place.Next != nil && !goal.Any(view.Spent) && (needy || !goal.Any(view.Unfit)) && !goal.Any(unfillable),
+				StepRehouse:  !settled,
 			}[step] {
 				t.Fatalf("%v is to take step %d", here, step)
 			}
 		}
 	})
-	if len(seen) != int(HandOver)+1 {
+	if len(seen) != int(StepHandOver)+1 {
 		t.Errorf("only steps %v were drawn", seen)
 	}
 }
@@ -119,7 +119,7 @@ func TestTheStepsBringAnyGroupToFitHomes(t *testing.T) {
 			moves++ // it may be emptied only after the homes that must be
 		}
 		for range moves {
-			if h.Next(here, view, true) == Rehouse {
+			if h.Next(here, view, true) == StepRehouse {
 				goal := h.Place.Goal()
 				for _, slot := range h.Unwanted(view) {
 					if site := goal.At(slot); h.Place.Homes.Has(site) && !view.Unfit(site) {
@@ -129,11 +129,11 @@ func TestTheStepsBringAnyGroupToFitHomes(t *testing.T) {
 				}
 				h.Place.Next = &goal
 			}
-			if h.Next(here, view, true) == Give {
+			if h.Next(here, view, true) == StepGive {
 				h.Place = h.Place.MovedTo(*h.Place.Next)
 			}
 		}
-		if h.Place.Next != nil || h.Place.Homes.Any(view.Unfit) || slices.Contains([]Step{Rehouse, Give}, h.Next(here, view, true)) {
+		if h.Place.Next != nil || h.Place.Homes.Any(view.Unfit) || slices.Contains([]Step{StepRehouse, StepGive}, h.Next(here, view, true)) {
 			t.Fatalf("after %d moves the group is at %+v", moves, h.Place)
 		}
 	})
