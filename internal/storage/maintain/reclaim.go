@@ -42,8 +42,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	var yielding []share
 	for sh, now := range r.sharesOfNeed(groups, segment.FurtherIfRoom) {
 		// A share that is to be handed over counts too, since a group soon leaves a further home that lacks room.
-		here, h := r.site(sh.segment), placement.Housed{Group: sh.group, Place: now.place}
-		if step := h.Next(here, view, true); h.Place.Homes.Has(here) || step != placement.StepRest && step != placement.StepHandOver {
+		if !(placement.Shard{Housed: placement.Housed{Group: sh.group, Place: now.place}, Site: r.site(sh.segment)}).MayYield(view) {
 			continue
 		}
 		if yielding = append(yielding, sh); r.failures[sh] < reclaimTries {

@@ -4,10 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"reflect"
-	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -31,10 +27,11 @@ func untilSettled(ctx context.Context, try func() placement.Outcome) (last place
 	return last
 }
 
-// repair takes a share's next step. It fails with ErrRaced when it has changed the group's place, as another step follows.
+// repair takes a share's next step: it finds the facts that placement.Decide asks for, and carries out the action.
+// It fails with ErrRaced when it has changed the group's place, as another step follows.
 func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) placement.Outcome {
 	s := k.versions
-	place, err := s.PlaceOf(ctx, sh.group) // ErrSplit leaves the share in doubt, until its parts take over at the next tick
+	place, err := s.PlaceOf(ctx, sh.group) // after ErrSplit, the group's parts take over at the next tick
 	if err != nil {
 		return failed(err)
 	}
@@ -42,105 +39,49 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) pl
 	if err != nil {
 		return failed(err)
 	}
-	h, live, seen := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster()), map[replica.Site]placement.Fitness{}
-	view := placement.View(func(site replica.Site) placement.Fitness {
-		if _, ok := seen[site]; !ok {
-			seen[site] = live(site)
-		}
-		return seen[site]
-	})
-	// Tests fail wherever placement.Decide, given the same facts, would choose otherwise.
-	var facts placement.Facts
-	shard := placement.Shard{Housed: h, Site: k.site(sh.segment)}
-	chose := func(want placement.Action) {
-		got, err := placement.Decide(shard, view, facts)
-		if want.Why == "" {
-			want.Why = got.Why
-		}
-		if testing.Testing() && (err != nil || !reflect.DeepEqual(got, want)) {
-			panic(fmt.Sprintf("Decide chose %+v (%v), and not %+v, for %+v", got, err, want, shard))
-		}
-		if name := os.Getenv("CHOICES"); name != "" {
-			f, _ := os.OpenFile(name, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
-			fmt.Fprintln(f, got.Do, "/", got.Why, "/", got.DropsSurplus)
-			f.Close()
-		}
-	}
-	for _, shard.Compared = range []bool{true, false} {
-		step := h.Next(shard.Site, view, shard.Compared)
-		yields := !place.Homes.Has(shard.Site) && (step == placement.StepRest || step == placement.StepHandOver)
-		if testing.Testing() && (shard.IsIdle(view) != (step == placement.StepRest || step == placement.StepWait) || shard.Compared && shard.MayYield(view) != yields) {
-			panic(fmt.Sprintf("step %d does not fit %+v", step, shard))
-		}
-	}
-	setPlace := func(next placement.Place) placement.Outcome {
-		chose(placement.Action{Do: placement.SetGoal, Place: next})
-		return failed(cmp.Or(s.SetPlace(ctx, sh.group, next), version.ErrRaced))
-	}
-	moveTo := func(goal placement.Slots) placement.Outcome {
-		place.Next = &goal
-		return setPlace(place)
-	}
-	compareInReach := func(why placement.Cause) placement.Outcome {
-		chose(placement.Action{Do: placement.CompareInReach, Why: why})
-		return cmp.Or(k.compareInReach(ctx, sh, place, digest), placement.Outcome{Wait: why})
-	}
-	stay := func(why placement.Cause) placement.Outcome {
-		a := placement.Action{Do: placement.Stay, Why: why, DropsSurplus: place.IsStray(shard.Site)}
-		chose(a)
-		return k.stay(ctx, sh, place, digest, a)
-	}
-	if facts.HomesWhole = new(k.isNeedless(ctx, sh, place, view)); *facts.HomesWhole {
-		return moveTo(place.Homes)
-	}
-	step := h.Next(k.site(sh.segment), view, false)
-	switch step {
-	case placement.StepRest, placement.StepWait:
-		chose(placement.Action{Do: placement.Wait})
-		return placement.Outcome{Wait: placement.HomeOut}
-	case placement.StepRehouse:
-		if facts.MarginShown = new(k.awaitsRack(ctx, h, view)); *facts.MarginShown {
-			return compareInReach(placement.RackOut)
-		}
-		if goal, ok := s.ReplaceSites(h, h.Unwanted(view), replica.Target{Within: within}); ok && goal != place.Goal() {
+	h, view := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster())
+	for facts := (placement.Facts{}); ; {
+		a, err := placement.Decide(placement.Shard{Housed: h, Site: k.site(sh.segment)}, view, facts)
+		switch a.Do {
+		case placement.AskHomesWhole:
+			_, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
+			facts.HomesWhole = new(!short)
+		case placement.AskMarginShown:
+			facts.MarginShown = new(k.showsMargin(ctx, h, view))
+		case placement.AskReplaced:
+			goal, ok := s.ReplaceSites(h, h.Unwanted(view), replica.Target{Within: within})
+			if !ok {
+				goal = place.Goal()
+			}
 			facts.Replaced = &goal
-			return setPlace(h.Rehoused(goal, view))
-		}
-		if facts.Replaced = new(place.Goal()); !h.MayMoveInPart(view) {
-			return stay(placement.NoNode)
-		}
-		fallthrough
-	case placement.StepGive:
-		chose(placement.Action{Do: placement.Push})
-		if facts.PushHeld, err = k.finishMoveQuickly(ctx, sh, place); facts.PushHeld == "" {
-			return failed(cmp.Or(err, version.ErrRaced))
-		} else if facts.PushHeld == placement.NoRoom {
-			return stay(placement.NoRoom)
-		} else if place.Homes.Any(func(home replica.Site) bool { return view.Out(home) && !view.Unfit(home) }) {
-			return compareInReach(facts.PushHeld)
-		}
-		chose(placement.Action{Do: placement.Wait})
-		return placement.Outcome{Wait: facts.PushHeld}
-	case placement.StepCompare, placement.StepHandOver:
-		if out := place.Homes.Any(view.Out); out && step == placement.StepCompare {
-			return compareInReach(placement.HomeOut)
-		} else if goal, ok := s.PartRacks(h, within); ok && !out {
-			facts.Parted = &goal
-			return moveTo(goal)
-		} else if facts.Parted = &goal; step == placement.StepCompare {
-			chose(placement.Action{Do: placement.Compare})
+		case placement.AskParted:
+			homes, _ := s.PartRacks(h, within)
+			facts.Parted = &homes
+		case placement.Push:
+			if facts.PushHeld, err = k.finishMoveQuickly(ctx, sh, place); facts.PushHeld == "" {
+				return failed(cmp.Or(err, version.ErrRaced))
+			}
+		case placement.SetGoal:
+			return failed(cmp.Or(s.SetPlace(ctx, sh.group, a.Place), version.ErrRaced))
+		case placement.Stay:
+			return k.stay(ctx, sh, place, digest, a)
+		case placement.CompareInReach:
+			return cmp.Or(k.compareInReach(ctx, sh, place, digest), placement.Outcome{Wait: a.Why})
+		case placement.Compare:
 			if out := k.compare(ctx, sh, place, digest); !out.Done() {
 				return out
 			}
 			return k.shed(ctx, sh, place)
+		case placement.HandOver:
+			out := k.handOver(ctx, sh)
+			if errors.Is(out.Err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
+				return cmp.Or(k.dropSurplus(ctx, sh), out)
+			}
+			return out
+		default:
+			return placement.Outcome{Wait: a.Why, Err: err}
 		}
 	}
-	chose(placement.Action{Do: placement.HandOver})
-	out := k.handOver(ctx, sh)
-	if errors.Is(out.Err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
-		return cmp.Or(k.dropSurplus(ctx, sh), out)
-	}
-	return out
 }
 
 // stay is the step of a share that should move, but has nowhere to go. It is never done. That may last until disks are added,

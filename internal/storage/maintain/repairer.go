@@ -235,8 +235,7 @@ func (r *repairer) nextDue(own *line) (sh share, ok bool) {
 
 func (r *repairer) needsWork(view placement.View, sh share, state *shareState) bool {
 	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.place.Homes.Any(view.Out)
-	step := placement.Housed{Group: sh.group, Place: state.place}.Next(r.site(sh.segment), view, compared)
-	return step != placement.StepRest && step != placement.StepWait
+	return !placement.Shard{Housed: placement.Housed{Group: sh.group, Place: state.place}, Site: r.site(sh.segment), Compared: compared}.IsIdle(view)
 }
 
 // mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the

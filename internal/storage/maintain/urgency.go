@@ -10,11 +10,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// awaitsRack reports whether a group's rebuild is to be put off.
-func (k *Keeper) awaitsRack(ctx context.Context, h placement.Housed, view placement.View) bool {
-	return h.MayAwaitRack(view) && k.showsMargin(ctx, h, view)
-}
-
 // isSparing reports whether a group's rebuild must leave the room that jobs and ingests need.
 // That of a last copy does only while its rack is expected back: a whole rack may not fit, and full disks would refuse new recordings.
 func (k *Keeper) isSparing(ctx context.Context, h placement.Housed) bool {
@@ -26,16 +21,6 @@ func (k *Keeper) isSparing(ctx context.Context, h placement.Housed) bool {
 func (k *Keeper) showsMargin(ctx context.Context, h placement.Housed, view placement.View) bool {
 	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Out)
 	return h.Group.Margin(h.Place.Homes, view.Out) >= replica.LeastMargin || len(left) > 0 && k.furtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
-}
-
-// isNeedless reports whether a share's move is to be called off. That of stripes goes on if a home has come back without
-// its files, since one node would take far longer to decode them all than the whole cluster does.
-func (k *Keeper) isNeedless(ctx context.Context, sh share, place placement.Place, view placement.View) bool {
-	if !place.Needless(view) || sh.group.K == 0 {
-		return place.Needless(view)
-	}
-	_, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	return !short
 }
 
 // finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.

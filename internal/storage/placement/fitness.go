@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// This file has the two decisions about a group: how safe it is, and what is to be done next. Both hold for any
+// This file has what the fitness of its sites means for a group: how safe it is, and which sites it must leave. It holds for any
 // k+m homes of which k suffice. Two copies are 1+1.
 
 // Margin returns how many more nodes a group on some homes may lose, whichever they are: those that have a home which
@@ -104,44 +104,4 @@ func (h Housed) MayDoWithout(out func(replica.Site) bool) bool {
 	//guard:without-margin margin >= replica.LeastMargin => true
 	//guard:without-witnesses h.Group.K+margin > h.Group.Code().M => true
 	return h.Group.K > 0 && margin >= replica.LeastMargin && h.Group.K+margin > h.Group.Code().M
-}
-
-// Step is what a segment is to do with its files of a group.
-type Step int
-
-// The steps.
-const (
-	StepRest     Step = iota
-	StepWait          // for a home that is away, or for its own disk
-	StepRehouse       // choose other sites for the Unwanted slots
-	StepGive          // offer its files to the group's next homes, and end the move if it is the last to
-	StepCompare       // offer the other homes what they lack
-	StepHandOver      // delete each file that the homes have
-)
-
-// Next returns the step for a site that has files of a group. compared says that nothing has put the homes in doubt since it last offered them those.
-//
-// Invariant: nothing is handed over by a home, during a move, or while any home is unfit, or is away and
-// can't be done without. No move is carried on to a site that is unwanted. A site rests only as a home, or a further one, of a group that is where it should be.
-func (h Housed) Next(here replica.Site, view View, compared bool) Step {
-	switch homes := h.Place.Homes; {
-	case len(h.Unwanted(view)) > 0:
-		return StepRehouse
-	case h.Place.Next != nil:
-		return StepGive
-	case view(here).Failed:
-		return StepWait
-	case homes.Any(view.Out):
-		if h.Group.K > 0 && homes.Has(here) && !compared { // the rest of a stripe's homes can mend each other meanwhile
-			return StepCompare
-		} else if !homes.And(h.Place.Further).Has(here) && h.MayDoWithout(view.Out) {
-			return StepHandOver
-		}
-		return StepWait
-	case !homes.Has(here) && !h.Place.Further.Has(here):
-		return StepHandOver
-	case !compared:
-		return StepCompare
-	}
-	return StepRest
 }

@@ -3,7 +3,6 @@ package placement
 import (
 	"encoding/json"
 	"math/bits"
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -63,34 +62,6 @@ func TestTheMarginIsOneLessThanTheFewestLossesThatLeaveTooFewHomes(t *testing.T)
 	})
 }
 
-func TestEveryStepKeepsItsInvariant(t *testing.T) {
-	seen := map[Step]bool{}
-	rapid.Check(t, func(t *rapid.T) {
-		h, view, compared := drawHoused(t), drawView(t), rapid.Bool().Draw(t, "compared")
-		homes, goal := h.Place.Homes, h.Place.Goal()
-		settled := h.Place.Next == nil && !homes.Any(view.Unfit)
-		needy := homes.Any(func(home replica.Site) bool { return view.Spent(home) || view(home).Full })
-		unfillable := func(site replica.Site) bool { return !homes.Has(site) && (view(site).Full || view(site).Stopped) }
-		for _, here := range append(homes.Sites(), anySite.Draw(t, "here")) {
-			whole := settled && hasFullMargin(h, view) && !view(here).Failed
-			step, belongs := h.Next(here, view, compared), homes.And(h.Place.Further).Has(here)
-			if seen[step] = true; !map[Step]bool{
-				StepRest:     whole && belongs && compared,
-				StepCompare:  !compared && (whole && belongs || h.Group.K > 0 && settled && homes.Has(here) && !view(here).Failed),
-				StepHandOver: !belongs && (whole || h.Group.K > 0 && settled && !view(here).Failed && h.Group.Margin(homes, view.Out) > max(0, h.Group.Code().M-h.Group.K)),
-				StepWait:     settled && !whole,
-				StepGive:     h.Place.Next != nil && !goal.Any(view.Spent) && (needy || !goal.Any(view.Unfit)) && !goal.Any(unfillable),
-				StepRehouse:  !settled,
-			}[step] {
-				t.Fatalf("%v is to take step %d", here, step)
-			}
-		}
-	})
-	if len(seen) != int(StepHandOver)+1 {
-		t.Errorf("only steps %v were drawn", seen)
-	}
-}
-
 //proves:without-margin without-witnesses
 func TestStripesDoWithoutHomesOnlyIfTheRestHaveAMarginAndOutnumberTheParity(t *testing.T) {
 	for code, mostOut := range map[Code]int{{9, 3}: 2, {4, 2}: 1, {3, 3}: 2, {2, 2}: 1, {2, 3}: 1} {
@@ -105,38 +76,6 @@ func TestStripesDoWithoutHomesOnlyIfTheRestHaveAMarginAndOutnumberTheParity(t *t
 			}
 		}
 	}
-}
-
-func hasFullMargin(h Housed, view View) bool {
-	return h.Group.Margin(h.Place.Homes, view.Out) == h.Place.Homes.Len()-h.Group.Needs()
-}
-
-func TestTheStepsBringAnyGroupToFitHomes(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		h, view, here := drawHoused(t), drawView(t), anySite.Draw(t, "here")
-		moves := 1
-		if h.Place.Goal().Any(func(site replica.Site) bool { return view(site).OnlyFlaps }) {
-			moves++ // it may be emptied only after the homes that must be
-		}
-		for range moves {
-			if h.Next(here, view, true) == StepRehouse {
-				goal := h.Place.Goal()
-				for _, slot := range h.Unwanted(view) {
-					if site := goal.At(slot); h.Place.Homes.Has(site) && !view.Unfit(site) {
-						t.Fatalf("the fit home %v is to be replaced", site)
-					}
-					goal = goal.With(slot, replica.Site{Segment: 100 + slot, Node: 100 + slot})
-				}
-				h.Place.Next = &goal
-			}
-			if h.Next(here, view, true) == StepGive {
-				h.Place = h.Place.MovedTo(*h.Place.Next)
-			}
-		}
-		if h.Place.Next != nil || h.Place.Homes.Any(view.Unfit) || slices.Contains([]Step{StepRehouse, StepGive}, h.Next(here, view, true)) {
-			t.Fatalf("after %d moves the group is at %+v", moves, h.Place)
-		}
-	})
 }
 
 func TestGroupsAndPlacesAreReadAsTheyWereWritten(t *testing.T) {
