@@ -13,18 +13,7 @@ def series_beside_a_carrier(db, name, amplitude):
     )
 
 
-@pytest.mark.parametrize(
-    "amplitude",
-    [
-        100,
-        pytest.param(
-            100_000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="A very bright carrier takes series past their tolerance"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("amplitude", [100, 100_000])
 def test_series_are_within_their_tolerance_beside_a_carrier_that_is_left_out(cluster, db, name, amplitude):
     series_beside_a_carrier(db, name, amplitude)
     cluster.run("verify", f"{name}.series")  # which asserts that it passes

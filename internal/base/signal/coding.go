@@ -42,6 +42,9 @@ func (c Coding) BoxBytes(b Box) int64 { return int64(b.Streams) * c.Bytes(b.Len(
 // IsPlain reports whether samples are face-value int8, or float32.
 func (c Coding) IsPlain() bool { return c.Bits == 32 || c.Bits == 8 && c.Levels == nil }
 
+// Wide reports whether values have over 8 bits, and so can be thousands of times the noise.
+func (c Coding) Wide() bool { return c.Bits > 8 }
+
 // Plain returns the coding in which samples stored as c are read.
 func (c Coding) Plain() Coding {
 	if c.IsPlain() {

@@ -34,6 +34,12 @@ func (c *Channel) live(g Grid, cell int) (Moments, bool) {
 	return m, enough && m.Mean > g.LeastMean && m.deviation() > max(leastDeviation*m.Mean, leastPower)
 }
 
+// Mean returns that of a cell, and whether the cell is live. A carrier can be so steady that it is not.
+func (c *Channel) Mean(g Grid, cell int) (mean float64, live bool) {
+	m, live := c.live(g, cell)
+	return m.Mean, live
+}
+
 // thin reports whether a cell with some moments has lost so much that its mean is too rough to give a baseline its slope.
 func (c Cell) thin(m Moments) bool { return m.Weight < leastCellWeight*float64(c.To-c.From) }
 

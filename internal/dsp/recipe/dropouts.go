@@ -31,7 +31,7 @@ func (r *Recipe) FindsDropouts() bool {
 	return r.FeedsSearch() && r.Args.Definition >= strictDefinition && stored.Coding.Bits != 2
 }
 
-// SilencesDropouts reports whether they are zeros before any filter, through which a wild float would ring.
+// SilencesDropouts reports whether they are zeros before any filter, through which a wild sample would ring.
 func (r *Recipe) SilencesDropouts() bool {
 	stored, _ := r.Stored(r.Input.Range(0, 1))
 	return r.FindsDropouts() && stored.Coding.Bits == 32

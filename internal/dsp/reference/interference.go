@@ -55,6 +55,9 @@ func (j *job) findInterference(ctx context.Context) error {
 			pols[pol].plain = union(slices.Concat(pols[pol].plain, lostIn(j.dropoutsIn[i], channel*len(pols)+pol).plain))
 		}
 		found, err := j.examine(ctx, channel, int64(cell), pols)
+		if err == nil && r.GuardsNarrowedBand() {
+			err = j.guardFromOutside(ctx, &found, int64(cell), pols)
+		}
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		l := &j.leftOut[channel]
@@ -164,6 +167,36 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost)
 		e.blanks = append(e.blanks, guards...)
 	}
 	return e, nil
+}
+
+// guardFromOutside adds the blanks beside the breaks in a cell of a narrowed band.
+func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gaps []lost) error {
+	r := j.recipe
+	from, to := r.Cell(cell)
+	pols, release, err := j.readCell(ctx, 0, stretch{from, to}, gaps, nil)
+	defer release()
+	var blocks int64
+	for pol, p := range pols {
+		var powers []float64
+		for at, block := from, r.Zap.Block; at+block <= to; at += block {
+			if len(touching(gaps[pol].plain, at, at+block)) == 0 {
+				var sum float64
+				for _, v := range p.x[at-from:][:block] {
+					sum += power(v)
+				}
+				powers = append(powers, sum/float64(block))
+			}
+		}
+		if slices.Sort(powers); len(powers) > 0 {
+			blocks = max(blocks, recipe.OutsideGuardBlocks(p.level/powers[len(powers)/2]))
+		}
+	}
+	var times []stretch
+	for _, t := range r.Zap.Times {
+		times = append(times, stretch{t.From, t.To})
+	}
+	e.blanks = append(e.blanks, j.guards(stretch{from, to}, blocks, gaps, times)...)
+	return err
 }
 
 // guards returns the blocks of a cell that are within so many of a gap, an end or some other times.

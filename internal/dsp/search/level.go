@@ -34,6 +34,9 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 	if err != nil {
 		return err
 	}
+	if err := p.checkCarriers(g, channels, own.cells); err != nil {
+		return err
+	}
 	pulse.Blank(p.PulseSearch, channels, own.blanks)
 	from, to := p.stretch(stretch)
 	groups, size := pulse.Groups(p.PulseSearch), pulse.GroupSize(p.PulseSearch)

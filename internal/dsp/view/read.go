@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
 )
 
 // Reader fills dst with a box of a signal, in its plain coding.
@@ -66,7 +67,8 @@ type reader struct {
 
 	raw          []byte
 	wide, narrow []fft.Vec
-	last         []block // of each stream, since small reads often share one
+	last         []block  // of each stream, since small reads often share one
+	precise      *precise // made when it is first needed
 }
 
 type block struct {
@@ -77,7 +79,7 @@ type block struct {
 // scratchBytes returns the memory that a reader of a narrowed view takes.
 func scratchBytes(v *recipe.View) int64 {
 	n := v.Narrowing
-	return v.Stored.Coding.Plain().Bytes(n.In) + int64(fft.RowSize(int(n.In))+fft.RowSize(int(n.Out)))*fft.VecBytes + 8*n.Out*int64(v.Meta.Streams())
+	return v.Stored.Coding.Plain().Bytes(n.In) + int64(fft.RowSize(int(n.In))+fft.RowSize(int(n.Out)))*fft.VecBytes + 8*n.Out*int64(v.Meta.Streams()) + preciseBytes(v)
 }
 
 func (r *reader) allocate() {
@@ -129,7 +131,12 @@ func (r *reader) narrowBlock(ctx context.Context, stream int, index int64, dst [
 	if err := r.stored(ctx, box, r.raw[head:end]); err != nil {
 		return err
 	}
-	if err := t.forward.Forward(r.wide, r.raw, coding, nil); err != nil {
+	var energy float64
+	var measure func(fft.Piece)
+	if v.Stored.Coding.Wide() {
+		measure = func(p fft.Piece) { energy += fft.Energy(p.Data) }
+	}
+	if err := t.forward.Forward(r.wide, r.raw, coding, measure); err != nil {
 		return err
 	}
 	// The mixer's phase runs from the stored signal's first sample, not the block's.
@@ -140,7 +147,18 @@ func (r *reader) narrowBlock(ctx context.Context, stream int, index int64, dst [
 		value := complex(b.gain*float64(src.Re[b.fromLane]), b.gain*float64(src.Im[b.fromLane])) * mixer
 		dst.Re[b.toLane], dst.Im[b.toLane] = float32(real(value)), float32(imag(value))
 	}
-	return t.inverse.Inverse(dst, r.narrow, nil)
+	if err := t.inverse.Inverse(dst, r.narrow, nil); err != nil || energy == 0 {
+		return err
+	}
+	halo := coding.Bytes(n.Halo * n.In / n.Out)
+	noise := zap.Quietest(signal.As[float32](dst[n.Halo:n.Out-n.Halo]), signal.As[float32](r.raw[halo:int64(len(r.raw))-halo]))
+	if level := energy * n.Gain * n.Gain * float64(n.Out) / float64(2*n.In); level > zap.PrecisePower*noise {
+		if r.precise == nil {
+			r.precise = newPrecise(n)
+		}
+		r.precise.narrow(dst, r.raw, coding, t.bins, mixer)
+	}
+	return nil
 }
 
 // level returns the mean power of the stored samples that lie behind a box of one stream of a

@@ -16,6 +16,7 @@ type cell struct {
 	load    func() error // sets the samples, which only --sk always needs
 	pols    []polarisation
 	sweep   recipe.Chirp // of its swept gaps
+	dropped bool         // it has dropouts
 
 	// These are what judge finds. The blanks may reach beyond the cell. They leave
 	// out the listed times, which every channel has and so are not kept as marks.
@@ -41,6 +42,7 @@ type polarisation struct {
 
 // takeGaps sorts out the cell's own among some gaps, and adds its dropouts. Those that are not swept matter only if they are near.
 func (c *cell) takeGaps(gaps []signal.Gap, dropouts []span, near signal.Box) {
+	c.dropped = len(dropouts) > 0
 	for pol := range c.pols {
 		p := &c.pols[pol]
 		for _, g := range signal.ClipGaps(nil, gaps, signal.Box{Stream: c.channel*len(c.pols) + pol, Streams: 1, From: -signal.Far, To: signal.Far}) {
@@ -179,7 +181,7 @@ func (w *surveyor) judge(c *cell) (err error) {
 		before = lost
 	}
 	w.tally.addFleeting(r, c, found)
-	return nil
+	return w.guardFromOutside(c)
 }
 
 // stopBands returns some bands with their aliases and, for real samples, their mirror images.

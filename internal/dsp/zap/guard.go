@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -18,6 +19,7 @@ const briefGap, briefUnfiltered = 64, 24
 type ringing struct {
 	grade    int     // from 0 for not at all, to recipe.LoudestCarrier
 	harmless float64 // the length up to which a gap needs no guard
+	power    float64 // in stop bands, over the noise's
 }
 
 // louder has the loudnesses above which what rings beyond one, two and three blocks is more than that noise. A loudness is the
@@ -43,10 +45,10 @@ func (t *tester) measureRinging(r *recipe.Recipe, c *cell) ringing {
 	if r.DropsFrames() {
 		brief = briefUnfiltered
 	}
-	if strongest /= r.BearableCarrier(); strongest <= 1 {
-		return ringing{grade, math.Inf(1)}
+	if strongest <= r.BearableCarrier() {
+		return ringing{grade, math.Inf(1), strongest}
 	}
-	return ringing{grade, brief / strongest}
+	return ringing{grade, brief / (strongest / r.BearableCarrier()), strongest}
 }
 
 // carriersIn returns the power and the loudness of what a mean spectrum has in some stop bands. Each rings into
@@ -92,17 +94,23 @@ func (c *cell) gapsNear(near span, over float64) (ends, shared []span) {
 }
 
 // guardsOf returns the times of a cell that are near a break in carriers which ring so far.
-func (c *cell) guardsOf(r *recipe.Recipe, rings ringing) (guards []span) {
-	blocks, block := r.GuardBlocks(rings.grade), r.Zap.Block
+func (c *cell) guardsOf(r *recipe.Recipe, rings ringing) []span {
+	var blanks []span
+	if r.DropsFrames() && r.ZeroesBlanks() { // no filter has taken the carrier out of them
+		blanks = c.within(c.blanks)
+	}
+	return c.besideBreaks(r, r.GuardBlocks(rings.grade), rings.harmless, blanks)
+}
+
+// besideBreaks returns the times of a cell that are within so many blocks of an end, a listed time, a gap of over some length, or some others.
+func (c *cell) besideBreaks(r *recipe.Recipe, blocks int64, harmless float64, others []span) (guards []span) {
+	block := r.Zap.Block
 	if blocks == 0 {
 		return nil
 	}
 	near := span{From: c.From - blocks*block, To: c.To + (blocks+1)*block}
-	ends, shared := c.gapsNear(near, rings.harmless) // within a gap of one polarisation, the other is good but at the ends
-	breaks := slices.Concat(ends, shared, recipe.Meeting(r.Zap.Times, near.From, near.To), []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}})
-	if r.DropsFrames() && r.ZeroesBlanks() { // no filter has taken the carrier out of them
-		breaks = append(breaks, c.within(c.blanks)...)
-	}
+	ends, shared := c.gapsNear(near, harmless) // within a gap of one polarisation, the other is good but at the ends
+	breaks := slices.Concat(ends, shared, others, recipe.Meeting(r.Zap.Times, near.From, near.To), []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}})
 	for _, g := range breaks {
 		guards = append(guards, span{From: (max(g.From, 0)/block - blocks) * block, To: (fft.CeilDiv(g.To, block) + blocks) * block})
 	}
@@ -113,14 +121,20 @@ func (c *cell) guardsOf(r *recipe.Recipe, rings ringing) (guards []span) {
 func (w *surveyor) guard(c *cell, why cause, times []span) error {
 	r := w.recipe
 	guards := c.guardsOf(r, ringing{grade: recipe.LoudestCarrier})
-	if len(guards) > 0 && r.GradesCarriers() {
+	refuses := r.DropsFrames() && r.RefusesDrowningCarriers()
+	if len(guards) > 0 && r.GradesCarriers() || refuses {
 		if !r.Args.SK {
 			if err := c.load(); err != nil {
 				return err
 			}
 			w.sumBlocks(c, times, w.wholeBlocks(c))
 		}
-		guards = c.guardsOf(r, w.measureRinging(r, c))
+		rings := w.measureRinging(r, c)
+		// The spectrum's floor adds a share of the carrier to its noise.
+		if refuses && rings.power > 1/(1/recipe.DrowningCarrier+leastBin*float64(r.Zap.Block)) {
+			return errs.Invalid.Errorf("a carrier near %.6g MHz has over %.0f times the power of its recorded channel's noise, and dropping frames would leave its rounding in the search: use --zap-by filter", r.Input.ChannelFreq(c.channel), recipe.DrowningCarrier)
+		}
+		guards = c.guardsOf(r, rings)
 	}
 	_, gaps := c.gapsNear(c.span, 0)
 	if w.count(c, why, without(guards, gaps)); r.DropsFrames() {

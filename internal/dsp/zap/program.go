@@ -48,10 +48,13 @@
 //     A cell takes the greatest g, or 4 if no block is clean.
 //   - A gap has no guard if its length, up to 64, times the greatest sum of excesses is at most 64. If frames are dropped, both are 24.
 //     In a search, the sum is first divided by a quarter of the channels that an input channel makes, if that is over 1.
+//   - A search of samples of over 8 bits also blanks 2 blocks beside each break in a band within a channel, if the channel's mean power is
+//     over 10,000 times that of the cell's median block outside gaps, or 4 if it is over 1e8 times. These rules of definition 5 are in recipe/carriers.go.
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
 //     In floats, dropouts are zero before it, and before a band within a channel is taken.
+//     Either runs in float64 where its input has over 100,000 times the power of the quietest block that it leaves (precise.go).
 //   - In a filterbank or profile, a stop band takes the share of a channel's noise that the response removes from its
 //     window. That loss is spread evenly over the part of the channel's band that it covers, measured in noise.
 //   - If an input channel makes under 64 channels, the share of a stop band that holds no listed one is multiplied by its depth: the noise

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"gonum.org/v1/gonum/dsp/fourier"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
@@ -75,6 +77,8 @@ type filter struct {
 	coding       signal.Coding // of what is read
 	pairs        signal.Coding // the same, as complex numbers
 	silences     bool          // dropouts, unless a narrowed view already has
+	wide         bool          // the stored samples are
+	refuses      bool          // a carrier that leaks
 	block        int64
 	halo, length int64 // in recorded samples
 	row          func() *proof.Row
@@ -88,12 +92,17 @@ type reader struct {
 	stops []recipe.Passband
 	bins  []bin
 	cuts  []complex64 // by bin
+	// These are for refine.
+	precise   *fourier.CmplxFFT
+	numbers64 []complex128
+	cuts64    []cut
 }
 
 func newFilter(r *recipe.Recipe, seed uint64) *filter {
 	block, coding := r.Zap.Block, r.Input.Coding.Plain()
 	f := &filter{input: r.Input, coding: coding, pairs: coding, block: block, halo: haloBlocks * block, length: lengthBlocks * block}
-	f.pairs.Complex, f.silences = true, !r.Narrows()
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	f.pairs.Complex, f.silences, f.wide, f.refuses = true, !r.Narrows(), stored.Coding.Wide(), r.RefusesDrowningCarriers()
 	f.row = sync.OnceValue(func() *proof.Row { return proof.NewRow(f.numbers(), seed) })
 	f.scale = sync.OnceValue(func() []fft.Vec {
 		var v fft.Vec
@@ -116,7 +125,7 @@ func (f *filter) memory() int64 {
 		return 0
 	}
 	const binBytes = 40
-	return readBytes + int64(f.workBytes()) + binBytes*f.length
+	return readBytes + int64(f.workBytes()) + binBytes*f.length + f.preciseBytes()
 }
 
 // charge adds the filter's costs to a stage that was described as reading float32s. It
@@ -250,6 +259,11 @@ func (f *reader) apply(dst []float32, src []byte, at int64, notches []mark, work
 			return proof.Failed("a spectrum's energy of %g was %g once its notches had taken %g", before, after, removed)
 		}
 		values := f.coding.Values()
+		if f.wide {
+			if err := f.refine(signal.As[float32](y), signal.As[float32](x), before/float64(2*n*n)); err != nil {
+				return err
+			}
+		}
 		dst = dst[copy(dst, signal.As[float32](y)[f.halo*values:(f.length-f.halo)*values]):]
 	}
 	return nil
@@ -270,11 +284,20 @@ type bin struct {
 
 // appendBins adds those that a stop band and its tapers touch.
 func (f *filter) appendBins(bins []bin, stop recipe.Passband) []bin {
-	length, taper, n := float64(f.length), 1/float64(f.block), f.numbers()
+	n := f.numbers()
 	locate := func(k int) place {
 		vec, lane := f.row().Locate((k + n) % n)
 		return place{int32(vec), int32(lane)}
 	}
+	f.eachBin(stop, func(k int, own, other complex128) {
+		bins = append(bins, bin{locate(k), locate(-k), complex64(own), complex64(other)})
+	})
+	return bins
+}
+
+// eachBin gives visit each of those, with its number.
+func (f *filter) eachBin(stop recipe.Passband, visit func(k int, own, other complex128)) {
+	length, taper := float64(f.length), 1/float64(f.block)
 	for k := int(math.Ceil(max(stop.Low-taper, -0.5) * length)); float64(k) < min(stop.High+taper, 0.5)*length; k++ {
 		u := float64(k) / length
 		own, other := complex(1-recipe.NotchGain(stop, taper, u), 0), complex(0, 0)
@@ -284,7 +307,6 @@ func (f *filter) appendBins(bins []bin, stop recipe.Passband) []bin {
 			own *= (1 + 1i/w) / 4
 			own, other = own*(1-1i*w), own*(1+1i*w)
 		}
-		bins = append(bins, bin{locate(k), locate(-k), complex64(own), complex64(other)})
+		visit(k, own, other)
 	}
-	return bins
 }

@@ -33,7 +33,7 @@ type survey struct {
 	channels  int   // in a task
 	groups    int   // tasks for each time
 	room      int64 // the bytes of each channel that a task reads at a time; 0 if it reads none
-	cellBytes int64 // of one channel, if tasks read only the cells whose listed bands they must grade
+	cellBytes int64 // of one channel, if tasks read only the cells whose carriers they must grade
 	tables    func() *spectra
 }
 
@@ -43,7 +43,7 @@ func newSurvey(r *recipe.Recipe, shape flow.Shape) *survey {
 	s := &survey{recipe: r, seed: shape.Seed, channels: min(in.NChan, mostCells)}
 	if bytes := in.Coding.Plain().Bytes(to-from) * int64(in.NPol); r.Args.SK {
 		s.room = bytes
-	} else if r.GradesCarriers() && len(r.Zap.Bands) > 0 {
+	} else if r.GradesCarriers() && len(r.Zap.Bands) > 0 || r.GuardsNarrowedBand() {
 		s.cellBytes = bytes
 	}
 	if r.FindsDropouts() {

@@ -1,0 +1,41 @@
+package zap
+
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// guardFromOutside blanks the blocks beside the breaks in a part of a channel, if a carrier outside that part rings into it there.
+func (w *surveyor) guardFromOutside(c *cell) error {
+	r := w.recipe
+	if !r.GuardsNarrowedBand() || len(c.besideBreaks(r, recipe.LoudestCarrier, 0, nil)) == 0 {
+		return nil
+	}
+	if c.samples == nil {
+		if err := c.load(); err != nil {
+			return err
+		}
+	}
+	var blocks int64
+	for pol, p := range c.pols {
+		var powers []float64
+		for _, s := range without([]span{c.span}, p.gaps) {
+			for i := (s.From - c.From + r.Zap.Block - 1) / r.Zap.Block; c.From+(i+1)*r.Zap.Block <= s.To; i++ {
+				powers = append(powers, w.exactEnergy(w.block(c, pol, int(i)))/float64(r.Zap.Block))
+			}
+		}
+		if slices.Sort(powers); len(powers) > 0 {
+			ratio := p.level / powers[len(powers)/2]
+			if blocks = max(blocks, recipe.OutsideGuardBlocks(ratio)); ratio > recipe.OutsideCarrier && !c.dropped { // wild samples count in the level
+				return errs.Invalid.Errorf("the channel that --band takes a part of has over %g times that part's power, so what leaks in would take the search past its tolerance: search whole channels, and leave the carrier out with --zap-band", recipe.OutsideCarrier)
+			}
+		}
+	}
+	guards := c.besideBreaks(r, blocks, 0, nil)
+	_, gaps := c.gapsNear(c.span, 0)
+	c.blanks = append(c.blanks, guards...)
+	w.count(c, listed, without(guards, gaps))
+	return nil
+}
