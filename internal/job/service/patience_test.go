@@ -45,6 +45,7 @@ func TestAJobWaitsForNodesThatStartLate(t *testing.T) {
 			return (&driver{Service: node, record: new(record), submitted: submitted}).mayWait(s, errs.Unavailable)
 		}
 		c.members.Stop(2)
+		time.Sleep(time.Nanosecond) // or the virtual clock might still show the instant at which it went down
 		before, stalled := long.Add(-time.Second), stall{since: long}
 		switch {
 		case waits(long, long.Add(time.Second), &stall{since: long}):

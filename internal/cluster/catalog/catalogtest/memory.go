@@ -100,6 +100,12 @@ func within(key string, from, to []byte) bool {
 }
 
 func find(live map[string]*mvccpb.KeyValue, from, to []byte) (found []*mvccpb.KeyValue) {
+	if len(to) == 0 {
+		if kv := live[string(from)]; kv != nil {
+			found = append(found, kv)
+		}
+		return found
+	}
 	for key, kv := range live {
 		if within(key, from, to) {
 			found = append(found, kv)
@@ -136,7 +142,7 @@ func (m *Memory) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespon
 
 func (m *Memory) read(r *pb.RangeRequest) *pb.RangeResponse {
 	live := m.live
-	if r.Revision > 0 {
+	if r.Revision > 0 && m.after(r.Revision) < len(m.events) {
 		live = m.liveAt(r.Revision)
 	}
 	found := find(live, r.Key, r.RangeEnd)
