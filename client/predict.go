@@ -49,7 +49,7 @@ func (c *Client) predict(ctx context.Context, r JobRequest) (JobRequest, error) 
 		return r, err
 	}
 	if r.Par, r.Predictor = needed.Par, needed.Predictor; r.Predictor == "" {
-		r.Predictor, err = tempo2.Predict(ctx, r.Par, needed.Pred, needed.AfterLeap)
+		r.Predictor, err = tempo2.Predict(ctx, slices.Insert(needed.Finer, 0, needed.Attempt)...)
 	}
 	return r, err
 }

@@ -55,7 +55,7 @@ func TestTheTutorial(t *testing.T) {
 	t.Run("gives a sharp profile", func(t *testing.T) {
 		s.follow(t, folding)
 		checkSharpProfile(t, s)
-		if said := s.run(t, `printf 'F0 62.5\nDM 30\n' > slow.par; PATH=/nowhere; chirpdb dedisperse scan1 --par slow.par --site pks 2>&1 || true`); !strings.Contains(said, "needs the program tempo2") {
+		if said := s.run(t, `printf 'PSRJ J0900-4500\nRAJ 09:00\nDECJ -45:00\nF0 62.5\nPEPOCH 60000\nDM 30\n' > slow.par; PATH=/nowhere; chirpdb dedisperse scan1 --par slow.par --site pks 2>&1 || true`); !strings.Contains(said, "needs the program tempo2") {
 			t.Errorf("without tempo2, --par says %s", said)
 		}
 	})
@@ -78,10 +78,10 @@ func TestTheTutorial(t *testing.T) {
 		checkOtherFolds(t, s)
 		checkJoinedRecorders(t, s)
 		for _, spin := range []string{"F0 640.123456789", "P0 0.0015622"} {
-			setting := `sed 's/09:00/12:00/; s/^F0.*/` + spin + `/' pulsar.par > set.par
+			setting := `sed 's/09:00/12:00/; s/^F0.*/` + spin + `\nGLEP_1 59344.0833\nGLPH_1 0.3/' pulsar.par > set.par
 				chirpdb generate -o x.dada --samples 99999 --par set.par --telescope pks --start 2021-05-10T02:00:00Z 2>&1 || true`
 			if said := s.run(t, setting); !strings.Contains(said, "misses the ephemeris") {
-				t.Errorf("for a pulsar at the horizon, with %s: %s", spin, said)
+				t.Errorf("for a step in phase, with %s: %s", spin, said)
 			}
 		}
 		s.run(t, "fitsverify -q *.ar search.sf")

@@ -97,3 +97,12 @@ def test_the_record_keeps_the_ephemeris_that_tempo2_was_given(cluster, db, scan,
         for line, named in ("PWF0_1 0.002\n", "PWF0_1"), ("BINARY BT\nA1 9\nPB 0.01\nT0 59000\n", "no UNITS"):
             with pytest.raises(chirpdb.Invalid, match=named):
                 db.dedisperse(scan, par=PAR + line, site="pks", **given)
+
+
+@pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
+def test_a_predictor_that_misses_is_made_finer_or_refused(db: chirpdb.Client, scan: chirpdb.Signal, name: str) -> None:
+    par = PAR + "UNITS TDB\n"
+    db.dedisperse(scan, par=par + "BINARY ELL1\nA1 0.05\nPB 0.001\nTASC 59000\n", site="pks", into=name)
+    assert "NCOEFF_TIME 16" in db.info(name)["made_by"]["request"]["predictor"]
+    with pytest.raises(chirpdb.Invalid, match="misses the ephemeris"):
+        db.dedisperse(scan, par=par + "GLEP_1 59001.375\nGLPH_1 0.005\n", site="pks")

@@ -78,15 +78,17 @@ func FromEphemeris(ctx context.Context, c Config, par string) (*Pulsar, error) {
 	if err != nil {
 		return nil, err
 	}
-	half := math.Abs(m.BWMHz) / 2
-	requests, err := polyco.Requests(c.Telescope, m.Start, m.Start.AddSamples(m.Samples, m.Rate), m.FreqMHz-half, m.FreqMHz+half)
+	model, err := polyco.Understand(par)
 	if err != nil {
 		return nil, err
 	}
-	if par, err = polyco.ForTempo2(par); err != nil {
+	half := math.Abs(m.BWMHz) / 2
+	scan := polyco.Scan{From: m.Start, To: m.Start.AddSamples(m.Samples, m.Rate), Tolerance: 1.0 / widthsInTurn}
+	attempts, err := model.Attempts(c.Telescope, scan, m.FreqMHz-half, m.FreqMHz+half)
+	if err != nil {
 		return nil, err
 	}
-	predictor, err := tempo2.Predict(ctx, par, requests...)
+	predictor, err := tempo2.Predict(ctx, attempts...)
 	if err != nil {
 		return nil, err
 	}

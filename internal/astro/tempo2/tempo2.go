@@ -20,65 +20,62 @@ import (
 // each row is a system call, and those take most of a run.
 var mallocSettings = []string{"MALLOC_MMAP_MAX_=0", "MALLOC_TOP_PAD_=67108864"}
 
-// Predict returns the predictor for the text of a par file. The requests are those of polyco.Requests, or empty.
-func Predict(ctx context.Context, par string, requests ...string) (string, error) {
-	var all strings.Builder
-	for _, request := range requests {
-		if request == "" {
-			continue
+// Predict returns the predictor of the first attempt that stays near enough to tempo2's own phases.
+func Predict(ctx context.Context, attempts ...polyco.Attempt) (string, error) {
+	var missed error
+	for _, a := range attempts {
+		predictor, worst := "", 0.0
+		for _, request := range a.Runs() {
+			made, misfit, err := run(ctx, a.Par, request)
+			if err != nil {
+				return "", err
+			}
+			predictor, worst = predictor+made, max(worst, misfit)
 		}
-		predictor, err := run(ctx, par, request)
-		if err != nil {
-			return "", err
+		if worst <= a.Within {
+			return predictor, nil
 		}
-		all.WriteString(predictor)
+		missed = errs.Invalid.Errorf("tempo2's finest predictor, for %q, misses the ephemeris by %.2g s, and only %.2g s would keep the pulse sharp: "+
+			"fold a shorter time or a narrower band, with no glitch or edge of a DMX range in it, or give a --predictor of your own", a.Pred, worst, a.Within)
 	}
-	return all.String(), nil
+	return "", missed
 }
 
-func run(ctx context.Context, par, request string) (string, error) {
-	ephemeris, err := polyco.ParseEphemeris(par)
-	if err != nil {
-		return "", err
-	}
+// run returns a predictor, and the most seconds by which it differs from tempo2's own phases.
+func run(ctx context.Context, par, request string) (predictor string, misfit float64, err error) {
 	dir, err := os.MkdirTemp("", "chirpdb-tempo2-") // it writes files of fixed names
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	defer os.RemoveAll(dir)
-	par = strings.TrimPrefix(par, "\ufeff") // tempo2 would take a byte-order mark for part of the first name
 	if err := os.WriteFile(filepath.Join(dir, "pulsar.par"), []byte(par), 0o600); err != nil {
-		return "", err
+		return "", 0, err
 	}
 	cmd := exec.CommandContext(ctx, "tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", request)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), mallocSettings...)
 	said, err := cmd.CombinedOutput()
-	predictor, readErr := os.ReadFile(filepath.Join(dir, "t2pred.dat"))
+	made, readErr := os.ReadFile(filepath.Join(dir, "t2pred.dat"))
+	match := misfitLine.FindSubmatch(said)
 	switch {
 	case ctx.Err() != nil:
-		return "", ctx.Err()
+		return "", 0, ctx.Err()
 	case errors.Is(err, exec.ErrNotFound):
-		return "", errs.Invalid.Errorf("--par needs the program tempo2, which is not on this machine's PATH: install it (conda-forge has it), or give --predictor or --polyco as well")
-	case err != nil || readErr != nil:
-		return "", errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris, its TZRSITE and the site", request, complaints(string(said), err))
+		return "", 0, errs.Invalid.Errorf("--par needs the program tempo2, which is not on this machine's PATH: install it (conda-forge has it), or give --predictor or --polyco as well")
+	case errorLine.Match(said):
+		said = errorLine.Find(said)
+	case err == nil && readErr == nil && match != nil:
+		misfit, err = strconv.ParseFloat(string(match[1]), 64)
+		return string(made), misfit, err
 	}
-	if turns := misfitIn(string(said)) * ephemeris.SpinHz(); turns > worstMisfit {
-		return "", errs.Invalid.Errorf("tempo2's predictor for %q misses the ephemeris by %.2g turns, which would smear the pulse: check the site and the time, since this happens at the horizon, or give a --predictor of your own", request, turns)
-	}
-	return string(predictor), nil
+	return "", 0, errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris, its TZRSITE and the site", request, complaints(string(said), err))
 }
 
-const worstMisfit = 0.01 // turns, as a root mean square
-
-var misfit = regexp.MustCompile(`RMS error = (\S+) s`)
-
-// misfitIn returns the seconds by which tempo2 says that its fit is out, or 0.
-func misfitIn(said string) (seconds float64) {
-	if match := misfit.FindStringSubmatch(said); match != nil {
-		seconds, _ = strconv.ParseFloat(match[1], 64)
-	}
-	return seconds
-}
+var (
+	// misfitLine matches tempo2's test of its predictor, unless a phase was not a number.
+	misfitLine = regexp.MustCompile(`RMS error = \d\S* s MAV= (\d[\d.e+-]*) s`)
+	// errorLine matches one of tempo2's errors. After many of them it carries on, and exits with 0.
+	errorLine = regexp.MustCompile(`(?m)^.*\b(ERROR|Error)\b.*$`)
+)
 
 // complaints returns the last lines of tempo2's output, without its banner and warnings.
 func complaints(said string, failure error) string {

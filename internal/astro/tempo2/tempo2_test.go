@@ -18,32 +18,42 @@ func needTempo2(t *testing.T) {
 	}
 }
 
-func TestAByteOrderMarkChangesNoPredictor(t *testing.T) {
+// predict returns the predictor for a user's file, at the GBT.
+func predict(t *testing.T, par string, scan polyco.Scan, lowMHz, highMHz float64) (string, error) {
+	t.Helper()
 	needTempo2(t)
-	const par = "PSRJ J0900-4500\nRAJ 09:00:30\nDECJ -45:00:30\nF0 640.1\nPEPOCH 59000\nDM 1.25\n"
-	const request = "pks 59001.370 59001.375 1399 1401 12 2 1200"
-	want, err := Predict(t.Context(), par, request)
+	model, err := polyco.Understand(par)
+	if err != nil {
+		return "", err
+	}
+	attempts, err := model.Attempts("gbt", scan, lowMHz, highMHz)
+	if err != nil {
+		return "", err
+	}
+	return Predict(t.Context(), attempts...)
+}
+
+func TestAByteOrderMarkChangesNoPredictor(t *testing.T) {
+	t.Parallel()
+	want, err := predict(t, pulsar, scan, 1399, 1401)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := Predict(t.Context(), "\ufeff"+par, request); got != want {
+	if got, err := predict(t, "\ufeff"+pulsar, scan, 1399, 1401); got != want {
 		t.Errorf("got %.100q and %v, want %.100q", got, err, want)
 	}
 }
 
 const pulsar = "PSRJ J1800-2400\nRAJ 18:00:02.2\nDECJ -24:00:37.7\nF0 250\nPEPOCH 55000\nDM 3\nTZRMJD 55000.1\n"
 
-var scan = polyco.Scan{From: signal.FromMJD(60370, 45000), To: signal.FromMJD(60370, 45600), Seconds: 600}
+var scan = polyco.Scan{From: signal.FromMJD(60370, 45000), To: signal.FromMJD(60370, 45600), Seconds: 600, Tolerance: 1e-3}
 
 // phases returns those that tempo2 gives an ephemeris, once it is rewritten, at the start and the end of the scan.
 func phases(t *testing.T, par string) (first, last float64) {
 	t.Helper()
-	needTempo2(t)
-	par, errPar := polyco.ForTempo2(par)
-	requests, errRequests := polyco.Requests("gbt", scan.From, scan.To, 1399, 1401)
-	predictor, errRun := Predict(t.Context(), par, requests...)
+	predictor, errRun := predict(t, par, scan, 1399, 1401)
 	blocks, err := polyco.ParsePredictor(predictor, 1400)
-	if err := cmp.Or(errPar, errRequests, errRun, err); err != nil {
+	if err := cmp.Or(errRun, err); err != nil {
 		t.Fatal(err)
 	}
 	_, first = blocks[0].Phase(scan.From.Sub(blocks[0].Mid))
@@ -72,7 +82,7 @@ func TestTheBoundOnTheDriftBetweenTimeScalesIsTempo2s(t *testing.T) {
 		firstTDB, lastTDB := phases(t, pulsar+orbit+"UNITS TDB\n")
 		firstTCB, lastTCB := phases(t, pulsar+orbit+"UNITS TCB\n")
 		drift := math.Abs(math.Remainder(lastTDB-firstTDB-(lastTCB-firstTCB), 1))
-		e, _ := polyco.ParseEphemeris(pulsar + orbit)
+		e, _ := polyco.Understand(strings.Replace(pulsar, "TZRMJD 55000.1\n", orbit, 1))
 		strict, lenient := scan, scan
 		strict.Tolerance, lenient.Tolerance = 0.99*drift, 1.1*drift
 		if e.CheckAsWritten(strict) == nil || e.CheckAsWritten(lenient) != nil {
@@ -87,11 +97,11 @@ func TestTheBoundOnThePulsesMoveBetweenTimeScalesIsTempo2s(t *testing.T) {
 	_, byTDB := phases(t, par+"UNITS TDB\n")
 	_, byTCB := phases(t, par+"UNITS TCB\n")
 	move := math.Abs(math.Remainder(byTDB-byTCB, 1))
-	e, _ := polyco.ParseEphemeris(par)
+	e, _ := polyco.Understand(par)
 	strict, lenient := scan, scan
 	strict.Tolerance, lenient.Tolerance = 0.99*move, 1.1*move
-	if e.CheckPhaseZero(strict) == nil || e.CheckPhaseZero(lenient) != nil {
-		t.Errorf("the pulse moves by %.3g turns, and the check says %v and %v", move, e.CheckPhaseZero(strict), e.CheckPhaseZero(lenient))
+	if e.Check(strict) == nil || e.Check(lenient) != nil {
+		t.Errorf("the pulse moves by %.3g turns, and the check says %v and %v", move, e.Check(strict), e.Check(lenient))
 	}
 }
 

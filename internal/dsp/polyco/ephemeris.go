@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// Ephemeris is the parameters of a par file, by tempo2's names in upper case. Each has
-// the first word of its value. Only tempo2 computes phases from one.
+// Ephemeris is the first word of each line of a par file, by the line's name in upper case. It tells what a result says
+// of its pulsar, even if the file is one that only another program can compute phases from. Phases come from a Model.
 type Ephemeris map[string]string
 
 var decimalComma = regexp.MustCompile(`^[+-]?[\d:]+,\d+([DdEe][+-]?\d+)?$`)
@@ -26,10 +26,7 @@ func ParseEphemeris(text string) (Ephemeris, error) {
 	}
 	e := Ephemeris{}
 	for fields := p.next(); fields != nil; fields = p.next() {
-		name := parameterName(fields[0])
-		if name == "TEMPO1" { // which takes no value
-			e[name] = name
-		}
+		name := strings.ToUpper(fields[0])
 		if len(fields) < 2 || isComment(name) {
 			continue
 		}
@@ -49,27 +46,13 @@ func ParseEphemeris(text string) (Ephemeris, error) {
 	return e, nil
 }
 
-func parameterName(word string) string {
-	name := strings.ToUpper(word)
-	return cmp.Or(tempo2Names[name], name)
-}
-
-func isComment(word string) bool { return strings.EqualFold(word, "C") || word[0] == '#' }
-
-var isNumber = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([DdEe][+-]?\d+)?$`).MatchString
-
-// number returns the value of the first of some parameters that is a number other than 0, or else 0.
-func (e Ephemeris) number(names ...string) float64 {
-	for _, name := range names {
-		if v, err := strconv.ParseFloat(fortranExponent.Replace(e[name]), 64); err == nil && v != 0 && isNumber(e[name]) {
-			return v
-		}
+// RM returns the rotation measure, or 0.
+func (e Ephemeris) RM() float64 {
+	if rm := floatOf(e["RM"]); !math.IsInf(rm, 0) {
+		return rm
 	}
 	return 0
 }
-
-// RM returns the rotation measure, or 0.
-func (e Ephemeris) RM() float64 { return e.number("RM") }
 
 // DM returns the dispersion measure.
 func (e Ephemeris) DM() (float64, error) {
@@ -78,15 +61,6 @@ func (e Ephemeris) DM() (float64, error) {
 		return math.NaN(), errs.Invalid.Errorf("the ephemeris has no DM: add one, or give --dm")
 	}
 	return dm, nil
-}
-
-// SpinHz returns the turns in a second, whether the file gives those or the period. It is 0 if that is no number.
-func (e Ephemeris) SpinHz() float64 {
-	spin := e.number("F0", "F")
-	if period := e.number("P0", "P"); spin == 0 && period > 0 {
-		return 1 / period
-	}
-	return spin
 }
 
 // CheckPulsar refuses the ephemeris of another pulsar than the one that a block predicts.

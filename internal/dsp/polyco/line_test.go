@@ -15,7 +15,7 @@ func TestALineThatTempo2WouldCutShortIsRefused(t *testing.T) {
 		"RAJ 18:00:02 .2005": true, "MODE 1 UNITS TCB": true, "MODE 1 # UNITS TCB": false, "JUMP TEL e 0.1": false, "TNEF -group PX 1.1": false,
 		"PX 0.1201 5e-2": false, "PX 30 5": false, "PX 1\r": false,
 	} {
-		if _, err := ForTempo2(lonePulsar + line + "\n"); (err != nil) != refused || refused && !strings.Contains(err.Error(), "misread") {
+		if _, err := forTempo2(lonePulsar + line + "\n"); (err != nil) != refused || refused && !strings.Contains(err.Error(), "misread") {
 			t.Errorf("%+q: got %v", line, err)
 		}
 	}
@@ -23,7 +23,7 @@ func TestALineThatTempo2WouldCutShortIsRefused(t *testing.T) {
 
 func TestTwoTimeScalesAreRefused(t *testing.T) {
 	for second, refused := range map[string]bool{"UNITS TCB\n": true, "UNITS TDB\n": false, "# UNITS TCB\n": false} {
-		if _, err := ForTempo2(lonePulsar + "UNITS TDB\n" + second); (err != nil) != refused {
+		if _, err := forTempo2(lonePulsar + "UNITS TDB\n" + second); (err != nil) != refused {
 			t.Errorf("%q: got %v", second, err)
 		}
 	}
@@ -31,20 +31,20 @@ func TestTwoTimeScalesAreRefused(t *testing.T) {
 
 func TestACommentWithASmallCIsHiddenFromTempo2(t *testing.T) {
 	const par = lonePulsar + "c F0 473.7\n"
-	if got, err := ForTempo2(par); err != nil || !strings.HasSuffix(got, "\n# c F0 473.7\n") || CheckReading(par) == nil {
-		t.Errorf("it became %q, %v, and as it stands gets %v", got, err, CheckReading(par))
+	if got, err := forTempo2(par); err != nil || !strings.HasSuffix(got, "\n# c F0 473.7\n") || understood(t, par).Edits() == "" {
+		t.Errorf("it became %q, %v, or passes as it stands", got, err)
 	}
 }
 
 func TestTwoVersionsOfAnEphemerisAreRefused(t *testing.T) {
-	if _, err := ForTempo2(lonePulsar + "EPHVER 2\nEPHVER 5\n"); err == nil || !strings.Contains(err.Error(), "both EPHVER") {
+	if _, err := forTempo2(lonePulsar + "EPHVER 2\nEPHVER 5\n"); err == nil || !strings.Contains(err.Error(), "contradicts") {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestTheEndOfALongCommentIsHiddenFromTempo2(t *testing.T) {
 	par := lonePulsar + "# " + strings.Repeat("x", 1200) + " PMRA 7\n"
-	if got, err := ForTempo2(par); err != nil || strings.Contains(got, "PMRA 7") || CheckReading(par) == nil {
-		t.Errorf("it became %q, %v, and as it stands gets %v", got, err, CheckReading(par))
+	if got, err := forTempo2(par); err != nil || strings.Contains(got, "PMRA 7") || understood(t, par).Edits() == "" {
+		t.Errorf("it became %q, %v, or passes as it stands", got, err)
 	}
 }

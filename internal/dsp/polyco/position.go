@@ -4,19 +4,22 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// tempo2 reads an angle only as far as it can, and takes the rest for 0.
+// frame names a system's two angles, and the terms of a motion in it.
+type frame struct {
+	along, across string
+	motion        []string
+}
+
 var (
-	isHours   = regexp.MustCompile(`^\+?([01]?\d|2[0-3])` + minutesAndSeconds).MatchString
-	isDegrees = regexp.MustCompile(`^[+-]?(0?[0-8]?\d|90)` + minutesAndSeconds).MatchString
+	equatorial = frame{"RAJ", "DECJ", []string{"PMRA", "PMDEC", "PMRA2", "PMDEC2"}}
+	ecliptic   = frame{"ELONG", "ELAT", []string{"PMELONG", "PMELAT", "PMELONG2", "PMELAT2"}}
 )
-
-const minutesAndSeconds = `(:([0-5]?\d|60)){1,2}(\.\d{0,25})?$`
 
 // obliquities has that of the ecliptic, in arcseconds, by the values of ECL.
 var obliquities = map[string]float64{
@@ -27,34 +30,80 @@ var obliquities = map[string]float64{
 // slightTilt is the arcseconds of obliquity that move a pulse by under a microsecond.
 const slightTilt = 4e-4
 
-// tempo2Ecliptic names the one that tempo2 uses, whatever ECL says.
-func (e Ephemeris) tempo2Ecliptic() string {
-	if e.byEphemerisVersion() == "TDB" {
-		return "IERS1992"
+// moving returns a term of motion in a frame that is not 0, or nil.
+func (m *Model) moving(f frame) *term {
+	for _, name := range f.motion {
+		if m.number(name) != 0 {
+			return m.terms[name]
+		}
 	}
-	return "IERS2003"
+	return nil
 }
 
-// tilt returns the arcseconds by which that is steeper than the ecliptic of the ephemeris's position, and whether this is known.
-func (e Ephemeris) tilt() (arcseconds float64, known bool) {
-	if e["ELONG"]+e["LAMBDA"] == "" || e["ECL"] == "" {
-		return 0, true
+// settlePosition leaves one position, with any motion in the same frame.
+func (m *Model) settlePosition() error {
+	for _, f := range []frame{equatorial, ecliptic} {
+		if m.has(f.along) != m.has(f.across) {
+			return cmp.Or(m.terms[f.along], m.terms[f.across]).refuse("is half of a position: give both %s and %s", f.along, f.across)
+		}
 	}
-	own, known := obliquities[strings.ToUpper(e["ECL"])]
-	return obliquities[e.tempo2Ecliptic()] - own, known
+	kept, other := equatorial, ecliptic
+	switch {
+	case !m.has("RAJ", "ELONG"):
+		return errs.Invalid.Errorf("the ephemeris has no position that can be timed by: add RAJ and DECJ, as in 00:23:50.35 and -72:04:31.5, or ELONG and ELAT in degrees")
+	case !m.has("RAJ"):
+		kept, other = other, kept
+	case m.has("ELONG"): // a catalogue lists both
+		ra, dec := turned(m.number("ELONG"), m.number("ELAT"), obliquities["DEFAULT"]/3600)
+		const anyEcliptic = 0.1 / 3600 // degrees
+		apart := signal.Position{RA: ra, Dec: dec}.Separation(signal.Position{RA: m.number("RAJ"), Dec: m.number("DECJ")})
+		if apart > m.slackIn(kept)+m.slackIn(other)+anyEcliptic {
+			return m.terms["ELONG"].contradicts(m.terms["RAJ"])
+		}
+		if m.doubtIn(other) < m.doubtIn(kept) {
+			kept, other = other, kept
+		}
+	}
+	if stray := m.moving(other); stray != nil && (!m.has(other.along) || m.moving(kept) == nil) {
+		return stray.refuse("is a motion in another frame than that of %s and %s: give %s and %s", kept.along, kept.across, kept.motion[0], kept.motion[1])
+	}
+	m.overrule(append([]string{other.along, other.across}, other.motion...)...)
+	return m.settleEcliptic()
 }
 
-// positionValues is tempo2Values for a position on another ecliptic than tempo2's.
-func (e Ephemeris) positionValues() map[string]string {
-	tilt, known := e.tilt()
-	if !known {
-		return map[string]string{"ECL": "ECL " + e["ECL"]} // which checkPosition refuses
-	} else if math.Abs(tilt) <= slightTilt {
+// slackIn returns the degrees by which the position in a frame may be out.
+func (m *Model) slackIn(f frame) float64 { return m.terms[f.along].slack() + m.terms[f.across].slack() }
+
+// doubtIn is less for the frame in which the position was fitted. That has more digits, or about as many and the motion.
+func (m *Model) doubtIn(f frame) float64 {
+	if m.moving(f) != nil {
+		return m.slackIn(f) / 30
+	}
+	return m.slackIn(f)
+}
+
+// settleEcliptic moves a position to the ecliptic that tempo2 uses, whatever ECL says.
+func (m *Model) settleEcliptic() error {
+	defer m.setAside("ECL")
+	if !m.has("ELONG") || !m.has("ECL") {
 		return nil
 	}
-	longitude, latitude := turned(e.number("ELONG", "LAMBDA"), e.number("ELAT", "BETA"), -tilt/3600)
-	along, across := fmt.Sprint("ELONG ", longitude), fmt.Sprint("ELAT ", latitude)
-	return map[string]string{"ELONG": along, "LAMBDA": along, "ELAT": across, "BETA": across, "ECL": "# ECL " + e.tempo2Ecliptic()}
+	own, known := obliquities[strings.ToUpper(m.value("ECL"))]
+	if !known {
+		return m.terms["ECL"].refuse("names an ecliptic that we don't know: give RAJ and DECJ, %s", orByPolyco)
+	}
+	tilt := own - obliquities["IERS2003"]
+	if m.value("EPHVER") == "2" {
+		tilt = own - obliquities["IERS1992"]
+	}
+	if math.Abs(tilt) > slightTilt {
+		longitude, latitude := turned(m.number("ELONG"), m.number("ELAT"), tilt/3600)
+		along, across := m.terms["ELONG"].line, m.terms["ELAT"].line
+		m.edit(along, m.derive("ELONG", fmt.Sprint(longitude), along))
+		m.edit(across, m.derive("ELAT", fmt.Sprint(latitude), across))
+		m.overrule("ECL")
+	}
+	return nil
 }
 
 // turned returns a direction after a turn about the equinox, as from the ecliptic to the equator. All are in degrees.
@@ -65,18 +114,4 @@ func turned(longitude, latitude, by float64) (_, _ float64) {
 	sinTilt, cosTilt := math.Sincos(by * radians)
 	x, y, z := cosLat*cosLong, cosLat*sinLong*cosTilt-sinLat*sinTilt, cosLat*sinLong*sinTilt+sinLat*cosTilt
 	return math.Mod(math.Atan2(y, x)/radians+360, 360), math.Atan2(z, math.Hypot(x, y)) / radians
-}
-
-// checkPosition refuses one that tempo2 would take for another.
-func (e Ephemeris) checkPosition() error {
-	ra, dec := cmp.Or(e["RAJ"], e["RA"]), cmp.Or(e["DECJ"], e["DEC"])
-	switch tilt, known := e.tilt(); {
-	case ra != "" && !isHours(ra):
-		return errs.Invalid.Errorf("the ephemeris has RAJ %+.40q, which tempo2 may misread: write hours, minutes and seconds with colons, as in 00:23:50.35", ra)
-	case dec != "" && !isDegrees(dec):
-		return errs.Invalid.Errorf("the ephemeris has DECJ %+.40q, which tempo2 may misread: write degrees, minutes and seconds with colons and a plain sign, as in -72:04:31.5", dec)
-	case !known || math.Abs(tilt) > slightTilt:
-		return errs.Invalid.Errorf("the ephemeris has ECL %.20s, which tempo2 would take for %s: give RAJ and DECJ, %s", e["ECL"], e.tempo2Ecliptic(), orByPolyco)
-	}
-	return nil
 }

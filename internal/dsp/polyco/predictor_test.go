@@ -86,10 +86,28 @@ func TestLinesThatEndInCarriageReturnsAreRefusedAsSuch(t *testing.T) {
 	}
 }
 
+// requests returns the arguments of tempo2 for the first attempt at a lone pulsar's predictor.
+func requests(t *testing.T, site string, from, to signal.Time) ([]string, error) {
+	t.Helper()
+	attempts, err := understood(t, lonePulsar).Attempts(site, Scan{From: from, To: to, Tolerance: 1e-3}, 1368, 1432)
+	if err != nil {
+		return nil, err
+	}
+	return attempts[0].Runs(), nil
+}
+
+func TestNoSegmentOfAPredictorIsEmpty(t *testing.T) {
+	from := signal.FromMJD(60000, 120)
+	runs, err := requests(t, "gbt", from, from.AddSeconds(840)) // which with its margins is one step
+	if err != nil || runs[0] != "gbt 60000.000000 60000.012477 1368 1432 12 2 1200" {
+		t.Errorf("got %q, %v", runs, err)
+	}
+}
+
 func TestRequestsNameOneSiteThatTempo2Knows(t *testing.T) {
 	at := signal.FromMJD(60000, 0)
 	for site, want := range map[string]string{"Murriyang": "parkes ", "jbroach": "jbroach ", "k": "fast ", "DE601": "DE601 ", "": "", "x 1 2": "", "-f": ""} {
-		if got, err := Requests(site, at, at, 1368, 1432); !strings.HasPrefix(strings.Join(got, ""), want) || (err != nil) != (want == "") {
+		if got, err := requests(t, site, at, at); !strings.HasPrefix(strings.Join(got, ""), want) || (err != nil) != (want == "") {
 			t.Errorf("for %q: %q, %v", site, got, err)
 		}
 	}
@@ -102,7 +120,7 @@ func TestNoRequestSpansALeapSecond(t *testing.T) {
 		runs     int
 	}{{60, 61, 1}, {0, 1, 1}, {-30, -5, 1}, {-5000, -100, 1}, {-3000, 3000, 2}, {-0.5, 0.5, 2}} {
 		from, to := signal.FromMJD(midnight, c.from), signal.FromMJD(midnight, c.to)
-		requests, err := Requests("gbt", from, to, 1368, 1432)
+		requests, err := requests(t, "gbt", from, to)
 		if err != nil || len(requests) != c.runs {
 			t.Fatalf("%+v: %q, %v", c, requests, err)
 		}

@@ -21,15 +21,7 @@ func TestADoubtfulTimeScaleIsRefusedWhereItMovesThePulse(t *testing.T) {
 		"TZRMJD 60369\nTZRSITE pks\nREFPHS TZR\n":          false,
 		"": false,
 	} {
-		par, err := ForTempo2(lonePulsar + lines)
-		if err != nil {
-			t.Fatal(err)
-		}
-		e, err := ParseEphemeris(par)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err = e.CheckPhaseZero(Scan{from, from.AddSeconds(60), 60, 1e-3}); (err != nil) != refused || refused && !strings.Contains(err.Error(), "UNITS") {
+		if err := understood(t, lonePulsar+lines).Check(Scan{from, from.AddSeconds(60), 60, 1e-3}); (err != nil) != refused || refused && !strings.Contains(err.Error(), "UNITS") {
 			t.Errorf("%q: got %v", lines, err)
 		}
 	}

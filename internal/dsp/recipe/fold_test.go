@@ -49,7 +49,7 @@ func TestPolycoPhase(t *testing.T) {
 // SQL has no client to run tempo2, so the refusal says what to run.
 func TestAnEphemerisAloneNamesItsPredictor(t *testing.T) {
 	m := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 1e6, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: -1, Rate: 1e6, Start: signal.FromMJD(60000, 0)}
-	_, err := Resolve(Args{Op: Dedisperse, Par: "F0 10\nDM 5\n", Site: "pks"}, m, nil)
+	_, err := Resolve(Args{Op: Dedisperse, Par: "PSRJ J0900-4500\nRAJ 09:00\nDECJ -45:00\nF0 10\nPEPOCH 60000\nDM 5\n", Site: "pks"}, m, nil)
 	if err == nil || !strings.Contains(err.Error(), `-pred "pks 59999.998611 60000.001389 1399.5 1400.5 12 2 1200"`) {
 		t.Error(err)
 	}

@@ -37,40 +37,42 @@ func (a Args) settleEphemeris() (Args, error) {
 // NeedsPredictor reports whether a client must run tempo2 before it submits the job. Nodes run no other programs.
 func (a Args) NeedsPredictor() bool { return a.Par != "" && !a.predicted() && a.Period == 0 }
 
-// Tempo2Request returns what tempo2 needs to make a job's predictor: the ephemeris
-// as it must be given, and the argument of -pred for each run.
-func Tempo2Request(args Args, input signal.Meta) (par string, runs []string, err error) {
+// Tempo2Request returns a job's ephemeris, and the ways in which tempo2 may make its predictor.
+func Tempo2Request(args Args, input signal.Meta) (*polyco.Model, []polyco.Attempt, error) {
 	r, err := resolveEdges(args, input, nil)
 	if err != nil {
-		return "", nil, err
+		return nil, nil, err
 	}
 	return r.tempo2Request()
 }
 
-func (r *Recipe) tempo2Request() (par string, runs []string, err error) {
-	if par = r.Args.Par; r.Args.checksEphemeris() {
-		if par, err = polyco.ForTempo2(par); err != nil {
-			return "", nil, err
-		}
+func (r *Recipe) tempo2Request() (*polyco.Model, []polyco.Attempt, error) {
+	model, err := polyco.Understand(r.Args.Par)
+	if err != nil {
+		return nil, nil, err
+	}
+	check := model.Check
+	if !r.Args.checksEphemeris() {
+		check = model.CheckAsWritten
 	}
 	in, scan, half := r.Input, r.scan(), math.Abs(r.Input.BWMHz)/2
-	runs, err = polyco.Requests(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]), scan.From, scan.To, in.FreqMHz-half, in.FreqMHz+half)
-	return par, runs, cmp.Or(err, r.checkEphemeris(par))
+	attempts, err := model.Attempts(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]), scan, in.FreqMHz-half, in.FreqMHz+half)
+	return model, attempts, cmp.Or(err, check(scan))
 }
 
 // checksEphemeris is false for the definitions that gave tempo2 any ephemeris as it stood.
 func (a Args) checksEphemeris() bool { return a.Definition > 2 }
 
-// checkEphemeris refuses an ephemeris of which tempo2 would make a wrong predictor for the job.
+// checkEphemeris refuses an ephemeris of which tempo2 may have made a wrong predictor for the job. Earlier definitions trust the predictor.
 func (r *Recipe) checkEphemeris(par string) error {
-	ephemeris, err := polyco.ParseEphemeris(par)
-	if err != nil || !r.Args.checksEphemeris() {
+	if r.Args.Definition < strictDefinition {
+		return nil
+	}
+	model, err := polyco.Understand(par)
+	if err != nil {
 		return err
 	}
-	if err := ephemeris.CheckAsWritten(r.scan()); err != nil || r.Args.Definition < strictDefinition {
-		return err
-	}
-	return cmp.Or(polyco.CheckReading(par), ephemeris.CheckPhaseZero(r.scan()))
+	return model.CheckAsWritten(r.scan())
 }
 
 // scan returns the times that the job folds, at the band's centre. The phase may drift by a bin, or by less if they are few.
@@ -89,16 +91,16 @@ func (r *Recipe) scan() polyco.Scan {
 
 // askForPredictor refuses a job that has only an ephemeris, and says how to make its predictor.
 func (r *Recipe) askForPredictor() error {
-	par, runs, err := r.tempo2Request()
+	model, attempts, err := r.tempo2Request()
 	if err != nil {
 		return err
 	}
-	var edits string
-	if lines := polyco.NewLines(r.Args.Par, par); lines != nil {
-		edits = fmt.Sprintf("write %.300q in FILE and in par, in place of the lines for the same, and ", strings.Join(lines, "; "))
+	edits := model.Edits()
+	if edits != "" {
+		edits = fmt.Sprintf("in FILE and in par %.600s, and ", edits)
 	}
 	return errs.Invalid.Errorf("nodes don't run tempo2, so an ephemeris needs its predictor too: use the command or Python, which make it, or %sgive as predictor the t2pred.dat of tempo2 -f FILE -pred \"%s\"",
-		edits, strings.Join(runs, `" followed by that of -pred "`))
+		edits, strings.Join(attempts[0].Runs(), `" followed by that of -pred "`))
 }
 
 // phaseBlocks returns the polyco's or predictor's blocks for a signal's pulsar and site, in time order.

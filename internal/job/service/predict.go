@@ -24,11 +24,10 @@ func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request 
 	} else if err != nil {
 		return needed, err
 	}
-	rewritten, unread := polyco.ForTempo2(request.Par)
 	for _, args := range earlier.Request.EachPulsar() {
 		was, again := earlier.Request, request
-		if was.Args = args; unread == nil && rewritten == was.Par {
-			again.Par = rewritten
+		if was.Args = args; polyco.SameModel(request.Par, was.Par) {
+			again.Par = was.Par
 		}
 		if again.Predictor = was.Predictor; was.Predictor != "" && was.Same(again) {
 			needed.Par, needed.Predictor = was.Par, was.Predictor
@@ -51,14 +50,9 @@ func (s *Service) tempo2Runs(ctx context.Context, caller api.Caller, request api
 		const lead = 300 // seconds that may be recorded before the job is submitted
 		meta.Samples += int64(min(lead*meta.Rate, recipe.MaxLength/2))
 	}
-	var runs []string
-	if needed.Par, runs, err = recipe.Tempo2Request(request.Args, meta); err != nil {
+	model, attempts, err := recipe.Tempo2Request(request.Args, meta)
+	if err != nil {
 		return needed, err
 	}
-	if needed.Pred = runs[0]; len(runs) > 1 {
-		needed.AfterLeap = runs[1]
-	}
-	ephemeris, err := polyco.ParseEphemeris(request.Par)
-	needed.SpinHz = ephemeris.SpinHz()
-	return needed, err
+	return api.Tempo2Request{Attempt: attempts[0], Finer: attempts[1:], SpinHz: model.SpinHz()}, nil
 }

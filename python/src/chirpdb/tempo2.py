@@ -17,9 +17,9 @@ from .parallel import in_parallel
 # tempo2 lengthens its clock tables a row at a time. With glibc's defaults each row is a system call.
 MALLOC_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TOP_PAD_": str(64 << 20)}
 NOISE = re.compile("warning|warranty|free software|GPL|TROP|Calculating|Updating TOA|^[*]{3}", re.IGNORECASE)
-MISFIT = re.compile(r"RMS error = (\S+) s")
+MISFIT = re.compile(r"RMS error = \d\S* s MAV= (\d[\d.e+-]*) s")  # unless a phase was not a number
+ERROR = re.compile(r"\b(ERROR|Error)\b")  # after many of which tempo2 carries on, and exits with 0
 AT_ONCE = min(os.cpu_count() or 1, 8)  # runs, each of which takes a core and some hundreds of MB
-WORST_MISFIT = 0.01  # turns, as a root mean square
 
 
 def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
@@ -28,12 +28,8 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
 
     def complete(pulsar: dict[str, Any]) -> None:
         needed = cluster.call("POST", "/v1/tempo2", with_pulsars(request, [pulsar]))
-        runs = (needed[key] for key in ("pred", "pred_after_leap") if key in needed)
-        made = (_predict(needed["par"], pred, needed["spin_hz"]) for pred in runs)
-        pulsar |= {
-            "par": needed["par"],
-            "predictor": needed.get("predictor") or "".join(made),
-        }  # a repeat gets its job's
+        # A repeat of a job gets that job's predictor.
+        pulsar |= {"par": needed["par"], "predictor": needed.get("predictor") or _predict(needed)}
 
     if lacking := [pulsar for pulsar in pulsars if pulsar.keys() - {"pulsar"} == {"par"}]:
         in_parallel(complete, lacking, AT_ONCE)
@@ -55,10 +51,23 @@ def with_predictors(cluster: Cluster, requests: list[dict[str, Any]]) -> Iterato
         yield from some
 
 
-def _predict(par: str, pred: str, spin_hz: float) -> str:
+def _predict(needed: dict[str, Any]) -> str:
+    """Return the predictor of the first attempt that stays near enough to tempo2's own phases."""
+    for attempt in (needed, *needed.get("finer", ())):
+        made = [_run(attempt["par"], attempt[key]) for key in ("pred", "pred_after_leap") if key in attempt]
+        if (worst := max(misfit for _, misfit in made)) <= attempt["within_s"]:
+            return "".join(predictor for predictor, _ in made)
+    raise errors.Invalid(
+        f"tempo2's finest predictor, for {attempt['pred']!r}, misses the ephemeris by {worst:.2g} s, and only "
+        f"{attempt['within_s']:.2g} s would keep the pulse sharp: fold a shorter time or a narrower band, with no "
+        "glitch or edge of a DMX range in it, or give a predictor of your own"
+    )
+
+
+def _run(par: str, pred: str) -> tuple[str, float]:
+    """Return a predictor, and the most seconds by which it differs from tempo2's own phases."""
     with tempfile.TemporaryDirectory(prefix="chirpdb-tempo2-") as directory:  # it writes files of fixed names
-        # tempo2 would take a byte-order mark for part of the first name.
-        Path(directory, "pulsar.par").write_bytes(par.removeprefix("\ufeff").encode())
+        Path(directory, "pulsar.par").write_bytes(par.encode())
         try:
             ran = subprocess.run(
                 ["tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", pred],
@@ -75,16 +84,12 @@ def _predict(par: str, pred: str, spin_hz: float) -> str:
                 "par needs the program tempo2, which is not on this machine's PATH: "
                 "install it (conda-forge has it), or give predictor or polyco as well"
             ) from None
-        made = Path(directory, "t2pred.dat")
-        if ran.returncode or not made.exists():
-            said = "; ".join([line for line in ran.stdout.splitlines() if line.strip() and not NOISE.search(line)][-4:])
+        made, misfit = Path(directory, "t2pred.dat"), MISFIT.search(ran.stdout)
+        lines = [line for line in ran.stdout.splitlines() if line.strip()]
+        failures = [line for line in lines if ERROR.search(line)]
+        if failures or ran.returncode or not made.exists() or not misfit:
+            said = "; ".join(failures[:1] or [line for line in lines if not NOISE.search(line)][-4:])
             raise errors.Invalid(
                 f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris, its TZRSITE and the site"
             )
-        misfit = MISFIT.search(ran.stdout)
-        if misfit and (turns := float(misfit[1]) * spin_hz) > WORST_MISFIT:
-            raise errors.Invalid(
-                f"tempo2's predictor for {pred!r} misses the ephemeris by {turns:.2g} turns, which would smear "
-                "the pulse: check the site and the time, since this happens at the horizon, or give a predictor"
-            )
-        return made.read_text()
+        return made.read_text(), float(misfit[1])
