@@ -205,7 +205,7 @@ func (m *Model) comment(text string) {
 	if !strings.HasPrefix(text, "#") {
 		text = "# " + text
 	}
-	text = strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }), " ")
+	text = strings.Join(strings.FieldsFunc(strings.ToValidUTF8(text, "?"), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }), " ")
 	m.comments = append(m.comments, strings.TrimSpace(strings.ToValidUTF8(text[:min(len(text), longestLine)], "")))
 }
 
