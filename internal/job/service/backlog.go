@@ -8,12 +8,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
-const (
-	// reportEvery is how often a driver tells the admitter what is left of its job.
-	reportEvery = 400 * time.Millisecond
-	// reportLasts is how long that is believed. A job that is held up uses no nodes.
-	reportLasts = 3 * time.Second
-)
+// reportLasts is how long a driver's report of what is left of its job is believed. A job that is held up uses no nodes.
+const reportLasts = 3 * time.Second
 
 // workLeft is a driver's report: the seconds that its job still needs of each node, and admit.Job's Written.
 type workLeft struct {

@@ -2,13 +2,16 @@ package service
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 const (
@@ -68,6 +71,15 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 		d.completeRecord(job)
 	}
 	return nil
+}
+
+// noteLost takes the error of a commit. If rows were lost, the next try runs their tasks again.
+// If those are still missing then, they were an earlier section's, and only a new run can make them.
+func (d *driver) noteLost(err error) error {
+	if _, lost := errors.AsType[*replica.LostError](err); lost && !d.history.LearnLosses(err) {
+		return errs.Corrupt.Errorf("%w", err)
+	}
+	return err
 }
 
 // conclude does what is left once a job is committed.

@@ -79,7 +79,9 @@ func (j *nearlyDone) pieces() []replica.Piece {
 	found := make(chan []replica.Piece)
 	j.driver.calls <- func(r *run) {
 		var all []replica.Piece
-		for _, report := range r.reports.tasks[len(r.stages)-1] {
+		stages := r.work.Program.Stages()
+		for i := range stages[len(stages)-1].Tasks {
+			report := r.core.Reports().Of(flow.Task{Stage: len(stages) - 1, Index: i})
 			for k := 0; report != nil && k < len(report.Stored); k++ {
 				all = append(all, report.Stored[k].Piece)
 			}

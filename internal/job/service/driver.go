@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -74,25 +75,11 @@ type driver struct {
 	problem *worker.Problem
 	// takingOver is set until a driver that is not the job's first has been counted.
 	takingOver bool
-	// littered says that a driver or a worker has been lost, so the disks may have rows of the job's that nobody will use.
-	// The rows of beaten attempts don't count, since a fresh start would leave as many.
-	littered bool
-	// lastJoined has the run that each worker last joined. One that no longer knows that run has restarted.
-	lastJoined map[int]worker.Run
-	// gone has the copies of uncommitted rows that have been found missing.
-	gone map[replica.Copy]bool
-	// spills has the bytes of tiles that each worker had on disk when it joined the last try.
-	spills map[int]int64
+	history    dispatch.History
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
-	// serial counts orders and schedules, on from those of earlier drivers.
-	serial int64
 	// submitted is the record's time on this process's monotonic clock.
 	submitted time.Time
-	enlist    sync.Map // the nodes that were asked to work
-	// tried has the nodes with which a try could run no task. This node may reach
-	// them although they can't reach the rows, so later tries prefer others.
-	tried []int
 }
 
 // drive answers the admitter when this node is done with the job, and says whether
@@ -129,9 +116,9 @@ func (s *Service) driverFor(r *record) *driver {
 	}
 	ctx, cancel := context.WithCancel(s.life)
 	d := &driver{
-		Service: s, id: r.ID, epoch: r.Epoch, record: r, serial: int64(r.Epoch) << 40,
+		Service: s, id: r.ID, epoch: r.Epoch, record: r, history: dispatch.History{Serial: int64(r.Epoch) << 40},
 		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), published: make(chan struct{}),
-		calls: make(chan func(*run), 1024), lastJoined: map[int]worker.Run{}, gone: map[replica.Copy]bool{},
+		calls: make(chan func(*run), 1024),
 	}
 	switch {
 	case r.needsPlan():
@@ -142,7 +129,7 @@ func (s *Service) driverFor(r *record) *driver {
 		d.enter(running)
 	}
 	d.takingOver = r.Epoch > 1 || d.in(running)
-	d.littered = d.takingOver || d.submitted.Before(s.started) // a restart can be quicker than fenceEvery
+	d.history.Littered = d.takingOver || d.submitted.Before(s.started) // a restart can be quicker than fenceEvery
 	d.tracker.open(r.Job)
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
@@ -279,7 +266,7 @@ func (d *driver) freshStartMayHelp(ctx context.Context, err error) bool {
 
 // crowdedByItself reports whether an error may be for lack of the room that the job's own lost rows take.
 func (d *driver) crowdedByItself(err error) bool {
-	return d.littered && errors.Is(err, errs.Overloaded) && !d.blockedBySpill(err)
+	return d.history.Littered && errors.Is(err, errs.Overloaded) && !d.blockedBySpill(err)
 }
 
 // reread waits for the catalog, and returns the record if the job is still ours.
@@ -358,7 +345,7 @@ func (d *driver) runWhole(ctx context.Context, program flow.Program) (gatherer, 
 	}
 	reports, err := d.runTasks(ctx, w)
 	return func(results []version.Result) error {
-		return d.check(w.Program, reports.gather(results), results)
+		return d.check(w.Program, reports.Gather(results), results)
 	}, err
 }
 
@@ -368,7 +355,7 @@ func (d *driver) dismiss() {
 	if run.Section > 0 && run.Section == flow.Sections(d.record.Plan.Shape.Passes) {
 		run.Section--
 	}
-	for node := range d.enlist.Range {
-		go func() { _ = d.Peers.Call(d.life, node.(int), worker.ForgetPath, run, nil) }() // or their sweep will
+	for node := range d.history.Enlisted {
+		go func() { _ = d.Peers.Call(d.life, node, worker.ForgetPath, run, nil) }() // or their sweep will
 	}
 }

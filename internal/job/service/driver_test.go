@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -44,9 +45,10 @@ func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
 func TestALedgerThatPanicsEndsOnlyItsRun(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, smallMemory)
-		r := &run{driver: &driver{Service: c.nodes[0]}, ctx: t.Context(), events: make(chan func() error)}
-		go r.solve(nil)
-		if err := r.await(nil); err == nil || !strings.Contains(err.Error(), "panicked") {
+		r := &run{driver: &driver{Service: c.nodes[0]}, ctx: t.Context(), events: make(chan dispatch.Event), core: dispatch.New(dispatch.Config{History: new(dispatch.History)})}
+		go r.solve(dispatch.Solve{})
+		r.await(nil)
+		if err := r.core.Err(); err == nil || !strings.Contains(err.Error(), "panicked") {
 			t.Errorf("the run ends with %v", err)
 		}
 	})

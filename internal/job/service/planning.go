@@ -140,7 +140,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err := d.saveWith(ctx, &r, nil, ops); err != nil {
 		return err
 	}
-	*d.record, d.littered = r, false
+	*d.record, d.history.Littered = r, false
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -13,7 +14,7 @@ import (
 func (s *Service) complain(_ context.Context, c worker.Complaint) (any, error) {
 	if d := s.driverOf(c.Job); d != nil {
 		select {
-		case d.calls <- func(r *run) { r.schedule.Complain(c.Task, c.Node, c.Holder, r.clock()) }:
+		case d.calls <- func(r *run) { r.step(dispatch.Complained(c)) }:
 		default:
 		}
 	}
@@ -30,8 +31,8 @@ func (s *Service) locate(ctx context.Context, w worker.Where) (worker.Holders, e
 	for calls := d.calls; ; calls = nil {
 		select {
 		case calls <- func(r *run) {
-			if r.record.run() == w.Run {
-				answer <- worker.ListHolders(w.Need, r.schedule.Holder, math.MaxInt)
+			if d.record.run() == w.Run {
+				answer <- worker.ListHolders(w.Need, r.core.Holder, math.MaxInt)
 			}
 		}:
 		case holders := <-answer:

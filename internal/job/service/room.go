@@ -31,7 +31,7 @@ func written(c *plan.Choice, stages []api.JobStage) (bytes int64) {
 
 // spilled returns the bytes of the job's tiles that were on disk when the last try began.
 func (d *driver) spilled() (bytes int64) {
-	for _, some := range d.spills {
+	for _, some := range d.history.Spills {
 		bytes += some
 	}
 	return bytes

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -78,12 +79,12 @@ func TestTheAdmitterLearnsWhatAJobHasWritten(t *testing.T) {
 func TestAJobThatItsOwnSpillBlocksFailsAndSaysSo(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, smallMemory)
-		d := &driver{Service: c.nodes[0], record: &record{Plan: plan.Choice{Room: 1000}}, spills: map[int]int64{0: 200, 1: 200}}
+		d := &driver{Service: c.nodes[0], record: &record{Plan: plan.Choice{Room: 1000}}, history: dispatch.History{Spills: map[int]int64{0: 200, 1: 200}}}
 		stalled := stall{since: time.Now().Add(-spillLimit - 2*time.Second)}
 		if stalled.noteWork(1, time.Second); !d.mayWait(&stalled, errs.Overloaded) {
 			t.Error("a job does not wait for room that others have taken")
 		}
-		if d.spills[2] = 200; d.mayWait(&stalled, errs.Overloaded) || !strings.Contains(d.blameSpill(errs.Overloaded).Error(), "own spill") {
+		if d.history.Spills[2] = 200; d.mayWait(&stalled, errs.Overloaded) || !strings.Contains(d.blameSpill(errs.Overloaded).Error(), "own spill") {
 			t.Errorf("it waits on, or fails with %v", d.blameSpill(errs.Overloaded))
 		}
 		if stalled.noteWork(2, spillLimit); !d.mayWait(&stalled, errs.Overloaded) {

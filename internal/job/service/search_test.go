@@ -111,12 +111,12 @@ func TestALateLossRepeatsNoneOfASearchWhosePulsesAreFound(t *testing.T) {
 		c.await("the copies are made", func() bool {
 			made := make(chan bool)
 			driver.calls <- func(r *run) {
-				for i := range r.stages[siftStage-1].Tasks {
-					if holder := r.schedule.Holder(flow.Task{Stage: siftStage - 1, Index: i}); holder != r.Peers.Self() {
+				for i := range r.work.Program.Stages()[siftStage-1].Tasks {
+					if holder := r.core.Holder(flow.Task{Stage: siftStage - 1, Index: i}); holder != driver.Peers.Self() {
 						victim = holder
 					}
 				}
-				made <- len(r.backups.waiting)+len(r.backups.underWay) == 0
+				made <- !r.core.BackingUp()
 			}
 			return <-made
 		})

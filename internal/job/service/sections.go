@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -178,16 +179,16 @@ func (d *driver) prepare(ctx context.Context, whole flow.Program, saved []replic
 		w.plan.Stages[len(w.plan.Stages)-1].Advice = schedule.Advice{}
 	}
 	w.saved = slices.DeleteFunc(slices.Clone(saved), func(file replica.Piece) bool { return !w.Section.Takes(file.Box) })
-	slices.SortFunc(w.saved, func(a, b replica.Piece) int { return byBox(worker.Stored{Piece: a}, worker.Stored{Piece: b}) })
+	slices.SortFunc(w.saved, func(a, b replica.Piece) int { return dispatch.ByBox(worker.Stored{Piece: a}, worker.Stored{Piece: b}) })
 	return w, nil
 }
 
-func newCheckpoint(section *flow.Section, reports *reports) *checkpoint {
-	c := &checkpoint{Stored: slices.Collect(reports.stored)}
+func newCheckpoint(section *flow.Section, reports *dispatch.Reports) *checkpoint {
+	c := &checkpoint{Stored: slices.Collect(reports.Stored)}
 	for _, share := range section.Shares() {
 		var proofs []flow.Proof
 		for i := share.From; i < share.To; i++ {
-			proofs = append(proofs, reports.of(section.Local(flow.Task{Stage: share.Stage, Index: i})).Proof)
+			proofs = append(proofs, reports.Of(section.Local(flow.Task{Stage: share.Stage, Index: i})).Proof)
 		}
 		if slices.ContainsFunc(proofs, func(p flow.Proof) bool { return len(p) > 0 }) {
 			c.Shares = append(c.Shares, shareProofs{share.Stage, share.From, proofs})

@@ -6,8 +6,8 @@
 //     the admitter has room, this step and the next share a commit (offer.go).
 //  2. The one elected admitter picks its plan and nodes, and names its driver. It
 //     names another, under the next epoch, if that one falls silent (admitter.go).
-//  3. The driver hands its tasks to workers (driver.go, run.go). It runs a long job
-//     in sections, and records a checkpoint after each (sections.go).
+//  3. The driver hands its tasks to workers (driver.go, run.go), as package dispatch
+//     decides. It runs a long job in sections, and records a checkpoint after each (sections.go).
 //  4. The driver checks the tasks' proofs, and publishes all results in one
 //     transaction that also ends the job (commit.go).
 //

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -114,9 +115,9 @@ func TestOneNodeThatKeepsLackingRoomStopsNoOthersTasks(t *testing.T) {
 				return
 			}
 			mu.Lock()
-			tries[order.Version/versionsPerTry] = true
+			tries[order.Version/dispatch.VersionsPerRun] = true
 			if node == 0 {
-				if refusals[order.Task]++; refusals[order.Task] == maxFailures {
+				if refusals[order.Task]++; refusals[order.Task] == dispatch.MaxFailures {
 					defer release()
 				}
 			}

@@ -1,4 +1,4 @@
-package service
+package dispatch
 
 import (
 	"testing"
@@ -10,10 +10,10 @@ import (
 )
 
 // startedAt returns a run of 5 s, of which 0.1 s is at the data, by a user with so many such jobs.
-func startedAt(at time.Time, jobs time.Duration) *run {
-	r := &record{Length: 5, Plan: plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}}
-	r.Submitted, r.Started, r.Due = at, at, at.Add(jobs*40*time.Second)
-	return &run{driver: &driver{record: r}, workers: workers{choice: r.Plan}, stages: []flow.Stage{{AtData: true}, {}}}
+func startedAt(at time.Time, jobs time.Duration) *Run {
+	choice := plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}
+	config := Config{Length: 5, Submitted: at, Started: at, Due: at.Add(jobs * 40 * time.Second)}
+	return &Run{config: config, workers: workers{choice: choice}, stages: []flow.Stage{{AtData: true}, {}}}
 }
 
 func TestAFloodsTasksAtTheDataPassOnlyTheFlood(t *testing.T) {

@@ -1,4 +1,4 @@
-package service
+package dispatch
 
 import (
 	"errors"
@@ -26,7 +26,7 @@ func onNodes(nodes ...int) func(replica.Copy) bool {
 	return func(c replica.Copy) bool { return slices.Contains(nodes, c.Node) }
 }
 
-func reportsOf(t *testing.T, stage flow.Stage, all ...*worker.Report) *reports {
+func reportsOf(t *testing.T, stage flow.Stage, all ...*worker.Report) *Reports {
 	r := newReports([]flow.Stage{stage}, func(a, b int) bool { return a%100 != b%100 }) // nodes 1 and 101 share a rack
 	for _, report := range all {
 		if err := r.add(report); err != nil {
@@ -55,7 +55,7 @@ func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
 		t.Fatal(err)
 	}
 	results := make([]version.Result, 1)
-	r.gather(results)
+	r.Gather(results)
 	for i, want := range []*worker.Report{storedOn(0, 0, 7, 0, 3), storedOn(1, 1, 8, 2, 3)} {
 		if got := results[0].Pieces; len(got) != 2 || !slices.Equal(got[i].Copies, want.Stored[0].Piece.Copies) {
 			t.Errorf("the pieces are %+v", got)
@@ -77,7 +77,7 @@ func TestEitherTwinsSecondCopyServesIfItMustStayInTheRack(t *testing.T) {
 		r.takeLone()
 		r.mended([]lonePiece{{storedOn(copied, 0, 7, 1+100*copied, 201).Stored[0], twins[copied], 0}})
 		results := make([]version.Result, 1)
-		if r.gather(results); len(results[0].Pieces[0].Copies) != 2 {
+		if r.Gather(results); len(results[0].Pieces[0].Copies) != 2 {
 			t.Errorf("with twin %d copied, the pieces are %+v", copied, results[0].Pieces)
 		}
 	}
