@@ -47,19 +47,19 @@ const (
 type State int
 
 const (
-	// Fresh: the first Turn has not come.
+	// Fresh awaits the first Turn.
 	Fresh State = iota
-	// Joining: the first workers have been asked to join, and what they hold counts as done.
+	// Joining awaits the first workers. What they hold counts as done.
 	Joining
-	// Adopting: it waits for Adopted.
+	// Adopting awaits Adopted.
 	Adopting
-	// Running: tasks are ordered, and their rows are given second copies.
+	// Running orders tasks, and second copies of their rows.
 	Running
-	// Replacing: it waits for Replaced, and orders nothing meanwhile.
+	// Replacing awaits Replaced, and orders nothing meanwhile.
 	Replacing
-	// Done: every task has finished, and every stored piece has two copies.
+	// Done says that every task has finished, and every stored piece has two copies.
 	Done
-	// Failed: Err says why.
+	// Failed has its cause in Err.
 	Failed
 )
 

@@ -26,7 +26,7 @@ func TestATaskKeepsItsCoreOnlyThroughQuickReads(t *testing.T) {
 			monitor := load.NewMonitor(load.Config{Cores: 1})
 			synctest.Test(t, func(t *testing.T) {
 				w, due := &Worker{Config: Config{Monitor: monitor}}, time.Now().Add(time.Minute)
-				w.cores.slots = 1
+				w.cores.Slots = 1
 				reader := &task{run: new(run), worker: w, order: Order{Due: due}}
 				read := func(d time.Duration) {
 					if err := reader.readLocally(t.Context(), bytes, func() error { time.Sleep(d); return nil }); err != nil || reader.offCore == nil {

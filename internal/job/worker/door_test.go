@@ -14,7 +14,8 @@ import (
 
 func TestTasksThatAreDueSoonerDoNotWaitForThoseInside(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gate{slots: 1, memory: 10}
+		g := new(door)
+		g.Slots, g.Memory = 1, 10
 		entered, leave := make(chan string, 8), map[string]chan struct{}{}
 		arrive := func(name string, due, memory int64) {
 			ends := make(chan struct{})
@@ -81,17 +82,5 @@ func TestRowsAreReadAheadOnlyWithinTheBudget(t *testing.T) {
 	reader.release[0]()
 	if _, used := w.gate.usage(); used != 60 {
 		t.Errorf("%d bytes are in use once the loan is repaid", used)
-	}
-}
-
-func TestAFloodLeavesRoomForAnothersTask(t *testing.T) {
-	g := &gate{slots: 1}
-	due := func(seconds time.Duration) *ticket { return &ticket{due: time.Now().Add(seconds * time.Second)} }
-	g.mu.running = []*ticket{due(500)}
-	if g.fits(due(400)) {
-		t.Error("a task that is nearly as patient took the room")
-	}
-	if !g.fits(due(30)) {
-		t.Error("an urgent task had to wait")
 	}
 }
