@@ -200,7 +200,7 @@ func (r *Run) handOut() error {
 
 // tick looks for what no event tells of.
 func (r *Run) tick() error {
-	if r.state == Fresh || r.state == Joining && r.now < r.graceEnds {
+	if r.state == Fresh || r.state == Joining && r.now-r.began < joinGrace {
 		return nil
 	}
 	if err := r.watchCopies(); err != nil {

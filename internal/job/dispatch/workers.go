@@ -39,8 +39,8 @@ type workers struct {
 	unlike   bool         // some node was left out for its kernels
 
 	// These serve only while the run is Joining.
-	graceEnds time.Duration
-	held      map[int][]worker.Report
+	began time.Duration
+	held  map[int][]worker.Report
 }
 
 func newWorkers(choice plan.Choice) workers {
@@ -52,7 +52,7 @@ func newWorkers(choice plan.Choice) workers {
 
 // joinFirstWorkers asks the nodes that the run needs, and those that may hold its tasks from an earlier try.
 func (r *Run) joinFirstWorkers() {
-	r.state, r.reported, r.graceEnds = Joining, r.now, r.now+joinGrace
+	r.state, r.reported, r.began = Joining, r.now, r.now
 	needed := r.choice.Nodes
 	if slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.AtData }) {
 		spared := r.cluster.Spared()
@@ -68,7 +68,7 @@ func (r *Run) joinFirstWorkers() {
 
 // hasGathered reports whether the first workers have been awaited for long enough. A resumed run hears from all, so as to repeat nothing.
 func (r *Run) hasGathered() bool {
-	return len(r.joining) == 0 || !r.config.Resumed && r.now >= r.graceEnds
+	return len(r.joining) == 0 || !r.config.Resumed && r.now-r.began >= joinGrace
 }
 
 // adopt ends the gathering. What later joiners hold does not count, since tasks are being ordered by then.
