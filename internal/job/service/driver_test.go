@@ -31,7 +31,7 @@ func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
 		ended := c.wait(0, job.ID)
 
 		// It has no watcher of its fence, as if it were quicker than that.
-		late := &driver{Service: c.nodes[job.Driver], id: job.ID, epoch: record.Epoch, record: record}
+		late := &driver{Service: c.nodes[job.Driver], id: job.ID, epoch: record.Epoch, record: record, submitted: first.submitted}
 		late.enter(planned)
 		late.tracker.open(record.Job)
 		late.finish(t.Context())
