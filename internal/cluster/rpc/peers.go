@@ -257,7 +257,9 @@ func (r *Reply) Read(p []byte) (int, error) {
 	n, err := r.body.Read(p)
 	r.read.Add(int64(n))
 	r.to.from.count(r.ctx, r.to.node, int64(n))
-	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
+	if errors.Is(err, io.ErrUnexpectedEOF) && r.ctx.Err() == nil { // a sound node breaks off too, as at a damaged page, so only the next call can tell
+		err = errs.Unavailable.Errorf("node %d %w: its reply broke off", r.to.node, ErrUnreachable)
+	} else if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
 		err = r.to.failed(r.ctx, err)
 	}
 	return n, err

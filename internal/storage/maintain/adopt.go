@@ -72,8 +72,9 @@ func (a *adopter) step(ctx context.Context) error {
 		}
 		return a.adoptAll(ctx, state.restore, s)
 	case len(s.Damaged) > 0 && len(s.out) == 0:
-		askAll[struct{}](ctx, a.Keeper, claimPath, claim{Ruined: s.Damaged})
-		return nil
+		ruined, err := a.mendUnclaimed(ctx, s.Damaged)
+		askAll[struct{}](ctx, a.Keeper, claimPath, claim{Ruined: ruined})
+		return err
 	case len(s.Damaged) > 0 || !s.seesAll():
 		return errs.Unavailable.Errorf("nodes %v may have the only sound copies of files that belong in lost+found: bring them back, replace their failed disks, or remove them", s.out)
 	}

@@ -296,7 +296,12 @@ func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBa
 			return api.Signal{}, err
 		}
 	}
-	if missing := k.missingRows(ctx, m); missing > 0 {
+	missing := k.missingRows(ctx, m)
+	if missing > 0 { // damaged copies may have every page between them, though they were once given up
+		_, _ = k.mendUnclaimed(ctx, k.searchUnclaimed(ctx, unclaimedQuery{}).Ruined) // the count shows a failure
+		missing = k.missingRows(ctx, m)
+	}
+	if missing > 0 {
 		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, missing, m.Rows)
 	}
 	if m.Owner, err = k.versions.FoundOwner(ctx, &m.Record); err != nil {

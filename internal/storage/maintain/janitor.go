@@ -224,6 +224,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 			return err
 		}
 		mended := false
+		var unmended []replica.Piece
 		for i, p := range chunk.pieces {
 			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
 				return err
@@ -232,13 +233,17 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 				mended = true
 				continue
 			}
+			copied := false
 			for slot := range p.Copies {
 				if chunk.found[i][slot] == replica.Gone {
-					mended = k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, offered{Sources: links[i]}) || mended
+					copied = k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, offered{Sources: links[i]}) || copied
 				}
 			}
+			if mended = mended || copied; !copied && replica.AllGone(chunk.found[i]) {
+				unmended = append(unmended, chunk.listed[i])
+			}
 		}
-		if mended { // a mark goes only on what a survey shows
+		if others.restoreFromRemains(ctx, unmended) || mended { // a mark goes only on what a survey shows
 			anyMended = true
 			if chunk.pieces, chunk.found, err = k.versions.SurveyHomes(ctx, v.Groups, chunk.listed, replica.ByName); err != nil {
 				return err

@@ -185,7 +185,7 @@ func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *sourc
 	if err != nil {
 		return err
 	}
-	if room := k.versions.RoomForStripes(); !placement.ByHand(&v.Signal) && (v.Seal != nil || !has.IsCopies()) {
+	if room := k.versions.RoomForStripes(); !placement.ByHand(&v.Signal) && (v.Seal != nil && len(lost) == 0 || !has.IsCopies()) { // damaged copies can't be sealed
 		if m.code, m.links = has, !has.IsCopies() && !room.Cramps(has); !m.links {
 			m.code = room.CodeFor(has)
 		}

@@ -3,6 +3,7 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -209,8 +210,8 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 		for i, p := range chunk.pieces {
 			parts := m.place(p, m.ordinal)
 			m.ordinal++
-			if replica.AllGone(chunk.found[i]) && m.lacks(ctx, p) {
-				if err := cmp.Or(w.AdoptAll(ctx, orders), m.addLost(w, p, parts[0])); err != nil {
+			if replica.AllGone(chunk.found[i]) && (m.unfound[p.Box] && p.Stripe == nil || m.lacks(ctx, p)) {
+				if err := cmp.Or(w.AdoptAll(ctx, orders), m.addLost(ctx, w, p, parts[0])); err != nil {
 					return err
 				}
 				orders = nil
@@ -233,18 +234,39 @@ func (m *rowMover) lacks(ctx context.Context, p replica.Piece) bool {
 	return m.unfound[p.Box] && !m.mayBeDamaged(ctx, p) || m.former.lack(ctx, p)
 }
 
-// addLost has w list a lost piece, with two homes on which it could be restored.
-func (m *rowMover) addLost(w *version.Mover, p replica.Piece, to placement.Placed) error {
+// addLost has w list a lost piece, with two homes on which it could be restored. Any damaged copies in lost+found stay its own, for the sake of their sound pages.
+func (m *rowMover) addLost(ctx context.Context, w *version.Mover, p replica.Piece, to placement.Placed) error {
+	var kept []replica.Copy
+	if m.unfound[p.Box] {
+		damaged, err := m.copiesAnywhere(ctx, []replica.Piece{p}, true)
+		if err != nil {
+			return err
+		}
+		kept = worthKeeping(m.files.Roster(), damaged[0])
+		kept = kept[:min(len(kept), replica.Copies)]
+	}
+	if err := cmp.Or(m.files.Link(ctx, kept, w.Owner)...); errors.Is(err, errs.NotFound) { // sorting or adoption has renamed it
+		return version.ErrRaced
+	} else if err != nil {
+		return err
+	}
 	var homes []replica.Site
 	for role := range replica.Copies {
-		home, ok := m.files.Choose(to.Target, role)
-		if !ok {
+		if role < len(kept) {
+			homes = append(homes, kept[role].Site)
+		} else if home, ok := m.files.Choose(to.Target, role); ok {
+			homes = append(homes, home)
+		} else {
 			return errs.Unavailable.Errorf("%s", placement.NoNode)
 		}
-		homes, to.Kept[role] = append(homes, home), &replica.Copy{Site: home}
+		to.Kept[role] = &replica.Copy{Site: homes[role]}
 	}
-	p.Gen = to.Gen
-	return w.Add(w.Lost(p, homes))
+	p.Gen, p.Copies = to.Gen, slices.Concat(kept, p.Copies)
+	lost := w.Lost(p, homes)
+	for role, c := range kept {
+		lost.Copies[role].File = c.File.As(w.Owner)
+	}
+	return w.Add(lost)
 }
 
 // keep keeps the sound copies that are already where the target wants them. A

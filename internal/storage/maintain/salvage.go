@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -40,6 +39,9 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 		}
 		if made = old.Ref(); old.Ingest == nil || old.Version != h.Latest {
 			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again with `chirpdb remake`", old.Ref())
+		}
+		if err := k.takeUpBeforeLoss(ctx, old); err != nil {
+			return err
 		}
 		return k.rewriting(ctx, old, func(w *version.Mover) (err error) {
 			w.ByHand = placement.ByHand(&old.Signal)
@@ -75,6 +77,18 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 	return k.reader.Info(ctx, made.String())
 }
 
+// takeUpBeforeLoss has a version that lacks files take up any that lost+found has, once all of that can be seen.
+func (k *Keeper) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
+	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 || k.isInReach(ctx, v) {
+		return err
+	} else if err := k.allDisksAnswer(ctx); err != nil {
+		return err
+	} else if err := k.takeUpRows(ctx, v); errors.Is(err, version.ErrRaced) {
+		return err
+	}
+	return ctx.Err() // the salvage still reads the rows that could not be taken up
+}
+
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
 func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
 	others := standIns{Keeper: k, of: v}
@@ -93,11 +107,11 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 				changed = changed || !replica.AllGone(chunk.found[i]) || !others.restoreFrom(ctx, chunk.listed[i], *other)
 				continue
 			}
-			p, lost, err := k.salvagePiece(ctx, w.Owner, v.Signal, chunk.listed[i])
+			p, mended, err := others.salvagePiece(ctx, w.Owner, chunk.listed[i])
 			if err != nil {
 				return err
 			}
-			salvaged, changed = append(salvaged, p), changed || lost
+			salvaged, changed = append(salvaged, p), changed || !mended
 		}
 		pieces, failures := w.Adopt(ctx, orders)
 		if err := cmp.Or(failures...); err != nil {
@@ -108,97 +122,23 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 	return changed, err
 }
 
-// salvagePiece writes what is left of a piece as a new one, with gaps for the rest. It reports whether there are any such.
-func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal, listed replica.Piece) (made replica.Piece, lost bool, _ error) {
-	p, err := k.remainsOf(ctx, sig, listed)
-	if err != nil {
-		return made, false, err
-	}
-	p.Gaps, p.Spare = slices.Clone(p.Gaps), nil // its copies now include those
-	err = k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
-		holes, err := k.salvage(ctx, p, segment.Span{To: p.Size}, data)
-		if errors.Is(err, replica.ErrNoCopy) {
-			return errs.Conflict.Errorf("samples %d to %d of %s may not be lost, as a node could not look at its copy: try again (%v)", p.Box.From, p.Box.To, sig.Ref(), err) //nolint:errorlint // its kind must not show through
-		} else if err != nil {
+// salvagePiece writes what is left of a piece as a new one, with gaps for the rest. If nothing is lost, it also mends the old one, and reports whether it could.
+func (s *standIns) salvagePiece(ctx context.Context, owner uint64, listed replica.Piece) (made replica.Piece, mended bool, _ error) {
+	err := s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error {
+		holes, err := s.gather(ctx, segment.Interactive, listed, data)
+		if err != nil {
 			return err
 		}
-		if _, err := k.remainsOf(ctx, sig, listed); err != nil { // a disk that has just gone seems to lack every file
-			return err
-		}
+		mended = len(holes) == 0 && s.putBack(ctx, listed, data)
+		p := listed.Part(listed.Box.Stream, listed.Box.Stream+listed.Box.Streams)
 		for _, hole := range holes {
-			p.Gaps = append(p.Gaps, gapsOf(p, hole, sig.Coding.SampleBits())...)
+			p.Gaps = append(p.Gaps, gapsOf(p, hole, s.of.Coding.SampleBits())...)
 		}
-		p.Stripe, p.Role = nil, 0
-		p.Gaps, lost = disjoint(p.Gaps), len(holes) > 0
-		made, err = k.files.Write(ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{Within: sig.OnSegments})
+		p.Gaps = disjoint(p.Gaps)
+		made, err = s.files.Write(ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{Within: s.of.OnSegments})
 		return err
 	})
-	return made, lost, err
-}
-
-// remainsOf returns a piece with every copy of which something may be read. It fails unless each node that may have one has answered, or been removed.
-func (k *Keeper) remainsOf(ctx context.Context, sig api.Signal, listed replica.Piece) (p replica.Piece, _ error) {
-	groups, err := k.versions.Groups(ctx)
-	if err != nil {
-		return p, err
-	}
-	roster := k.files.Roster()
-	p, everywhere, spare := groups.Anywhere(listed), groups.Everywhere(roster, listed), replica.Blob(listed.Size)
-	if len(listed.Spare) > 0 { // whichever version's spare that is
-		kept, err := k.versions.Holdings(ctx, []version.HoldingID{{Owner: listed.Spare[0].File.Owner}})
-		if err != nil {
-			return p, err
-		}
-		//guard:salvage-awaits-spare len(kept) > 0
-		if len(kept) > 0 {
-			spare.Copies = roster.SparePlaces(listed)
-		}
-	}
-	found, err := k.conditionsOf(ctx, []replica.Piece{everywhere})
-	if err != nil {
-		return p, err
-	}
-	traces, err := k.files.Survey(ctx, []replica.Piece{spare}, replica.ByTrace, replica.EveryNode) // a damaged one may have some pages
-	if err != nil {
-		return p, err
-	}
-	for i, c := range spare.Copies {
-		everywhere.Copies, found[c] = append(everywhere.Copies, c), traces[0][i]
-	}
-	for _, c := range placesOf(everywhere) {
-		switch condition := found[c]; {
-		case condition == replica.Away || condition == replica.Stranded:
-			return p, errs.Conflict.Errorf("samples %d to %d of %s may still be on segment %d of node %d, which is out of reach: bring it back. If it is gone for good, "+
-				"replace the disk or the node, or retire the node with `chirpdb cluster remove %[5]d --accept-loss`", p.Box.From, p.Box.To, sig.Ref(), c.Segment, c.Node)
-		case condition.Readable() && !slices.Contains(everywhere.Copies, c):
-			p.Stripe.Elsewhere = append(p.Stripe.Elsewhere, c)
-		case condition.Readable() && !slices.Contains(p.Copies, c):
-			p.Copies = append(p.Copies, c)
-		}
-	}
-	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return roster.Is(c.Node, member.Removed) })
-	return p, nil
-}
-
-// salvage reads what it can of a span of a piece into its place in data, halving
-// the span down to single pages. It zeroes the rest, and returns where that is.
-func (k *Keeper) salvage(ctx context.Context, p replica.Piece, span segment.Span, data []byte) ([]segment.Span, error) {
-	err := k.files.FetchSpan(ctx, segment.Interactive, p, span, data[span.From:span.To])
-	if !errors.Is(err, replica.ErrEveryCopyBad) {
-		return nil, err
-	}
-	pages := (span.To - span.From + segment.PageSize - 1) / segment.PageSize
-	if pages == 1 {
-		clear(data[span.From:span.To])
-		return []segment.Span{span}, nil
-	}
-	middle := span.From + pages/2*segment.PageSize
-	left, err := k.salvage(ctx, p, segment.Span{From: span.From, To: middle}, data)
-	if err != nil {
-		return nil, err
-	}
-	right, err := k.salvage(ctx, p, segment.Span{From: middle, To: span.To}, data)
-	return append(left, right...), err
+	return made, mended, err
 }
 
 // gapsOf returns the samples, of so many bits, that have any of a span's bytes.

@@ -54,31 +54,40 @@ func (s *standIns) readTrees(ctx context.Context) error {
 	return err
 }
 
-// find returns a stand-in for a piece that can be read, or nil. The error is errs.Conflict if there is none, but one may come back.
-func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Piece, away error) {
+// mayReturn is the error for a piece whose stand-ins can't all be looked at.
+func (s *standIns) mayReturn(p replica.Piece) error {
+	return errs.Conflict.Errorf("samples %d to %d of %s may still be in its spare or in another version, on a node or disk that is out of reach: bring that back, or give it up (see `chirpdb cluster status`)",
+		p.Box.From, p.Box.To, s.of.Ref())
+}
+
+// alike returns a piece's stand-ins, as they are listed. The error is errs.Conflict if there may be more.
+func (s *standIns) alike(ctx context.Context, p replica.Piece) (others []replica.Piece, away error) {
 	if purpose, _ := version.PurposeOf(s.of.Ref()); s.trees == nil && s.of.Ingest != nil && purpose == "" {
 		if err := s.readTrees(ctx); err != nil {
 			return nil, err
 		}
 	}
-	mayReturn := errs.Conflict.Errorf("samples %d to %d of %s may still be in its spare or in another version, on a node or disk that is out of reach: bring that back, or give it up (see `chirpdb cluster status`)",
-		p.Box.From, p.Box.To, s.of.Ref())
-	var others []replica.Piece
 	for _, tree := range s.trees {
 		for other, err := range tree.During(s.openOrSkip(ctx, segment.Job, s.of.Groups), p.Box.From, p.Box.To) {
 			if err != nil {
-				away = mayReturn
+				away = s.mayReturn(p)
 			} else if other.Box == p.Box && other.Sum == p.Sum && other.Copies[0].File != p.Copies[0].File {
 				others = append(others, other)
 			}
 		}
 	}
+	return others, away
+}
+
+// find returns a stand-in for a piece that can be read, or nil. The error is errs.Conflict if there is none, but one may come back.
+func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Piece, _ error) {
+	others, away := s.alike(ctx, p)
 	located, conditions, err := s.versions.SurveyCopies(ctx, s.of.Groups, others, replica.ByReread)
 	for i, other := range located {
 		if replica.ReadableCopies(conditions[i]) > 0 {
 			return &other, nil
 		} else if !replica.LostForGood(conditions[i]) || !s.isLostForGood(ctx, s.of.Groups, others[i]) {
-			away = mayReturn
+			away = s.mayReturn(p)
 		}
 	}
 	return nil, cmp.Or(err, away)
@@ -90,32 +99,46 @@ func (s *standIns) restore(ctx context.Context, listed replica.Piece) bool {
 	return from != nil && s.restoreFrom(ctx, listed, *from)
 }
 
-// restoreFromFound is restore from the version's manifests in lost+found. A move in the history that was lost gave new names to the
-// files that it copied, and may have split them. Nothing else restores the batches of an open ingest that are in no page.
-func (s *standIns) restoreFromFound(ctx context.Context, listed replica.Piece) bool {
+// formsInFound returns the pieces that have a listed one's rows, in each of the version's manifests in lost+found.
+// A move in the history that was lost gave new names to the files that it copied, and may have split them.
+func (s *standIns) formsInFound(ctx context.Context, listed replica.Piece) (forms [][]replica.Piece, unread error) {
 	if restored, err := s.restoredEntry(ctx); err != nil || restored.Rev == 0 || s.of.Ingest == nil {
-		return false
+		return nil, err
 	}
 	if s.forms == nil {
-		s.forms = []*source{}
-		ingest := s.of.Record
+		all, ingest := []*source{}, s.of.Record
 		ingest.Open = true // it may since have closed with other batches
 		for src, err := range s.lostFormsOf(ctx, &ingest) {
-			if err == nil { // the piece otherwise stays lost, as a survey shows
-				s.forms = append(s.forms, src)
+			if err != nil {
+				return nil, err
 			}
+			all = append(all, src)
 		}
+		s.forms = all
 	}
-	return slices.ContainsFunc(s.forms, func(src *source) bool {
+	for _, src := range s.forms {
 		var parts []replica.Piece
 		var sum uint64
 		for p, err := range src.page.During(s.openAnywhere(ctx, src.groups), listed.Box.From, listed.Box.To) {
-			if part := listed.Part(listed.Box.SharedStreams(p.Box)); err == nil && p.Box == part.Box && p.Size == part.Size {
+			if mayYetBeRead(err) {
+				unread = err
+			} else if part := listed.Part(listed.Box.SharedStreams(p.Box)); err == nil && p.Box == part.Box && p.Size == part.Size {
 				parts, sum = append(parts, p), sum+p.Sum
 			}
 		}
+		if sum == listed.Sum {
+			forms = append(forms, parts)
+		}
+	}
+	return forms, unread
+}
+
+// restoreFromFound is restore from those. Nothing else restores the batches of an open ingest that are in no page.
+func (s *standIns) restoreFromFound(ctx context.Context, listed replica.Piece) bool {
+	forms, _ := s.formsInFound(ctx, listed) // the piece then stays lost, as a survey shows
+	return slices.ContainsFunc(forms, func(parts []replica.Piece) bool {
 		unfound := func(p replica.Piece) bool { return len(p.Copies) == 0 }
-		return sum == listed.Sum && s.locate(ctx, src.groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
+		return s.locate(ctx, s.forms[0].groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
 	})
 }
 
@@ -137,25 +160,34 @@ func (s *standIns) servingHomes(ctx context.Context, listed replica.Piece) (home
 }
 
 // restoreFrom is restore, given the stand-in, or its parts.
-func (s *standIns) restoreFrom(ctx context.Context, listed replica.Piece, from ...replica.Piece) (restored bool) {
-	homes := s.servingHomes(ctx, listed)
-	if len(homes) == 0 {
-		return false
-	}
-	_ = s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error { // a survey shows a failure
+func (s *standIns) restoreFrom(ctx context.Context, listed replica.Piece, from ...replica.Piece) bool {
+	return s.restoreWith(ctx, listed, func(data []byte) error {
 		for _, part := range from {
 			span := listed.Span(part)
 			if err := s.files.FetchSpan(ctx, segment.Background, part, segment.Span{To: part.Size}, data[span.From:span.To]); err != nil {
 				return err
 			}
 		}
-		if listed.SumOf(data) != listed.Sum {
-			return nil
-		}
-		for _, home := range homes {
-			restored = s.files.Overwrite(ctx, home, data) == nil || restored
-		}
 		return nil
 	})
+}
+
+// restoreWith is restore, given a function that reads the piece.
+func (s *standIns) restoreWith(ctx context.Context, listed replica.Piece, read func(data []byte) error) (restored bool) {
+	_ = s.files.WithCopyBuffer(ctx, listed.Size, func(data []byte) error { // a survey shows a failure
+		restored = read(data) == nil && s.putBack(ctx, listed, data)
+		return nil
+	})
+	return restored
+}
+
+// putBack writes a piece on its homes, if data has its checksum. It reports whether it could on any.
+func (s *standIns) putBack(ctx context.Context, listed replica.Piece, data []byte) (restored bool) {
+	if listed.SumOf(data) != listed.Sum {
+		return false
+	}
+	for _, home := range s.servingHomes(ctx, listed) {
+		restored = s.files.Overwrite(ctx, home, data) == nil || restored
+	}
 	return restored
 }

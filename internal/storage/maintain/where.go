@@ -74,15 +74,32 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 	return seen, ctx.Err()
 }
 
-// mayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
-func (k *Keeper) mayBeDamaged(ctx context.Context, p replica.Piece) bool {
+// copiesAnywhere returns the whole copies, or else the damaged ones, that any node has of each piece's own files and spare, under any name.
+// It returns what it can even after an error.
+func (k *Keeper) copiesAnywhere(ctx context.Context, pieces []replica.Piece, damaged bool) ([][]replica.Copy, error) {
 	var files []sought
-	for _, file := range append(siblingsOf(p), p) {
-		for _, c := range slices.Concat(file.Copies, file.Spare) {
-			files = append(files, sought{Name: c.File, Size: file.Size, Damaged: true})
+	var pieceOf []int
+	for i, p := range pieces {
+		first := len(files)
+		for _, c := range slices.Concat(p.Copies, p.Spare) {
+			if f := (sought{c.File.First(), p.Size, damaged}); !slices.Contains(files[first:], f) {
+				files, pieceOf = append(files, f), append(pieceOf, i)
+			}
 		}
 	}
-	seen, err := k.where(ctx, files)
+	copies := make([][]replica.Copy, len(pieces))
+	sightings, err := k.where(ctx, files)
+	for i, seen := range sightings {
+		for _, s := range seen {
+			copies[pieceOf[i]] = append(copies[pieceOf[i]], s.Copy)
+		}
+	}
+	return copies, err
+}
+
+// mayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
+func (k *Keeper) mayBeDamaged(ctx context.Context, p replica.Piece) bool {
+	seen, err := k.copiesAnywhere(ctx, append(siblingsOf(p), p), true)
 	return err != nil || len(slices.Concat(seen...)) > 0
 }
 

@@ -9,7 +9,7 @@
 //	what is where  piece, roster, disks
 //	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure)
 //	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
-//	stripes        stripe, code (the arithmetic), seal (writing one), solve and decode (one member from the rest), degraded (when a read does that)
+//	stripes        stripe, code (the arithmetic), seal (writing one), solve and decode (one member from the rest), degraded (when a read does that), salvage (the pages that are left)
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -294,10 +295,7 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	out.Reset(sent)
 	err = s.getLocal(r.Context(), requests, out)
-	if err == nil {
-		err = out.Flush()
-	}
-	if err != nil && sent.bytes == 0 { // later, the short body tells the caller
+	if err = cmp.Or(err, out.Flush()); err != nil && sent.bytes == 0 { // later, the short body tells the caller
 		httperr.Write(w, err)
 	}
 }

@@ -30,10 +30,12 @@ func (r *reader) loadPage(dst []byte, at int64) bool {
 }
 
 // salvage reads whole pages one at a time, so that an unreadable sector spoils only one, and restores the bad ones.
+// It stops at the first that it can't restore.
 func (r *reader) salvage(data []byte, at int64) (ok bool) {
 	for page := range slices.Chunk(data, PageSize) {
 		if !r.loadPage(page, at) {
 			if !r.restore(page, at) {
+				r.firstBad = at
 				return false
 			}
 			r.restored = append(r.restored, at)

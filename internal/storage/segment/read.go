@@ -16,6 +16,7 @@ type Span struct{ From, To int64 }
 
 // Read sends spans of a file with size bytes of data to w. No byte is sent before its page
 // has been verified, or restored from parity. The spans must start in rising order.
+// All the bytes before a bad page are sent, so that another copy can go on from there.
 func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, spans []Span, w io.Writer) error {
 	r, err := s.open(name, size)
 	if err != nil {
@@ -45,6 +46,7 @@ type reader struct {
 	// damaged is set once a read has needed the parity or the second checksums.
 	damaged  bool
 	restored []int64 // the offsets of pages that came from parity
+	firstBad int64   // the offset of the page at which a salvage stopped
 }
 
 func (s *Segment) open(name Name, size int64) (*reader, error) {
@@ -75,7 +77,10 @@ func (s *Segment) send(ctx context.Context, c Class, r *reader, spans []Span, w 
 		for at := span.From; at < span.To; at = held.To {
 			if at < held.From || at >= held.To {
 				held = window(at, spans[i:], min(at-at%PageSize+chunk, size))
-				if err := s.load(ctx, c, r, buffer.Bytes[:held.To-held.From], held.From); err != nil {
+				err := s.load(ctx, c, r, buffer.Bytes[:held.To-held.From], held.From)
+				if errors.Is(err, errs.Corrupt) && r.firstBad > at {
+					held.To = r.firstBad // the next load fails
+				} else if err != nil {
 					return err
 				}
 			}
