@@ -19,7 +19,7 @@ func (s *Segment) LinkAll(names []Name, owner uint64) []error {
 		failures[i] = s.unlessHung(func() error { return s.link(name, name.As(owner)) })
 	}
 	s.settleSoon()
-	synced := s.unlessHung(func() error { return s.syncNames(failedSyncs) })
+	synced := s.unlessHung(func() error { return cmp.Or(s.syncNames(failedSyncs), s.inPlace()) })
 	for i := range failures {
 		failures[i] = cmp.Or(failures[i], synced)
 	}

@@ -41,6 +41,8 @@ type Segment struct {
 	trial    trial
 	reads    reads
 	opens    reads // counted apart, since a disk whose reads hang may still open files from memory
+	// mountPoint is that of the directory at the last mount.
+	mountPoint string
 
 	mending    sync.Map // the names that mendSoon has in hand
 	unfinished sync.Map // of path to *claim: the files that are being written
@@ -105,6 +107,9 @@ func Open(id int, disk Disk, damaged func(Name)) *Segment {
 
 // mount proves that the disk is this segment's, and takes writes.
 func (s *Segment) mount() (probe string, err error) {
+	if err := s.checkMountPoint(); err != nil {
+		return "", err
+	}
 	for i, d := range directories(s.disk) {
 		if err := s.claimDir(d); err != nil && (i == 0 || errors.Is(err, errHolds)) {
 			return "", err

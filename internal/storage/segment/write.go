@@ -69,6 +69,9 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, i
 	if err := s.roomFor(c, int64(in.layout)); err != nil {
 		return err
 	}
+	if err := s.inPlace(); err != nil {
+		return err
+	}
 	failures := s.names.failures.Load()
 	f, err := s.disk.Create(path, in.layout.storedSize())
 	if errors.Is(err, fs.ErrExist) {
@@ -80,7 +83,9 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, i
 	named := make(chan error, 1) // the name becomes durable while the data is written
 	go func() { named <- s.syncNames(failures) }()
 	err = s.fill(ctx, max(c, Interactive), f, name, in)
-	err = cmp.Or(err, <-named, s.writeFailed(f.Close()))
+	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err == nil {
+		err = s.inPlace(path)
+	}
 	if s.endClaim(claim, err != nil); err != nil {
 		s.doubt(name)
 	}
