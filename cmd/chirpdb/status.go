@@ -246,6 +246,8 @@ func describeMargins(w io.Writer, h *api.StorageHealth) {
 	}
 	if len(parts) > 0 {
 		fmt.Fprintf(w, "Margin, in nodes that may yet be lost: %s.\n", strings.Join(parts, ", "))
+	} else if h.MarginsUnknown {
+		fmt.Fprintln(w, "The bytes at each margin are not yet known, while the nodes count what lost+found shares with versions.")
 	}
 	if h.BytesCrowded > 0 {
 		fmt.Fprintf(w, "%s would not survive the loss of a rack, until the other racks have enough nodes that are up and have room.\n", sizeText(h.BytesCrowded))

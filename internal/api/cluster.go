@@ -178,6 +178,8 @@ type StorageHealth struct {
 	Margin int `json:"margin"`
 	// BytesByMargin counts one copy of what is within reach, by how many more nodes it may lose. It may be some seconds old, or a minute for an open ingest.
 	BytesByMargin map[int]int64 `json:"bytes_by_margin,omitempty"`
+	// MarginsUnknown says that it and BytesCrowded are left out, until the nodes have counted what lost+found shares with versions.
+	MarginsUnknown bool `json:"margins_unknown,omitempty"`
 	// BytesShort is those of them that should have three copies, and have fewer within reach.
 	BytesShort int64 `json:"bytes_without_third_copy"`
 	// BytesCrowded is those that would be out of reach without one named rack.

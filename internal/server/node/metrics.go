@@ -127,7 +127,7 @@ func (s *services) collectCluster(out emitter, v survey) {
 	out.gauge("rows_unavailable", "Rows with no copy within reach.", float64(v.Unavailable.Rows))
 	out.gauge("margin", "How many more nodes may be lost with no row lost, or -1 if some are out of reach.", float64(v.Margin))
 	const widestMargin = 3 // that of 9+3
-	for margin := range widestMargin + 1 {
+	for margin := 0; margin <= widestMargin && !v.MarginsUnknown; margin++ {
 		out.gauge("margin_bytes", "One copy of what is within reach, by how many more nodes it may lose.", float64(v.BytesByMargin[margin]), "margin", strconv.Itoa(margin))
 	}
 	out.gauge("third_copies_missing_bytes", "Manifests, and rows that were placed by hand, with no third copy within reach.", float64(v.BytesShort))

@@ -35,6 +35,7 @@ type survey struct {
 	Weakened            int
 	Margin              int
 	BytesByMargin       map[int]int64
+	MarginsUnknown      bool
 	BytesShort          int64
 	Unsealed            api.Unsealed
 	Partial, Unsure     bool
@@ -54,7 +55,7 @@ func (s *services) takeSurvey(ctx context.Context) (v survey, _ error) {
 	}
 	v.Partial, v.Unsure = health.Partial || len(health.AtRisk) == 0 && !health.Clear(), health.MayBeUnavailable
 	v.Margin, v.BytesByMargin, v.BytesShort = health.Margin, health.BytesByMargin, health.BytesShort
-	v.Weakened, v.Unsealed = health.Weakened, health.Unsealed
+	v.Weakened, v.Unsealed, v.MarginsUnknown = health.Weakened, health.Unsealed, health.MarginsUnknown
 	for _, r := range health.AtRisk {
 		v.AtRisk.add(r.SingleRows)
 		v.Unavailable.add(r.UnavailableRows)

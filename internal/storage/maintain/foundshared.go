@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,67 +19,103 @@ const repeatRest = 50
 // repeatCounter finds the files of lost+found here that the margins count already, under a version's name or another of its own.
 type repeatCounter struct {
 	*Keeper
-	// bytes has their sizes, by the shares that they are in.
-	bytes atomic.Pointer[map[share]int64]
+	last atomic.Pointer[repeats]
 
-	walked map[share]segment.Digest // as they were before the last walk
-	due    time.Time
+	links int64 // linkChanges at the last step
+	due   time.Time
 }
 
-// of returns the bytes of a share that are not to be counted.
-func (c *repeatCounter) of(sh share) int64 {
-	if bytes := c.bytes.Load(); bytes != nil {
-		return (*bytes)[sh]
+// repeats is the outcome of a walk. It holds until a link comes or goes, or one of its shares does.
+type repeats struct {
+	bytes map[share]int64 // not to be counted
+	links int64           // linkChanges before the walk
+}
+
+// linkChanges adds up those of this node's segments.
+func (k *Keeper) linkChanges() (changes int64) {
+	for _, seg := range k.files.Local() {
+		changes += seg.LinkChanges()
 	}
-	return 0
+	return changes
 }
 
+// holds reports whether a walk is still right, given the shares that there are. It is false if r is nil.
+func (r *repeats) holds(links int64, exists func(share) bool) bool {
+	if r == nil || r.links != links {
+		return false
+	}
+	for sh := range r.bytes {
+		if !exists(sh) {
+			return false
+		}
+	}
+	return true
+}
+
+// step walks once the links here have been still for a step. By then the other nodes have collected the same files.
 func (c *repeatCounter) step(ctx context.Context) error {
-	if restored, err := c.restoredEntry(ctx); err != nil || restored.Rev == 0 || time.Until(c.due) > 0 {
-		return err
+	before := c.links
+	if c.links = c.linkChanges(); c.links != before || time.Until(c.due) > 0 {
+		return nil
 	}
 	groups, _, err := c.followGroups(ctx)
 	if err != nil {
 		return err
 	}
-	began, now := monotonic.Now(), map[share]segment.Digest{}
-	for sh, has := range c.shares(groups) {
-		now[sh] = has.digest
-	}
-	if maps.Equal(now, c.walked) {
+	shares := sync.OnceValue(func() map[share]standing { return maps.Collect(c.shares(groups)) })
+	if c.last.Load().holds(c.links, func(sh share) bool { return shares()[sh].digest.Files > 0 }) {
 		return nil
 	}
 	holdings, err := c.versions.FoundHoldings(ctx)
 	if err != nil {
 		return err
 	}
-	found := owners{}
+	began, found := monotonic.Now(), owners{}
 	for _, h := range holdings {
 		found[h.Owner] = true
 	}
-	c.bytes.Store(new(c.walk(groups, found)))
-	if c.walked, c.due = now, monotonic.Now().Add(repeatRest*time.Since(began)); len(found) == 0 {
+	if bytes, labelled := c.walk(groups, found); labelled {
+		c.last.Store(&repeats{bytes, c.links})
+	}
+	if c.due = monotonic.Now().Add(repeatRest * time.Since(began)); len(found) == 0 {
 		c.due = began.Add(retryPaces * c.versions.Pace)
 	}
 	return nil
 }
 
 // walk goes through the files of lost+found's owners. Of a file's names, every disk picks the same to count: a version's, or else the one with most homes.
-func (c *repeatCounter) walk(groups *placement.Groups, found owners) map[share]int64 {
-	bytes := map[share]int64{}
+// It gives up at a name that has no label yet, and so may be counted at any moment.
+func (c *repeatCounter) walk(groups *placement.Groups, found owners) (bytes map[share]int64, labelled bool) {
+	bytes = map[share]int64{}
 	for id, seg := range c.files.Local() {
 		for owner := range found {
 			for _, e := range seg.Entries(owner) {
-				own, err := placement.ParseGroup(e.Label.Group)
-				counts := func(other segment.Entry) bool {
-					g, err := placement.ParseGroup(other.Label.Group) // or it has no label yet
-					return err == nil && (!found[other.Name.Owner] || cmp.Or(g.Further.Len()-own.Further.Len(), cmp.Compare(other.Name.Owner, owner)) > 0)
+				own, unlabelled := placement.ParseGroup(e.Label.Group)
+				counted := false
+				for _, other := range seg.EntriesOf(e.Name) {
+					if other.Name == e.Name || other.Name.Owner == segment.Unclaimed {
+						continue
+					}
+					g, err := placement.ParseGroup(other.Label.Group)
+					if cmp.Or(unlabelled, err) != nil {
+						return nil, false
+					}
+					counted = counted || !found[other.Name.Owner] || cmp.Or(g.Further.Len()-own.Further.Len(), cmp.Compare(other.Name.Owner, owner)) > 0
 				}
-				if err == nil && slices.ContainsFunc(seg.EntriesOf(e.Name), counts) {
+				if counted {
 					bytes[share{id, groups.Part(own, e.Label.Piece()).Group}] += e.Size
 				}
 			}
 		}
 	}
-	return bytes
+	return bytes, true
+}
+
+// marginsAreUnknown reports whether the margins of a roll call may count some of lost+found twice, or not at all.
+func (k *Keeper) marginsAreUnknown(ctx context.Context, d *doubts, a adoption) (bool, error) {
+	if d.unclaimed || !d.margins.Unwalked || a.restore == 0 && a.adopted.Rev == 0 {
+		return d.unclaimed, nil
+	}
+	holdings, err := k.versions.FoundHoldings(ctx)
+	return len(holdings) > 0, err
 }

@@ -37,7 +37,11 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		return health, err
 	}
 	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
-	health.BytesByMargin, health.BytesShort, health.BytesCrowded = d.margins.Bytes, d.margins.Short, d.margins.Crowded
+	if health.MarginsUnknown, err = k.marginsAreUnknown(ctx, d, unknown); err != nil {
+		return health, err
+	} else if health.BytesShort = d.margins.Short; !health.MarginsUnknown {
+		health.BytesByMargin, health.BytesCrowded = d.margins.Bytes, d.margins.Crowded
+	}
 	health.LostAndFound = unknown.pending() || d.unclaimed
 	if health.Unsealed, err = k.unsealed(ctx); err != nil {
 		return health, err

@@ -172,7 +172,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("examining files that the catalog does not know", k.examineUnclaimed)
-	every("counting what lost+found shares", k.repeats.step)
+	tasks.Go(func() { k.repeat(ctx, k.collectEvery(), "counting what lost+found shares", k.repeats.step) })
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })

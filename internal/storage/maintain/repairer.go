@@ -42,6 +42,7 @@ type repairer struct {
 	// Stripes that could lose another home have a line of their own. Their shares take hours, and must not hold every worker.
 	urgent, calm line
 	states       map[share]*shareState
+	walked       *repeats // the last from before the states' digests
 }
 
 // line is some workers, and the shares that were due at the last tick and have yet to be taken up, the least margin first.
@@ -96,6 +97,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 	}
 	r.ticks++
+	walked := r.repeats.last.Load()
 	shares := maps.Collect(r.shares(groups)) // before the lock, since a disk may be slow to list them
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -131,7 +133,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 			r.gifts.Delete(sh)
 		}
 	}
-	r.states, r.seen, r.begun = states, seen, true
+	r.states, r.seen, r.begun, r.walked = states, seen, true, walked
 	r.startDue(ctx)
 	return err
 }

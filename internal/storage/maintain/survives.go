@@ -201,10 +201,12 @@ type margins struct {
 	Short int64 `json:"short,omitempty"`
 	// Crowded is those that could not lose some rack.
 	Crowded int64 `json:"crowded,omitempty"`
+	// Unwalked says that some node has yet to count what lost+found now shares.
+	Unwalked bool `json:"unwalked,omitempty"`
 }
 
 func (m *margins) add(o margins) {
-	m.Short, m.Crowded = m.Short+o.Short, m.Crowded+o.Crowded
+	m.Short, m.Crowded, m.Unwalked = m.Short+o.Short, m.Crowded+o.Crowded, m.Unwalked || o.Unwalked
 	if m.Bytes == nil {
 		m.Bytes = map[int]int64{}
 	}
@@ -221,9 +223,13 @@ func (r *repairer) margins() (all margins) {
 	defer r.mu.Unlock()
 	roster := r.files.Roster()
 	view, racks := r.versions.View(roster), placement.RacksOf(roster)
+	var repeated map[share]int64
+	if all.Unwalked = !r.walked.holds(r.linkChanges(), func(sh share) bool { return r.states[sh] != nil }); !all.Unwalked {
+		repeated = r.walked.bytes
+	}
 	for sh, state := range r.states {
 		place, here := state.place, r.site(sh.segment)
-		crowded, own := racks.Crowded(sh.group, place.Homes), max(0, state.digest.Bytes-r.repeats.of(sh))
+		crowded, own := racks.Crowded(sh.group, place.Homes), max(0, state.digest.Bytes-repeated[sh])
 		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
 			data, _ := place.Homes.Cut(sh.group.K)
 			margin := state.margin(sh.group, view) // if it is negative nothing can be decoded, but each home's own rows can still be read

@@ -140,7 +140,9 @@ func (st *Stripe) solvePage(page []byte, role int, others []remnant, at int64) b
 	// The page takes the place of the first source, which it must give back. That checks the arithmetic too.
 	shards[role], shards[sources[0].Role] = page, nil
 	again := make([]byte, len(page))
-	disagrees := func(r *remnant) bool { return st.Solve(again, r.Role, shards) != nil || !bytes.Equal(again, r.page(at)) }
+	disagrees := func(r *remnant) bool {
+		return st.Solve(again, r.Role, shards) != nil || !bytes.Equal(again, r.page(at))
+	}
 	//guard:salvage-sources-agree slices.ContainsFunc(sources[st.K:], disagrees)
 	return !disagrees(sources[0]) && !slices.ContainsFunc(sources[st.K:], disagrees)
 }

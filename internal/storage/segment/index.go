@@ -189,6 +189,7 @@ func (s *Segment) compare(db *database) error {
 	}
 	s.mu.Lock()
 	s.totals = sums
+	s.linkChanges.Add(1)
 	s.mu.Unlock()
 	slices.Sort(known)
 	seen := make([]bool, len(known))
@@ -303,6 +304,9 @@ func (s *Segment) change(db *database, name Name, edit func(e *Entry, known bool
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.totals.repeated += repeated(after) - repeated(before)
+	if max(len(before), len(after)) > 1 {
+		s.linkChanges.Add(1)
+	}
 	if known {
 		s.totals.count(was, -1)
 	}

@@ -85,6 +85,9 @@ func (s *Segment) DamagedNamesOf(file Name, size int64) (names []Name) {
 	return names
 }
 
+// LinkChanges returns a count that grows whenever the index gains or loses a name of a file that has another.
+func (s *Segment) LinkChanges() int64 { return s.linkChanges.Load() }
+
 // repeated returns the bytes that a file's names add up to, beyond its own.
 func repeated(names []Entry) (bytes int64) {
 	var own int64

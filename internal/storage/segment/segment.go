@@ -41,6 +41,8 @@ type Segment struct {
 	trial    trial
 	reads    reads
 	opens    reads // counted apart, since a disk whose reads hang may still open files from memory
+	// linkChanges is for LinkChanges.
+	linkChanges atomic.Int64
 	// mountPoint is that of the directory at the last mount.
 	mountPoint string
 
