@@ -19,7 +19,7 @@ func (s *Segment) inPlace(made ...string) error {
 		return s.writeFailed(errRemounted)
 	}
 	_, err := dir.Size(probe)
-	//guard:write-in-place errors.Is(err, fs.ErrNotExist)
+	//guard:write-in-place s.remountedOr(probe, err) => nil
 	if err = s.remountedOr(probe, err); errors.Is(err, fs.ErrNotExist) {
 		return s.writeFailed(fmt.Errorf("its disk has been unmounted, or its directory emptied: %w", err))
 	}
