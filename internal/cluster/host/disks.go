@@ -255,7 +255,7 @@ func (d *disks) Found(ctx context.Context, f recovery.Founding) (recovery.Member
 		}
 	}
 	if f.Lender != nil {
-		d.releaseRoom()
+		d.releaseRoom("")
 		spec.Source = filepath.Join(d.dirOf(f), borrowedDir)
 		if err := d.host.borrow(ctx, *f.Lender, spec.Source); err != nil {
 			d.discard(storedLog{home: d.promisedAt, dir: d.dirOf(f)})
@@ -279,7 +279,7 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = d.dirOf(spec.Founding), d.host.Roster().Withdrawn
 	spec.Timeouts.Drag = d.host.node.Drag() // the client may have yet to hear of it
-	d.releaseRoom()
+	d.releaseRoom("")                       // before anything of the new member's is written
 	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {
 		return nil, err
@@ -345,6 +345,7 @@ func (m runningMember) Stop() {
 // Prune only logs a failure. What stays is an old log, which a later one outranks.
 func (d *disks) Prune(restored uint64) {
 	keep := d.running
+	d.releaseRoom(keep)
 	for _, h := range d.all() {
 		if err := d.use(h, func() error { return h.prune(keep, restored) }); err != nil {
 			slog.Warn("clearing away the catalog's old logs", "error", err)

@@ -114,7 +114,7 @@ func TestADataDirectoryIsLeftOnceEverySegmentOfItsDiskDrains(t *testing.T) {
 func TestTheReserveIsGivenUpBeforeALogIsBorrowed(t *testing.T) {
 	d, _ := disksWith(t, Config{})
 	d.promisedAt, d.host.peers = d.home(), rpctest.New(t, 2)[0].Peers
-	if err := d.home().reserve(1); err != nil {
+	if err := d.home().reserve(1, preallocate); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := d.Found(t.Context(), recovery.Founding{Lender: &recovery.Lender{}}); err == nil {

@@ -197,7 +197,6 @@ func (h *home) read(members Members) (c contents, err error) {
 // prune clears away every log but keep. Those from before a restore are set aside, since they may hold what it lost.
 func (h *home) prune(keep string, restored uint64) error {
 	logs, err := h.logs()
-	err = errors.Join(err, h.releaseUnlessIn(keep))
 	for _, l := range logs {
 		switch aside := filepath.Join(h.dir, asideDir); {
 		case filepath.Base(l.dir) == filepath.Base(keep): // two homes may be one, by a link

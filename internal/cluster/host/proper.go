@@ -80,7 +80,9 @@ func (d *disks) tendHomes(ctx context.Context) {
 		}
 		for _, h := range d.all() {
 			d.markOutdated(h)
-			d.releaseStale(h)
+		}
+		if m := d.member(); m != nil { // a home that it has left may have hung at the time
+			d.releaseRoom(m.dir)
 		}
 		d.chooseHome()
 	}

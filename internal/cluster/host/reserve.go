@@ -1,9 +1,12 @@
 package host
 
 import (
+	"crypto/rand"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -15,8 +18,16 @@ import (
 // So a running member holds that room in a file, which is given up as the next member starts.
 const reserveFile = "reserve"
 
-// reserve grows the home's reserveFile to some size, unless that would leave the running member less.
-func (h *home) reserve(size int64) error {
+// mostWritten is how much a reserve grows in one call where it must be written, so that the member's syncs are not held up.
+const mostWritten = 32 << 20
+
+// preallocate asks the file system for room. Some say yes, and leave a hole.
+func preallocate(file *os.File, size int64) error { return fileutil.Preallocate(file, size, true) }
+
+// reserve grows the home's reserveFile towards some size, unless that would leave the running member less.
+//
+// Invariant: the file's whole length takes room on the disk.
+func (h *home) reserve(size int64, allocate func(*os.File, int64) error) error {
 	path, held := filepath.Join(h.dir, reserveFile), int64(0)
 	if info, err := os.Stat(path); err == nil {
 		held = info.Size()
@@ -31,36 +42,31 @@ func (h *home) reserve(size int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fileutil.Preallocate(file, size, true), file.Close())
+	var stat syscall.Stat_t
+	if allocate(file, size) == nil && syscall.Stat(path, &stat) == nil && stat.Blocks*512 >= size {
+		return file.Close()
+	}
+	if err = file.Truncate(held); err == nil { // zeros would take no room on a file system that compresses or shares blocks
+		_, err = io.CopyN(io.NewOffsetWriter(file, held), rand.Reader, min(size-held, mostWritten))
+	}
+	return errors.Join(err, disk.Sync(file), file.Close())
 }
-
-func (h *home) release() error { return os.RemoveAll(filepath.Join(h.dir, reserveFile)) }
 
 // reserveRoom keeps the running member's reserve as large as the catalog.
 func (d *disks) reserveRoom() {
 	if m := d.member(); m != nil {
-		_ = d.use(m.home, func() error { return m.home.reserve(etcd.RoomForAnother(m.dir)) }) // watch tries again
+		_ = d.use(m.home, func() error { return m.home.reserve(etcd.RoomForAnother(m.dir), preallocate) }) // watch tries again
 	}
 }
 
-// releaseRoom comes before anything of a new member's is written.
-func (d *disks) releaseRoom() {
-	for _, held := range d.all() {
-		_ = d.use(held, held.release) // there may be room without it
+// releaseRoom gives up the reserve of every home but that of a log, if one is given. Two homes may be one, by a link.
+func (d *disks) releaseRoom(log string) {
+	for _, h := range d.all() {
+		_ = d.use(h, func() error { // there may be room without it, and tendHomes tries again
+			if _, err := os.Stat(filepath.Join(h.dir, filepath.Base(log))); log != "" && err == nil {
+				return nil
+			}
+			return os.RemoveAll(filepath.Join(h.dir, reserveFile))
+		})
 	}
-}
-
-// releaseStale gives up the reserve of a home that the member has left, which may have hung at the time.
-func (d *disks) releaseStale(h *home) {
-	if m := d.member(); m != nil {
-		_ = d.use(h, func() error { return h.releaseUnlessIn(m.dir) }) // it is tried again
-	}
-}
-
-// releaseUnlessIn keeps the reserve if the home has some log. Two homes may be one, by a link.
-func (h *home) releaseUnlessIn(log string) error {
-	if _, err := os.Stat(filepath.Join(h.dir, filepath.Base(log))); log != "" && err == nil {
-		return nil
-	}
-	return h.release()
 }
