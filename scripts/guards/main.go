@@ -129,7 +129,8 @@ func (tests programs) try(p proof) error {
 
 func (tests programs) run(p proof, removed []string) (string, error) {
 	folder := filepath.Dir(p.at.Filename)
-	cmd := exec.Command(tests[folder], "-test.run", "^"+p.test+"$", "-test.timeout", "3m")
+	// A test that waits in vain computes for every tick of its virtual minute, so one failed subtest is enough. The timeout only ends a hang.
+	cmd := exec.Command(tests[folder], "-test.run", "^"+p.test+"$", "-test.failfast", "-test.timeout", "10m")
 	cmd.Dir, cmd.Env = folder, append(os.Environ(), removedVariable+"="+strings.Join(removed, " "))
 	output, err := cmd.CombinedOutput()
 	return string(output), err
