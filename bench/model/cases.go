@@ -40,6 +40,8 @@ type Case struct {
 	Burst float64
 	// CrashAt, unless 0, is when a node is killed, as a share of the time that the case otherwise takes.
 	CrashAt float64
+	// Victim is that node, or else the next that works on the job and does not drive it. It is drawn with the case, so no change to the scheduler draws another.
+	Victim int
 }
 
 func (c *Case) samples() int64 { return 1 << c.Log2 }
@@ -49,7 +51,7 @@ var suites = map[string]func(seed uint64, i int) Case{
 	"alone": func(seed uint64, i int) Case { return draw(seed, i, 1000) },
 	"crashed": func(seed uint64, i int) Case {
 		c := draw(seed, i, 300)
-		c.CrashAt = 0.2 + 0.15*float64(i%5)
+		c.CrashAt, c.Victim = 0.2+0.15*float64(i%5), rand.New(rand.NewPCG(c.Seed, 0)).IntN(c.Nodes)
 		return c
 	},
 	"cached": func(seed uint64, i int) Case {

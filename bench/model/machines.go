@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/gate"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
@@ -30,9 +31,12 @@ func arithmetic(st *flow.Stage) float64 {
 	return st.Seconds / cmp.Or(stageSpeeds[st.Name], usual.Compute)
 }
 
+// door is a worker's gate. Each ticket holds what its task does once it is inside.
+type door = gate.Gate[func()]
+
 type machine struct {
 	cpu, disk, in, out resource
-	slots, cores       gate
+	slots, cores       door
 	report             load.Report // what the planner is told
 	hoggedLater        bool
 	down               bool
@@ -50,7 +54,7 @@ func newMachine(node int, random *rand.Rand) *machine {
 	byDeadline := resource{units: 1, speed: 1, byDeadline: true}
 	m := &machine{
 		cpu: resource{units: cores, speed: speed}, disk: byDeadline, in: one, out: byDeadline,
-		slots: gate{room: schedule.Slots(cores)}, cores: gate{room: cores},
+		slots: door{Slots: schedule.Slots(cores), Memory: memoryBudget / 2}, cores: door{Slots: cores},
 		report: load.Report{
 			Node: node, Cores: cores, CPU: 1, Disk: 1, Network: 1, Usage: load.Usage{MemoryBudget: memoryBudget},
 			DiskFree: 1 << 40, Rates: usual, Worked: 1000, Stages: stageSpeeds,

@@ -1,4 +1,4 @@
-// Command model runs the real planner, admitter, programs and scheduler on simulated processors, disks and links.
+// Command model runs the real planner, admitter, programs, driver's core and workers' gates on simulated processors, disks and links.
 // It sets each job's time against its prediction, and against a bound that knows nothing of the scheduler.
 //
 //	go run ./bench/model -suite alone -cases 360 -seed 1 -worst 5

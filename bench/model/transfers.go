@@ -44,7 +44,7 @@ func (d *driver) holder(piece, reader int, avoid []int) int {
 	for _, worse := range []func(node, other int) bool{
 		func(node, _ int) bool { return d.machines[node].down },
 		func(node, _ int) bool { return node != reader },
-		func(node, _ int) bool { return slices.Contains(avoid, node) || d.avoids(node) },
+		func(node, _ int) bool { return slices.Contains(avoid, node) },
 		func(node, other int) bool { return backlog(node) > 2*backlog(other) },
 	} {
 		if first, second := worse(pair[0], pair[1]), worse(pair[1], pair[0]); first && !second {
@@ -57,9 +57,9 @@ func (d *driver) holder(piece, reader int, avoid []int) int {
 }
 
 // sendCopy stores a second copy of a node's rows on the next of its mirror nodes, and returns that.
-func (d *driver) sendCopy(c charge, from int, bytes float64) int {
+func (d *driver) sendCopy(c charge, from int, bytes float64, avoid []int) int {
 	m, to := d.machines[from], from
-	for tries := 0; to == from || d.machines[to].down || tries < d.Nodes && d.avoids(to); tries++ {
+	for tries := 0; to == from || d.machines[to].down || tries < d.Nodes && slices.Contains(avoid, to); tries++ {
 		m.copiesSent++
 		to = (from + d.Nodes/2 + m.copiesSent%min(d.Nodes, mirrorNodes) + tries/mirrorNodes*mirrorNodes) % d.Nodes
 	}

@@ -122,8 +122,22 @@ func (w *world) run() error {
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
-// epoch is the time of day at which a case begins.
-var epoch = time.Unix(0, 0)
+// dateOf returns the time of day, some seconds into a case.
+func dateOf(seconds float64) time.Time { return time.Unix(0, int64(duration(seconds))) }
+
+func secondsOf(date time.Time) float64 { return float64(date.UnixNano()) / 1e9 }
+
+// Reachable implements dispatch.Cluster, as do the next three.
+func (w *world) Reachable(node int) bool   { return !w.machines[node].down }
+func (w *world) Spared() []int             { return nil }
+func (w *world) FailedDisks() map[int]bool { return nil }
+
+func (w *world) Up() (nodes []int) {
+	for _, report := range w.reports() {
+		nodes = append(nodes, report.Node)
+	}
+	return nodes
+}
 
 // reports returns those of the nodes that are up.
 func (w *world) reports() (reports []load.Report) {
@@ -146,7 +160,7 @@ func (w *world) submit(user string, in *input) {
 		return
 	}
 	j.input.uses++
-	now := epoch.Add(duration(w.now))
+	now := dateOf(w.now)
 	j.admitted.Due = admit.Deadline(&j.admitted, now.Add(-w.lag.Advance(now, w.queue())), w.queue())
 	w.jobs = append(w.jobs, j)
 	w.startJobs()
@@ -162,7 +176,7 @@ func (w *world) queue() (jobs []*admit.Job) {
 
 func (w *world) startJobs() {
 	cluster := admit.ClusterOf(w.reports())
-	w.lag.Advance(epoch.Add(duration(w.now)), w.queue())
+	w.lag.Advance(dateOf(w.now), w.queue())
 	cluster.Caches, cluster.Surge = w.caches, w.lag.Surge()
 	started := admit.Start(w.queue(), cluster)
 	for _, j := range w.jobs {
@@ -196,22 +210,4 @@ func (w *world) end(j *job) {
 	if w.Burst == 0 && w.Mixed && w.submissions < w.Users*w.Repeats || !w.Mixed && j.input.uses < w.Repeats {
 		w.submit(j.user, j.input)
 	}
-}
-
-// crash kills one of the first job's nodes, other than its driver. As when a process is killed, the rest know at once.
-func (w *world) crash() {
-	j := w.jobs[0]
-	nodes := slices.DeleteFunc(slices.Clone(j.choice.Nodes), func(node int) bool { return node == j.driver.node })
-	if len(nodes) == 0 {
-		return
-	}
-	victim := nodes[w.random.IntN(len(nodes))]
-	w.machines[victim].down = true
-	for _, t := range w.transfers {
-		if w.machines[victim].serves(t.activity) {
-			w.cancel(t.activity)
-			t.begin()
-		}
-	}
-	j.driver.lose(victim)
 }

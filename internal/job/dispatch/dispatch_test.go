@@ -39,11 +39,11 @@ func troubled(t *testing.T, seed uint64) *rig {
 		case draw == 0:
 			e.Err = errs.Unavailable
 		case draw == 1:
-			e.Outcome.Error = errs.From(errs.Overloaded)
+			e.Outcome.Error = errs.From(errs.Overloaded.Errorf("spoilt"))
 		case draw == 2:
-			e.Outcome.Error = errs.From(errs.Internal)
+			e.Outcome.Error = errs.From(errs.Internal.Errorf("spoilt"))
 		case draw == 3:
-			e.Outcome.Error, e.Outcome.Holder = errs.From(errs.Unavailable), new(g.random.IntN(g.nodes))
+			e.Outcome.Error, e.Outcome.Holder = errs.From(errs.Unavailable.Errorf("spoilt")), new(g.random.IntN(g.nodes))
 		case draw < 10:
 			g.step(Complained{Task: e.Call.Order.Task, Node: e.Call.Node, Holder: g.random.IntN(g.nodes)})
 		}

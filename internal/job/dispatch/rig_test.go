@@ -318,7 +318,7 @@ func (g *rig) obey(node int, order worker.Order) worker.Outcome {
 			if g.down[holder] {
 				return worker.Outcome{Error: errs.From(g.reach(holder)), Holder: &holder}
 			} else if g.tiles[holder][flow.Task{Index: need.From + i}] == 0 {
-				return worker.Outcome{Error: errs.From(errs.NotFound), Holder: &holder}
+				return worker.Outcome{Error: errs.From(errs.NotFound.Errorf("spoilt")), Holder: &holder}
 			}
 		}
 	}
