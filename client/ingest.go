@@ -349,7 +349,8 @@ func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error 
 			break
 		}
 		samples := min(in.BatchSamples, length-index*in.BatchSamples)
-		if _, earlier := slices.BinarySearch(in.Saved, index); earlier || unreadable.before(index) {
+		_, stored := slices.BinarySearchFunc(in.Stored, index*in.BatchSamples, func(s api.Stretch, from int64) int { return cmp.Compare(s.From, from) })
+		if stored || unreadable.before(index) { // compareStored has seen to the former
 			continue
 		}
 		group.Go(func() error {

@@ -69,7 +69,7 @@ type Ingest struct {
 	// Last is given in place of all else, and Version is 0, if the request's was wrong: ask again with it.
 	Last         int64 `json:"last,omitempty"`
 	BatchSamples int64 `json:"batch_samples"`
-	// Saved lists the batches already acknowledged, in order.
+	// Saved lists in order the batches that were acknowledged, and can still be read.
 	Saved []int64 `json:"saved"`
 	// Closed says that this source has been ingested whole: no new batch is due.
 	Closed bool `json:"closed"`

@@ -19,13 +19,13 @@ import (
 
 // stretches groups the pieces that start in [base, end) by their first sample, counted
 // from base, and marks for resending those with a piece that has no copy to be read.
-func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end int64, d replica.Depth) (all []api.Stretch, _ error) {
+func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end int64) (all []api.Stretch, _ error) {
 	var sum uint64
-	for listed, err := range manifest.Chunks(v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), base, end), version.Chunk) {
+	for listed, err := range manifest.Chunks(v.All().During(in.proving(ctx, v), base, end), version.Chunk) {
 		if err != nil {
 			return nil, err
 		}
-		_, found, err := in.versions.SurveyCopies(ctx, v.Groups, listed, d)
+		lost, err := in.lost(ctx, v, listed)
 		if err != nil {
 			return nil, err
 		}
@@ -33,16 +33,44 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 			if from := p.Box.From - base; len(all) == 0 || all[len(all)-1].From != from {
 				all, sum = append(all, api.Stretch{From: from, To: p.Box.To - base, Blank: true}), 0
 			}
-			doubted := mayBeLost(found[i])
-			if replica.ReadableCopies(found[i]) == 0 && !doubted && d == replica.ByReread {
-				return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("no copy is within reach, so they can't be compared with the source"))
-			}
 			last := &all[len(all)-1]
 			sum += p.Sum
-			last.Checksum, last.Resend, last.Blank = fmt.Sprintf("%016x", sum), last.Resend || doubted, last.Blank && blank(p)
+			last.Checksum, last.Resend, last.Blank = fmt.Sprintf("%016x", sum), last.Resend || lost[i], last.Blank && blank(p)
 		}
 	}
 	return all, nil
+}
+
+// lost rereads some pieces, and reports which must be stored again before their source may be deleted. The others each have a copy that has just been read.
+// An open ingest does not wait for nodes that are down, since its recorder can't.
+func (in *Ingester) lost(ctx context.Context, v *version.Version, listed []replica.Piece) ([]bool, error) {
+	located, found, err := in.versions.SurveyCopies(ctx, v.Groups, listed, replica.ByReread)
+	if err != nil {
+		return nil, err
+	}
+	lost, roster := make([]bool, len(listed)), in.versions.Files.Roster()
+	for i, p := range located {
+		allDown := !slices.ContainsFunc(p.Copies, func(c replica.Copy) bool { return roster.IsLive(c.Node) })
+		if lost[i] = replica.ReadableCopies(found[i]) == 0; lost[i] && !mayBeLost(found[i]) && !(v.Open && allDown) {
+			return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("no copy is within reach, so they can't be compared with the source"))
+		}
+	}
+	return lost, nil
+}
+
+// proving returns an opener that rereads each page. This node may remember one that is lost, and without which no other could find the rows.
+func (in *Ingester) proving(ctx context.Context, v *version.Version) manifest.Opener {
+	open := in.versions.Opener(ctx, segment.Interactive, v.Groups)
+	return func(file replica.Piece) (*manifest.Page, error) {
+		_, found, err := in.versions.SurveyCopies(ctx, v.Groups, []replica.Piece{file}, replica.ByReread)
+		if err == nil && replica.ReadableCopies(found[0]) == 0 {
+			err = errs.Unavailable.Errorf("the list of the rows of %s is unavailable, so keep the source: see `chirpdb cluster status`, and if the list is lost for good, drop that version and ingest the source again", v.Ref())
+		}
+		if err != nil {
+			return nil, err
+		}
+		return open(file)
+	}
 }
 
 // mayBeLost reports whether a piece should be stored again. With one copy gone and the other
@@ -167,7 +195,7 @@ func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *ve
 		return api.Ingest{}, err
 	}
 	for _, scan := range scans {
-		stored, err := in.stretches(ctx, v, scan.base, scan.end, replica.ByReread)
+		stored, err := in.stretches(ctx, v, scan.base, scan.end)
 		if err != nil {
 			return api.Ingest{}, err
 		}

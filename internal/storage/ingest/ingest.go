@@ -28,7 +28,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -210,22 +209,17 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 			return api.Ingest{}, err
 		}
 	}
-	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
 		if err := in.versions.NoteOpening(ctx, v); err != nil {
 			return api.Ingest{}, in.versions.MakeRoom(ctx, err)
 		}
-		look = replica.ByName // a resumed one is in a hurry
-		for index := range v.Held.Folded {
-			reply.Saved = append(reply.Saved, index)
-		}
-		for _, b := range v.Tail {
-			reply.Saved = append(reply.Saved, b.Index)
-		}
 	}
-	reply.Stored, err = in.stretches(ctx, v, reply.Base, math.MaxInt64, look)
-	for i := range reply.Stored {
+	reply.Stored, err = in.stretches(ctx, v, reply.Base, math.MaxInt64)
+	for i, stored := range reply.Stored {
 		reply.Stored[i].Blank = false // these gaps are the source's own, or resumableAs would have refused it
+		if v.Open && !stored.Resend {
+			reply.Saved = append(reply.Saved, stored.From/reply.BatchSamples)
+		}
 	}
 	return reply, err
 }

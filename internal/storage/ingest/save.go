@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -78,7 +79,7 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 		if v, err = in.state(ctx, caller, b.Ref, true); err != nil {
 			return err
 		}
-		saved, err := in.piecesAt(ctx, v, b.whole.Box.From)
+		saved, err := startingAt(v, in.proving(ctx, v), b.whole.Box.From)
 		if err != nil {
 			return err
 		}
@@ -103,13 +104,13 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 	return in.confirm(ctx, v, b, saved[0].Pieces)
 }
 
-// confirm acknowledges a batch that is listed already, as some pieces. Its sender may then delete it, so any that may be lost are stored again.
+// confirm acknowledges a batch that is listed already, as some pieces. Its sender may then delete it, so any that can't be read are stored again.
 func (in *Ingester) confirm(ctx context.Context, v *version.Version, b *saving, saved []replica.Piece) error {
 	if err := b.sameAs(saved); err != nil {
 		return err
 	}
-	_, found, err := in.versions.SurveyCopies(ctx, v.Groups, saved, replica.ByReread)
-	if err != nil || !slices.ContainsFunc(found, mayBeLost) {
+	lost, err := in.lost(ctx, v, saved)
+	if err != nil || !slices.Contains(lost, true) {
 		return err
 	}
 	return in.heal(ctx, b)
@@ -225,8 +226,12 @@ func (in *Ingester) writeNamed(ctx context.Context, class segment.Class, name fu
 }
 
 // piecesAt returns the pieces of a version that start at a sample, as its manifest lists them.
-func (in *Ingester) piecesAt(ctx context.Context, v *version.Version, from int64) (pieces []replica.Piece, _ error) {
-	for p, err := range v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), from, from+1) {
+func (in *Ingester) piecesAt(ctx context.Context, v *version.Version, from int64) ([]replica.Piece, error) {
+	return startingAt(v, in.versions.Opener(ctx, segment.Interactive, v.Groups), from)
+}
+
+func startingAt(v *version.Version, open manifest.Opener, from int64) (pieces []replica.Piece, _ error) {
+	for p, err := range v.All().During(open, from, from+1) {
 		if err != nil {
 			return nil, err
 		}

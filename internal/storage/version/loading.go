@@ -117,31 +117,36 @@ func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts [
 	})
 }
 
-// loadedSoFar returns what a load keeps, without the pieces that a missing one comes before, or that its tree has already.
-// It returns ErrRaced if the load has ended.
-func (s *Store) loadedSoFar(ctx context.Context, l *Loading) (*Version, error) {
+// loadedSoFar returns what a load keeps, without the pieces that a missing one comes before. Those that
+// were sent again after its tree had listed them are returned apart. It returns ErrRaced if the load has ended.
+func (s *Store) loadedSoFar(ctx context.Context, l *Loading) (_ *Version, again map[signal.Box]replica.Piece, _ error) {
 	if live, err := s.Catalog.Get(ctx, LiveKey(l.Writer)); err != nil || live.Rev == 0 {
-		return nil, cmp.Or(err, ErrRaced)
+		return nil, nil, cmp.Or(err, ErrRaced)
 	}
 	have, err := s.LoadKept(ctx, l.Ref())
 	if errors.Is(err, errs.NotFound) {
-		return nil, ErrRaced
+		return nil, nil, ErrRaced
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var unbroken []Batch
+	again = map[signal.Box]replica.Piece{}
 	for _, b := range have.Tail {
 		if b.Index == have.Held.Folded+int64(len(unbroken)) {
 			unbroken = append(unbroken, b)
+		} else if b.Index < have.Held.Folded {
+			for _, p := range b.Pieces {
+				again[p.Box] = p
+			}
 		}
 	}
 	have.Tail = unbroken
-	return have, nil
+	return have, again, nil
 }
 
 // FoldLoaded moves a load's pieces from the catalog into pages, so that the catalog holds only the recent ones.
 func (s *Store) FoldLoaded(ctx context.Context, l *Loading) error {
-	have, err := s.loadedSoFar(ctx, l)
+	have, _, err := s.loadedSoFar(ctx, l)
 	if err != nil || len(have.Tail) == 0 {
 		return err
 	}
@@ -191,13 +196,18 @@ var ErrNotWhole = errors.New("its pieces are not the whole of the version that i
 // CommitLoad makes the version, and ends the load. It returns ErrRaced if the load has ended already.
 func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 	return s.whileLoading(ctx, l, func() error {
-		have, err := s.loadedSoFar(ctx, l)
+		have, again, err := s.loadedSoFar(ctx, l)
 		if err != nil {
 			return err
 		}
 		groups := have.Groups
 		b, cover, from := s.NewBuilder(ctx, l.Writer, groups), signal.NewTiling(l.Record.Range(0, l.Record.Samples)), int64(0)
 		for pieces, err := range manifest.Chunks(have.All().All(b.Open), Chunk) {
+			for i, p := range pieces {
+				if later, sent := again[p.Box]; sent && later.Sum == p.Sum { // it was acknowledged too, and the first may have been lost by then
+					pieces[i] = later
+				}
+			}
 			if err == nil {
 				pieces, err = s.soundAgain(ctx, segment.Interactive, l.Writer, groups, pieces)
 			}

@@ -358,7 +358,8 @@ def _in_turn(route: list[int], batches: int) -> Iterator[int]:
 def _send_missing(
     cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any], report: Report
 ) -> None:
-    size, route, saved = begun["batch_samples"], begun["route"], set(begun["saved"])
+    size, route = begun["batch_samples"], begun["route"]
+    saved = {stretch["from"] // size for stretch in begun.get("stored", ())}  # any that were lost have been sent again
     batches, pace = -(-source.samples // size), Pace(cluster.answering)
 
     def send(index: int) -> None:
