@@ -4,8 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
 // CatalogSeat is a node that runs one of the catalog's members.
@@ -36,7 +34,7 @@ func (c *Client) CatalogStatus(ctx context.Context) (CatalogStatus, error) {
 // save fails with errs.Unavailable. It needs an administrator. Once save has succeeded, the cluster notes the time for its metrics.
 func (c *Client) BackUpCatalog(ctx context.Context, save func(io.Reader) error) error {
 	err := c.retry(ctx, brief, anyNode, func(node int) error {
-		reply, err := c.peers.Do(ctx, node, http.MethodGet, "/v1/catalog/backup?release="+api.Release)
+		reply, err := c.peers.Do(ctx, node, http.MethodGet, "/v1/catalog/backup")
 		if err != nil {
 			return err
 		}

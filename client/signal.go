@@ -121,7 +121,7 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 // DropLabel removes the results that the user's jobs with a label have made, all or none, and returns them. It spares
 // those that were given away, received or loaded, and fails with ErrConflict while any of the jobs is unfinished.
 func (c *Client) DropLabel(ctx context.Context, label string) ([]Ref, error) {
-	reply, err := callAsOfNow[api.DroppedResults](ctx, c, remove("/v1/results").with("label", label).with("release", api.Release))
+	reply, err := callAsOfNow[api.DroppedResults](ctx, c, remove("/v1/results").with("label", label))
 	return reply.Dropped, err
 }
 

@@ -52,7 +52,7 @@ func newVettedPeers(credential *config.Credential, addresses func() []string) *v
 			return all[node]
 		}
 		return ""
-	})
+	}).Saying(api.ReleaseHeader, api.Release)
 	var kept rpc.Withdrawn
 	if text, err := os.ReadFile(p.file()); err == nil && json.Unmarshal(text, &kept) == nil { // or else it is learnt again
 		credential.Identity.Withdraw(kept)

@@ -173,7 +173,7 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 
 		credential, err := config.OpenCredential(dir)
 		must(credential, err)
-		recorder := rpc.NewPeers(outside, credential.Identity, func(n int) string { return credential.Nodes[n] }).Over(k.dir.Dial)
+		recorder := rpc.NewPeers(outside, credential.Identity, func(n int) string { return credential.Nodes[n] }).Saying(api.ReleaseHeader, api.Release).Over(k.dir.Dial)
 		defer recorder.Close()
 		var open api.Ingest
 		batch := func(index int64) func() {

@@ -43,7 +43,7 @@ type BackupInfo struct {
 	Cluster  string    `json:"cluster"`
 	Revision int64     `json:"revision"`
 	Taken    time.Time `json:"taken"`
-	// Really is the true first line of a backup that is for an earlier command. ReadBackup returns that in this one's place.
+	// Really is the true first line of a backup that 0.4.0.dev1 made for an earlier command. ReadBackup returns that in this one's place.
 	Really *BackupInfo `json:"really,omitempty"`
 }
 
@@ -58,16 +58,6 @@ type backupLine struct {
 // Backup writes the catalog as of one revision, without pins and claims. It writes
 // nothing if the catalog is unavailable.
 func (c *Catalog) Backup(ctx context.Context, cluster string, w io.Writer) error {
-	return c.backUp(ctx, cluster, false, w)
-}
-
-// BackupForEarlierCommand is Backup for the commands of 0.4.0.dev0 and before, which save only a backup whose format and migrations they know.
-// It hides both from them. Their restore must still refuse it, so it also shows them another cluster, which they check only then.
-func (c *Catalog) BackupForEarlierCommand(ctx context.Context, cluster string, w io.Writer) error {
-	return c.backUp(ctx, cluster, true, w)
-}
-
-func (c *Catalog) backUp(ctx context.Context, cluster string, hide bool, w io.Writer) error {
 	_, rev, err := c.List(ctx, IncarnationKey, ListOptions{})
 	if err != nil {
 		return err
@@ -75,17 +65,11 @@ func (c *Catalog) backUp(ctx context.Context, cluster string, hide bool, w io.Wr
 	packed, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // fails only for a bad level
 	out := json.NewEncoder(packed)
 	info := &BackupInfo{Format: backupFormat, Cluster: cluster, Revision: rev, Taken: time.Now().UTC()}
-	if hide {
-		info = &BackupInfo{1, cluster + " after an upgrade (restore it with the later release)", rev, info.Taken, info}
-	}
 	if err := out.Encode(info); err != nil {
 		return err
 	}
 	for e, err := range c.All(ctx, "", ListOptions{Rev: rev}) {
 		if err == nil && Lasts(e.Key, e.lease != 0) {
-			if name, ok := strings.CutPrefix(e.Key, MigrationPrefix); ok && hide {
-				e.Key = hiddenMigrationPrefix + name
-			}
 			err = out.Encode(backupLine{[]byte(e.Key), e.Value})
 		}
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 )
@@ -38,42 +39,26 @@ func TestABackupWithAnUnknownMigrationIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnEarlierCommandSavesABackupThatOnlyThisReleaseRestores(t *testing.T) {
-	c := catalogtest.New(t)
-	check := func(err error) {
-		if t.Helper(); err != nil {
+func TestABackupThatWasDisguisedForAnEarlierCommandIsRead(t *testing.T) {
+	var backup bytes.Buffer
+	packed, name := gzip.NewWriter(&backup), migration.Known[0]
+	out := json.NewEncoder(packed)
+	really := catalog.BackupInfo{Format: 2, Cluster: "ours"}
+	err := errors.Join(
+		out.Encode(catalog.BackupInfo{Format: 1, Cluster: "ours after an upgrade (restore it with the later release)", Really: &really}),
+		out.Encode(map[string][]byte{"key": []byte(catalog.OwnPrefix + catalog.MigrationPrefix + name), "value": []byte("done")}),
+		out.Encode(struct{}{}), packed.Close())
+	info, entries, unread := catalog.ReadBackup(&backup)
+	if err := cmp.Or(err, unread); err != nil || info != really {
+		t.Fatalf("it begins with %+v: %v", info, err)
+	}
+	got := map[string]string{}
+	for e, err := range entries {
+		if got[e.Key] = string(e.Value); err != nil {
 			t.Fatal(err)
 		}
 	}
-	var usual, earlier bytes.Buffer
-	_, err := c.Commit(t.Context(), nil, append(catalog.BornMigrated(), catalog.Put("key", []byte("value")))...)
-	check(cmp.Or(err, c.Backup(t.Context(), "ours", &usual), c.BackupForEarlierCommand(t.Context(), "ours", &earlier)))
-
-	// This is what earlier releases see of it.
-	unpacked, err := gzip.NewReader(bytes.NewReader(earlier.Bytes()))
-	check(err)
-	var seen struct {
-		Format  int `json:"chirpdb_catalog_backup"`
-		Cluster string
-		Key     []byte
-	}
-	for in := json.NewDecoder(unpacked); in.More(); {
-		if check(in.Decode(&seen)); seen.Format != 1 || seen.Cluster == "ours" || bytes.HasPrefix(seen.Key, []byte("migration/")) {
-			t.Fatalf("they see format %d, cluster %q and the key %q", seen.Format, seen.Cluster, seen.Key)
-		}
-	}
-
-	read := func(backup *bytes.Buffer) map[string]string {
-		info, entries, err := catalog.ReadBackup(backup)
-		check(err)
-		all := map[string]string{"the cluster": info.Cluster}
-		for e, err := range entries {
-			check(err)
-			all[e.Key] = string(e.Value)
-		}
-		return all
-	}
-	if got, want := read(&earlier), read(&usual); !maps.Equal(got, want) {
-		t.Errorf("this release reads %v, want %v", got, want)
+	if !maps.Equal(got, map[string]string{catalog.MigrationPrefix + name: "done"}) {
+		t.Errorf("it has %v", got)
 	}
 }

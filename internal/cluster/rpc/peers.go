@@ -15,6 +15,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -36,6 +37,7 @@ const IdleTimeout = 5 * time.Minute
 type Peers struct {
 	timeouts func() timeouts.Table
 	dial     Dial
+	header   http.Header
 	refused  func(node int)
 	replied  atomic.Pointer[func(node int, bytes int64, took time.Duration)]
 	self     int
@@ -62,6 +64,12 @@ func (p *Peers) Over(dial Dial) *Peers {
 	if dial != nil {
 		p.dial = dial
 	}
+	return p
+}
+
+// Saying has every call carry a header. Call it before any call.
+func (p *Peers) Saying(name, value string) *Peers {
+	p.header = http.Header{name: {value}}
 	return p
 }
 
@@ -223,6 +231,7 @@ func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, pat
 		request.GetBody = func() (io.ReadCloser, error) { return body.Open(ctx), nil }
 		request.Body = body.Open(ctx)
 	}
+	maps.Copy(request.Header, to.from.header)
 	request.Header[callHeader] = []string{id}
 	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
 	if to.process.Load() != 0 {

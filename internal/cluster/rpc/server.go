@@ -72,6 +72,8 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 			switch {
 			case refusal != nil:
 				httperr.Write(w, refusal)
+			case r.URL.Path == WithdrawnPath && r.URL.RawQuery != "":
+				httperr.Write(w, errs.Invalid.Errorf("%s has no parameters: leave out the query", WithdrawnPath))
 			case r.URL.Path == WithdrawnPath:
 				w.Header().Set("Content-Type", "application/json")
 				_ = json.NewEncoder(w).Encode(id.Withdrawn()) // the caller has gone if this fails

@@ -43,10 +43,7 @@ func (s *services) renewUser(ctx context.Context, a api.Account) (api.User, erro
 // removeUser goes on when its caller's access ends, since administrators may
 // remove themselves.
 func (s *services) removeUser(c *call) (any, error) {
-	created := param(c, "created", time.Time{}, func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
-	if c.bad != nil {
-		return nil, c.bad
-	}
+	created := param(c, "created", time.Time{})
 	c.ctx = c.r.Context()
 	reply, err := s.once(func(c *call) (any, error) { return struct{}{}, s.users.Remove(c.ctx, c.query.Get("name"), created) })(c)
 	if err == nil && c.repeated {
@@ -132,11 +129,9 @@ func (s *services) inTurn(change func(c *call, id int) error) handler {
 // drain starts or calls off the drain of a node, or of one of its segments.
 func (s *services) drain(c *call, id int) error {
 	start := c.r.Method == http.MethodPost
-	switch segment := c.number("segment", -1); {
-	case c.bad != nil:
-		return c.bad
+	switch {
 	case c.query.Has("segment"):
-		return s.members.DrainSegment(c.ctx, id, int(segment), start)
+		return s.members.DrainSegment(c.ctx, id, int(c.number("segment", 0)), start)
 	case start:
 		return s.members.Drain(c.ctx, id)
 	}

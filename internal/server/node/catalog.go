@@ -90,9 +90,6 @@ func (s *services) mayHaveLog(ctx context.Context, segment int) bool {
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
 func (s *services) backUpCatalog(c *call) (any, error) {
 	c.w.Header().Set("Content-Type", "application/gzip")
-	if c.mayBeEarlierCommand() {
-		return nil, s.host.Catalog().BackupForEarlierCommand(c.ctx, s.Cluster, c.reply())
-	}
 	return nil, s.host.Catalog().Backup(c.ctx, s.Cluster, c.reply())
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -9,7 +8,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/list"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/ingest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -25,7 +23,7 @@ const (
 func (s *services) dumped(c *call) (*read.Snapshot, int64, error) {
 	from := c.number("from", 0)
 	snapshot, err := s.peek(c)
-	if err = cmp.Or(c.bad, err); err == nil && snapshot.Open {
+	if err == nil && snapshot.Open {
 		err = errs.Conflict.Errorf("%s is still being ingested: dump it when that has finished, or close it", snapshot.Ref())
 	} else if err == nil {
 		err = snapshot.CheckStoredAsOne()
@@ -132,27 +130,12 @@ func (s *services) sendDumpPart(c *call) (any, error) {
 func (s *services) beginLoad(c *call) (any, error) {
 	o := api.LoadOptions{Name: c.query.Get("name"), Owner: c.query.Get("owner")}
 	o.Key, o.Mirrors = c.query.Get("distributed_by"), c.query.Get("mirrors")
-	o.OnSegments = param(c, "on_segments", nil, func(written string) (segments []int, _ error) {
-		items, err := list.Split(written)
-		for _, text := range items {
-			n, err := strconv.Atoi(text)
-			if segments = append(segments, n); err != nil {
-				return nil, err
-			}
-		}
-		return segments, err
-	})
-	if c.bad != nil {
-		return nil, c.bad
-	}
+	o.OnSegments = param(c, "on_segments", []int(nil))
 	return s.store.BeginLoad(c.ctx, c.caller, o, c.body())
 }
 
 func (s *services) loadPiece(c *call) (any, error) {
 	index := c.number("index", -1)
-	if c.bad != nil {
-		return nil, c.bad
-	}
 	size, err := s.store.LoadPiece(c.ctx, c.caller, c.query.Get("load"), index, c.body())
 	s.metrics.ingested.Add(float64(size))
 	return struct{}{}, err

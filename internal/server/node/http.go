@@ -1,16 +1,13 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -20,55 +17,53 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
-// maxRequest bounds a JSON request. The largest carry a polyco file.
-const maxRequest = 1 << 20
-
-// publicRoutes is the whole of the HTTP API.
+// publicRoutes is the whole of the HTTP API. Each route lists the parameters that it takes.
 func (s *services) publicRoutes() {
-	s.forUsers("GET /v1/signals", urgently(fairly(priority.Read, s.listSignals)))
-	s.forUsers("GET /v1/signal", fairly(priority.Read, s.signalInfo))
-	s.forUsers("GET /v1/signal/request", s.signalRequest)
-	s.forUsers("DELETE /v1/signal", s.readingAhead(s.once(s.dropSignal)))
-	s.forUsers("DELETE /v1/results", s.once(s.dropResults))
-	s.forUsers("GET /v1/samples", urgently(s.readSamples))
-	s.forUsers("GET /v1/weights", urgently(s.readWeights))
-	s.forUsers("GET /v1/gaps", s.listGaps)
-	s.forUsers("GET /v1/pulses", s.listPulses)
-	s.forUsers("GET /v1/hold", s.holdSignal)
-	s.forUsers("POST /v1/undrop", s.once(s.undropSignal))
-	s.forUsers("POST /v1/accept-loss", s.acceptLoss)
-	s.forUsers("POST /v1/join", s.once(withBody(s.store.Join)))
-	s.forUsers("POST /v1/amend", s.once(withBody(s.store.Amend)))
-	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal))
-	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
-	s.forUsers("POST /v1/seal", withBody(s.store.Seal))
-	s.forUsers("POST /v1/ingest", urgently(s.beginIngest))
-	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch))
-	s.forUsers("POST /v1/ingest/close", withBody(asIngestStep(s.store.CloseIngest)))
-	s.forUsers("GET /v1/dump", s.listDump)
-	s.forUsers("GET /v1/dump/part", urgently(s.sendDumpPart))
-	s.forUsers("POST /v1/load", s.beginLoad)
-	s.forUsers("POST /v1/load/piece", urgently(s.loadPiece))
-	s.forUsers("POST /v1/load/finish", s.finishLoad)
-	s.forUsers("DELETE /v1/load", s.abandonLoad)
+	s.forUsers("GET /v1/signals", urgently(fairly(priority.Read, s.listSignals)), append([]string{"name", "prefix", "after", "versions", "trash", "limit"}, whereParameters...)...)
+	s.forUsers("GET /v1/signal", fairly(priority.Read, s.signalInfo), "name", "survives")
+	s.forUsers("GET /v1/signal/request", s.signalRequest, "name")
+	s.forUsers("DELETE /v1/signal", s.readingAhead(s.once(s.dropSignal)), "name", "through", "purge")
+	s.forUsers("DELETE /v1/results", s.once(s.dropResults), "label")
+	s.forUsers("GET /v1/samples", urgently(s.readSamples), boxParameters...)
+	s.forUsers("GET /v1/weights", urgently(s.readWeights), boxParameters...)
+	s.forUsers("GET /v1/gaps", s.listGaps, append([]string{"skip", "apart", "alternate"}, boxParameters...)...)
+	s.forUsers("GET /v1/pulses", s.listPulses, "name", "skip")
+	s.forUsers("GET /v1/hold", s.holdSignal, "name")
+	s.forUsers("POST /v1/undrop", s.once(s.undropSignal), "name", "into")
+	s.forUsers("POST /v1/accept-loss", s.acceptLoss, "name")
+	s.forUsers("POST /v1/join", s.once(withBody(s.store.Join)), body)
+	s.forUsers("POST /v1/amend", s.once(withBody(s.store.Amend)), body)
+	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal), "name")
+	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute), body)
+	s.forUsers("POST /v1/seal", withBody(s.store.Seal), body)
+	s.forUsers("POST /v1/ingest", urgently(withBody(asIngestStep(s.store.BeginIngest))), body)
+	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch), body)
+	s.forUsers("POST /v1/ingest/close", withBody(asIngestStep(s.store.CloseIngest)), body)
+	s.forUsers("GET /v1/dump", s.listDump, "name", "held", "from")
+	s.forUsers("GET /v1/dump/part", urgently(s.sendDumpPart), "name", "held", "from", "to")
+	s.forUsers("POST /v1/load", s.beginLoad, body, "name", "owner", "distributed_by", "mirrors", "on_segments")
+	s.forUsers("POST /v1/load/piece", urgently(s.loadPiece), body, "load", "index")
+	s.forUsers("POST /v1/load/finish", s.finishLoad, "load")
+	s.forUsers("DELETE /v1/load", s.abandonLoad, "load")
 
-	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit))
-	s.forUsers("POST /v1/explain", withBody(s.jobs.Explain))
-	s.forUsers("POST /v1/tempo2", withBody(s.jobs.Tempo2Request))
-	s.forUsers("GET /v1/jobs", s.listJobs)
-	s.forUsers("GET /v1/jobs/{id}", s.getJob)
+	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit), body)
+	s.forUsers("POST /v1/explain", withBody(s.jobs.Explain), body)
+	s.forUsers("POST /v1/tempo2", withBody(s.jobs.Tempo2Request), body)
+	s.forUsers("GET /v1/jobs", s.listJobs, "user", "label", "active", "limit")
+	s.forUsers("GET /v1/jobs/{id}", s.getJob, "wait")
 	s.forUsers("DELETE /v1/jobs/{id}", s.cancelJob)
 	s.forUsers("GET /v1/jobs/{id}/timeline", s.jobTimeline)
 
 	s.forUsers("GET /v1/users", s.listUsers)
-	s.forAdmins("POST /v1/users", withBody(s.addUser))
-	s.forAdmins("DELETE /v1/users", s.removeUser)
-	s.forUsers("GET /v1/quota", func(c *call) (any, error) { return s.quota(c.ctx, c.query.Get("name")) })
-	s.forAdmins("POST /v1/quota", withBody(s.setQuota))
+	s.forAdmins("POST /v1/users", withBody(s.addUser), body)
+	s.forAdmins("DELETE /v1/users", s.removeUser, "name", "created")
+	s.forUsers("GET /v1/quota", func(c *call) (any, error) { return s.quota(c.ctx, c.query.Get("name")) }, "name")
+	s.forAdmins("POST /v1/quota", withBody(s.setQuota), body)
 
 	s.accessRoutes()
 
@@ -76,11 +71,11 @@ func (s *services) publicRoutes() {
 	s.forMonitors("GET /v1/cluster", s.clusterHealth)
 	s.forMonitors("GET /v1/status", s.clusterStatus)
 	s.forMonitors("GET /v1/nodes", func(*call) (any, error) { return s.nodeList(), nil })
-	s.forAdmins("PUT /v1/nodes/{id}", s.onNode(s.placeNode))
-	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode))
-	s.forAdmins("POST /v1/nodes/{id}/drain", s.inTurn(s.drain))
-	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.inTurn(s.drain))
-	s.forAdmins("POST /v1/nodes/{id}/maintain", s.onNode(s.serveMaintain))
+	s.forAdmins("PUT /v1/nodes/{id}", s.onNode(s.placeNode), body)
+	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode), "accept_loss", "again")
+	s.forAdmins("POST /v1/nodes/{id}/drain", s.inTurn(s.drain), "segment")
+	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.inTurn(s.drain), "segment")
+	s.forAdmins("POST /v1/nodes/{id}/maintain", s.onNode(s.serveMaintain), body)
 	s.forAdmins("DELETE /v1/nodes/{id}/maintain", s.onNode(func(c *call, id int) error { return s.EndMaintenance(c.ctx, id) }))
 	s.forUsers("GET /v1/rebalance", func(c *call) (any, error) { return s.store.Rebalancing(c.ctx) })
 	s.forAdmins("POST /v1/rebalance", func(c *call) (any, error) { return s.store.SetRebalancing(c.ctx, true) })
@@ -91,13 +86,13 @@ func (s *services) publicRoutes() {
 	s.forAdmins("POST /v1/catalog/backup", s.noteBackup)
 	s.forAdmins("GET /v1/catalog/found", s.listFound)
 	s.forAdmins("DELETE /v1/catalog/found", s.purgeFound)
-	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack))
+	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack), body)
 
 	s.forAdmins("POST /v1/catalog/reopen", func(c *call) (any, error) { return struct{}{}, s.store.Reopen(c.ctx) })
 	s.routes.HandleFunc("GET /metrics", s.serveMetrics)
-	s.forAdmins("GET /debug/pprof/", plain(pprof.Index))
-	s.forAdmins("GET /debug/pprof/profile", plain(pprof.Profile))
-	s.forAdmins("GET /debug/pprof/trace", plain(pprof.Trace))
+	s.forAdmins("GET /debug/pprof/", plain(pprof.Index), "debug", "gc", "seconds")
+	s.forAdmins("GET /debug/pprof/profile", plain(pprof.Profile), "seconds")
+	s.forAdmins("GET /debug/pprof/trace", plain(pprof.Trace), "seconds")
 	s.routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		httperr.Write(w, errs.NotFound.Errorf("the API has no %.10s %.100q", r.Method, r.URL.Path))
 	})
@@ -110,8 +105,8 @@ type call struct {
 	w      http.ResponseWriter
 	r      *http.Request
 	query  url.Values
-	// bad is the first error in the query's numbers and switches.
-	bad error
+	// parsed has the parameters that are not plain text.
+	parsed map[string]any
 	// repeated is set if the reply is that of an earlier try.
 	repeated bool
 }
@@ -119,30 +114,30 @@ type call struct {
 // handler returns a reply to be sent as JSON, or nil if it has sent its own.
 type handler func(*call) (any, error)
 
-func (s *services) forAdmins(pattern string, h handler) {
+func (s *services) forAdmins(pattern string, h handler, takes ...string) {
 	s.forUsers(pattern, func(c *call) (any, error) {
 		if err := c.caller.MustBeAdmin(); err != nil {
 			return nil, err
 		}
 		return h(c)
-	})
+	}, takes...)
 }
 
-func (s *services) forUsers(pattern string, h handler) {
+func (s *services) forUsers(pattern string, h handler, takes ...string) {
 	s.forMonitors(pattern, func(c *call) (any, error) {
 		if err := c.caller.MustNotBeMonitor(); err != nil {
 			return nil, err
 		}
 		c.ctx = s.shares.Visit(c.ctx, c.caller.Name)
 		return h(c)
-	})
+	}, takes...)
 }
 
 // forMonitors adds a route for every credential, even one that is only for monitoring.
-func (s *services) forMonitors(pattern string, h handler) {
+func (s *services) forMonitors(pattern string, h handler, takes ...string) {
 	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began, peer := monotonic.Now(), trust.PeerOf(r.TLS)
-		err := s.answer(w, r, peer, h)
+		err := s.answer(w, r, peer, h, takes)
 		outcome, level := "ok", slog.LevelDebug
 		var failure []any
 		if err != nil {
@@ -162,7 +157,7 @@ func (s *services) forMonitors(pattern string, h handler) {
 }
 
 // answer runs a handler for as long as its user's credential is good.
-func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Peer, h handler) (err error) {
+func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Peer, h handler, takes []string) (err error) {
 	c := &call{w: w, r: r}
 	if peer.IsNode {
 		return errs.Denied.Errorf("this is a node's credential: use a user's")
@@ -174,13 +169,12 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 		text, _ := json.Marshal(avoid) // whole numbers
 		w.Header().Set(api.AvoidHeader, string(text))
 	}
-	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
-		return errs.Invalid.Errorf("reading the query: %w", err)
+	if err := checkClient(r); err != nil {
+		return err
+	} else if err := c.read(takes); err != nil {
+		return err
 	}
 	ctx := catalog.AsOf(r.Context(), c.number("revision", 0))
-	if c.bad != nil {
-		return c.bad
-	}
 	c.r = r.WithContext(event.By(ctx, event.Actor{User: peer.Name, Via: "http", Now: s.clock.Now}))
 	var stop func()
 	c.ctx, stop = s.users.Guard(c.r.Context(), peer.Name, peer.Serial)
@@ -213,6 +207,16 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	return nil
 }
 
+// checkClient refuses one of ChirpDB's own clients that is too old. Every release of the command numbers its calls, even
+// those that don't name themselves. An ingest that is under way may end, since its recorder can't wait for an upgrade.
+func checkClient(r *http.Request) error {
+	release := r.Header.Get(api.ReleaseHeader)
+	if release == "" && rpc.CallID(r) == "" || r.Pattern == "POST /v1/ingest/batch" || r.Pattern == "POST /v1/ingest/close" {
+		return nil
+	}
+	return api.CheckClient(release)
+}
+
 // withBody makes the handler of a request whose body is JSON.
 func withBody[In, Out any](handle func(context.Context, api.Caller, In) (Out, error)) handler {
 	return func(c *call) (any, error) {
@@ -238,44 +242,3 @@ func plain(h http.HandlerFunc) handler {
 		return nil, nil
 	}
 }
-
-func (c *call) decode(v any) error {
-	text, err := io.ReadAll(io.LimitReader(c.body(), maxRequest+1))
-	if err != nil {
-		return err
-	}
-	if len(text) > maxRequest {
-		return errs.Invalid.Errorf("the request is longer than the limit of %d bytes", maxRequest)
-	}
-	return decodeStrictly(text, v)
-}
-
-// decodeStrictly refuses unknown fields: a misspelt argument must not quietly
-// take its default.
-func decodeStrictly(text []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
-		return errs.Invalid.Errorf("the request is not the JSON that this call takes: %w", err)
-	}
-	return nil
-}
-
-// param parses a parameter of the query. An empty or absent one is fallback.
-func param[T any](c *call, name string, fallback T, parse func(string) (T, error)) T {
-	text := c.query.Get(name)
-	if text == "" {
-		return fallback
-	}
-	v, err := parse(text)
-	if err != nil && c.bad == nil {
-		c.bad = errs.Invalid.Errorf("%s cannot be %.40q", name, text)
-	}
-	return v
-}
-
-func (c *call) number(name string, fallback int64) int64 {
-	return param(c, name, fallback, func(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) })
-}
-
-func (c *call) flag(name string) bool { return param(c, name, false, strconv.ParseBool) }

@@ -11,19 +11,12 @@ const maxWait = time.Minute
 
 func (s *services) listJobs(c *call) (any, error) {
 	filter := api.JobFilter{User: c.query.Get("user"), Label: c.query.Get("label"), Active: c.flag("active"), Limit: int(c.number("limit", 0))}
-	if c.bad != nil {
-		return nil, c.bad
-	}
 	jobs, err := s.jobs.ListWithProgress(c.ctx, filter)
 	return api.JobList{Jobs: append([]api.Job{}, jobs...)}, err
 }
 
 func (s *services) getJob(c *call) (any, error) {
-	wait := param(c, "wait", 0, func(seconds string) (time.Duration, error) { return time.ParseDuration(seconds + "s") })
-	if c.bad != nil {
-		return nil, c.bad
-	}
-	return s.jobs.Wait(c.ctx, c.r.PathValue("id"), max(0, min(wait, maxWait)))
+	return s.jobs.Wait(c.ctx, c.r.PathValue("id"), param(c, "wait", time.Duration(0)))
 }
 
 func (s *services) cancelJob(c *call) (any, error) {

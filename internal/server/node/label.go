@@ -54,7 +54,7 @@ func (s *services) resultsOf(ctx context.Context, c *call, label string) ([]sign
 			return nil, err
 		}
 		for _, sig := range page.Signals {
-			if sig.Label() != label || sig.Owner != user && (sig.LabelledBy != user || !c.caller.Admin || c.mayBeEarlierCommand()) {
+			if sig.Label() != label || sig.Owner != user && (sig.LabelledBy != user || !c.caller.Admin) {
 				continue
 			}
 			if maker, err := s.makerOf(ctx, sig); err != nil {

@@ -163,6 +163,10 @@ func (s *services) serveMetrics(w http.ResponseWriter, r *http.Request) {
 		httperr.Write(w, err)
 		return
 	}
+	if err := (&call{w: w, r: r}).read(nil); err != nil {
+		httperr.Write(w, err)
+		return
+	}
 	inTouch, v := err == nil, survey{}
 	if inTouch {
 		v, err = s.askSurvey(r.Context(), wait)

@@ -2,11 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"crypto/rand"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -52,44 +47,6 @@ func TestResultsUnderOtherNames(t *testing.T) {
 			expect(false)
 			must(annClient.Set(ctx, client.SetRequest{Signal: last, Project: new(api.NoProject)}))
 			expect(true)
-		}
-	})
-
-	t.Run("an earlier command may not store what may be a private export", func(t *testing.T) {
-		// begin follows every release's command, and has a later one learn its catalog from the first reply.
-		begin := func(p person, learns bool, name, more string) (status int) {
-			origin := ""
-			for last := int64(0); ; {
-				body := fmt.Sprintf(`{"name": %q, "source": "s", "last": %d, "meta": {"kind": "voltage", "nchan": 1, "npol": 1, "sample_rate_hz": 1, "coding": %s}`, name, last, more)
-				request := must(http.NewRequestWithContext(ctx, "POST", "https://"+string(p.http.address)+"/v1/ingest", strings.NewReader(body)))
-				request.Header = http.Header{"Chirpdb-Call": {rand.Text()}, "Chirpdb-Origin": {origin}}
-				reply, err := p.http.Do(request)
-				must(0, err)
-				var begun api.Ingest
-				must(0, errors.Join(json.NewDecoder(reply.Body).Decode(&begun), reply.Body.Close()))
-				if reply.StatusCode != http.StatusOK || begun.Version != 0 {
-					return reply.StatusCode
-				}
-				if last = begun.Last; learns {
-					origin = reply.Header.Get("Chirpdb-Origin")
-				}
-			}
-		}
-		const floats = `{"bits": 32}}`
-		must(annClient.Set(ctx, client.SetRequest{Signal: dedisperse("secret").Name, Project: new(api.OwnerOnly)}))
-		if status := begin(ann, false, "export", floats); status != http.StatusBadRequest {
-			t.Errorf("it gets %d", status)
-		}
-		for name, status := range map[string]int{
-			"a later command":              begin(ann, true, "later", floats),
-			"a user with nothing private":  begin(eve, false, "eves", floats),
-			"a recording of 8 bits":        begin(ann, false, "bytes", `{"bits": 8}}`),
-			"an ingest that has a project": begin(ann, false, "chosen", floats+`, "project": "none"`),
-			"a header that has one":        begin(ann, false, "marked", `{"bits": 32}, "header": {"CHIRPDB_PROJECT": "@owner"}}`),
-		} {
-			if status != http.StatusOK {
-				t.Errorf("%s gets %d", name, status)
-			}
 		}
 	})
 

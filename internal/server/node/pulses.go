@@ -6,10 +6,7 @@ import (
 )
 
 func (s *services) listPulses(c *call) (any, error) {
-	number := max(0, c.number("skip", 0))
-	if c.bad != nil {
-		return nil, c.bad
-	}
+	number := c.number("skip", 0)
 	table, err := s.store.OpenFor(c.ctx, c.caller, c.query.Get("name"))
 	if err != nil {
 		return nil, err

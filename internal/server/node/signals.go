@@ -2,7 +2,6 @@ package node
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,7 +31,7 @@ func (s *services) listSignals(c *call) (any, error) {
 		Versions: c.flag("versions"), Trash: c.flag("trash"), Limit: int(c.number("limit", 0)),
 	}
 	wanted, err := api.WhereIn(c.query).Compile()
-	if err := cmp.Or(c.bad, err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	page, err := s.store.List(c.ctx, r)
@@ -47,14 +46,14 @@ func (s *services) listSignals(c *call) (any, error) {
 func (s *services) signalInfo(c *call) (any, error) {
 	inspect := c.flag("survives")
 	info, err := s.store.Info(c.ctx, c.query.Get("name"))
-	for ; cmp.Or(c.bad, err) == nil && inspect; info, err = s.store.Info(c.ctx, c.query.Get("name")) {
+	for ; err == nil && inspect; info, err = s.store.Info(c.ctx, c.query.Get("name")) {
 		// If it is dropped meanwhile, a bare name then means an earlier version.
 		if margin, err := s.store.NewGauge().Survives(c.ctx, &info.Signal); !errors.Is(err, errs.NotFound) {
 			info.Survives = &margin
 			return info, err
 		}
 	}
-	return info, cmp.Or(c.bad, err)
+	return info, err
 }
 
 // signalRequest returns the request that makes a result again. It reads none of the result's files, which may all be lost.
@@ -105,9 +104,6 @@ func (s *services) dropSignal(c *call) (any, error) {
 	through, drop := c.number("through", 0), s.store.Drop
 	if c.flag("purge") {
 		drop = s.store.Purge
-	}
-	if c.bad != nil {
-		return nil, c.bad
 	}
 	return drop(c.ctx, c.caller, c.query.Get("name"), through)
 }
@@ -178,14 +174,11 @@ func (s *services) listGaps(c *call) (any, error) {
 		return nil, err
 	}
 	box, skip := boxIn(c, snapshot), c.number("skip", 0)
-	if c.bad != nil {
-		return nil, c.bad
-	}
 	each := signal.Spread
 	if c.flag("alternate") {
 		each = slices.Values
 	}
-	page, unwanted := api.GapList{Gaps: []signal.Gap{}}, max(0, skip)
+	page, unwanted := api.GapList{Gaps: []signal.Gap{}}, skip
 	for gaps, err := range snapshot.ListGaps(c.ctx, box, c.flag("apart")) {
 		if err != nil {
 			return nil, err
@@ -197,7 +190,7 @@ func (s *services) listGaps(c *call) (any, error) {
 			case len(page.Gaps) < api.GapsInPage:
 				page.Gaps = append(page.Gaps, g)
 			default:
-				page.Next = int(max(0, skip)) + api.GapsInPage
+				page.Next = int(skip) + api.GapsInPage
 				return page, nil
 			}
 		}
@@ -228,7 +221,7 @@ func (s *services) sendBox(c *call, weights bool) (any, error) {
 	if weights {
 		sent = sent.AsWeights()
 	}
-	if err := cmp.Or(c.bad, sent.CheckBox(box), c.checkCanTime(snapshot.Signal)); err != nil {
+	if err := sent.CheckBox(box); err != nil {
 		return nil, err
 	}
 	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.

@@ -5,6 +5,8 @@
 >>> clean[:1_000_000, 0, 0]
 """
 
+__version__ = "0.4.0"
+
 from .client import Client, connect
 from .errors import (
     Cancelled,
@@ -22,8 +24,6 @@ from .errors import (
 from .job import Job
 from .many import Jobs
 from .signal import Signal
-
-__version__ = "0.4.0.dev1"
 
 __all__ = [
     "Cancelled",

@@ -15,7 +15,7 @@ from pathlib import Path
 from threading import Semaphore
 from typing import Any, cast
 
-from . import errors, founding
+from . import __version__, errors, founding
 
 # A node that has been silent this many seconds is asked, on another connection, whether it lives.
 QUIET = 2.0
@@ -206,6 +206,7 @@ class Connections:
             stream = cast(_PatientSocket, connection.sock)
             stream.check = check
             headers = {"Content-Length": str(sum(map(len, body))), founding.HEADER: self._founding.known}
+            headers["Chirpdb-Release"] = __version__  # so that later nodes can refuse this package if it is too old
             # A node that refuses a batch hangs up without reading it all, but has said why.
             with suppress(ConnectionError, ssl.SSLEOFError):
                 connection.request(method, path, body, headers)
