@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -56,14 +55,17 @@ func exportSeries(ctx context.Context, s client.Signal, export format.Export, dm
 	bar := newProgress("writing " + path)
 	defer bar.Close()
 	paths, files := format.TrialPaths(path, searched.DMs), []string{}
-	var notes string // of the first file that has any, which stands for the rest
-	for _, trial := range trials {
-		note, err := export.Trial(searched, trial).Write(ctx, paths[trial])
-		if err != nil {
-			return written{}, fmt.Errorf("stopped after %d of %d series: %w", len(files), len(trials), err)
+	notes, err := format.WriteAll(ctx, func(yield func(string, format.Export) bool) {
+		for _, trial := range trials {
+			if !yield(paths[trial], export.Trial(searched, trial)) {
+				return
+			}
+			files = append(files, paths[trial])
+			bar.Set(int64(len(files)), int64(len(trials)))
 		}
-		files, notes = append(files, paths[trial]), cmp.Or(notes, note)
-		bar.Set(int64(len(files)), int64(len(trials)))
+	})
+	if err != nil {
+		return written{}, fmt.Errorf("none of the %d series was written: %w", len(trials), err)
 	}
 	if bar.Close(); notes != "" {
 		fmt.Fprintln(os.Stderr, "note:", notes)

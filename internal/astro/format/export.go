@@ -122,6 +122,25 @@ var outputs = map[string]writer{
 // Write writes the file at path, in the format that its extension names. It and any file
 // beside it appear whole or not at all. The note says what was done about values that it can't hold.
 func (x Export) Write(ctx context.Context, path string) (note string, err error) {
+	return WriteAll(ctx, func(yield func(string, Export) bool) { yield(path, x) })
+}
+
+// WriteAll is Write for several exports, by their paths. No file is replaced until all have been written. The first note stands for the rest.
+func WriteAll(ctx context.Context, exports iter.Seq2[string, Export]) (note string, _ error) {
+	var all fileSet
+	defer all.discard()
+	for path, x := range exports {
+		noted, err := x.stage(ctx, path, &all)
+		if err != nil {
+			return "", err
+		}
+		note = cmp.Or(note, noted)
+	}
+	return note, all.publish()
+}
+
+// stage writes an export under hidden names, and adds its files to a set.
+func (x Export) stage(ctx context.Context, path string, all *fileSet) (note string, err error) {
 	extension := strings.ToLower(filepath.Ext(path))
 	w, ok := outputs[extension]
 	switch m := x.Meta; {
@@ -147,15 +166,15 @@ func (x Export) Write(ctx context.Context, path string) (note string, err error)
 	if x.From > 0 && m.Kind != signal.Spectrum {
 		m.Start = m.Start.AddSamples(x.From, m.Rate)
 	}
-	defer e.files.discard()
 	if extension == ".npy" {
 		err = e.writeNPY(ctx, w)
 	} else {
 		err = e.writeFilled(ctx, w)
 	}
 	if err == nil {
-		err = e.files.publish()
+		err = e.files.close()
 	}
+	all.files, all.stale = append(all.files, e.files.files...), append(all.stale, e.files.stale...)
 	return strings.Join(e.notes, "; "), err
 }
 

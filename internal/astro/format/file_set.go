@@ -10,11 +10,11 @@ import (
 	"slices"
 )
 
-// fileSet is the files of one export: the samples, and any that describe them. No two files can get
-// their names at once, so the old samples lose theirs first and the new ones get theirs last. Whenever
-// the program stops, samples are never seen without their own companions, or beside another export's.
+// fileSet is the files of one export: the samples, and any that describe them. No two files can get their names
+// at once, so all the old ones lose theirs first, and samples get theirs after their companions. Whenever the
+// program stops, samples are never seen without their own companions, or beside the files that they replace.
 type fileSet struct {
-	files []*pending // the samples first
+	files []*pending // each file of samples before its companions
 	stale []string   // companions of an earlier export, which this one lacks
 }
 
@@ -32,17 +32,27 @@ func (s *fileSet) discard() {
 	}
 }
 
+// close syncs the files, and frees their descriptors.
+func (s *fileSet) close() error {
+	for _, file := range s.files {
+		if err := file.close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // publish gives the files their names. If it fails, it puts the earlier ones back.
 func (s *fileSet) publish() (err error) {
 	stale := slices.DeleteFunc(s.stale, func(path string) bool { info, err := os.Stat(path); return err != nil || !info.Mode().IsRegular() })
 	if len(s.files) == 1 && len(stale) == 0 {
 		return s.files[0].finish()
 	}
+	if err := s.close(); err != nil {
+		return err
+	}
 	var old []string
 	for _, file := range s.files {
-		if err := file.explain(file.file.Sync()); err != nil { // a full disk may show only now
-			return err
-		}
 		old = append(old, file.target)
 	}
 	var undo []func() error
@@ -61,11 +71,17 @@ func (s *fileSet) publish() (err error) {
 		}
 		hidden, undo = append(hidden, aside), append(undo, func() error { return os.Rename(aside, path) })
 	}
+	oneIn := map[string]*pending{} // by directory
 	for _, file := range slices.Backward(s.files) {
-		if err := file.finish(); err != nil {
+		if err := file.rename(); err != nil {
 			return err
 		}
-		undo = append(undo, func() error { return os.Remove(file.target) })
+		oneIn[filepath.Dir(file.target)], undo = file, append(undo, func() error { return os.Remove(file.target) })
+	}
+	for _, file := range oneIn {
+		if err := file.syncName(); err != nil {
+			return err
+		}
 	}
 	for _, path := range hidden {
 		_ = os.Remove(path) // at worst a hidden file stays

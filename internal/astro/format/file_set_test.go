@@ -96,3 +96,32 @@ func TestFilesThatCannotAllBeNamedAreTakenBack(t *testing.T) {
 		t.Errorf("%v left %q", err, files)
 	}
 }
+
+func TestSeveralExportsReplaceAllTheEarlierOnesOrNone(t *testing.T) {
+	dir, failure := t.TempDir(), errors.New("interrupted")
+	export := func(samples int64, last func() error) error {
+		_, err := WriteAll(t.Context(), func(yield func(string, Export) bool) {
+			_ = yield(filepath.Join(dir, "a.dat"), weighted(samples, func() error { return nil })) && yield(filepath.Join(dir, "b.npy"), weighted(samples, last))
+		})
+		return err
+	}
+	if err := export(10, func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	before := filesIn(t, dir)
+	err := export(20, func() error {
+		if a, _ := os.ReadFile(filepath.Join(dir, "a.dat")); string(a) != before["a.dat"] {
+			t.Error("a kill would leave a new file beside old ones")
+		}
+		return failure
+	})
+	if after := filesIn(t, dir); !errors.Is(err, failure) || len(before) != 4 || !maps.Equal(before, after) {
+		t.Errorf("%v left %v", err, slices.Collect(maps.Keys(after)))
+	}
+	err = export(20, func() error { return nil })
+	for name, content := range filesIn(t, dir) {
+		if err != nil || before[name] == "" || content == before[name] {
+			t.Errorf("%s is stray or old, after %v", name, err)
+		}
+	}
+}

@@ -26,6 +26,7 @@ type pending struct {
 	// File systems take one write to a file at a time, and those that wait in the
 	// kernel spin on cores that reading needs.
 	writing sync.Mutex
+	closed  bool
 }
 
 func newPending(path string) (*pending, error) { return newPendingWith(path, 0o666) }
@@ -90,15 +91,33 @@ func (p *pending) writeAt(data []byte, at int64) error {
 	return p.explain(err)
 }
 
-// finish syncs the name too, since the user may next drop the signal.
-func (p *pending) finish() error {
-	if err := p.file.CloseAtomicallyReplace(); err != nil {
-		return p.explain(err)
+// close syncs a file that is whole. A full disk may show only then.
+func (p *pending) close() error {
+	if p.closed {
+		return nil
 	}
+	p.closed = true
+	return p.explain(cmp.Or(p.file.Sync(), p.file.Close()))
+}
+
+func (p *pending) rename() error { return p.explain(os.Rename(p.file.Name(), p.target)) }
+
+// syncName makes the name durable, since the user may next drop the signal.
+func (p *pending) syncName() error {
 	if err := disk.SyncDir(filepath.Dir(p.target)); !errors.Is(err, fs.ErrPermission) { // a drop box can't be opened
 		return p.explain(err)
 	}
 	return nil
+}
+
+// finish closes a file, and gives it its name.
+func (p *pending) finish() error {
+	if err := p.close(); err != nil {
+		return err
+	} else if err := p.rename(); err != nil {
+		return err
+	}
+	return p.syncName()
 }
 
 // discard removes an unfinished file. At worst a hidden file stays.
