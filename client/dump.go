@@ -171,8 +171,9 @@ func (c *Client) sendPieces(ctx context.Context, in *dump.Reader, load api.Load,
 			group.Go(func() error {
 				defer room.Release(min(p.Size, ingestMemory))
 				defer samples.Release()
+				piece := withChecksum(samples.Bytes) // until now, the dump's own checksum has guarded them
 				return pace.deliver(ctx, load.Route[index%len(load.Route)], p.Size, func(ctx context.Context, node int) error {
-					return c.send(ctx, node, post(fmt.Sprintf("/v1/load/piece?load=%s&index=%d", load.ID, index), nil), &struct{}{}, line, samples.Bytes)
+					return c.sendChecked(ctx, node, fmt.Sprintf("/v1/load/piece?load=%s&index=%d", load.ID, index), line, piece)
 				})
 			})
 			done += p.Size

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -242,6 +243,8 @@ type batch struct {
 	api.Batch
 	from   int64 // in the source
 	buffer *memory.Buffer
+	checked
+	reread bool
 }
 
 func (in *ingest) bytes(samples int64) int64 {
@@ -436,7 +439,7 @@ func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (lengt
 }
 
 func (in *ingest) read(from, samples int64) (batch, error) {
-	b := batch{api.Batch{Ref: in.Ref, Index: from / in.BatchSamples, Weights: in.source.weights != nil}, from, memory.Get(int(in.bytes(samples)))}
+	b := batch{Batch: api.Batch{Ref: in.Ref, Index: from / in.BatchSamples, Weights: in.source.weights != nil}, from: from, buffer: memory.Get(int(in.bytes(samples)))}
 	var err error
 	b.Samples, b.Gaps, err = in.source.Read(b.buffer.Bytes, from, from+samples)
 	if m := in.source.Meta; err == nil && b.Weights {
@@ -444,8 +447,10 @@ func (in *ingest) read(from, samples int64) (batch, error) {
 	}
 	if err != nil {
 		b.buffer.Release()
+		return b, err
 	}
-	return b, err
+	b.checked = withChecksum(b.buffer.Bytes[:in.bytes(b.Samples)])
+	return b, nil
 }
 
 // put sends a batch until it is acknowledged, and releases it.
@@ -455,13 +460,20 @@ func (in *ingest) put(ctx context.Context, b batch) error {
 	if b.Again != nil {
 		best = in.Route[0] // each rewrites the version, and one node can take them in turn
 	}
+	line, _ := json.Marshal(b.Batch) // it has no floats
+	line = append(line, '\n')
 	err := in.window.within(ctx, func() error {
-		size := in.bytes(b.Samples)
-		return in.pace.deliver(ctx, best, size, func(ctx context.Context, node int) error {
-			return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:size])
+		return in.pace.deliver(ctx, best, int64(len(b.samples)), func(ctx context.Context, node int) error {
+			return in.sendChecked(ctx, node, "/v1/ingest/batch", line, b.checked)
 		})
 	})
-	if err == nil {
+	if errors.Is(err, errSpoilt) && in.source.Meta.Samples > 0 && !b.reread { // a stream can't be read again
+		fresh, err := in.read(b.from, b.Samples)
+		if fresh.Again, fresh.reread = b.Again, true; err != nil {
+			return err
+		}
+		return in.put(ctx, fresh)
+	} else if err == nil {
 		in.tell(b, false)
 	}
 	return err

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -135,8 +137,11 @@ func (s *services) beginLoad(c *call) (any, error) {
 }
 
 func (s *services) loadPiece(c *call) (any, error) {
-	index := c.number("index", -1)
-	size, err := s.store.LoadPiece(c.ctx, c.caller, c.query.Get("load"), index, c.body())
+	line, samples, err := c.lineAndRest(dump.MaxLine)
+	if err != nil {
+		return nil, err
+	}
+	size, err := s.store.LoadPiece(c.ctx, c.caller, c.query.Get("load"), c.number("index", -1), c.checked(io.MultiReader(bytes.NewReader(line), samples)))
 	s.metrics.ingested.Add(float64(size))
 	return struct{}{}, err
 }

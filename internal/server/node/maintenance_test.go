@@ -42,7 +42,7 @@ func TestALateRequestCannotUndoAStatement(t *testing.T) {
 	conn := must(pgx.Connect(t.Context(), must(c.Client().SQLURL(t.Context()))))
 	defer conn.Close(t.Context())
 	for _, late := range []struct{ statement, request, body string }{
-		{"ALTER USER ann SET QUOTA NONE", "POST /v1/quota?name=ann&", `{"name":"ann","bytes":1}`},
+		{"ALTER USER ann SET QUOTA NONE", "POST /v1/quota?", `{"name":"ann","bytes":1}`},
 		{"ALTER USER ann SET QUOTA '1GB'", "POST /v1/quota?", `{"name":"ann"}`},
 		{"ALTER NODE 1 CANCEL MAINTENANCE", "POST /v1/nodes/1/maintain?", "{}"},
 		{"ALTER NODE 1 MAINTAIN", "DELETE /v1/nodes/1/maintain?", ""},

@@ -43,7 +43,11 @@ type form struct {
 var (
 	aNumber = numberFrom("a whole number", math.MinInt64)
 	aCount  = numberFrom("a whole number from 0", 0)
-	aFlag   = form{"true or false", func(text string) (any, error) { return strconv.ParseBool(text) }}
+	aCRC    = form{"a CRC-32 in decimal", func(text string) (any, error) {
+		n, err := strconv.ParseUint(text, 10, 32)
+		return new(uint32(n)), err
+	}}
+	aFlag = form{"true or false", func(text string) (any, error) { return strconv.ParseBool(text) }}
 )
 
 // forms has the parameters that are not plain text. A name has one form in every route.
@@ -51,7 +55,7 @@ var forms = map[string]form{
 	"stream": aNumber, "streams": aNumber, "from": aNumber, "to": aNumber, "stride": aNumber, "offset": aNumber, "run": aNumber,
 	"limit": aCount, "skip": aCount, "index": aCount, "segment": aCount, "revision": aCount,
 	"versions": aFlag, "trash": aFlag, "survives": aFlag, "purge": aFlag, "held": aFlag, "apart": aFlag, "alternate": aFlag,
-	"active": aFlag, "accept_loss": aFlag, "again": aFlag,
+	"active": aFlag, "accept_loss": aFlag, "again": aFlag, "crc32": aCRC, "line_crc32": aCRC,
 	"through":     numberFrom("the number of a version, from 1", 1),
 	"created":     {"a time as in RFC 3339", func(text string) (any, error) { return time.Parse(time.RFC3339, text) }},
 	"wait":        {"a number of seconds", parseSeconds},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 const (
@@ -131,13 +133,32 @@ func (s *services) holdSignal(c *call) (any, error) {
 	return nil, nil
 }
 
-func (s *services) putBatch(c *call) (any, error) {
-	limited := &io.LimitedReader{R: c.body(), N: maxBatchLine}
-	body := bufio.NewReader(limited)
-	line, err := body.ReadBytes('\n')
-	if err == io.EOF { //nolint:errorlint // io.Reader returns it bare
-		err = errs.Invalid.Errorf("a batch starts with one line of JSON, of at most %d bytes", maxBatchLine)
+// lineAndRest reads the first line of a body that goes on with samples, and checks it against any checksum in the query.
+func (c *call) lineAndRest(limit int64) (line []byte, rest io.Reader, err error) {
+	limited := &io.LimitedReader{R: c.body(), N: limit}
+	buffered := bufio.NewReader(limited)
+	if line, err = buffered.ReadBytes('\n'); err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
+		return nil, nil, err
 	}
+	if crc := param(c, "line_crc32", (*uint32)(nil)); crc != nil && *crc != crc32.ChecksumIEEE(line) {
+		return nil, nil, segment.ErrChanged
+	} else if err != nil {
+		return nil, nil, errs.Invalid.Errorf("samples must follow one line that describes them, of at most %d bytes", limit)
+	}
+	limited.N = math.MaxInt64 // the store reads no more than the line says
+	return line, buffered, nil
+}
+
+// checked gives the reader of some samples the checksum that the query has for them, if any.
+func (c *call) checked(r io.Reader) io.Reader {
+	if crc := param(c, "crc32", (*uint32)(nil)); crc != nil {
+		return segment.Checked{Reader: r, CRC: *crc}
+	}
+	return r
+}
+
+func (s *services) putBatch(c *call) (any, error) {
+	line, samples, err := c.lineAndRest(maxBatchLine)
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +166,7 @@ func (s *services) putBatch(c *call) (any, error) {
 	if err := decodeStrictly(line, &batch); err != nil {
 		return nil, err
 	}
-	limited.N = math.MaxInt64 // the store reads no more than the batch should have
-	if err := s.store.PutBatch(c.ctx, c.caller, batch, body); err != nil {
+	if err := s.store.PutBatch(c.ctx, c.caller, batch, c.checked(samples)); err != nil {
 		return nil, err
 	}
 	s.metrics.ingested.Add(float64(max(0, c.r.ContentLength-int64(len(line)))))

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -80,8 +81,8 @@ func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, e
 	return p, nil
 }
 
-// PutBatch stores one batch, whose samples are the whole of body. Once it
-// returns nil, the batch is synced on two nodes and recorded in the catalog.
+// PutBatch stores one batch, whose samples are the whole of body, which may be segment.Checked.
+// Once it returns nil, the batch is synced on two nodes and recorded in the catalog.
 // Sending a batch again restores what is lost of it, and is refused if it differs.
 func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, body io.Reader) error {
 	s := in.versions
@@ -98,15 +99,17 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 	}
 	whole.Gaps = signal.WithoutOverlaps(whole.Gaps, api.MaxBatchGaps)
 	return s.Files.ReceiveBatch(ctx, fmt.Sprint("batch ", b.Index), whole.Size, body, func(data []byte) error {
-		if err := checkWeights(data[whole.RowSize()*int64(state.Streams()):]); err != nil {
-			return err
+		batch := &saving{Batch: b, whole: whole, data: data, crc: crcOf(body)}
+		err := checkWeights(data[whole.RowSize()*int64(state.Streams()):])
+		if err == nil && b.Again != nil {
+			err = in.heal(ctx, batch)
+		} else if err == nil {
+			err = s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) })
+			in.finish(ctx, b.Ref, batch.draft)
 		}
-		batch := &saving{Batch: b, whole: whole, data: data}
-		if b.Again != nil {
-			return s.MakeRoom(ctx, in.heal(ctx, batch))
+		if !batch.draft.committed { // so no disk has checked it, and a changed bit may be why it was refused
+			err = cmp.Or(batch.intact(), err)
 		}
-		err := s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) })
-		in.finish(ctx, b.Ref, batch.draft)
 		return s.MakeRoom(ctx, err)
 	})
 }

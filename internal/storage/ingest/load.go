@@ -164,7 +164,8 @@ func (in *Ingester) ended(ctx context.Context, l *version.Loading) error {
 	return cmp.Or(err, version.ErrRaced)
 }
 
-// LoadPiece stores the index-th piece of a dump, whose line and samples are the whole of body. It returns their size, and is safe to repeat.
+// LoadPiece stores the index-th piece of a dump, whose line and samples are the whole of body.
+// That may be segment.Checked, with the checksum of the samples alone. It returns their size, and is safe to repeat.
 func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string, index int64, body io.Reader) (int64, error) {
 	s, r := in.versions, dump.NewReader(body)
 	l, err := in.loading(ctx, caller, id)
@@ -179,7 +180,7 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	} else if err := p.Check(l.Record.Signal); err != nil {
 		return 0, err
 	}
-	b := &saving{whole: replica.Piece{Box: p.Box, Size: p.Size, Gaps: p.Gaps, Scan: p.Scan}}
+	b := &saving{whole: replica.Piece{Box: p.Box, Size: p.Size, Gaps: p.Gaps, Scan: p.Scan}, crc: crcOf(body)}
 	groups, err := s.GroupsSince(ctx, 0) // if these are stale, the commit finds out
 	if err != nil {
 		return 0, err
@@ -187,7 +188,11 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	var parts []replica.Piece
 	err = s.Files.ReceiveBatch(ctx, fmt.Sprint("piece ", index), p.Size, r, func(data []byte) (err error) {
 		b.data = data
-		parts, err = in.writePartsAs(ctx, l.Record.Class(), l.Writer, in.place(l.Record.Signal, l.Pieces, b.whole, int(index)), b.rows)
+		placed := in.place(l.Record.Signal, l.Pieces, b.whole, int(index))
+		if err := b.vouch(placed); err != nil {
+			return err
+		}
+		parts, err = in.writePartsAs(ctx, l.Record.Class(), l.Writer, placed, b.rows)
 		return s.MakeRoom(ctx, err)
 	})
 	if err != nil {

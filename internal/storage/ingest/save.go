@@ -58,6 +58,7 @@ type saving struct {
 	api.Batch
 	whole replica.Piece
 	data  []byte
+	crc   *uint32 // of data, if its sender gave one
 	// pieces is nil until they are written. They were last known good in one term of the ingest's writer, and one epoch.
 	pieces []replica.Piece
 	term   int
@@ -172,6 +173,9 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 	}
 	if gaps > maxSplitGaps {
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
+	}
+	if err := b.vouch(parts); err != nil {
+		return err
 	}
 	b.pieces, err = in.writeNamed(ctx, segment.Interactive, v.BatchName, parts, b.rows)
 	b.draft.rows = append(b.draft.rows, b.pieces...)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"hash/crc32"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 type feed struct {
 	data     []byte
 	imageOf  int64         // if data is a segment.Image, the size of the piece; otherwise 0
+	crc      *uint32       // as in Target
 	complete chan struct{} // closed when all are made
 
 	mu      sync.Mutex
@@ -26,11 +28,15 @@ func newFeed(data []byte, imageOf int64) *feed {
 }
 
 // ready returns a feed of bytes that are all made.
-func ready(data []byte) *feed {
+func ready(data []byte, crc *uint32) *feed {
 	f := newFeed(data, 0)
+	f.crc = crc
 	f.advance(len(data))
 	return f
 }
+
+// spoilt reports whether the bytes have lost the checksum that they came with.
+func (f *feed) spoilt() bool { return f.crc != nil && crc32.ChecksumIEEE(f.data) != *f.crc }
 
 // advance says that the first n bytes are made. It says that all are only once.
 func (f *feed) advance(n int) {

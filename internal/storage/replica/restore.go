@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"hash/crc32"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -32,7 +33,7 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 		if err := s.FetchSpan(ctx, class, p, segment.Span{To: p.Size}, data); err != nil {
 			return err
 		}
-		store := func(data []byte) error { return s.put(ctx, class, to, true, &source{feed: ready(data)}) }
+		store := func(data []byte) error { return s.put(ctx, class, to, true, &source{feed: ready(data, nil)}) }
 		//guard:restore-member-sum !p.Stripe.Members[p.Role].Has(data)
 		if p.Stripe != nil && !p.IsUnwritten() && !p.Stripe.Members[p.Role].Has(data) {
 			return s.decode(ctx, class, p.Stripe, p.Role, data, store)
@@ -47,12 +48,12 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 
 // Overwrite makes a copy on any node, in place of any file of its name.
 func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
-	return s.putWhole(ctx, segment.Interactive, to, data)
+	return s.putWhole(ctx, segment.Interactive, to, ready(data, new(crc32.ChecksumIEEE(data))))
 }
 
 // putWhole is put for a copy that can go nowhere else. It replaces any file of that name, since a call that loses its reply is sent again.
-func (s *Store) putWhole(ctx context.Context, class segment.Class, to Copy, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, s.writes.timeout(int64(len(data)), leastWriteTimeout)+hung)
+func (s *Store) putWhole(ctx context.Context, class segment.Class, to Copy, from *feed) error {
+	ctx, cancel := context.WithTimeout(ctx, s.writes.timeout(int64(len(from.data)), leastWriteTimeout)+hung)
 	defer cancel()
-	return s.put(ctx, class, to, true, &source{feed: ready(data)})
+	return s.put(ctx, class, to, true, &source{feed: from})
 }

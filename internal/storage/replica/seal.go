@@ -140,7 +140,7 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 func (s *Store) putMember(ctx context.Context, o Sealing, role int, data []byte) (Member, error) {
 	size := int64(len(data))
 	m := Member{Copy: Copy{o.Homes[role], NewName(o.Owner)}, Size: size, Sum: Blob(size).SumOf(data)}
-	return m, s.putWhole(ctx, o.Class, m.Copy, data)
+	return m, s.putWhole(ctx, o.Class, m.Copy, ready(data, nil))
 }
 
 // makeParity fills that of the roles from a first one on, and gives each piece's member its sum.

@@ -26,7 +26,7 @@ import (
 
 const (
 	putPath  = "/node/replica/put"
-	putQuery = "segment=%d&class=%d&replace=%t&image=%d&file=%s"
+	putQuery = "segment=%d&class=%d&replace=%t&image=%d&crc=%d&file=%s"
 	getPath  = "/node/replica/get"
 )
 
@@ -89,16 +89,20 @@ type putting struct {
 	class   segment.Class
 	replace bool
 	imageOf int64 // as in feed; an image replaces nothing
+	crc     int64 // as in Target, or negative
 }
 
 // put writes one copy durably.
 func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace bool, from *source) error {
 	size := int64(len(from.data))
-	how := putting{to, class, replace, from.imageOf}
+	how := putting{to, class, replace, from.imageOf, -1}
+	if from.crc != nil {
+		how.crc = int64(*from.crc)
+	}
 	if to.Node == s.self {
 		return unlessEnded(ctx, func() error { return s.putLocal(ctx, how, size, from.open(ctx)) })
 	}
-	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, from.imageOf, to.File)
+	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, from.imageOf, how.crc, to.File)
 	reply, err := s.peers.Send(ctx, to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open, Whole: from.whole})
 	if err != nil {
 		return err
@@ -114,6 +118,9 @@ func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reade
 	if to.class == segment.Interactive {
 		defer priority.Begin(ctx)()
 	}
+	if to.crc >= 0 {
+		r = segment.Checked{Reader: r, CRC: uint32(to.crc)}
+	}
 	switch {
 	case to.imageOf > 0:
 		return seg.WriteImage(ctx, to.class, to.File, to.imageOf, r)
@@ -126,7 +133,7 @@ func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reade
 func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
 	var to putting
 	var name string
-	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &to.class, &to.replace, &to.imageOf, &name)
+	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &to.class, &to.replace, &to.imageOf, &to.crc, &name)
 	if err != nil || to.File.UnmarshalText([]byte(name)) != nil || r.ContentLength <= 0 || to.imageOf != 0 && segment.ImageSize(to.imageOf) != r.ContentLength {
 		httperr.Write(w, errs.Invalid.Errorf("malformed write %q", r.URL.RawQuery))
 		return

@@ -65,7 +65,9 @@ type Target struct {
 	// Not lists the sites that are ruled out.
 	Not []Site `json:"not,omitempty"`
 	// Rank, between 0 and 1, lets a wanted site that is short of room pass a copy on: it takes those ranked up to its share.
-	Rank   [Copies]float64 `json:"rank,omitzero"`
+	Rank [Copies]float64 `json:"rank,omitzero"`
+	// CRC, if set, is the CRC-32 that the data had at its source. Each disk makes its copy only if it has written that.
+	CRC    *uint32 `json:"-"`
 	hints  Hints
 	result bool // it may not use room that is reserved for ingest
 	// essential says that it may go on a disk that counts as full.
@@ -95,7 +97,11 @@ type attempt struct {
 // first two nodes to finish win. If too few do, it withdraws the copies that it
 // made. name must be new. data is not used after it returns.
 func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Name, p Piece, data []byte, to Target) (Piece, error) {
-	return s.write(ctx, class, name, p, ready(data), to, func() uint64 { return p.SumOf(data) })
+	sum := sync.OnceValue(func() uint64 { return p.SumOf(data) })
+	if to.CRC != nil {
+		sum() // first, so that the disks' checks show that it was taken of the right data
+	}
+	return s.write(ctx, class, name, p, ready(data, to.CRC), to, sum)
 }
 
 // write is Write for data that may still be coming. It calls sum for the piece's sum, once all has come.
@@ -168,6 +174,11 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		case o := <-outcomes:
 			if o.failure == nil {
 				made = append(made, o.Copy)
+			} else if data.spoilt() { // which is no fault of that disk
+				cancel()
+				running.Wait()
+				s.Withdraw(ctx, s.mayHaveMade(attempts[len(to.kept()):]))
+				return Piece{}, segment.ErrChanged
 			}
 			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
 				s.writes.shun(o.Segment)

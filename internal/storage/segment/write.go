@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -30,6 +31,16 @@ func chunkOf(f File) int64 {
 func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
 	return s.write(ctx, c, name, contents{r, layout(size), false})
 }
+
+// Checked is data for Write or Replace, with the CRC-32 that its sender took. The file is not made unless the data has that.
+// Each chunk is summed last, so a match shows that it was right when its pages were summed and when it was written.
+type Checked struct {
+	io.Reader
+	CRC uint32
+}
+
+// ErrChanged is the error for data that does not have its sender's checksum.
+var ErrChanged = errs.Unavailable.Errorf("what was sent does not match its checksum, so it was not stored: send it again, and if this recurs, test the machines' memory")
 
 // contents reads what a file is to hold: its data, or its whole image.
 type contents struct {
@@ -118,7 +129,7 @@ func (s *Segment) syncNames(failures int64) error {
 // fill writes and syncs a file.
 func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in contents) error {
 	if in.image {
-		if err := s.pour(ctx, c, f, in.from, in.layout.storedSize(), func([]byte, int64) {}); err != nil {
+		if err := s.pour(ctx, c, f, in.from, in.layout.storedSize(), func([]byte, int64) {}, func([]byte) {}); err != nil {
 			return err
 		}
 		return s.queue.do(ctx, c, func() error { return s.writeFailed(f.Sync()) })
@@ -126,8 +137,16 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 	room := memory.Get(in.layout.trailerSize())
 	defer room.Release()
 	trailer := newTrailer(name, in.layout, room.Bytes)
-	if err := s.pour(ctx, c, f, in.from, int64(in.layout), trailer.add); err != nil {
+	var crc uint32
+	sum := func([]byte) {}
+	sent, checked := in.from.(Checked)
+	if checked {
+		in.from, sum = sent.Reader, func(data []byte) { crc = crc32.Update(crc, crc32.IEEETable, data) }
+	}
+	if err := s.pour(ctx, c, f, in.from, int64(in.layout), trailer.add, sum); err != nil {
 		return err
+	} else if crc != sent.CRC {
+		return ErrChanged
 	}
 	return s.queue.do(ctx, c, func() error {
 		if _, err := f.Write(trailer.finish()); err != nil {
@@ -137,8 +156,9 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 	})
 }
 
-// pour copies size bytes to a file, and shows each chunk to see. If chunks must be received, one is while a device takes the one before.
-func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size int64, see func(data []byte, at int64)) error {
+// pour copies size bytes to a file, and shows each chunk to see before it is written, and to seen after.
+// If chunks must be received, one is while a device takes the one before.
+func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size int64, see func(data []byte, at int64), seen func([]byte)) error {
 	chunk := chunkOf(f)
 	lender, lends := r.(memory.Lender)
 	overlap := !lends && size > chunk && !f.InMemory()
@@ -152,6 +172,7 @@ func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size i
 	write := func(data []byte) {
 		written <- s.queue.do(ctx, c, func() error {
 			_, err := f.Write(data)
+			seen(data)
 			return s.writeFailed(err)
 		})
 	}

@@ -5,6 +5,7 @@ import json
 import math
 import random
 import time
+import zlib
 from collections.abc import Callable, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
@@ -88,10 +89,27 @@ class Cluster:
         """Make one attempt."""
         return self.connections.call(address, method, path, [] if body is None else [json_line(body)])
 
-    def deliver(self, pace: Pace, best: int, path: str, body: Body) -> None:
-        """Post a batch to the best node, and through another if it lags there."""
-        size, call = sum(map(len, body)), self.connections.call
-        self.paced(pace, LASTING, best, size, lambda address, check: call(address, "POST", path, body, check))
+    def deliver(self, pace: Pace, best: int, path: str, body: Body, **query: object) -> None:
+        """Post a line and its samples to the best node, and through another if they lag there.
+
+        Each disk compares what it has written with the checksum that is taken here.
+        """
+        line, *samples = body
+        crc = _crc32(samples)
+        path = with_query(path, query | {"line_crc32": zlib.crc32(line), "crc32": crc})
+
+        def attempt(address: str, check: Check) -> None:
+            try:
+                self.connections.call(address, "POST", path, body, check)
+            except errors.Unavailable as cause:
+                if _crc32(samples) == crc:
+                    raise
+                raise errors.Corrupt(
+                    "some samples changed while they were being sent, so they were not stored: "
+                    "if nothing has written to them, test this machine's memory"
+                ) from cause
+
+        self.paced(pace, LASTING, best, sum(map(len, body)), attempt)
 
     def paced(self, pace: Pace, limits: RetryLimits, best: int, size: int, attempt: Callable[[str, Check], T]) -> T:
         """Retry a transfer of about `size` bytes, and begin again at another node each time that it lags."""
@@ -206,6 +224,13 @@ class Cluster:
             ),
         )
         return node, addresses[node]
+
+
+def _crc32(parts: Body) -> int:
+    crc = 0
+    for part in parts:
+        crc = zlib.crc32(part, crc)
+    return crc
 
 
 def with_query(path: str, query: dict[str, Any]) -> str:

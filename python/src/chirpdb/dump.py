@@ -224,8 +224,8 @@ def _send(cluster: Cluster, begun: dict[str, Any], pieces: Iterator[list[bytes]]
 
     def send(item: tuple[int, list[bytes]]) -> None:
         index, piece = item
-        path = with_query("/v1/load/piece", {"load": begun["load"], "index": index})
-        cluster.deliver(pace, begun["route"][index % len(begun["route"])], path, piece)
+        best = begun["route"][index % len(begun["route"])]
+        cluster.deliver(pace, best, "/v1/load/piece", piece, load=begun["load"], index=index)
 
     def done(item: tuple[int, list[bytes]]) -> None:
         nonlocal sent
