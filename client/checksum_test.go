@@ -35,7 +35,7 @@ func TestABitThatFlipsInTheClientIsNotStored(t *testing.T) {
 	}, cluster.Dir)
 	expect(t, err, nil)
 	defer c.Close()
-	n := newNoise(1<<14, 1)
+	n := newNoise(1<<16, 1) // one batch, which is longer than any buffer
 	for _, name := range []string{"file", "pipe"} {
 		source, reads := n.source(), 0
 		source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
