@@ -41,7 +41,7 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 	}
 	size, placesRev := placement.Lap(len(roster.Nodes), count, w.Code), w.Groups.Rev
 	for pass := 1; ; pass++ {
-		for lap, err := range manifest.Chunks(pieces, size) {
+		for lap, err := range manifest.Laps(pieces, size) {
 			if err == nil {
 				err = m.encodeLap(ctx, w, lap, look)
 			}

@@ -47,6 +47,10 @@ func (b *Builder) Continue(tree []Child) error {
 // Add appends pieces, which must start no earlier than those before them.
 func (b *Builder) Add(pieces ...replica.Piece) error {
 	for _, p := range pieces {
+		p, err := unpacked(p)
+		if err != nil {
+			return err
+		}
 		if len(b.rest.Pieces) >= b.Leaf || b.gaps >= leafGaps {
 			if _, err := b.Flush(); err != nil {
 				return err

@@ -158,7 +158,11 @@ func (c *codec) piece(p *replica.Piece) {
 			integers(c, &p.Further[i].Segment, &p.Further[i].Node)
 		}
 	}
-	c.gaps(&p.Gaps)
+	if p.PackedGaps != nil {
+		c.data = append(c.data, p.PackedGaps...)
+	} else {
+		c.gaps(&p.Gaps)
+	}
 }
 
 func (c *codec) copy(held *replica.Copy) {
@@ -244,6 +248,15 @@ func (p PackedGaps) Unpack() (gaps []signal.Gap, _ error) {
 		return nil, errs.Corrupt.Errorf("a list of gaps is damaged")
 	}
 	return gaps, nil
+}
+
+// unpacked returns a piece with any PackedGaps as its Gaps.
+func unpacked(p replica.Piece) (_ replica.Piece, err error) {
+	if p.PackedGaps != nil {
+		p.Gaps, err = PackedGaps(p.PackedGaps).Unpack()
+		p.PackedGaps = nil
+	}
+	return p, err
 }
 
 func (c *codec) gaps(gaps *[]signal.Gap) {

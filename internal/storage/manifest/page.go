@@ -11,6 +11,7 @@ package manifest
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -43,7 +44,7 @@ func (t *Totals) add(o Totals) {
 
 func totalsOf(p *replica.Piece) Totals {
 	b := p.Box
-	return Totals{b.From, b.To, 1, int64(b.Streams), p.Size, p.Sum, b.Stride, b.Stream + b.Streams, len(p.Gaps) > 0}
+	return Totals{b.From, b.To, 1, int64(b.Streams), p.Size, p.Sum, b.Stride, b.Stream + b.Streams, len(p.Gaps)+len(p.PackedGaps) > 0}
 }
 
 // Top is the Level of a top page. Leaves are at level 0.
@@ -147,8 +148,10 @@ func (p *Page) visit(open Opener, s search, yield func(replica.Piece, error) boo
 		}
 	}
 	for i := range p.Pieces {
-		if s.take(totalsOf(&p.Pieces[i])) && !yield(p.Pieces[i], nil) {
-			return false
+		if s.take(totalsOf(&p.Pieces[i])) {
+			if piece, err := unpacked(p.Pieces[i]); !yield(piece, err) || err != nil {
+				return false
+			}
 		}
 		if s.pages && slices.ContainsFunc(p.Pieces[i].Companions(), func(file replica.Piece) bool { return !yield(file, nil) }) {
 			return false
@@ -157,20 +160,30 @@ func (p *Page) visit(open Opener, s search, yield func(replica.Piece, error) boo
 	return true
 }
 
-// Chunks gathers pieces into slices of up to n. It ends at the first error.
+// Chunks gathers pieces into slices of up to n, or of fewer if their gaps would take over about 10 MB. It ends at the first error.
 func Chunks(pieces iter.Seq2[replica.Piece, error], n int) iter.Seq2[[]replica.Piece, error] {
+	return gather(pieces, n, 1<<18)
+}
+
+// Laps is Chunks with exactly n pieces in each slice but the last.
+func Laps(pieces iter.Seq2[replica.Piece, error], n int) iter.Seq2[[]replica.Piece, error] {
+	return gather(pieces, n, math.MaxInt)
+}
+
+func gather(pieces iter.Seq2[replica.Piece, error], n, mostGaps int) iter.Seq2[[]replica.Piece, error] {
 	return func(yield func([]replica.Piece, error) bool) {
 		var chunk []replica.Piece
+		gaps := 0
 		for p, err := range pieces {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if chunk = append(chunk, p); len(chunk) == n {
+			if chunk, gaps = append(chunk, p), gaps+len(p.Gaps); len(chunk) == n || gaps >= mostGaps {
 				if !yield(chunk, nil) {
 					return
 				}
-				chunk = nil
+				chunk, gaps = nil, 0
 			}
 		}
 		if len(chunk) > 0 {

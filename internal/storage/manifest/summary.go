@@ -114,7 +114,11 @@ func (t *Tally) addPage(p *Page, open Opener, want, whole func(Totals) bool) err
 	}
 	for i := range p.Pieces {
 		if want(totalsOf(&p.Pieces[i])) {
-			t.addPiece(&p.Pieces[i])
+			piece, err := unpacked(p.Pieces[i])
+			if err != nil {
+				return err
+			}
+			t.addPiece(&piece)
 		}
 		if t.left > mergedAtOnce && p.Pieces[i].Box.Stride > 0 {
 			return errUnsettled

@@ -34,6 +34,9 @@ type Piece struct {
 	// grouped into pieces, and a version's checksum is the sum of its pieces'.
 	Sum  uint64       `json:"sum"`
 	Gaps []signal.Gap `json:"gaps,omitempty"`
+	// PackedGaps stands for Gaps, in a fifth of the memory, in the tail of an open ingest.
+	// Package manifest unpacks it in whatever it yields, lists or counts.
+	PackedGaps []byte `json:"packed_gaps,omitempty"`
 	// Scan counts the ingests into this signal before the one that made it.
 	Scan int `json:"scan,omitempty"`
 	// Gen is the generation of the placement group that the piece was written to. It is only carried here.

@@ -192,7 +192,7 @@ func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map
 		}
 		for k, i := range some {
 			v := &Version{Record: *records[signals[i].Ref()]}
-			if err := v.takeOpen(found[2*k:], decodeWithoutGaps); err != nil {
+			if err := v.takeOpen(found[2*k:]); err != nil {
 				return err
 			}
 			signals[i], _ = v.Visible()

@@ -113,7 +113,7 @@ func (s *Store) loadOpen(ctx context.Context, v *Version) error {
 	if err != nil {
 		return err
 	}
-	return v.takeOpen(found, DecodeBatches)
+	return v.takeOpen(found)
 }
 
 // openKeys returns the prefixes of an open ingest's holding and tail.
@@ -122,14 +122,14 @@ func (r *Record) openKeys() []string {
 }
 
 // takeOpen decodes what was found under openKeys.
-func (v *Version) takeOpen(found [][]catalog.Entry, decode func([]catalog.Entry) ([]Batch, error)) (err error) {
+func (v *Version) takeOpen(found [][]catalog.Entry) (err error) {
 	if len(found[0]) == 0 {
 		return ErrRaced
 	}
 	if v.Held, err = decodeHolding(found[0][0]); err != nil || !v.Held.Open {
 		return cmp.Or(err, ErrRaced)
 	}
-	v.Tail, err = decode(found[1])
+	v.Tail, err = decodeTail(found[1])
 	return err
 }
 

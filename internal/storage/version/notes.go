@@ -67,7 +67,7 @@ func (s *Store) loadNoted(ctx context.Context, v *Version) error {
 		return err
 	}
 	v.Notes, err = decodeNotes(found[len(found)-1])
-	return cmp.Or(err, v.takeOpen(found, DecodeBatches))
+	return cmp.Or(err, v.takeOpen(found))
 }
 
 // RenewNote gives an ingest a full note in place of those that it has, if it is still open.
@@ -183,7 +183,7 @@ func (s *Store) writeNote(ctx context.Context, v *Version, page *manifest.Page) 
 func (r *Record) BatchName(p replica.Piece) segment.Name {
 	in := r.Ingest
 	name := segment.Name{Owner: in.Writer, Serial: batchBit | uint64((p.Box.From-in.Base)/in.BatchSamples)<<batchShift | uint64(rand.Uint32())}
-	if implied, ok := r.PlainBatch(name, p.Size); ok && implied.Box == p.Box && len(p.Gaps) == 0 {
+	if implied, ok := r.PlainBatch(name, p.Size); ok && implied.Box == p.Box && len(p.Gaps)+len(p.PackedGaps) == 0 {
 		return name
 	}
 	return replica.NewName(in.Writer)

@@ -57,15 +57,15 @@ func DecodeBatches(entries []catalog.Entry) ([]Batch, error) {
 	return batches, nil
 }
 
-// decodeWithoutGaps is DecodeBatches for one who only counts rows. It holds one batch's gaps at a time.
-func decodeWithoutGaps(entries []catalog.Entry) (batches []Batch, _ error) {
+// decodeTail is DecodeBatches with the gaps left packed. Nothing beyond a missing batch can be folded, so a tail may have millions.
+func decodeTail(entries []catalog.Entry) (batches []Batch, _ error) {
 	for i := range entries {
 		one, err := DecodeBatches(entries[i:][:1])
 		if err != nil {
 			return nil, err
 		}
-		for j := range one[0].Pieces {
-			one[0].Pieces[j].Gaps = nil
+		for j, p := range one[0].Pieces {
+			one[0].Pieces[j].Gaps, one[0].Pieces[j].PackedGaps = nil, manifest.PackGaps(p.Gaps)
 		}
 		batches = append(batches, one[0])
 	}
