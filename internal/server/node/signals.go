@@ -2,6 +2,7 @@ package node
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -133,7 +134,7 @@ func (s *services) holdSignal(c *call) (any, error) {
 	return nil, nil
 }
 
-// lineAndRest reads the first line of a body that goes on with samples, and checks it against any checksum in the query.
+// lineAndRest reads the first line of a body, or as much as there is within a limit, and checks it against any checksum in the query.
 func (c *call) lineAndRest(limit int64) (line []byte, rest io.Reader, err error) {
 	limited := &io.LimitedReader{R: c.body(), N: limit}
 	buffered := bufio.NewReader(limited)
@@ -142,8 +143,6 @@ func (c *call) lineAndRest(limit int64) (line []byte, rest io.Reader, err error)
 	}
 	if crc := param(c, "line_crc32", (*uint32)(nil)); crc != nil && *crc != crc32.ChecksumIEEE(line) {
 		return nil, nil, segment.ErrChanged
-	} else if err != nil {
-		return nil, nil, errs.Invalid.Errorf("samples must follow one line that describes them, of at most %d bytes", limit)
 	}
 	limited.N = math.MaxInt64 // the store reads no more than the line says
 	return line, buffered, nil
@@ -161,6 +160,8 @@ func (s *services) putBatch(c *call) (any, error) {
 	line, samples, err := c.lineAndRest(maxBatchLine)
 	if err != nil {
 		return nil, err
+	} else if !bytes.HasSuffix(line, []byte("\n")) {
+		return nil, errs.Invalid.Errorf("a batch starts with one line of JSON, of at most %d bytes", maxBatchLine)
 	}
 	var batch api.Batch
 	if err := decodeStrictly(line, &batch); err != nil {

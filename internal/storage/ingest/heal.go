@@ -50,8 +50,8 @@ func (in *Ingester) lost(ctx context.Context, v *version.Version, listed []repli
 	}
 	lost, roster := make([]bool, len(listed)), in.versions.Files.Roster()
 	for i, p := range located {
-		allDown := !slices.ContainsFunc(p.Copies, func(c replica.Copy) bool { return roster.IsLive(c.Node) })
-		if lost[i] = replica.ReadableCopies(found[i]) == 0; lost[i] && !mayBeLost(found[i]) && !(v.Open && allDown) {
+		waits := !v.Open || slices.ContainsFunc(p.Copies, func(c replica.Copy) bool { return roster.IsLive(c.Node) })
+		if lost[i] = replica.ReadableCopies(found[i]) == 0; lost[i] && !mayBeLost(found[i]) && waits {
 			return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("no copy is within reach, so they can't be compared with the source"))
 		}
 	}
