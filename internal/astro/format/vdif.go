@@ -18,7 +18,6 @@ type vdifReader struct {
 	*Recording
 	model       vdifHeader   // the first valid frame
 	others      []vdifHeader // of threads with other shapes, which --threads leaves out
-	oneThread   bool         // the first frames are all of one thread
 	polChannels bool         // neighbouring channels of a frame are polarisations
 	band        vdifHeader   // of the first chosen thread, since threads may differ in sideband and width
 	clockError  [maxVDIFThreads]int64
@@ -34,10 +33,11 @@ type vdifReader struct {
 	tallying sync.Mutex
 	tally    vdifTally
 
-	unjudged  *vdifChunk // a pipe's latest chunk, whose last frame waits for the next
-	tail      stamp      // of the frame before that chunk
-	scanned   int64      // bytes indexed
-	delivered stamp      // how far a pipe has been read
+	pipeSpacing *vdifSpacing
+	unjudged    *vdifChunk // a pipe's latest chunk, whose last frame waits for the next
+	tail        stamp      // of the frame before that chunk
+	scanned     int64      // bytes indexed
+	delivered   stamp      // how far a pipe has been read
 }
 
 func openVDIF(r *Recording) (sampleReader, error) {
@@ -51,7 +51,9 @@ func openVDIF(r *Recording) (sampleReader, error) {
 		return nil, err
 	}
 	var err error
-	if !r.Pipe {
+	if r.Pipe {
+		v.pipeSpacing, err = v.learnSpacing(r.inputs[0])
+	} else {
 		err = v.scanFiles()
 	}
 	for err == nil && !v.complete && len(v.chunks) < vdifPipeSlack {

@@ -24,6 +24,7 @@ const (
 // instead of frames keeps the index under a ten-thousandth of the data.
 type vdifChunk struct {
 	*input
+	spacing      *vdifSpacing // of that input
 	offset, size int64
 	first, last  stamp
 	// reached is the latest stamp in this chunk or an earlier one, and pending
@@ -68,7 +69,7 @@ func (v *vdifReader) withFrames(c *vdifChunk, use func(vdifFrames) error) error 
 			}
 		}
 	}
-	return use(v.frames(data, c.size))
+	return use(v.frames(data, c.size, c.spacing))
 }
 
 // scan finds a chunk's times, and adds the rest of what it finds to the tally. It leaves lone frames to be judged.
@@ -133,9 +134,13 @@ func (v *vdifReader) chunkBytes() int64 {
 func (v *vdifReader) scanFiles() error {
 	var files [][]vdifChunk // the chunks that have valid frames
 	for _, in := range v.inputs {
+		spacing, err := v.learnSpacing(in)
+		if err != nil {
+			return err
+		}
 		var chunks []vdifChunk
 		for offset := int64(0); offset < in.size; offset += v.chunkBytes() {
-			chunks = append(chunks, vdifChunk{input: in, offset: offset, size: min(v.chunkBytes(), in.size-offset)})
+			chunks = append(chunks, vdifChunk{input: in, spacing: spacing, offset: offset, size: min(v.chunkBytes(), in.size-offset)})
 		}
 		var group errgroup.Group
 		group.SetLimit(min(runtime.GOMAXPROCS(0), 8))
@@ -196,7 +201,7 @@ func (v *vdifReader) scanPipe() error {
 		v.finishScan()
 		return nil
 	}
-	c := vdifChunk{input: in, size: min(int64(len(data)), v.chunkBytes()), held: data}
+	c := vdifChunk{input: in, spacing: v.pipeSpacing, size: min(int64(len(data)), v.chunkBytes()), held: data}
 	v.scanned += c.size
 	in.release(v.scanned)
 	if err := v.scan(&c); err != nil {

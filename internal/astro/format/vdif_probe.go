@@ -37,7 +37,7 @@ func firstVDIFFrame(in *input) (int64, error) {
 	length := first.frameBytes()
 	for frame := int64(1); err == nil && first.possible() && frame <= 8; frame++ {
 		if head, err = in.peek(start+frame*length, vdifHeaderSize); parseVDIF(head).frameBytes() == length {
-			return start, err
+			return afterSerialNumber(in, start)
 		}
 	}
 	if err != nil {
@@ -56,6 +56,18 @@ func firstVDIFFrame(in *input) (int64, error) {
 		return start, nil // a file of one frame
 	}
 	return -1, nil
+}
+
+// afterSerialNumber moves the offset of what seems a frame past a serial number, if that only made the frame's second pass for its length.
+func afterSerialNumber(in *input, at int64) (int64, error) {
+	head, err := in.peek(at+vdifSerialBytes, vdifHeaderSize)
+	if h := parseVDIF(head); err == nil && h.possible() {
+		head, err = in.peek(at+2*vdifSerialBytes+h.frameBytes(), vdifHeaderSize)
+		if next := parseVDIF(head); next.shape() == h.shape() && next.neighbours(h) {
+			at += vdifSerialBytes
+		}
+	}
+	return at, err
 }
 
 // skipVDIFFill returns how many bytes of the fill pattern an input begins with.
@@ -81,12 +93,18 @@ func beginsFrames(data []byte, n int) bool {
 	if !h.possible() || n == 1 {
 		return h.possible()
 	}
-	for _, at := range []int64{h.frameBytes(), h.frameBytes() + vdifSerialBytes} {
-		if at < int64(len(data)) && parseVDIF(data[at:]).neighbours(h) && beginsFrames(data[at:], n-1) {
-			return true
-		}
+	follows := func(at int64) bool {
+		return at < int64(len(data)) && parseVDIF(data[at:]).neighbours(h) && beginsFrames(data[at:], n-1)
 	}
-	return false
+	length := h.frameBytes()
+	if follows(length) || follows(length+vdifSerialBytes) {
+		return true
+	}
+	// After a packet's other headers, the next frame is found by its mark. Those headers repeat too, and
+	// may pass for a long frame's, so the mark must not have come sooner.
+	end := min(int64(len(data)), length+vdifMarkOffset+maxPacketHeader)
+	at := length + int64(bytes.Index(data[min(end, length+vdifMarkOffset):end], h.mark()))
+	return at > length && follows(at) && !bytes.Contains(data[vdifHeaderSize/2:length], h.mark())
 }
 
 // firstVDIFHeaders returns the valid headers among an input's first frames.
@@ -106,7 +124,9 @@ func firstVDIFHeaders(in *input) (headers []vdifHeader, err error) {
 			return headers, err
 		}
 		h := parseVDIF(data)
-		if h.possible() && (!before.possible() || h.frameBytes() == before.frameBytes() || h.neighbours(before)) {
+		if before.possible() && h.shape() != before.shape() && parseVDIF(data[vdifSerialBytes:]).shape() == before.shape() {
+			at += vdifSerialBytes
+		} else if h.possible() && (!before.possible() || h.frameBytes() == before.frameBytes() || h.neighbours(before)) {
 			if !h.invalid() {
 				if headers = append(headers, h); len(headers) == 1 {
 					limit = at + vdifPipeSlack*vdifChunkBytes
@@ -163,7 +183,6 @@ func (v *vdifReader) probe() error {
 	// What lies together was recorded together, so only one file is looked at.
 	for _, file := range files {
 		if slices.Contains(file, v.model) {
-			v.oneThread = !slices.ContainsFunc(file, func(h vdifHeader) bool { return h.thread() != v.model.thread() })
 			v.findClockErrors(slices.DeleteFunc(file, func(h vdifHeader) bool { return !h.sameShape(v.model) }))
 			break
 		}

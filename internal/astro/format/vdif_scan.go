@@ -15,8 +15,11 @@ type vdifFrame struct {
 	payload []byte
 }
 
+// reachOfTear is how far from a torn frame's start the next header may end.
+func (v *vdifReader) reachOfTear() int64 { return 2*v.model.frameBytes() + vdifHeaderSize }
+
 // margin is how many bytes after a chunk are needed to judge its last frame.
-func (v *vdifReader) margin() int64 { return 2*v.model.frameBytes() + vdifHeaderSize }
+func (v *vdifReader) margin() int64 { return v.reachOfTear() + 2*maxPacketHeader }
 
 // vdifFrames is what begins in a run of bytes.
 type vdifFrames struct {
@@ -29,14 +32,20 @@ type vdifFrames struct {
 }
 
 // frames returns the frames that begin in the first size bytes of data.
-func (v *vdifReader) frames(data []byte, size int64) (found vdifFrames) {
+func (v *vdifReader) frames(data []byte, size int64, spacing *vdifSpacing) (found vdifFrames) {
 	found.valid = make([]vdifFrame, 0, size/v.model.frameBytes()+1)
 	var lostFirst int64 // before any valid frame
+	added := int64(-1)  // bytes between the last frame and this one, if that was whole
 	for at := int64(0); at < size; {
 		rest := data[at:]
 		h := parseVDIF(rest[:min(len(rest), 16)])
 		length := h.frameBytes()
-		if !v.known(h) || length > int64(len(rest)) || !v.whole(rest, h) {
+		if !v.known(h) || length > int64(len(rest)) {
+			added = -1
+		} else {
+			added = v.addedAfter(rest, h, spacing, added)
+		}
+		if added < 0 {
 			skipped := v.nextHeader(rest)
 			if bytes.HasPrefix(rest, vdifFill) {
 				found.lost += (min(skipped, size-at) + v.model.frameBytes() - 1) / v.model.frameBytes()
@@ -58,7 +67,7 @@ func (v *vdifReader) frames(data []byte, size int64) (found vdifFrames) {
 		case h.invalid() || filled:
 			found.lost++
 		}
-		at, found.framed = at+length, found.framed+length
+		at, found.framed = at+length+added, found.framed+length
 	}
 	return found
 }
@@ -86,25 +95,46 @@ func (v *vdifReader) nextHeader(data []byte) int64 {
 	return int64(len(data))
 }
 
-// whole reports whether the frame that begins data has all its own bytes, as
-// shown by where the next one begins.
-func (v *vdifReader) whole(data []byte, h vdifHeader) bool {
-	length := h.frameBytes()
-	if after := data[length:]; v.known(parseVDIF(after[:min(len(after), 16)])) {
-		return true
+// addedAfter judges by where the next frame begins whether the one that begins data has all its own bytes. If so, it returns
+// how many bytes the recorder added after it, and otherwise -1. It is given its answer for the frame before.
+func (v *vdifReader) addedAfter(data []byte, h vdifHeader, spacing *vdifSpacing, before int64) int64 {
+	length, least := h.frameBytes(), spacing.least()
+	headerAt := func(at int64) bool {
+		return at < int64(len(data)) && v.known(parseVDIF(data[at:min(int64(len(data)), at+16)]))
 	}
-	data = data[:min(int64(len(data)), v.margin())]
-	at := v.nextHeader(data)
-	if at == int64(len(data)) || at%length == 0 {
-		return true
+	if headerAt(length+least) {
+		return least
 	}
-	// Bytes between two frames that follow each other were added, as a recorder's
-	// block headers are. Otherwise they are what is left of a frame whose header
-	// was lost, perhaps with the end of this one.
+	at := length
+	if !headerAt(at) {
+		near := data[:min(int64(len(data)), v.reachOfTear()+2*least)]
+		if at = v.nextHeader(near); at == int64(len(near)) {
+			return 0 // nothing shows otherwise
+		}
+	}
+	added := at - length
+	switch {
+	case added < 0:
+		return -1
+	case added > 0 && at%(length+least) == 0: // a whole frame has lost its header
+		return 0
+	case spacing.recognises(data[length:at]), added <= maxPacketHeader && (added == before || headerAt(2*at)):
+		return added
+	case added > least && v.nothingLost(h, parseVDIF(data[at:]), added-least, spacing):
+		return added
+	}
+	return -1
+}
+
+// nothingLost reports whether a frame is the one that should follow another, so that some strange bytes between them were added.
+// Otherwise those may be what is left of a frame whose header was lost, with the end of the first.
+func (v *vdifReader) nothingLost(h, next vdifHeader, strange int64, spacing *vdifSpacing) bool {
 	const maxAdded = 64
-	next := parseVDIF(data[at:])
 	from, to := v.stampOf(h), v.stampOf(next)
-	few := at-length <= maxAdded
+	few := strange <= maxAdded
 	adjacent := to == from || to == from+1 || few && to == makeStamp(from.second()+1, 0)
-	return at > length && adjacent && (v.oneThread || few && next.thread() != h.thread())
+	if thread, known := spacing.successor[h.thread()]; known {
+		return adjacent && next.thread() == thread && (few || thread == h.thread())
+	}
+	return adjacent && few && next.thread() != h.thread()
 }
