@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
@@ -20,12 +21,12 @@ func exportTable(ctx context.Context, c *client.Client, s client.Signal, part *p
 	if err != nil {
 		return written{}, err
 	}
-	if err := table.Write(path); err != nil {
+	note, err := table.Write(path)
+	if err != nil {
 		return written{}, err
 	}
-	var note string
 	if s.Made.Unlisted != nil {
-		note = s.Made.Unlisted.Warning
+		note = strings.TrimSuffix(s.Made.Unlisted.Warning+"; "+note, "; ")
 	}
 	return writtenFile(path, note)
 }

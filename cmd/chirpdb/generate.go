@@ -67,14 +67,14 @@ func writeSeries(ctx context.Context, path string, files int64, pulsar *generate
 	const mostFiles = 10_000
 	m := pulsar.Meta()
 	if files == 1 {
-		return reportWritten(writeFile(ctx, path, format.Export{Meta: m, To: m.Samples, Read: pulsar.Read}))
+		return reportWritten(writeFile(ctx, path, format.Export{Meta: m, To: m.Samples, Read: pulsar.Read, Simulated: true}))
 	}
 	name, dada := strings.CutSuffix(path, ".dada")
 	if most := min(m.Samples, mostFiles); !dada || files < 1 || files > most {
 		return errs.Invalid.Errorf("--files is %d: ask for 1 to %d, and name a .dada file", files, most)
 	}
 	for i := range files {
-		part := format.Export{Meta: m, From: m.Samples * i / files, To: m.Samples * (i + 1) / files, Read: pulsar.Read, InSeries: true}
+		part := format.Export{Meta: m, From: m.Samples * i / files, To: m.Samples * (i + 1) / files, Read: pulsar.Read, Simulated: true, InSeries: true}
 		if err := reportWritten(writeFile(ctx, fmt.Sprintf("%s.%d.dada", name, i), part)); err != nil {
 			return err
 		}

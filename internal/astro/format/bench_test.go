@@ -61,7 +61,7 @@ func benchVDIF(channels, dims, bits, length int) func() ([]byte, Overrides) {
 				file = append(file, frame...)
 			}
 		}
-		return file, Overrides{FreqMHz: 600, BWMHz: 400, Rate: float64(length) * 1e6}
+		return file, Overrides{FreqMHz: 600, BWMHz: 400, Rate: float64(length) * 1e6, NPol: 2}
 	}
 }
 

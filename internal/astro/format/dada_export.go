@@ -1,10 +1,12 @@
 package format
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +36,9 @@ func dadaOutput(_ context.Context, e *exporting) (output, error) {
 	if e.InSeries {
 		m.Start = e.whole.Start
 	}
+	if !e.Simulated {
+		e.position()
+	}
 	keys := dadaKeys(m)
 	if e.InSeries {
 		keys["OBS_OFFSET"] = fmt.Sprint(m.Coding.Bytes(e.From * int64(m.Streams())))
@@ -48,12 +53,14 @@ func dadaOutput(_ context.Context, e *exporting) (output, error) {
 	return interleaved(m, header, m.Coding), nil
 }
 
+// hasColons matches the only form of an angle that every reader takes.
+var hasColons = regexp.MustCompile(`^[+-]?\d+:\d+:[\d.]+$`).MatchString
+
 // dadaKeys returns every key that DSPSR and the baseband package ask for, and
 // the signal's descriptive ones.
 func dadaKeys(m signal.Meta) map[string]string {
 	keys := map[string]string{
 		"OBS_ID": "unset", "TELESCOPE": "unknown", "RECEIVER": "unknown", "SOURCE": "unknown", "MODE": "PSR",
-		"RA": "00:00:00.0", "DEC": "00:00:00.0",
 	}
 	for key, value := range m.Header {
 		if key = strings.ToUpper(strings.Join(strings.Fields(oneLine(key)), "_")); key != "" && !dadaStructure[key] {
@@ -74,8 +81,14 @@ func dadaKeys(m signal.Meta) map[string]string {
 		}
 		keys[key] = fmt.Sprint(value)
 	}
-	if p, known := m.Pointing(); known && (!strings.Contains(keys["RA"], ":") || !strings.Contains(keys["DEC"], ":")) {
-		keys["RA"], keys["DEC"] = p.Sexagesimal() // readers take no other form
+	at, _ := m.Pointing()
+	if own, _ := signal.ParsePosition(keys["RA"] + "," + keys["DEC"]); own != at || !hasColons(keys["RA"]) || !hasColons(keys["DEC"]) {
+		if _, read := m.Position(); !read && m.Stated("RA")+m.Stated("DEC") != "" { // for a person to make out
+			keys["RA_GIVEN"], keys["DEC_GIVEN"] = cmp.Or(keys["RA"], "unset"), cmp.Or(keys["DEC"], "unset")
+		}
+		if keys["RA"], keys["DEC"] = at.Sexagesimal(); at == (signal.Position{}) {
+			keys["RA"], keys["DEC"] = "00:00:00.0", "00:00:00.0" // as recorders write
+		}
 	}
 	// INSTRUMENT selects a reader's unpacker, so the recorder's name cannot stay.
 	set("INSTRUMENT", map[int]string{8: "chirpdb", 32: "dspsr"}[m.Coding.Bits])

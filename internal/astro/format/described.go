@@ -45,11 +45,10 @@ type description struct {
 }
 
 // meaningKeys are the keys of a header that say what the numbers are, and what was observed.
-var meaningKeys = []string{
-	"SOURCE", "TELESCOPE", "RA", "DEC",
-	"STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey,
+var meaningKeys = append([]string{
+	"SOURCE", "TELESCOPE", "STATE", "FD_POLN", "BASIS", "FD_HAND", "OS_FACTOR", signal.SkySignKey, signal.DetectedKey,
 	signal.RemovedRMKey, signal.RemovedGainKey, signal.RemovedPhaseKey, signal.RemovedDelayKey,
-}
+}, signal.PositionKeys...)
 
 const lacksWeights = "this is the spectrum of power with weights, which the array lacks; copy the signal with `chirpdb dump` and `load`"
 

@@ -49,6 +49,8 @@ type Export struct {
 	Bits, Products int
 	// InSeries makes a DADA file one of a series, which has the whole signal's start and an offset.
 	InSeries bool
+	// Simulated says that no telescope pointed anywhere, so a DADA file may lack a position with no note.
+	Simulated bool
 
 	// summedChannels, unless it is 0, is how many channels were added up to make the signal's one.
 	summedChannels int

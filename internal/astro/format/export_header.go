@@ -45,9 +45,16 @@ func (e *exporting) telescope(byID bool) telescope {
 	return t
 }
 
-// pointing returns a signal's position, or 0, 0 if it has none.
-func pointing(m signal.Meta) signal.Position {
-	p, _ := m.Pointing()
+// position returns the signal's, for a file that must have one. If there is none it returns 0, 0, and adds a note.
+func (e *exporting) position() signal.Position {
+	p, known := e.Meta.Pointing()
+	if _, read := e.Meta.Position(); !known {
+		cause := "the signal states no position"
+		if stated := e.Meta.PositionAsStated(); stated != "" && !read {
+			cause = "the signal's position, " + stated + ", can't be read"
+		}
+		e.note("%s, so the file's is 0, 0, by which no time can be barycentred: amend the recording with --header RA=hh:mm:ss,DEC=dd:mm:ss", cause)
+	}
 	return p
 }
 

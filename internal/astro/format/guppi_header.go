@@ -180,7 +180,7 @@ func guppiEpoch(f *fields) signal.Time {
 // its usual unit, unless the number is too large or the file's RA card, which is in degrees, is the same.
 func (g *guppiReader) settleRA(f *fields) {
 	hours, err := strconv.ParseFloat(f.values["RA_STR"], 64)
-	if err != nil || !(hours > 0 && hours < 24) || g.overrides.header()["RA"] != "" {
+	if err != nil || !(hours > 0 && hours < 24) || strings.HasPrefix(f.values["RA_STR"], "0000") || g.overrides.header()["RA"] != "" {
 		return
 	}
 	degrees, _ := strconv.ParseFloat(f.values["RA"], 64)

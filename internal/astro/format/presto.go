@@ -29,10 +29,10 @@ func prestoOutput(_ context.Context, e *exporting) (output, error) {
 	if err := requireMJD(prestoEpoch(m), m.Rate); err != nil {
 		return output{}, err
 	}
-	site := e.telescope(false)
+	site, at := e.telescope(false), e.position()
 	described := m
 	described.NChan = cmp.Or(e.summedChannels, m.NChan)
-	info := func() []byte { return prestoInfo(described, site, filepath.Base(base), &e.filled) }
+	info := func() []byte { return prestoInfo(described, site, at, filepath.Base(base), &e.filled) }
 	if err := checkListKeepsEpoch(base, info()); err != nil {
 		return output{}, err
 	}
@@ -50,7 +50,7 @@ func prestoOutput(_ context.Context, e *exporting) (output, error) {
 
 // prestoInfo returns an .inf file. PRESTO's C reader goes by line and column, and
 // its Python reader by label, so both are fixed.
-func prestoInfo(m signal.Meta, site telescope, name string, filled *filling) []byte {
+func prestoInfo(m signal.Meta, site telescope, at signal.Position, name string, filled *filling) []byte {
 	var text []byte
 	line := func(label string, value any) {
 		if s, ok := value.(string); ok {
@@ -62,7 +62,7 @@ func prestoInfo(m signal.Meta, site telescope, name string, filled *filling) []b
 	line("Telescope used", clip(site.name, 39))
 	line("Instrument used", m.Header["INSTRUMENT"])
 	line("Object being observed", m.Header["SOURCE"])
-	ra, dec := pointing(m).Sexagesimal()
+	ra, dec := at.Sexagesimal()
 	line("J2000 Right Ascension (hh:mm:ss.ssss)", ra)
 	line("J2000 Declination     (dd:mm:ss.ssss)", dec)
 	line("Data observed by", m.Header["OBSERVER"])

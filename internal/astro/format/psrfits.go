@@ -11,7 +11,7 @@ import (
 // This file has what PSRFITS's fold and search modes share.
 
 // psrfitsPrimary returns the primary header, for some OBS_MODE.
-func psrfitsPrimary(m signal.Meta, mode, telescope string) []byte {
+func psrfitsPrimary(m signal.Meta, mode, telescope string, at signal.Position) []byte {
 	text := func(fallback string, keys ...string) string {
 		for _, key := range keys {
 			if m.Header[key] != "" {
@@ -30,7 +30,7 @@ func psrfitsPrimary(m signal.Meta, mode, telescope string) []byte {
 	if m.CircularFeeds() {
 		basis = "CIRC"
 	}
-	ra, dec := pointing(m).Sexagesimal()
+	ra, dec := at.Sexagesimal()
 	day, seconds := signal.Time{Unix: m.Start.Unix}.MJD()
 	return fitsHeader("SIMPLE", true, "BITPIX", 8, "NAXIS", 0, "EXTEND", true, "HDRVER", "6.1", "FITSTYPE", "PSRFITS",
 		"OBSERVER", text("unknown", "OBSERVER"), "PROJID", text("unknown", "PROJID", "PID", "PROJECT"),
@@ -74,7 +74,8 @@ type subintTable struct {
 }
 
 func newSubintTable(m signal.Meta, products int, length int64, form byte) subintTable {
-	return subintTable{int64(m.NChan), int64(products), length, form, m.Kind == signal.Profile, pointing(m).RA, pointing(m).Dec}
+	at, _ := m.Pointing()
+	return subintTable{int64(m.NChan), int64(products), length, form, m.Kind == signal.Profile, at.RA, at.Dec}
 }
 
 // subintHeadBytes is the size of the columns that have one value, which putHead fills.

@@ -99,7 +99,7 @@ func (a *archive) header() []byte {
 			rm -= m.RemovedRM() // or PSRCHIVE would undo that again
 		}
 	}
-	parts := [][]byte{psrfitsPrimary(m, mode, polyco.Tempo2Site(cmp.Or(m.Header["TELESCOPE"], "unknown"))), fitsTable("HISTORY", []any{
+	parts := [][]byte{psrfitsPrimary(m, mode, polyco.Tempo2Site(cmp.Or(m.Header["TELESCOPE"], "unknown")), signal.Position{RA: t.ra, Dec: t.dec}), fitsTable("HISTORY", []any{
 		"DATE_PRO", "UNSET", "PROC_CMD", "chirpdb " + string(args.Op), "SCALE", "FluxDen", "POL_TYPE", fmt.Sprintf("%-8s", polType(m, int(t.products))),
 		"NSUB", int32(rows), "NPOL", int16(t.products), "NBIN", int32(t.length), "NBIN_PRD", int32(t.length), "TBIN", period / float64(t.length),
 		"CTR_FREQ", m.FreqMHz, "NCHAN", int32(m.NChan), "CHAN_BW", m.ChannelBW(), "REF_FREQ", m.FreqMHz, "DM", dmOf(m), "RM", rm,

@@ -45,7 +45,7 @@ func searchOutput(_ context.Context, e *exporting) (output, error) {
 	}
 	rows, rowBytes := (m.Samples+t.length-1)/t.length, t.rowBytes()
 	return output{
-		header:  append(psrfitsPrimary(m, "SEARCH", e.telescope(false).name), t.header(m, rows, keys...)...),
+		header:  append(psrfitsPrimary(m, "SEARCH", e.telescope(false).name, e.position()), t.header(m, rows, keys...)...),
 		samples: m.Samples, stepSamples: t.length, stepBytes: rowBytes,
 		encode: func(dst []byte, src rowsOf) {
 			for i := int64(0); i < src.n; i, dst = i+t.length, dst[rowBytes:] {

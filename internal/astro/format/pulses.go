@@ -26,15 +26,17 @@ type PulseTable struct {
 	RecordingStart *signal.Time
 }
 
-// Write writes the file at path, whole or not at all, in the format that its extension names.
-func (t PulseTable) Write(path string) error {
+// Write writes the file at path, whole or not at all, in the format that its extension names. The note says what the file lacks.
+func (t PulseTable) Write(path string) (note string, err error) {
 	switch strings.ToLower(filepath.Ext(path)) {
 	case ".csv":
-		return WriteFile(path, t.csv())
+		return "", WriteFile(path, t.csv())
 	case ".singlepulse":
-		return t.writeSinglePulse(path)
+		e := &exporting{Export: Export{Meta: t.Filterbank}}
+		err := t.writeSinglePulse(e, path)
+		return strings.Join(e.notes, "; "), err
 	}
-	return errs.Invalid.Errorf("a table of pulses cannot be written to %q; end the name in .csv or .singlepulse", path)
+	return "", errs.Invalid.Errorf("a table of pulses cannot be written to %q; end the name in .csv or .singlepulse", path)
 }
 
 // csv has the columns of SQL's pulses(). None needs quotes.
@@ -67,10 +69,10 @@ func checkListKeepsEpoch(base string, info []byte) error {
 }
 
 // writeSinglePulse also writes the .inf from which PRESTO takes the epoch, unless one of that name already describes a series.
-func (t PulseTable) writeSinglePulse(path string) error {
-	e, base := &exporting{Export: Export{Meta: t.Filterbank}}, strings.TrimSuffix(path, filepath.Ext(path))
+func (t PulseTable) writeSinglePulse(e *exporting, path string) error {
+	base := strings.TrimSuffix(path, filepath.Ext(path))
 	defer e.files.discard()
-	info := append(bytes.TrimSuffix(prestoInfo(t.Filterbank, e.telescope(false), filepath.Base(base), &e.filled), []byte("\n")), infoOfPulses...)
+	info := append(bytes.TrimSuffix(prestoInfo(t.Filterbank, e.telescope(false), e.position(), filepath.Base(base), &e.filled), []byte("\n")), infoOfPulses...)
 	paths, texts := []string{path}, [][]byte{t.singlePulse(), info}
 	switch other, err := os.ReadFile(base + ".inf"); {
 	case errors.Is(err, fs.ErrNotExist) || bytes.HasSuffix(other, []byte(infoOfPulses)):

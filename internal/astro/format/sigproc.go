@@ -48,7 +48,7 @@ func filterbankOutput(ctx context.Context, e *exporting) (_ output, err error) {
 	}
 	// Readers decode the name as ASCII, into 80 bytes.
 	source := strings.Trim(strconv.QuoteToASCII(cmp.Or(m.Header["SOURCE"], "unknown")), `"`)
-	ra, dec := pointing(m).Sexagesimal()
+	ra, dec := e.position().Sexagesimal()
 	day, seconds := m.Start.MJD()
 	site := e.telescope(true)
 	put("HEADER_START",

@@ -102,7 +102,7 @@ func (v *vdifReader) addedAfter(data []byte, h vdifHeader, spacing *vdifSpacing,
 	headerAt := func(at int64) bool {
 		return at < int64(len(data)) && v.known(parseVDIF(data[at:min(int64(len(data)), at+16)]))
 	}
-	if headerAt(length+least) {
+	if headerAt(length + least) {
 		return least
 	}
 	at := length

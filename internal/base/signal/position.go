@@ -1,8 +1,10 @@
 package signal
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,8 +13,41 @@ import (
 // Position is a direction on the sky, in degrees of right ascension and declination.
 type Position struct{ RA, Dec float64 }
 
-// Position returns where the telescope pointed, if the header says.
-func (m Meta) Position() (Position, bool) { return positionOf(m.Header["RA"], m.Header["DEC"]) }
+// PositionKeys has the keys by which a header may give a position, in pairs, with the usual pair first.
+var PositionKeys = []string{"RA", "DEC", "RAJ", "DECJ", "RA_STR", "DEC_STR", "SRC_RAJ", "SRC_DEJ", "RAJD", "DECJD", "RA_DEG", "DEC_DEG"}
+
+// Position returns where the telescope pointed, if the header says. It passes over a pair of keys
+// that is at 0, 0 if another is not, but never over one that it can't read.
+func (m Meta) Position() (p Position, known bool) {
+	for keys := range slices.Chunk(PositionKeys, 2) {
+		ra, dec := m.Stated(keys[0]), m.Stated(keys[1])
+		if keys[0] == "RA" && (ra == "") != (dec == "") { // as in RA with DECJ
+			ra, dec = cmp.Or(ra, m.Stated("RAJ")), cmp.Or(dec, m.Stated("DECJ"))
+		}
+		if ra+dec == "" {
+			continue
+		}
+		p, known = positionOf(ra, dec, keys[0] == "SRC_RAJ")
+		if (keys[0] == "RAJ" || keys[0] == "RA_STR") && isShort(ra) && p.RA > 0 && p.RA < 24 { // which may be hours or degrees
+			return Position{}, false
+		}
+		if !known || p != (Position{}) {
+			break
+		}
+	}
+	return p, known
+}
+
+// PositionAsStated returns the keys by which a header gives a position, and their values, for a message.
+func (m Meta) PositionAsStated() string {
+	var stated []string
+	for _, key := range PositionKeys {
+		if value := m.Stated(key); value != "" {
+			stated = append(stated, fmt.Sprintf("%s %.40q", key, value))
+		}
+	}
+	return strings.Join(stated, ", ")
+}
 
 // Pointing is like Position, but takes 0, 0 for what recorders write when they don't know.
 func (m Meta) Pointing() (Position, bool) {
@@ -31,44 +66,65 @@ func (m Meta) Stated(key string) string {
 	return value
 }
 
-// ParsePosition reads RA,DEC: either hh:mm:ss.s and dd:mm:ss.s, or degrees.
+// ParsePosition reads RA,DEC: either hh:mm:ss.s and dd:mm:ss.s, with any usual marks or none, or degrees.
 func ParsePosition(text string) (Position, bool) {
 	ra, dec, _ := strings.Cut(text, ",")
-	return positionOf(ra, dec)
+	return positionOf(ra, dec, false)
 }
 
-// withColons rewrites an angle such as 19h39m38.6s or 19 39 38.6.
-func withColons(angle string) string {
-	parts := strings.FieldsFunc(angle, func(r rune) bool { return strings.ContainsRune(" hdms", r) })
-	if len(parts) < 2 {
-		return angle
+var (
+	// marks puts plain signs for typeset ones.
+	marks = strings.NewReplacer("−", "-", "–", "-", "°", "d", "deg", "d", "′", "m", "'", "m", "″", "s", `"`, "s", "ʰ", "h", "ᵐ", "m", "ˢ", "s", "\u00a0", " ")
+	// inParts matches an angle with a mark after its first part, such as 19:39:38.6, -00d30m, 19 39 38.6 or 19.66h.
+	inParts = regexp.MustCompile(`^([+-]?) ?(\d+\.?\d*)( ?[hd] ?|:| +)(?:(\d+\.?\d*)(?:(?: ?m ?|:| +)(?:(\d+\.?\d*) ?s?)?)?)?$`)
+	// A plain number is in degrees if it is short, and hhmmss.s or ddmmss.s if it is long, though it may have lost leading zeros.
+	// Four digits alone might be either hhmm or mmss.
+	plainAngle = regexp.MustCompile(`^([+-]?)(\d+)(\.\d*)?$`)
+	isShort    = regexp.MustCompile(`^[+-]?\d{1,3}(\.\d*)?$`).MatchString
+	isLong     = regexp.MustCompile(`^[+-]?(\d{4}\.\d*|\d{5,6}(\.\d*)?)$`).MatchString
+)
+
+// positionOf reads a right ascension and a declination. packed says that any plain number is hhmmss.s or ddmmss.s, as in SIGPROC.
+func positionOf(ra, dec string, packed bool) (Position, bool) {
+	tidy := func(text string) string { return marks.Replace(strings.ToLower(strings.TrimSpace(text))) }
+	ra, dec = tidy(ra), tidy(dec)
+	p := Position{parseAngle(ra, packed || isLong(ra), 15), parseAngle(dec, packed || isLong(dec), 1)}
+	inDoubt := !packed && (isLong(ra) && isShort(dec) && p.Dec != 0 || isLong(dec) && isShort(ra) && p.RA != 0)
+	if inDoubt || !(p.RA >= 0 && p.RA <= 360 && math.Abs(p.Dec) <= 90) {
+		return Position{}, false
 	}
-	return strings.Join(parts, ":")
+	return p, true
 }
 
-func positionOf(ra, dec string) (Position, bool) {
-	if !strings.Contains(ra, "d") { // which would be degrees, and not hours
-		ra = withColons(ra)
+// parseAngle returns an angle in degrees, or NaN. One in parts, or packed, counts in units of so many degrees, unless its mark is d.
+func parseAngle(text string, packed bool, unit float64) float64 {
+	parts := inParts.FindStringSubmatch(text)
+	if plain := plainAngle.FindStringSubmatch(text); packed && plain != nil {
+		digits := strings.Repeat("0", max(0, 6-len(plain[2]))) + plain[2]
+		n := len(digits)
+		parts = []string{text, plain[1], digits[:n-4], ":", digits[n-4 : n-2], digits[n-2:] + plain[3]}
 	}
-	dec = withColons(dec)
-	p := Position{parseAngle(ra), parseAngle(dec)}
-	if strings.Contains(ra, ":") {
-		p.RA *= 15
+	if parts == nil {
+		if degrees, err := strconv.ParseFloat(text, 64); err == nil && (isShort(text) || !plainAngle.MatchString(text)) {
+			return degrees
+		}
+		return math.NaN()
 	}
-	return p, p.RA >= 0 && p.RA <= 360 && math.Abs(p.Dec) <= 90
-}
-
-// parseAngle reads a number, with or without minutes and seconds. It gives NaN for any other text.
-func parseAngle(text string) (angle float64) {
-	text, negative := strings.CutPrefix(strings.TrimSpace(text), "-")
-	for i, part := range strings.SplitN(text, ":", 3) {
-		value, err := strconv.ParseFloat(part, 64)
-		if err != nil || value < 0 || i > 0 && value > 60 {
+	var angle float64
+	for i, part := range []string{parts[2], parts[4], parts[5]} {
+		value, _ := strconv.ParseFloat(part, 64) // 0 if it is left out
+		if i > 0 && value > 60 {
 			return math.NaN()
 		}
 		angle += value / math.Pow(60, float64(i))
 	}
-	if negative {
+	switch mark := strings.TrimSpace(parts[3]); {
+	case mark == "h" && unit == 1:
+		return math.NaN()
+	case mark != "d":
+		angle *= unit
+	}
+	if parts[1] == "-" {
 		return -angle
 	}
 	return angle

@@ -2,7 +2,6 @@ package polyco
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -26,7 +25,8 @@ func ForPulsar(blocks []Block, asked string, recording signal.Meta) ([]Block, er
 			return !known || !placed || !n.farFrom(pointing)
 		})
 		if known {
-			name = fmt.Sprintf("RA %s, DEC %s", recording.Header["RA"], recording.Header["DEC"])
+			ra, dec := pointing.Sexagesimal()
+			name = "RA " + ra + ", DEC " + dec
 		}
 	}
 	switch {

@@ -107,7 +107,7 @@ func sharedHeader(members []api.Signal) (map[string]string, error) {
 		}
 		maps.DeleteFunc(shared.Header, func(key, value string) bool {
 			_, compared := meaning(own, key)
-			compared = compared || sameName[key] != nil || key == "OS_FACTOR" || key == "RA" || key == "DEC"
+			compared = compared || sameName[key] != nil || key == "OS_FACTOR" || slices.Contains(signal.PositionKeys, key)
 			return m.Stated(key) != "" && m.Header[key] != value && !compared // those may be spelt differently
 		})
 	}
