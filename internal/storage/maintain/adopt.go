@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -47,7 +48,7 @@ func (a *adopter) step(ctx context.Context) error {
 	s, roster := a.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore}), a.files.Roster()
 	// Nodes start one by one, and the files of one that is only late would be copied for nothing.
 	late := slices.ContainsFunc(s.silent, func(node int) bool { return !a.files.Lost(roster, node) })
-	if a.waited++; s.Busy || late && a.waited < retryPaces || a.mayHideStripes(s.silent) {
+	if a.waited++; s.Busy || late && a.waited < upkeep.RetryPaces || a.mayHideStripes(s.silent) {
 		return nil
 	}
 	//guard:linked-sees-all !s.seesAll()
@@ -63,7 +64,7 @@ func (a *adopter) step(ctx context.Context) error {
 	}
 	switch {
 	case len(s.Writers) > 0:
-		if now := fmt.Sprint(s.Writers, s.out, a.waited/retryPaces); now != a.passedFor {
+		if now := fmt.Sprint(s.Writers, s.out, a.waited/upkeep.RetryPaces); now != a.passedFor {
 			if a.waiting, err = a.adoptStripes(ctx, len(s.out) > 0); err != nil {
 				a.passedFor = ""
 				return err
@@ -73,7 +74,7 @@ func (a *adopter) step(ctx context.Context) error {
 		return a.adoptAll(ctx, state.restore, s)
 	case len(s.Damaged) > 0 && len(s.out) == 0:
 		ruined, err := a.mendUnclaimed(ctx, s.Damaged)
-		askAll[struct{}](ctx, a.Keeper, claimPath, claim{Ruined: ruined})
+		upkeep.AskAll[struct{}](ctx, a.env, claimPath, claim{Ruined: ruined})
 		return err
 	case len(s.Damaged) > 0 || !s.seesAll():
 		return errs.Unavailable.Errorf("nodes %v may have the only sound copies of files that belong in lost+found: bring them back, replace their failed disks, or remove them", s.out)
@@ -99,7 +100,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 	// One node may miss a call, since another has each of its files, and adoption makes a second copy from the first.
 	enough := func(silent []int) error {
 		//guard:linked-enough len(missed) > replica.LeastMargin
-		if missed := union(silent, out); len(missed) > replica.LeastMargin {
+		if missed := upkeep.Union(silent, out); len(missed) > replica.LeastMargin {
 			return errs.Unavailable.Errorf("nodes %v may have files that lost+found needs: start or remove them", missed)
 		}
 		return nil
@@ -118,7 +119,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 		linked[name], some = true, true
 		for shared, err := range a.sharedBy(ctx, top, entered) {
 			if len(shared) > 0 {
-				_, silent := askAll[struct{}](ctx, a.Keeper, claimPath, claim{Preserve: shared})
+				_, silent := upkeep.AskAll[struct{}](ctx, a.env, claimPath, claim{Preserve: shared})
 				err = enough(silent)
 			}
 			if mayYetBeRead(err) { // a page that is torn or gone leaves no whole version to keep
@@ -182,7 +183,7 @@ func (a *adopter) adoptAll(ctx context.Context, restore int64, seen search) erro
 	adopting.SetLimit(adoptWidth)
 	for some := range slices.Chunk(seen.Writers, writersAtOnce) {
 		s := a.searchUnclaimed(ctx, unclaimedQuery{restore, some})
-		if len(without(seen.out, s.out...)) > 0 { // the files of the node that has returned may be in stripes
+		if len(upkeep.Without(seen.out, s.out...)) > 0 { // the files of the node that has returned may be in stripes
 			break
 		}
 		byWriter := map[uint64][]replica.Piece{}
@@ -229,7 +230,7 @@ func (k *Keeper) adopt(ctx context.Context, writer uint64, files []replica.Piece
 			return unlinked
 		})
 	}
-	askAll[struct{}](ctx, k, claimPath, claim{Delete: slices.Collect(maps.Keys(kept))}) // a node that misses this reports the files again
+	upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Delete: slices.Collect(maps.Keys(kept))}) // a node that misses this reports the files again
 	return err
 }
 
@@ -248,7 +249,7 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 			return nil, err
 		}
 		var listed []replica.Piece
-		for p, unread := range k.filesInReach(ctx, v) {
+		for p, unread := range k.env.FilesInReach(ctx, v) {
 			if unread == nil && asked[p.Copies[0].File.First()] != nil {
 				listed = append(listed, p)
 			}
@@ -328,13 +329,13 @@ func worthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy 
 // isBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
 // One of lost+found would then be marked as hurt until a purge, as after the restore of a backup from before one.
 func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
-	err := k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
-		for i, p := range chunk.listed {
-			if replica.ReadableCopies(chunk.found[i]) > 0 {
+	err := k.env.Survey(ctx, v.Groups, k.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
+		for i, p := range chunk.Listed {
+			if replica.ReadableCopies(chunk.Found[i]) > 0 {
 				continue
 			}
-			if lost = k.isLostForGood(ctx, v.Groups, p); !lost {
-				return errEnough
+			if lost = k.env.IsLostForGood(ctx, v.Groups, p); !lost {
+				return upkeep.ErrEnough
 			}
 		}
 		return nil
@@ -345,9 +346,9 @@ func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost 
 // finishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as hurt until they have,
 // since nothing else shows that those files are still wanted.
 func (k *Keeper) finishDissolving(ctx context.Context, held *version.Holding) error {
-	_, silent := askAll[struct{}](ctx, k, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
+	_, silent := upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
 	if slices.ContainsFunc(silent, k.files.Roster().IsLive) {
-		return errs.Unavailable.Errorf("nodes %v have yet to set aside files that are to be adopted again", union(silent))
+		return errs.Unavailable.Errorf("nodes %v have yet to set aside files that are to be adopted again", upkeep.Union(silent))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -22,8 +23,8 @@ import (
 // stripeAdoption is one pass over the manifests in lost+found.
 type stripeAdoption struct {
 	*Keeper
-	someOut bool   // some node or disk can't be searched
-	holders owners // those of the holdings of stripes in lost+found
+	someOut bool          // some node or disk can't be searched
+	holders upkeep.Owners // those of the holdings of stripes in lost+found
 	// met has the first names of the pages and stripes so far, which the versions of a name share.
 	met map[segment.Name]bool
 	// waiting has those of the unclaimed files that are not to be copied, since their stripes wait for a node or a repair.
@@ -32,7 +33,7 @@ type stripeAdoption struct {
 
 // adoptStripes gives holdings to the stripes that have unclaimed files, and returns the files that must wait.
 func (k *Keeper) adoptStripes(ctx context.Context, someOut bool) (waiting map[segment.Name]bool, _ error) {
-	a := stripeAdoption{k, someOut, owners{}, map[segment.Name]bool{}, map[segment.Name]bool{}}
+	a := stripeAdoption{k, someOut, upkeep.Owners{}, map[segment.Name]bool{}, map[segment.Name]bool{}}
 	if len(k.files.Roster().Nodes) < placement.LeastNodes {
 		return a.waiting, nil
 	}
@@ -157,7 +158,7 @@ func (a *stripeAdoption) adopt(ctx context.Context, stripes []*replica.Stripe) e
 		}
 	}
 	if len(needless) > 0 {
-		if _, silent := askAll[struct{}](ctx, a.Keeper, claimPath, claim{Delete: needless}); len(silent) == 0 {
+		if _, silent := upkeep.AskAll[struct{}](ctx, a.env, claimPath, claim{Delete: needless}); len(silent) == 0 {
 			for _, name := range needless {
 				delete(a.waiting, name)
 			}
@@ -199,7 +200,7 @@ func (k *Keeper) markCrampedFound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return k.markHurt(ctx, slices.DeleteFunc(holdings, func(h *version.Holding) bool { return !k.versions.RoomForStripes().Cramps(h.Code) }))
+	return k.env.MarkHurt(ctx, slices.DeleteFunc(holdings, func(h *version.Holding) bool { return !k.versions.RoomForStripes().Cramps(h.Code) }))
 }
 
 // holderOf returns the owner of the holding in lost+found that has a stripe, or 0. Its data may be in other stripes too, so any parity that is seen decides.
@@ -223,7 +224,7 @@ func (st sightedStripe) keeps(owner uint64, role int) bool {
 	var nodes []int
 	for _, seen := range st.seen {
 		if with := nodesWith(seen, owner); len(with) > 0 {
-			nodes = union(nodes, with[:1])
+			nodes = upkeep.Union(nodes, with[:1])
 		}
 	}
 	return len(nodesWith(st.seen[role], owner)) > 0 && len(nodes)-st.K >= replica.LeastMargin
@@ -236,5 +237,5 @@ func nodesWith(seen []sighting, owner uint64) (nodes []int) {
 			nodes = append(nodes, s.Node)
 		}
 	}
-	return union(nodes)
+	return upkeep.Union(nodes)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 type anchors = map[placement.Group]placement.Anchor
@@ -27,7 +28,7 @@ func (k *Keeper) anchoredGroups(ctx context.Context, w measurement) (anchors, er
 			continue
 		}
 		// No wait would help a version that is gone, or has lost a page.
-		if err := k.anchor(ctx, v.Ref(), anchored); err != nil && !errors.Is(err, errLost) && !errors.Is(err, errs.Corrupt) && !errors.Is(err, errs.NotFound) {
+		if err := k.anchor(ctx, v.Ref(), anchored); err != nil && !errors.Is(err, upkeep.ErrLost) && !errors.Is(err, errs.Corrupt) && !errors.Is(err, errs.NotFound) {
 			return nil, fmt.Errorf("%s can't be moved yet: %w", v.Ref(), err)
 		}
 	}
@@ -41,9 +42,9 @@ func (k *Keeper) anchor(ctx context.Context, ref signal.Ref, anchored anchors) e
 		return err
 	}
 	firsts, beside := map[placement.Group]replica.Site{}, map[replica.Site]int{}
-	for p, err := range v.All().All(k.opener(ctx, segment.Background, v.Groups)) {
+	for p, err := range v.All().All(k.env.Opener(ctx, segment.Background, v.Groups)) {
 		if err != nil {
-			return k.racedOr(ctx, v, err)
+			return k.env.RacedOr(ctx, v, err)
 		}
 		h := v.Groups.Find(p)
 		firsts[h.Group] = h.Place.Homes.At(0)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -11,8 +12,8 @@ import (
 // so the base's are surveyed first, and again just before the commit.
 
 // unshownIn returns the owners of the holdings in a base's chain that a version does not have already, and that this mover has yet to show.
-func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *version.Version) (owners, error) {
-	unshown := owners{}
+func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *version.Version) (upkeep.Owners, error) {
+	unshown := upkeep.Owners{}
 	own := &version.Holding{Ref: v.Ref(), Parent: v.Holding}
 	for held, err := range m.versions.Chain(ctx, base) {
 		// Both chains go back through the versions of one name. One that took up stripes while it was open has two holdings.
@@ -28,7 +29,7 @@ func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *ver
 }
 
 // showBase returns nil if the files of some owners in a base are whole. It reads none that this mover has written.
-func (m *rowMover) showBase(ctx context.Context, base *version.Record, some owners, depth replica.Depth) error {
+func (m *rowMover) showBase(ctx context.Context, base *version.Record, some upkeep.Owners, depth replica.Depth) error {
 	if len(some) == 0 {
 		return nil
 	}
@@ -37,10 +38,10 @@ func (m *rowMover) showBase(ctx context.Context, base *version.Record, some owne
 		return err
 	}
 	v := &version.Version{Record: *base, Groups: groups}
-	files := filesAmong(v.All(), m.versions.Opener(ctx, m.class, groups), some.wrote, func(p replica.Piece) bool {
-		return some.wrote(p) && (depth == replica.ByName || !m.written.wrote(p))
+	files := filesAmong(v.All(), m.versions.Opener(ctx, m.class, groups), some.Wrote, func(p replica.Piece) bool {
+		return some.Wrote(p) && (depth == replica.ByName || !m.written.Wrote(p))
 	})
-	return m.racedOr(ctx, v, m.showWhole(replica.InBackground(ctx), v, v.Code(), files, depth, m.former.excuse))
+	return m.env.RacedOr(ctx, v, m.showWhole(replica.InBackground(ctx), v, v.Code(), files, depth, m.former.excuse))
 }
 
 // extend has w begin with the files of a base, in place of those that old has for its rows.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -54,7 +55,7 @@ type roomReply struct {
 // bookings is the moves that one disk has taken on.
 type bookings struct {
 	turn  chan struct{} // full while moves is in use
-	moves map[share]booking
+	moves map[upkeep.Shard]booking
 }
 
 type booking struct {
@@ -71,13 +72,13 @@ func (k *Keeper) askRoom(ctx context.Context, site replica.Site, r roomRequest) 
 
 // book has the site in one slot of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it.
 // booked is false if no disk can take the group, whole or split.
-func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot int) (booked bool, _ error) {
+func (k *Keeper) book(ctx context.Context, sh upkeep.Shard, place placement.Place, slot int) (booked bool, _ error) {
 	site := place.Next.At(slot)
 	if place.Homes.Has(site) {
 		return true, nil
 	}
 	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	request := roomRequest{Group: sh.group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.group, Place: place}), Book: true, Place: place.Rev}
+	request := roomRequest{Group: sh.Group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.Group, Place: place}), Book: true, Place: place.Rev}
 	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err == nil, err
 	}
@@ -101,7 +102,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 	k.files.EmptyCaches(ctx) // for the next try, and for other groups
 	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
-	if to == nil && k.fitsButForHalfCopy(ctx, sh.group, site, size.Slices, rooms) {
+	if to == nil && k.fitsButForHalfCopy(ctx, sh.Group, site, size.Slices, rooms) {
 		to = placement.Fit(size.Slices, rooms, true)
 	}
 	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(view.Unfit)) {
@@ -116,7 +117,7 @@ func (k *Keeper) book(ctx context.Context, sh share, place placement.Place, slot
 			goals[i] = goals[i].With(slot, sites[disk])
 		}
 	}
-	return false, cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.group, place.Homes, size.Slices, goals)), version.ErrRaced)
+	return false, cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.Group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
 // fitsButForHalfCopy reports whether a group would fit, given also the room that its own files take on the site that it is going to.
@@ -184,14 +185,14 @@ func (k *Keeper) split(ctx context.Context, place placement.Place, slot int, par
 
 // bookHere answers a roomRequest.
 func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, _ error) {
-	sh := share{r.Segment, r.Group}
+	sh := upkeep.Shard{Segment: r.Segment, Group: r.Group}
 	seg, err := k.staying(sh)
 	if err != nil {
 		return reply, err
 	}
 	ctx, cancel := seg.Awake(ctx) // a repair has no deadline
 	defer cancel()
-	entry, _ := k.booked.LoadOrStore(k.files.DiskOf(r.Segment), &bookings{make(chan struct{}, 1), map[share]booking{}})
+	entry, _ := k.booked.LoadOrStore(k.files.DiskOf(r.Segment), &bookings{make(chan struct{}, 1), map[upkeep.Shard]booking{}})
 	disk := entry.(*bookings)
 	select {
 	case disk.turn <- struct{}{}:
@@ -225,7 +226,7 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 }
 
 // stillBooked forgets the moves that are complete, have gone elsewhere or stand still, and returns the room that the rest need.
-func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (bytes int64, _ error) {
+func (k *Keeper) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking) (bytes int64, _ error) {
 	if len(moves) == 0 {
 		return 0, nil
 	}
@@ -234,11 +235,11 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (byte
 		return 0, err
 	}
 	for sh, b := range moves {
-		place, _ := groups.Of(sh.group) // one that has split has no goal
+		place, _ := groups.Of(sh.Group) // one that has split has no goal
 		if lacks := k.lacks(b.roomRequest); lacks != b.lacks {
 			b.lacks, b.since = lacks, monotonic.Now()
 		}
-		if b.lacks == 0 || place.Next == nil || !place.Next.Has(k.site(sh.segment)) || time.Since(b.since) > bookingPaces*k.versions.Pace {
+		if b.lacks == 0 || place.Next == nil || !place.Next.Has(k.env.Site(sh.Segment)) || time.Since(b.since) > bookingPaces*k.versions.Pace {
 			delete(moves, sh)
 		} else {
 			moves[sh], bytes = b, bytes+b.lacks
@@ -249,11 +250,11 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[share]booking) (byte
 
 // lacks returns how much more room a segment here needs to have all of a group.
 func (k *Keeper) lacks(r roomRequest) int64 {
-	sh := share{r.Segment, r.Group}
+	sh := upkeep.Shard{Segment: r.Segment, Group: r.Group}
 	if r.Distinct {
 		return max(0, r.Room-placement.Sum(k.slicesOf(sh, r.Room)).Room)
 	}
-	return max(0, r.Room-k.digestOf(sh).Room)
+	return max(0, r.Room-k.env.DigestOf(sh).Room)
 }
 
 // freeRoom is for work that has found no site for a copy. If some are full, the caches give up their room for its next try.

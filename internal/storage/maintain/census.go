@@ -15,11 +15,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // censusKey holds a censusRecord.
 const censusKey = "table/census"
+
+// censusPaces is the longest between censuses: a week at the usual pace.
+const censusPaces = 302_400
 
 // censusRecord is what the last census found, besides its marks.
 type censusRecord struct {
@@ -78,7 +82,7 @@ func (j *janitor) census(ctx context.Context) error {
 	// Whoever was out usually returns and compares, as when all nodes start, and that settles such a stamp for less.
 	overdue := func(e catalog.Entry) bool {
 		var at time.Time
-		return len(losses) > 0 || len(d.out()) > 0 && (e.Decode(&at) != nil || j.olderThan(at, retryPaces))
+		return len(losses) > 0 || len(d.out()) > 0 && (e.Decode(&at) != nil || j.olderThan(at, upkeep.RetryPaces))
 	}
 	due := len(audited(d.empty)) > 0 || slices.ContainsFunc(audited(d.uncompared), overdue) || j.olderThan(d.census.Began, censusPaces) ||
 		j.rebuildHasEnded(ctx, d, bereft)
@@ -119,11 +123,11 @@ func (j *janitor) census(ctx context.Context) error {
 // rebuildHasEnded reports, once for each loss, that no node has a file left whose other home is among what is lost or has failed.
 func (j *janitor) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int]string) bool {
 	troubles := fmt.Sprint(bereft, d.starts)
-	if j.censusTicks++; len(bereft) == 0 || j.censusTicks%checkPaces != 0 || troubles == j.rebuilt {
+	if j.censusTicks++; len(bereft) == 0 || j.censusTicks%upkeep.CheckPaces != 0 || troubles == j.rebuilt {
 		return false
 	}
 	lost := slices.DeleteFunc(slices.Clone(d.down), func(node int) bool { return !j.files.Lost(d.roster, node) })
-	if left := j.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(without(d.down, lost...)) > 0 {
+	if left := j.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(upkeep.Without(d.down, lost...)) > 0 {
 		return false
 	}
 	j.rebuilt = troubles
@@ -147,7 +151,7 @@ func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped [
 		}
 		surveys.Go(func() error {
 			risk, _, err := j.riskOf(ctx, ref, math.MaxInt, j.versions.SurveyHomes)
-			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || risk.pageless || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
+			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || risk.pageless || len(upkeep.Without(risk.lacking, stamped...)) < len(risk.lacking)) {
 				return j.versions.Commit(ctx, nil, version.MarkHurt(ref))
 			}
 			mu.Lock()

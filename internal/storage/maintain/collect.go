@@ -12,15 +12,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-// ownersAtOnce is how many owners one call to the catalog asks about.
-const ownersAtOnce = 1000
 
 // collector labels this node's committed files, and deletes those that nothing needs.
 // Package version states the invariants by which that races with nothing.
@@ -42,18 +41,18 @@ func (c *collector) step(ctx context.Context) error {
 		if e.Rev > seen && e.Decode(&owners) == nil {
 			c.seen = max(c.seen, e.Rev)
 			for _, owner := range owners {
-				c.doubted.add(owner)
+				c.doubted.Add(owner)
 			}
 		}
 	}
-	if c.ticks++; c.ticks%retryPaces == 0 {
+	if c.ticks++; c.ticks%upkeep.RetryPaces == 0 {
 		for owner := range c.failed {
-			c.doubted.add(owner)
+			c.doubted.Add(owner)
 		}
 		c.failed = nil
 	}
 	waiting := slices.DeleteFunc(c.unlabelled(), func(owner uint64) bool { return c.failed[owner] })
-	failed, err := c.settleBy(ctx, c.askJanitor, append(waiting, c.doubted.take(4*ownersAtOnce)...), c.ticks%labelPaces == 0)
+	failed, err := c.settleBy(ctx, c.askJanitor, append(waiting, c.doubted.Take(4*upkeep.OwnersAtOnce)...), c.ticks%upkeep.LabelPaces == 0)
 	for _, owner := range failed {
 		if c.failed == nil {
 			c.failed = map[uint64]bool{}
@@ -74,7 +73,7 @@ func (k *Keeper) unlabelled() (owners []uint64) {
 // owners for which it can't, as when a page of a manifest is out of reach.
 func (k *Keeper) labelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
 	failed, _ := k.settle(ctx, k.unlabelled(), true) // the collector reports why
-	for ids := range slices.Chunk(failed, ownersAtOnce) {
+	for ids := range slices.Chunk(failed, upkeep.OwnersAtOnce) {
 		owners, err := k.versions.Owners(ctx, ids, false)
 		if err != nil {
 			return nil, err
@@ -89,7 +88,7 @@ func (k *Keeper) labelAll(ctx context.Context) (ungrouped []*version.Holding, _ 
 // labelOrMark is labelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as hurt.
 func (k *Keeper) labelOrMark(ctx context.Context) (all bool, _ error) {
 	ungrouped, err := k.labelAll(ctx)
-	return err == nil && len(ungrouped) == 0, cmp.Or(err, k.markHurt(ctx, ungrouped))
+	return err == nil && len(ungrouped) == 0, cmp.Or(err, k.env.MarkHurt(ctx, ungrouped))
 }
 
 // Collect looks at every file on this node now, as the background work does in its own time.
@@ -100,12 +99,6 @@ func (k *Keeper) Collect(ctx context.Context) error {
 	}
 	_, err := k.settle(ctx, owners, true)
 	return err
-}
-
-// held is a file on this node.
-type held struct {
-	segment.Entry
-	seg *segment.Segment
 }
 
 // settle labels or deletes the files of some owners, and returns those with which it failed.
@@ -124,12 +117,12 @@ func (k *Keeper) settleBy(ctx context.Context, ask inquirer, owners []uint64, op
 		defer mu.Unlock()
 		failed, failure = append(failed, owners...), cmp.Or(failure, err)
 	}
-	for ids := range slices.Chunk(slices.Compact(owners), ownersAtOnce) {
-		files := map[uint64][]held{} // listed before the owner is seen to be dead
+	for ids := range slices.Chunk(slices.Compact(owners), upkeep.OwnersAtOnce) {
+		files := map[uint64][]upkeep.File{} // listed before the owner is seen to be dead
 		for _, id := range ids {
 			for _, seg := range k.files.Local() {
 				for _, e := range seg.Entries(id) {
-					files[id] = append(files[id], held{e, seg})
+					files[id] = append(files[id], upkeep.File{Entry: e, Seg: seg})
 				}
 			}
 		}
@@ -162,16 +155,16 @@ func (k *Keeper) settleBy(ctx context.Context, ask inquirer, owners []uint64, op
 }
 
 // isOrphan reports whether a file shows that there has been a holding which the catalog lacks.
-func isOrphan(f held, o *version.Owner) bool {
-	l, labelled := parseLabel(f.Label)
-	return labelled && o.Holdings[l.holding()] == nil || version.IsNote(f.Name) && len(o.Holdings) == 0
+func isOrphan(f upkeep.File, o *version.Owner) bool {
+	l, labelled := label.Parse(f.Label)
+	return labelled && o.Holdings[l.Holding()] == nil || version.IsNote(f.Name) && len(o.Holdings) == 0
 }
 
 // inquiryAbout returns what must be known to settle some files, which are given by owner.
-func inquiryAbout(files map[uint64][]held) (q inquiry) {
+func inquiryAbout(files map[uint64][]upkeep.File) (q inquiry) {
 	for id, own := range files {
 		q.Owners = append(q.Owners, id)
-		if slices.ContainsFunc(own, func(f held) bool { return isOrphan(f, &version.Owner{}) }) { // if no holding were left
+		if slices.ContainsFunc(own, func(f upkeep.File) bool { return isOrphan(f, &version.Owner{}) }) { // if no holding were left
 			q.Committed = append(q.Committed, id)
 		}
 	}
@@ -179,8 +172,8 @@ func inquiryAbout(files map[uint64][]held) (q inquiry) {
 }
 
 // settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.
-func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held, freed bool) error {
-	forgotten := !freed && slices.ContainsFunc(files, func(f held) bool { return isOrphan(f, o) })
+func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []upkeep.File, freed bool) error {
+	forgotten := !freed && slices.ContainsFunc(files, func(f upkeep.File) bool { return isOrphan(f, o) })
 	if own := o.Holdings[version.HoldingID{Owner: o.ID}]; own != nil {
 		//guard:collect-dissolved own.Dissolved
 		forgotten = forgotten || own.Dissolved
@@ -192,11 +185,11 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 		}
 		o = again[0]
 	}
-	var garbage, unknown []held
+	var garbage, unknown []upkeep.File
 	labels := map[segment.Name]segment.Label{}
 	for _, f := range files {
-		l, labelled := parseLabel(f.Label)
-		switch holding := o.Holdings[l.holding()]; {
+		l, labelled := label.Parse(f.Label)
+		switch holding := o.Holdings[l.Holding()]; {
 		//guard:collect-held !holding.Keeps(f.Name) => true
 		case labelled && !holding.Keeps(f.Name):
 			garbage = append(garbage, f)
@@ -214,7 +207,7 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 		l := labels[f.Name]
 		//guard:collect-old o.Old
 		if o.Old {
-			l = oldLabel
+			l = label.Old
 		}
 		//guard:collect-unread unread != nil
 		if l == (segment.Label{}) && unread != nil {
@@ -228,10 +221,10 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 		if l == (segment.Label{}) && !o.Live {
 			garbage = append(garbage, f)
 		} else if l != f.Label {
-			if changes[f.seg] == nil {
-				changes[f.seg] = map[segment.Name]segment.Label{}
+			if changes[f.Seg] == nil {
+				changes[f.Seg] = map[segment.Name]segment.Label{}
 			}
-			changes[f.seg][f.Name] = l
+			changes[f.Seg][f.Name] = l
 		}
 	}
 	for seg, labels := range changes {
@@ -243,18 +236,18 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	}
 	//guard:collect-linked o.Unlinked
 	if len(garbage) > 0 && o.Unlinked {
-		k.doubted.add(o.ID)
+		k.doubted.Add(o.ID)
 		return unread
 	}
 	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))
 }
 
-func setAside(ctx context.Context, files []held, o *version.Owner) (err error) {
-	if !files[0].seg.AwaitsSorting(o.ID, o.Restore) {
+func setAside(ctx context.Context, files []upkeep.File, o *version.Owner) (err error) {
+	if !files[0].Seg.AwaitsSorting(o.ID, o.Restore) {
 		slog.Warn("the catalog has no record of some committed files, or of their drop, so they go to lost+found: see `chirpdb catalog found`", "files", len(files), "first", files[0].Name)
 	}
 	for _, f := range files {
-		err = cmp.Or(err, f.seg.SetAside(ctx, f.Name))
+		err = cmp.Or(err, f.Seg.SetAside(ctx, f.Name))
 	}
 	return err
 }
@@ -270,7 +263,7 @@ func (k *Keeper) findLabels(ctx context.Context, o *version.Owner, labels map[se
 		}
 		for _, c := range files {
 			if _, here := labels[c.File]; here {
-				labels[c.File] = labelOf(p, id).in(placement.FirstGroup(p)).With(need)
+				labels[c.File] = label.Of(p, id).In(placement.FirstGroup(p)).With(need)
 			}
 		}
 	})
@@ -317,11 +310,11 @@ func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(repl
 }
 
 // discard deletes files, or sets them aside for lost+found if their segment has not been sorted since a restore.
-func (k *Keeper) discard(ctx context.Context, files []held, restore int64) error {
+func (k *Keeper) discard(ctx context.Context, files []upkeep.File, restore int64) error {
 	var removals errgroup.Group
 	removals.SetLimit(2 * len(k.files.Local()))
 	for _, f := range files {
-		removals.Go(func() error { return f.seg.Discard(ctx, f.Name, restore) })
+		removals.Go(func() error { return f.Seg.Discard(ctx, f.Name, restore) })
 	}
 	return removals.Wait()
 }

@@ -8,22 +8,23 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 // This file compares a share with its group's homes, and gives them what they lack.
 
 func anySite(replica.Site) bool { return true }
 
-func ignore([]held) error { return nil }
+func ignore([]upkeep.File) error { return nil }
 
 // compare gives a group's homes whatever they lack of a share's files.
-func (k *Keeper) compare(ctx context.Context, sh share, place placement.Place, digest segment.Digest) placement.Outcome {
+func (k *Keeper) compare(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
 	return k.compareWith(ctx, sh, place, digest, anySite)
 }
 
 // compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
-func (k *Keeper) compareInReach(ctx context.Context, sh share, place placement.Place, digest segment.Digest) placement.Outcome {
-	if sh.group.K == 0 {
+func (k *Keeper) compareInReach(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
+	if sh.Group.K == 0 {
 		return placement.Outcome{}
 	}
 	view := k.versions.View(k.files.Roster())
@@ -32,7 +33,7 @@ func (k *Keeper) compareInReach(ctx context.Context, sh share, place placement.P
 	})
 }
 
-func (r *repairer) oncePerDoubt(sh share, compare func() placement.Outcome) placement.Outcome {
+func (r *repairer) oncePerDoubt(sh upkeep.Shard, compare func() placement.Outcome) placement.Outcome {
 	r.mu.Lock()
 	state := cmp.Or(r.states[sh], &shareState{doubts: 1})
 	doubts, done := state.doubts, state.doubts == max(state.compared, state.comparedInReach)
@@ -49,12 +50,12 @@ func (r *repairer) oncePerDoubt(sh share, compare func() placement.Outcome) plac
 }
 
 // compareWith is compare for only some homes.
-func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
-	here, homes := k.site(sh.segment), place.Homes
+func (k *Keeper) compareWith(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
+	here, homes := k.env.Site(sh.Segment), place.Homes
 	digests := map[segment.Need]segment.Digest{}
 	if homes.Has(here) {
 		digests[segment.Undecided] = digest
-	} else if rows, pages := k.digestOfNeed(sh, segment.FurtherIfRoom), k.digestOfNeed(sh, segment.FurtherAlways); rows.Files+pages.Files == digest.Files {
+	} else if rows, pages := k.env.DigestOfNeed(sh, segment.FurtherIfRoom), k.env.DigestOfNeed(sh, segment.FurtherAlways); rows.Files+pages.Files == digest.Files {
 		digests[segment.FurtherIfRoom], digests[segment.FurtherAlways] = rows, pages
 		maps.DeleteFunc(digests, func(_ segment.Need, d segment.Digest) bool { return d.Files == 0 })
 	}
@@ -63,7 +64,7 @@ func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Plac
 	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here && with(home) }) {
 		same := len(digests) > 0
 		for need, digest := range digests {
-			reply, err := k.send(ctx, offer{Group: sh.group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
+			reply, err := k.send(ctx, offer{Group: sh.Group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
 			if err != nil {
 				return failed(err)
 			}
@@ -86,7 +87,7 @@ func (k *Keeper) compareWith(ctx context.Context, sh share, place placement.Plac
 	return placement.Outcome{}
 }
 
-func (r *repairer) setLacking(sh share, homes []replica.Site) {
+func (r *repairer) setLacking(sh upkeep.Shard, homes []replica.Site) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	cmp.Or(r.states[sh], &shareState{}).lacking = homes

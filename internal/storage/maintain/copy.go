@@ -73,7 +73,7 @@ func (k *Keeper) earlierCopy(ctx context.Context, caller api.Caller, src *source
 		return api.Signal{}, err
 	case !same || !caller.Owns(made.Owner):
 		return api.Signal{}, errs.Exists.Errorf("signal %s exists: choose another name", ref.Name)
-	case !k.isInReach(ctx, made):
+	case !k.env.IsInReach(ctx, made):
 		return api.Signal{}, errs.Exists.Errorf("%s exists, and is a copy of %s, but some of its rows are out of reach: start any node that is down, or choose another name", ref, src.Ref())
 	}
 	return k.versions.Describe(ctx, ref)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -33,7 +34,7 @@ func (c *crowding) isSevere(r *replica.Roster) bool {
 func (k *Keeper) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
 	for id, seg := range k.files.Local() {
 		tight := seg.Spare() == 0 // which looks at the disk
-		if status := seg.Status(); status.Failure == nil && k.files.Roster().Works(k.site(id)) {
+		if status := seg.Status(); status.Failure == nil && k.files.Roster().Works(k.env.Site(id)) {
 			c.count(status.Full, tight)
 		}
 	}
@@ -58,7 +59,7 @@ func (k *Keeper) needsRoomOfSpares(ctx context.Context) bool {
 	if spares, _, err := k.versions.Catalog.List(ctx, version.SparePrefix, catalog.ListOptions{Limit: 1, KeysOnly: true}); err != nil || len(spares) == 0 {
 		return false
 	}
-	replies, _ := askSome[crowding](ctx, k, union(nodes), crowdingPath, struct{}{})
+	replies, _ := upkeep.AskSome[crowding](ctx, k.env, upkeep.Union(nodes), crowdingPath, struct{}{})
 	for _, c := range replies {
 		found = crowding{found.Full + c.Full, found.Tight + c.Tight}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 // A node that can call out but not be called keeps its lease, and yet no copy on it can be read.
@@ -47,7 +48,7 @@ func (j *janitor) findCutOff(ctx context.Context) error {
 	calls.SetLimit(32)
 	for node := range roster.Nodes {
 		marked, boot := roster.CutOff(node), s.Members.Boot(node)
-		if boot == "" || roster.Is(node, member.Removed) || !marked && j.reachTicks%checkPaces != 0 {
+		if boot == "" || roster.Is(node, member.Removed) || !marked && j.reachTicks%upkeep.CheckPaces != 0 {
 			continue
 		}
 		calls.Go(func() error {

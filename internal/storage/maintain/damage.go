@@ -11,9 +11,10 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -35,7 +36,7 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 	reports := k.files.Damaged()
 	var fresh []segment.Name
 	for name := range reports {
-		if last, ok := k.unmended.Get(name); (!ok || time.Since(last.failed) > last.wait) && len(fresh) < ownersAtOnce {
+		if last, ok := k.unmended.Get(name); (!ok || time.Since(last.failed) > last.wait) && len(fresh) < upkeep.OwnersAtOnce {
 			fresh = append(fresh, name)
 		}
 	}
@@ -119,7 +120,7 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 				continue // it has given way, or is about to
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
-			if !k.mayAwaitStripes(ctx, groups, p, c) && k.restore(ctx, c, offered{label: labelOf(p, id), Sources: placesOf(located), Further: further}, p.Role) == nil {
+			if !k.mayAwaitStripes(ctx, groups, p, c) && k.restore(ctx, c, offered{Label: label.Of(p, id), Sources: upkeep.PlacesOf(located), Further: further}, p.Role) == nil {
 				continue
 			}
 			unmended[c.File] = true
@@ -131,14 +132,14 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 	if unread != nil {
 		unmended, hurt = names, slices.Collect(maps.Values(o.Holdings))
 	}
-	return unmended, k.markHurt(ctx, hurt)
+	return unmended, k.env.MarkHurt(ctx, hurt)
 }
 
 // hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
 func (k *Keeper) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
 		//guard:hurt-unmarked d.damaged => d.damaged[:0]
-		for ids := range slices.Chunk(d.damaged, ownersAtOnce) {
+		for ids := range slices.Chunk(d.damaged, upkeep.OwnersAtOnce) {
 			refs, err := k.usersOfOwners(ctx, ids)
 			if err != nil {
 				yield(signal.Ref{}, err)
@@ -159,7 +160,7 @@ func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal
 	owners, err := k.versions.Owners(ctx, ids, false)
 	for _, o := range owners {
 		for _, h := range o.Holdings {
-			users, err := k.versions.Users(ctx, h, maxAssessed)
+			users, err := k.versions.Users(ctx, h, upkeep.VersionsAtOnce)
 			if err != nil {
 				return nil, err
 			}
@@ -167,27 +168,4 @@ func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal
 		}
 	}
 	return refs, err
-}
-
-// markHurt marks the versions that use some holdings, for Health to show and the janitor to mend.
-func (k *Keeper) markHurt(ctx context.Context, holdings []*version.Holding) error {
-	marked := map[version.HoldingID]bool{}
-	for _, h := range holdings {
-		if marked[h.ID] {
-			continue
-		}
-		marked[h.ID] = true
-		refs, err := k.versions.Users(ctx, h, maxAssessed)
-		if err != nil {
-			return err
-		}
-		ops := make([]catalog.Op, len(refs))
-		for i, ref := range refs {
-			ops[i] = version.MarkHurt(ref)
-		}
-		if err := k.versions.Commit(ctx, nil, ops...); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -29,7 +30,7 @@ type doubts struct {
 	removed []int
 	// auditing is the nodes whose groups are being compared after a start, or are about to be.
 	auditing []int
-	// empty and uncompared are the stamps under emptyPrefix and uncomparedPrefix.
+	// empty and uncompared are the stamps under EmptyPrefix and UncomparedPrefix.
 	empty, uncompared []catalog.Entry
 	// census is the last.
 	census censusRecord
@@ -69,7 +70,7 @@ func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
 	for name := range k.files.Damaged() {
 		p.Damaged = append(p.Damaged, name.Owner)
 	}
-	p.Damaged = union(p.Damaged)
+	p.Damaged = upkeep.Union(p.Damaged)
 	return p, nil
 }
 
@@ -80,12 +81,12 @@ func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
 		return nil, err
 	}
 	roster := k.files.Roster()
-	present, silent := askAll[presence](ctx, k, rollCallPath, struct{}{})
+	present, silent := upkeep.AskAll[presence](ctx, k.env, rollCallPath, struct{}{})
 	d, err := k.recordedDoubts(ctx, roster, present)
 	if err != nil {
 		return nil, err
 	}
-	d.down = union(d.down, silent)
+	d.down = upkeep.Union(d.down, silent)
 	if len(unconverted) > 0 {
 		d.unconverted = &unconverted[0].Ref
 	}
@@ -94,7 +95,7 @@ func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
 
 // recordedDoubts goes by the catalog for the nodes that are not among those present.
 func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
-	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, emptyPrefix, uncomparedPrefix, censusKey, version.StartPrefix)
+	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, upkeep.EmptyPrefix, upkeep.UncomparedPrefix, censusKey, version.StartPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +125,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 			d.auditing = append(d.auditing, node)
 		}
 	}
-	d.failed, d.removed, d.auditing, d.damaged = union(d.failed), union(d.removed), union(d.auditing), union(d.damaged)
+	d.failed, d.removed, d.auditing, d.damaged = upkeep.Union(d.failed), upkeep.Union(d.removed), upkeep.Union(d.auditing), upkeep.Union(d.damaged)
 	for _, e := range lists[4] {
 		d.census = censusIn(e)
 	}
@@ -143,25 +144,25 @@ func (d *doubts) out() []int {
 			out[node] = true
 		}
 	}
-	return union(d.down, slices.Collect(maps.Keys(out)))
+	return upkeep.Union(d.down, slices.Collect(maps.Keys(out)))
 }
 
 // unproven returns the nodes that answer, but may lack files without knowing it.
 func (d *doubts) unproven() []int {
-	return without(union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)), d.down...)
+	return upkeep.Without(upkeep.Union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)), d.down...)
 }
 
 // exposure asks for the files that have a home in doubt.
 func (d *doubts) exposure() exposure {
-	return exposure{Nodes: union(d.down, d.removed, d.unproven()), Segments: d.failed}
+	return exposure{Nodes: upkeep.Union(d.down, d.removed, d.unproven()), Segments: d.failed}
 }
 
 // blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
 // Only the manifests then tell of them.
 func (d *doubts) blind() bool {
 	out := slices.DeleteFunc(d.out(), d.isRebuilt)
-	doubted := union(out, d.unproven())
-	apart := len(without(doubted, d.maintained...))
+	doubted := upkeep.Union(out, d.unproven())
+	apart := len(upkeep.Without(doubted, d.maintained...))
 	if apart < len(doubted) {
 		apart++
 	}
@@ -177,8 +178,8 @@ func (d *doubts) isRebuilt(node int) bool {
 	if was.Lost {
 		return !d.roster.IsLive(node) // the janitor forgets one that returns
 	}
-	working := without(d.roster.Nodes[node].Segments, was.Failed...)
-	return !slices.Contains(d.down, node) && len(without(working, d.failed...)) == len(working)
+	working := upkeep.Without(d.roster.Nodes[node].Segments, was.Failed...)
+	return !slices.Contains(d.down, node) && len(upkeep.Without(working, d.failed...)) == len(working)
 }
 
 // nodesIn returns the nodes that end some keys.
@@ -187,14 +188,4 @@ func nodesIn(entries []catalog.Entry) (nodes []int) {
 		nodes = append(nodes, version.NumberIn(e.Key))
 	}
 	return nodes
-}
-
-// union returns the numbers in some lists, in order and once each.
-func union[T int | uint64](lists ...[]T) []T {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-}
-
-// without returns a list less some of its numbers.
-func without(list []int, unwanted ...int) []int {
-	return slices.DeleteFunc(slices.Clone(list), func(n int) bool { return slices.Contains(unwanted, n) })
 }

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -51,7 +53,7 @@ func (q exposure) covers(g placement.Group, place placement.Place, here replica.
 	}
 	homes, goal := place.Homes, place.Goal()
 	if len(q.Resting) > 0 && (placement.Housed{Group: g, Place: place}).MayDoWithout(asked) {
-		q.Nodes = without(q.Nodes, q.Resting...)
+		q.Nodes = upkeep.Without(q.Nodes, q.Resting...)
 	}
 	if q.Beside == nil {
 		return asked(here) || homes.Any(asked) || q.Coming && goal.Any(asked)
@@ -87,29 +89,29 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 			ids[h.ID] = true
 		}
 	}
-	for sh, now := range k.shares(groups) {
-		if !q.covers(sh.group, now.place, k.site(sh.segment)) {
+	for sh, now := range k.env.Shards(groups) {
+		if !q.covers(sh.Group, now.Place, k.env.Site(sh.Segment)) {
 			continue
 		}
-		if len(ids) > maxAssessed || looked >= maxFiles {
+		if len(ids) > upkeep.VersionsAtOnce || looked >= maxFiles {
 			break
 		}
-		for _, e := range k.files.Local()[sh.segment].InGroup(sh.group.Whole().String(), sh.group.Range, segment.Name{}, maxFiles-looked) {
-			l, _ := parseLabel(e.Label)
-			ids[l.holding()], looked = true, looked+1
+		for _, e := range k.files.Local()[sh.Segment].InGroup(sh.Group.Whole().String(), sh.Group.Range, segment.Name{}, maxFiles-looked) {
+			l, _ := label.Parse(e.Label)
+			ids[l.Holding()], looked = true, looked+1
 		}
 	}
 	all := slices.Collect(maps.Keys(ids))
-	return exposed{all[:min(len(all), maxAssessed)], len(ids) > maxAssessed || looked >= maxFiles}, nil
+	return exposed{all[:min(len(all), upkeep.VersionsAtOnce)], len(ids) > upkeep.VersionsAtOnce || looked >= maxFiles}, nil
 }
 
-// exposedAnywhere puts a question to every node, and returns up to maxAssessed holdings. It adds the nodes that don't answer to those that are down.
+// exposedAnywhere puts a question to every node, and returns up to VersionsAtOnce holdings. It adds the nodes that don't answer to those that are down.
 func (k *Keeper) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
 	if len(q.Nodes)+len(q.Segments) == 0 {
 		return all
 	}
-	replies, silent := askAll[exposed](ctx, k, exposedPath, q)
-	d.down = union(d.down, silent)
+	replies, silent := upkeep.AskAll[exposed](ctx, k.env, exposedPath, q)
+	d.down = upkeep.Union(d.down, silent)
 	ids := map[version.HoldingID]bool{}
 	for _, reply := range replies {
 		all.Partial = all.Partial || reply.Partial
@@ -117,6 +119,6 @@ func (k *Keeper) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (al
 			ids[id] = true
 		}
 	}
-	all.Holdings, all.Partial = slices.Collect(maps.Keys(ids))[:min(len(ids), maxAssessed)], all.Partial || len(ids) > maxAssessed
+	all.Holdings, all.Partial = slices.Collect(maps.Keys(ids))[:min(len(ids), upkeep.VersionsAtOnce)], all.Partial || len(ids) > upkeep.VersionsAtOnce
 	return all
 }

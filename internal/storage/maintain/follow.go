@@ -130,7 +130,7 @@ func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 
 // markIfStripesMustGo has the sealer rebase an open append whose stripes can't wait for its close. It may have begun since the sealer's last walk.
 func (k *Keeper) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error {
-	v, has, err := k.loadStripes(ctx, ref)
+	v, has, err := k.env.LoadStripes(ctx, ref)
 	if err != nil || !has.MustGo(k.versions.RoomForStripes()) {
 		return k.unlessPurged(ctx, ref, err)
 	}
@@ -154,7 +154,7 @@ func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *vers
 		}
 		return old, nearest.Version, nil
 	}
-	if base, err = k.formerBase(ctx, old, old.All(), k.opener(ctx, segment.Background, old.Groups)); base != nil && old.Open {
+	if base, err = k.formerBase(ctx, old, old.All(), k.env.Opener(ctx, segment.Background, old.Groups)); base != nil && old.Open {
 		return nil, nil, errOpen
 	}
 	return old, base, err

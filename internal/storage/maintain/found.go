@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -45,7 +46,7 @@ func (k *Keeper) lostHere(ctx context.Context, q lostQuery) (lost lostManifests,
 			for _, e := range seg.Entries(h.Owner) {
 				if name := e.Name; q.Owner == nil && name.Serial&version.TopBit != 0 || q.Owner != nil && name.Origin == *q.Owner {
 					file := replica.Blob(e.Size)
-					file.Copies = []replica.Copy{{Site: k.site(id), File: name}}
+					file.Copies = []replica.Copy{{Site: k.env.Site(id), File: name}}
 					lost.Files = append(lost.Files, file)
 				}
 			}
@@ -76,7 +77,7 @@ func (k *Keeper) withFound(ctx context.Context, writers []uint64, search func(re
 // paired, and the nodes that may have more.
 func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
 	files, partial, silent, err := k.searchLost(ctx, owner)
-	return files, union(partial, silent), err
+	return files, upkeep.Union(partial, silent), err
 }
 
 // searchLost is lostEverywhere, but tells apart the nodes that did not answer.
@@ -87,7 +88,7 @@ func (k *Keeper) searchLost(ctx context.Context, owner *uint64) (files map[segme
 	}
 	var replies map[int]lostManifests
 	err = k.withFound(ctx, writers, func(restore int64, found []version.FoundHolding) {
-		replies, silent = askAll[lostManifests](ctx, k, lostPath, lostQuery{restore, owner, found})
+		replies, silent = upkeep.AskAll[lostManifests](ctx, k.env, lostPath, lostQuery{restore, owner, found})
 	})
 	if err != nil {
 		return nil, nil, nil, err
@@ -215,7 +216,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 			return api.Found{}, cmp.Or(ctx.Err(), err)
 		} else if errors.Is(err, replica.ErrNoCopy) && !errors.Is(err, replica.ErrEveryCopyBad) { // its holders have gone since they listed it
 			for _, c := range file.Copies {
-				partial = union(partial, []int{c.Node})
+				partial = upkeep.Union(partial, []int{c.Node})
 			}
 			continue
 		} else if err != nil {
@@ -236,7 +237,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		if err != nil {
 			return api.Found{}, err
 		}
-		partial = union(partial, unsearched)
+		partial = upkeep.Union(partial, unsearched)
 		for _, src := range tries {
 			standsIn := func(top segment.Name) bool {
 				whole, err := k.readFound(ctx, files[top])
@@ -254,7 +255,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 	roster := k.files.Roster()
 	for node := range roster.Nodes { // one that has gone meanwhile may have the rows that seem to be missing
 		if !roster.Is(node, member.Removed) && !k.files.Reachable(roster, node) {
-			partial = union(partial, []int{node})
+			partial = upkeep.Union(partial, []int{node})
 		}
 	}
 	return api.Found{Versions: versions, Unsearched: partial}, ctx.Err()
@@ -283,7 +284,7 @@ func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBa
 	if m.Open {
 		tries, unsearched, err := k.gatherBatches(ctx, name, m, true)
 		asked := slices.IndexFunc(tries, func(try *source) bool { return try.id == r.ID })
-		if unsearched = union(partial, unsearched); len(unsearched) > 0 {
+		if unsearched = upkeep.Union(partial, unsearched); len(unsearched) > 0 {
 			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
 		} else if err != nil {
 			return api.Signal{}, err
@@ -343,7 +344,7 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 	if src.Open && !k.hasBatches(ctx, listed, src) || !src.Open && (v.Open || v.Checksum != src.Checksum) {
 		return false
 	}
-	return k.isInReach(ctx, v)
+	return k.env.IsInReach(ctx, v)
 }
 
 // isPlacedOtherwise reports whether a source is whole, and has another distribution than the catalog gives its version.
@@ -351,17 +352,6 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 func (k *Keeper) isPlacedOtherwise(ctx context.Context, src *source) bool {
 	v, err := k.versions.Load(ctx, src.Ref())
 	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && k.missingRows(ctx, src) == 0
-}
-
-// isInReach reports whether all of a version's rows are.
-func (k *Keeper) isInReach(ctx context.Context, v *version.Version) bool {
-	for pieces, err := range manifest.Chunks(v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups)), version.Chunk) {
-		found, unasked := k.files.Survey(ctx, v.Groups.LocateAll(pieces), replica.ByName, replica.EveryNode)
-		if err != nil || unasked != nil || slices.ContainsFunc(found, func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) == 0 }) {
-			return false
-		}
-	}
-	return true
 }
 
 // rowsOf identifies the rows of a version.

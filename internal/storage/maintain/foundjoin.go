@@ -94,7 +94,7 @@ func (s *memberSearch) isWhole(ctx context.Context, v *version.Version) (bool, e
 			return false, err
 		}
 	}
-	return v.IsJoin() || s.isInReach(ctx, v), nil
+	return v.IsJoin() || s.env.IsInReach(ctx, v), nil
 }
 
 // bringBackJoin is BringBack's last step for a join. An amendment becomes a recording with rows of its own, as it does from the trash.

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -22,7 +23,7 @@ import (
 func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (best []*source, unsearched []int, _ error) {
 	for _, note := range furthestFirst(notes) {
 		tries, silent, err := k.gatherBatches(ctx, note, notes[note], false)
-		switch unsearched = union(unsearched, silent); {
+		switch unsearched = upkeep.Union(unsearched, silent); {
 		case errors.Is(err, errs.NotFound), err == nil && best != nil && tries[0].allLeftOut():
 		case err != nil || k.missingRows(ctx, tries[0]) == 0:
 			return tries, unsearched, err

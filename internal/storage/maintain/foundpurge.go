@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -21,7 +22,7 @@ func (k *Keeper) PurgeFound(ctx context.Context) error {
 	unsearched := s.out
 	for node, u := range s.byNode {
 		if u.Busy || !u.settled() && !full { // files that wait for room must not keep an operator from making some
-			unsearched = union(unsearched, []int{node})
+			unsearched = upkeep.Union(unsearched, []int{node})
 		}
 	}
 	//guard:purge-found-searched len(unsearched) > 0
@@ -41,9 +42,9 @@ func (k *Keeper) PurgeFound(ctx context.Context) error {
 			unclaimed = append(unclaimed, file.Copies[0].File)
 		}
 	}
-	for names := range slices.Chunk(unclaimed, offerFiles) {
-		if _, silent := askAll[struct{}](ctx, k, claimPath, claim{Delete: names}); len(silent) > 0 {
-			return errs.Unavailable.Errorf("nodes %v have yet to delete their part of lost+found: try again", union(silent))
+	for names := range slices.Chunk(unclaimed, upkeep.FilesAtOnce) {
+		if _, silent := upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Delete: names}); len(silent) > 0 {
+			return errs.Unavailable.Errorf("nodes %v have yet to delete their part of lost+found: try again", upkeep.Union(silent))
 		}
 	}
 	return k.versions.FreeFound(ctx)
@@ -54,7 +55,7 @@ func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return err
-	} else if doubted := union(d.out(), d.unproven()); len(doubted) > 0 {
+	} else if doubted := upkeep.Union(d.out(), d.unproven()); len(doubted) > 0 {
 		return errs.Conflict.Errorf("listed signals may still need files in lost+found, since nodes %v have yet to be audited: try again shortly", doubted)
 	}
 	for ref, err := range k.hurt(ctx, d) {

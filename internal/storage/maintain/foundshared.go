@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 // repeatRest is how many times as long as its last walk a repeatCounter rests.
@@ -27,8 +28,8 @@ type repeatCounter struct {
 
 // repeats is the outcome of a walk. It holds until a link comes or goes, or one of its shares does.
 type repeats struct {
-	bytes map[share]int64 // not to be counted
-	links int64           // linkChanges before the walk
+	bytes map[upkeep.Shard]int64 // not to be counted
+	links int64                  // linkChanges before the walk
 }
 
 // linkChanges adds up those of this node's segments.
@@ -40,7 +41,7 @@ func (k *Keeper) linkChanges() (changes int64) {
 }
 
 // holds reports whether a walk is still right, given the shares that there are. It is false if r is nil.
-func (r *repeats) holds(links int64, exists func(share) bool) bool {
+func (r *repeats) holds(links int64, exists func(upkeep.Shard) bool) bool {
 	if r == nil || r.links != links {
 		return false
 	}
@@ -58,19 +59,19 @@ func (c *repeatCounter) step(ctx context.Context) error {
 	if c.links = c.linkChanges(); c.links != before || time.Until(c.due) > 0 {
 		return nil
 	}
-	groups, _, err := c.followGroups(ctx)
+	groups, _, err := c.env.FollowGroups(ctx)
 	if err != nil {
 		return err
 	}
-	shares := sync.OnceValue(func() map[share]standing { return maps.Collect(c.shares(groups)) })
-	if c.last.Load().holds(c.links, func(sh share) bool { return shares()[sh].digest.Files > 0 }) {
+	shares := sync.OnceValue(func() map[upkeep.Shard]upkeep.ShardInfo { return maps.Collect(c.env.Shards(groups)) })
+	if c.last.Load().holds(c.links, func(sh upkeep.Shard) bool { return shares()[sh].Digest.Files > 0 }) {
 		return nil
 	}
 	holdings, err := c.versions.FoundHoldings(ctx)
 	if err != nil {
 		return err
 	}
-	began, found := monotonic.Now(), owners{}
+	began, found := monotonic.Now(), upkeep.Owners{}
 	for _, h := range holdings {
 		found[h.Owner] = true
 	}
@@ -78,15 +79,15 @@ func (c *repeatCounter) step(ctx context.Context) error {
 		c.last.Store(&repeats{bytes, c.links})
 	}
 	if c.due = monotonic.Now().Add(repeatRest * time.Since(began)); len(found) == 0 {
-		c.due = began.Add(retryPaces * c.versions.Pace)
+		c.due = began.Add(upkeep.RetryPaces * c.versions.Pace)
 	}
 	return nil
 }
 
 // walk goes through the files of lost+found's owners. Of a file's names, every disk picks the same to count: a version's, or else the one with most homes.
 // It gives up at a name that has no label yet, and so may be counted at any moment.
-func (c *repeatCounter) walk(groups *placement.Groups, found owners) (bytes map[share]int64, labelled bool) {
-	bytes = map[share]int64{}
+func (c *repeatCounter) walk(groups *placement.Groups, found upkeep.Owners) (bytes map[upkeep.Shard]int64, labelled bool) {
+	bytes = map[upkeep.Shard]int64{}
 	for id, seg := range c.files.Local() {
 		for owner := range found {
 			for _, e := range seg.Entries(owner) {
@@ -103,7 +104,7 @@ func (c *repeatCounter) walk(groups *placement.Groups, found owners) (bytes map[
 					counted = counted || !found[other.Name.Owner] || cmp.Or(g.Further.Len()-own.Further.Len(), cmp.Compare(other.Name.Owner, owner)) > 0
 				}
 				if counted {
-					bytes[share{id, groups.Part(own, e.Label.Piece()).Group}] += e.Size
+					bytes[upkeep.Shard{Segment: id, Group: groups.Part(own, e.Label.Piece()).Group}] += e.Size
 				}
 			}
 		}

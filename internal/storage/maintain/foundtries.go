@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 // An ingest that is resumed between two restores with loss may have had a batch acknowledged twice, with different samples.
@@ -33,7 +34,7 @@ func (k *Keeper) triesAt(ctx context.Context, notes map[segment.Name]*source) ([
 		return fullest, unsearched, nil
 	}
 	tries, silent, err := k.gatherBatches(ctx, first, notes[first], false)
-	if unsearched = union(unsearched, silent); errors.Is(err, errs.NotFound) || err == nil && len(tries) == 1 {
+	if unsearched = upkeep.Union(unsearched, silent); errors.Is(err, errs.NotFound) || err == nil && len(tries) == 1 {
 		return fullest, unsearched, nil
 	} else if err != nil {
 		return nil, nil, err

@@ -13,9 +13,11 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -32,12 +34,12 @@ const fillWidth = 2
 type filler struct {
 	*Keeper
 	need  segment.Need
-	fresh inbox[held] // the files that have been labelled since the last tick
+	fresh upkeep.Inbox[upkeep.File] // the files that have been labelled since the last tick
 	// progress is as of the last tick.
-	progress atomic.Pointer[map[share]fillProgress]
+	progress atomic.Pointer[map[upkeep.Shard]fillProgress]
 
 	ticks  int
-	states map[share]*fillState
+	states map[upkeep.Shard]*fillState
 }
 
 // fillProgress is the bytes of a share that its further homes should have, and about how many they do.
@@ -51,7 +53,7 @@ type circumstances struct {
 }
 
 type fillState struct {
-	standing
+	upkeep.ShardInfo
 	fresh []segment.Entry
 	// shown says that the further homes had all but the fresh files, in some circumstances.
 	shown  bool
@@ -61,18 +63,8 @@ type fillState struct {
 	due, countDue int
 }
 
-// followGroups returns the groups as this node has last heard of them. startOf gives the revision of a node's last start.
-func (k *Keeper) followGroups(ctx context.Context) (_ *placement.Groups, startOf func(node int) int64, _ error) {
-	epochs, err := k.versions.Catalog.FollowShared(ctx, version.EpochKey)
-	if err != nil {
-		return nil, nil, err
-	}
-	groups, err := k.versions.GroupsSince(ctx, epochs.Get(version.PlacesKey).Rev)
-	return groups, func(node int) int64 { return epochs.Get(version.StartKey(node)).Rev }, err
-}
-
 func (f *filler) step(ctx context.Context) error {
-	groups, startOf, err := f.followGroups(ctx)
+	groups, startOf, err := f.env.FollowGroups(ctx)
 	if err != nil {
 		return err
 	}
@@ -88,8 +80,8 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 	var filling errgroup.Group
 	filling.SetLimit(fillWidth)
 	for sh, state := range f.states {
-		place, here := state.place, f.site(sh.segment)
-		if time.Since(began) > labelPaces*f.versions.Pace {
+		place, here := state.Place, f.env.Site(sh.Segment)
+		if time.Since(began) > upkeep.LabelPaces*f.versions.Pace {
 			break // a long round makes way for news
 		}
 		if place.Next != nil || place.Homes.Any(view.Unfit) || f.repairer.hasQueue() { // repairs come first
@@ -99,8 +91,8 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 			continue
 		}
 		if place.Lead(here, view) && len(places) < movesTogether && (!state.shown && f.ticks >= state.due || place.Further.Any(view.GivenUp)) {
-			if next := f.appointed(sh.group, place, place.Further); next.Further != place.Further {
-				places[sh.group] = next
+			if next := f.appointed(sh.Group, place, place.Further); next.Further != place.Further {
+				places[sh.Group] = next
 				continue
 			}
 		}
@@ -121,15 +113,15 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 // look brings the states up to date. The files that were fresh at the last tick, and were not offered, put their shares in doubt.
 func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
 	f.ticks++
-	fresh := map[share][]segment.Entry{} // by whole groups
-	for _, file := range f.fresh.take(math.MaxInt) {
+	fresh := map[upkeep.Shard][]segment.Entry{} // by whole groups
+	for _, file := range f.fresh.Take(math.MaxInt) {
 		whole, _ := placement.ParseGroup(file.Label.Group) // the collector wrote it
-		fresh[share{file.seg.ID, whole}] = append(fresh[share{file.seg.ID, whole}], file.Entry)
+		fresh[upkeep.Shard{Segment: file.Seg.ID, Group: whole}] = append(fresh[upkeep.Shard{Segment: file.Seg.ID, Group: whole}], file.Entry)
 	}
-	states, roster := map[share]*fillState{}, f.files.Roster()
-	for sh, now := range f.sharesOfNeed(groups, f.need) {
-		in := circumstances{place: now.place.Rev, start: startOf(f.versions.Node), review: f.ticks / reviewPaces}
-		for _, site := range now.place.Further.All() {
+	states, roster := map[upkeep.Shard]*fillState{}, f.files.Roster()
+	for sh, now := range f.env.ShardsOfNeed(groups, f.need) {
+		in := circumstances{place: now.Place.Rev, start: startOf(f.versions.Node), review: f.ticks / upkeep.ReviewPaces}
+		for _, site := range now.Place.Further.All() {
 			in.start, in.tight = max(in.start, startOf(site.Node)), in.tight || f.need == segment.FurtherIfRoom && roster.Tight[site.Segment]
 		}
 		state := cmp.Or(f.states[sh], &fillState{})
@@ -137,73 +129,73 @@ func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
 			state.due, state.countDue = 0, 0
 		}
 		state.shown = state.shown && state.in == in && len(state.fresh) == 0 && !in.tight
-		state.fresh = slices.DeleteFunc(slices.Clone(fresh[share{sh.segment, sh.group.Whole()}]), func(e segment.Entry) bool { return !sh.group.Range.Has(e.Label.Piece()) })
+		state.fresh = slices.DeleteFunc(slices.Clone(fresh[upkeep.Shard{Segment: sh.Segment, Group: sh.Group.Whole()}]), func(e segment.Entry) bool { return !sh.Group.Range.Has(e.Label.Piece()) })
 		known := state.copied
 		for _, e := range state.fresh {
 			known += e.Size
 		}
-		state.shown = state.shown && now.digest.Bytes <= known // files that another home has offered this one are not among the fresh
-		state.copied = min(state.copied, now.digest.Bytes)
-		state.standing, state.in, states[sh] = now, in, state
+		state.shown = state.shown && now.Digest.Bytes <= known // files that another home has offered this one are not among the fresh
+		state.copied = min(state.copied, now.Digest.Bytes)
+		state.ShardInfo, state.in, states[sh] = now, in, state
 	}
 	f.states = states
 }
 
 func (f *filler) publish() {
-	progress := make(map[share]fillProgress, len(f.states))
+	progress := make(map[upkeep.Shard]fillProgress, len(f.states))
 	for sh, state := range f.states {
-		progress[sh] = fillProgress{state.digest.Bytes, min(state.copied, state.digest.Bytes)}
+		progress[sh] = fillProgress{state.Digest.Bytes, min(state.copied, state.Digest.Bytes)}
 	}
 	f.progress.Store(&progress)
 }
 
 // count finds how much of a share its further homes have, and gives them nothing.
-func (f *filler) count(ctx context.Context, sh share, state *fillState) error {
-	reply, err := f.askFurther(ctx, sh.group, state.place.Further, f.need, state.digest)
-	state.copied, state.shown, state.countDue = reply.Bytes, reply.Same, f.ticks+retryPaces
+func (f *filler) count(ctx context.Context, sh upkeep.Shard, state *fillState) error {
+	reply, err := f.askFurther(ctx, sh.Group, state.Place.Further, f.need, state.Digest)
+	state.copied, state.shown, state.countDue = reply.Bytes, reply.Same, f.ticks+upkeep.RetryPaces
 	return err
 }
 
 // tend does what is due for one share. Whatever may have to be tried again waits for some ticks.
-func (f *filler) tend(ctx context.Context, sh share, state *fillState, view placement.View) (err error) {
-	switch place := state.place; {
-	case !place.Homes.Has(f.site(sh.segment)) || place.Further.Any(view.Out) || state.shown && len(state.fresh) == 0:
+func (f *filler) tend(ctx context.Context, sh upkeep.Shard, state *fillState, view placement.View) (err error) {
+	switch place := state.Place; {
+	case !place.Homes.Has(f.env.Site(sh.Segment)) || place.Further.Any(view.Out) || state.shown && len(state.fresh) == 0:
 		return nil
 	case place.Further.Len() == 0:
 		state.copied = 0
 	default:
 		err = f.fill(ctx, sh, state)
 		if state.shown, state.fresh = err == nil, nil; state.shown {
-			state.copied = state.digest.Bytes
+			state.copied = state.Digest.Bytes
 		}
 	}
 	if !state.shown || state.in.tight {
-		state.due = f.ticks + retryPaces
+		state.due = f.ticks + upkeep.RetryPaces
 	}
 	if errors.Is(err, errs.Overloaded) {
-		return f.seekRoom(ctx, sh, state.standing, view)
+		return f.seekRoom(ctx, sh, state.ShardInfo, view)
 	} else if err != nil && !errors.Is(err, replica.ErrNoCopy) {
-		state.due = f.ticks + waitPaces
+		state.due = f.ticks + upkeep.WaitPaces
 	}
 	return err
 }
 
 // fill offers a share's further homes the fresh files, or all unless they are known to have the others.
-func (f *filler) fill(ctx context.Context, sh share, state *fillState) error {
-	batches := slices.Chunk(state.fresh, offerFiles)
+func (f *filler) fill(ctx context.Context, sh upkeep.Shard, state *fillState) error {
+	batches := slices.Chunk(state.fresh, upkeep.FilesAtOnce)
 	if !state.shown {
-		reply, err := f.askFurther(ctx, sh.group, state.place.Further, f.need, state.digest)
+		reply, err := f.askFurther(ctx, sh.Group, state.Place.Further, f.need, state.Digest)
 		if state.copied = reply.Bytes; err != nil || reply.Same {
 			return err
 		} else if reply.Spare == 0 && f.need == segment.FurtherIfRoom {
-			return errs.Overloaded.Errorf("the further homes of group %s have no room to spare", sh.group)
+			return errs.Overloaded.Errorf("the further homes of group %s have no room to spare", sh.Group)
 		}
-		batches = f.batchesOf(sh)
+		batches = f.env.BatchesOf(sh)
 	}
 	var unreadable error
 	for entries := range batches {
 		entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return e.Label.Need() != f.need })
-		if err := f.offerFurther(ctx, sh, state.place, entries); errors.Is(err, replica.ErrNoCopy) {
+		if err := f.offerFurther(ctx, sh, state.Place, entries); errors.Is(err, replica.ErrNoCopy) {
 			unreadable = err // which must not keep the others from their copies
 		} else if err != nil {
 			return err
@@ -213,16 +205,16 @@ func (f *filler) fill(ctx context.Context, sh share, state *fillState) error {
 }
 
 // seekRoom gives a group other further homes, if some have twice the room that a share needs. With less it might go to and fro.
-func (f *filler) seekRoom(ctx context.Context, sh share, now standing, view placement.View) error {
-	next := f.appointed(sh.group, now.place, placement.Slots{})
-	if next.Further == now.place.Further || next.Further.Len() == 0 || !now.place.Lead(f.site(sh.segment), view) {
+func (f *filler) seekRoom(ctx context.Context, sh upkeep.Shard, now upkeep.ShardInfo, view placement.View) error {
+	next := f.appointed(sh.Group, now.Place, placement.Slots{})
+	if next.Further == now.Place.Further || next.Further.Len() == 0 || !now.Place.Lead(f.env.Site(sh.Segment), view) {
 		return nil
 	}
-	reply, err := f.askFurther(ctx, sh.group, next.Further, f.need, now.digest)
-	if err != nil || reply.Spare < 2*f.digestOfNeed(sh, segment.FurtherIfRoom).Room {
+	reply, err := f.askFurther(ctx, sh.Group, next.Further, f.need, now.Digest)
+	if err != nil || reply.Spare < 2*f.env.DigestOfNeed(sh, segment.FurtherIfRoom).Room {
 		return err
 	}
-	return f.versions.SetPlace(ctx, sh.group, next)
+	return f.versions.SetPlace(ctx, sh.Group, next)
 }
 
 // appointed returns a place with the further homes that it should have, if it is to keep some where it can.
@@ -235,7 +227,7 @@ func (k *Keeper) appointed(g placement.Group, place placement.Place, keep placem
 func (k *Keeper) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
 	for i, site := range sites.All() {
 		var reply taken
-		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: g, To: site, Slot: furtherSlot, Digest: &digest, Need: need}, &reply); err != nil {
+		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: g, To: site, Slot: label.FurtherSlot, Digest: &digest, Need: need}, &reply); err != nil {
 			return taken{}, err
 		} else if i == 0 {
 			least = reply
@@ -246,20 +238,20 @@ func (k *Keeper) askFurther(ctx context.Context, g placement.Group, sites placem
 }
 
 // offerFurther returns nil once a group's further homes have some of a share's files. The error is errs.Overloaded if one lacks room.
-func (k *Keeper) offerFurther(ctx context.Context, sh share, place placement.Place, entries []segment.Entry) error {
+func (k *Keeper) offerFurther(ctx context.Context, sh upkeep.Shard, place placement.Place, entries []segment.Entry) error {
 	if len(entries) == 0 || place.Further.Len() == 0 {
 		return nil
 	}
-	_, offers, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, placement.Place{Homes: place.Homes})
+	_, offers, _, err := k.stillHeld(ctx, k.files.Local()[sh.Segment], entries, placement.Place{Homes: place.Homes})
 	if err != nil {
 		return err
 	}
 	for _, site := range place.Further.All() {
 		var reply taken
-		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: sh.group, To: site, Slot: furtherSlot, Files: offers, Further: true}, &reply); err != nil {
+		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: sh.Group, To: site, Slot: label.FurtherSlot, Files: offers, Further: true}, &reply); err != nil {
 			return err
 		} else if len(reply.Unreadable) > 0 {
-			return errs.Unavailable.Errorf("%d files of group %s could not be given further copies: %w", len(reply.Unreadable), sh.group, replica.ErrNoCopy)
+			return errs.Unavailable.Errorf("%d files of group %s could not be given further copies: %w", len(reply.Unreadable), sh.Group, replica.ErrNoCopy)
 		}
 	}
 	return nil

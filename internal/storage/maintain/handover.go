@@ -11,40 +11,41 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // This file deletes the files of a share whose group has left its segment.
 
 // handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
-func (k *Keeper) handOver(ctx context.Context, sh share) placement.Outcome {
-	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) placement.Outcome {
+func (k *Keeper) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcome {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
 			return failed(version.ErrRaced)
 		}
 		var unplaced placement.Outcome
 		view, asked := k.versions.View(k.files.Roster()), anySite
-		if place.Homes.Any(view.Out) && (placement.Housed{Group: sh.group, Place: place}).MayDoWithout(view.Out) {
+		if place.Homes.Any(view.Out) && (placement.Housed{Group: sh.Group, Place: place}).MayDoWithout(view.Out) {
 			unplaced.Wait, asked = placement.HomeOut, func(home replica.Site) bool { return !view.Out(home) }
 		}
-		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(asked), func(files []held) error {
+		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(asked), func(files []upkeep.File) error {
 			//guard:handover-further-filled k.passOn(ctx, sh, place, files) => error(nil)
 			if err := k.passOn(ctx, sh, place, files); err != nil {
 				unplaced, files = placement.Outcome{Err: err, HomesWhole: true}, slices.DeleteFunc(files, needsFurther)
 			}
 			//guard:handover-keeps-further k.isFurtherCopy(f, place)
-			return discard(slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) }))
+			return discard(slices.DeleteFunc(files, func(f upkeep.File) bool { return k.isFurtherCopy(f, place) }))
 		})
 		return cmp.Or(result.or(err), unplaced)
 	})
 }
 
 // whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
-func (k *Keeper) whileLeaving(ctx context.Context, sh share, work deletion) placement.Outcome {
-	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]held) error) placement.Outcome {
-		//guard:handover-stray !place.IsStray(k.site(sh.segment))
-		if !place.IsStray(k.site(sh.segment)) {
+func (k *Keeper) whileLeaving(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
+	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
+		//guard:handover-stray !place.IsStray(k.env.Site(sh.Segment))
+		if !place.IsStray(k.env.Site(sh.Segment)) {
 			return failed(version.ErrRaced)
 		}
 		return work(place, discard)
@@ -52,13 +53,13 @@ func (k *Keeper) whileLeaving(ctx context.Context, sh share, work deletion) plac
 }
 
 // deletion discards some files of a share, given the place of its group.
-type deletion func(place placement.Place, discard func([]held) error) placement.Outcome
+type deletion func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome
 
 // whileDeleting runs a deletion.
 //
 // The group might be sent here meanwhile, by a node that would count on these very files. So this
 // segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
-func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) placement.Outcome {
+func (k *Keeper) whileDeleting(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
 	if _, busy := k.leaving.LoadOrStore(sh, true); busy {
 		return placement.Outcome{Wait: placement.Deleting}
 	}
@@ -71,15 +72,15 @@ func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) pla
 	if err != nil {
 		return failed(err)
 	}
-	place, ok := groups.Of(sh.group)
+	place, ok := groups.Of(sh.Group)
 	if !ok {
 		return failed(version.ErrSplit)
 	}
 	restore := catalog.LastRestore(entries[1])
 	unsorted := errors.New(string(placement.Unsorted))
-	out := work(place, func(files []held) error {
+	out := work(place, func(files []upkeep.File) error {
 		// Until they are sorted they could only be set aside, and lost+found would keep copies of versions that were never lost.
-		if slices.ContainsFunc(files, func(f held) bool { return f.seg.AwaitsSorting(f.Name.Owner, restore) }) {
+		if slices.ContainsFunc(files, func(f upkeep.File) bool { return f.Seg.AwaitsSorting(f.Name.Owner, restore) }) {
 			return unsorted
 		}
 		return k.discard(ctx, files, restore)
@@ -92,15 +93,15 @@ func (k *Keeper) whileDeleting(ctx context.Context, sh share, work deletion) pla
 
 // staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving
 // as those of a larger or smaller group, since nodes hear of a split at different times.
-func (k *Keeper) staying(sh share) (*segment.Segment, error) {
-	seg := k.files.Local()[sh.segment]
+func (k *Keeper) staying(sh upkeep.Shard) (*segment.Segment, error) {
+	seg := k.files.Local()[sh.Segment]
 	if seg == nil {
-		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.segment)
+		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)
 	}
 	for key := range k.leaving.Range {
-		//guard:leaving-overlaps other.group.Overlaps(sh.group) => other.group == sh.group
-		if other := key.(share); other.segment == sh.segment && other.group.Overlaps(sh.group) {
-			return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", sh.segment, other.group)
+		//guard:leaving-overlaps other.Group.Overlaps(sh.Group) => other.Group == sh.Group
+		if other := key.(upkeep.Shard); other.Segment == sh.Segment && other.Group.Overlaps(sh.Group) {
+			return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", sh.Segment, other.Group)
 		}
 	}
 	return seg, nil

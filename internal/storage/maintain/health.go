@@ -16,12 +16,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// One health report surveys at most maxAssessed versions, maxFiles files of each, and about maxSurveyed in all.
+// One health report surveys at most maxFiles files of each version, and about maxSurveyed in all.
 const (
-	maxAssessed = 500
 	maxFiles    = 16 * version.Chunk
 	maxSurveyed = 128 * version.Chunk
 )
@@ -51,7 +51,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	for ref, err := range k.hurt(ctx, d) {
 		if err != nil {
 			return health, err
-		} else if len(hurt) > maxAssessed {
+		} else if len(hurt) > upkeep.VersionsAtOnce {
 			break
 		} else if !refs[ref] {
 			refs[ref], hurt = true, append(hurt, ref)
@@ -72,7 +72,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	sorted := slices.Concat(hurt, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version))
 	}))
-	risks := make([]assessment, min(len(sorted), maxAssessed))
+	risks := make([]assessment, min(len(sorted), upkeep.VersionsAtOnce))
 	var surveyed atomic.Int64
 	var cut, hurtCut atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
@@ -93,8 +93,8 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 		})
 	}
 	err = group.Wait()
-	health.Partial = partial || len(sorted) > maxAssessed || cut.Load()
-	health.MayBeUnavailable = health.Partial && d.blind() || hurtCut.Load() || len(hurt) > maxAssessed
+	health.Partial = partial || len(sorted) > upkeep.VersionsAtOnce || cut.Load()
+	health.MayBeUnavailable = health.Partial && d.blind() || hurtCut.Load() || len(hurt) > upkeep.VersionsAtOnce
 	for _, risk := range risks {
 		risk.addTo(&health)
 	}
@@ -109,10 +109,10 @@ func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]
 		return false, err
 	}
 	for _, h := range holdings {
-		if len(refs) > maxAssessed {
+		if len(refs) > upkeep.VersionsAtOnce {
 			return true, nil
 		}
-		users, err := k.versions.Users(ctx, h, maxAssessed)
+		users, err := k.versions.Users(ctx, h, upkeep.VersionsAtOnce)
 		if err != nil {
 			return false, err
 		}
@@ -127,15 +127,13 @@ func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]
 func (k *Keeper) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
 	walked := 0
 	for ref, err := range k.versions.AllKept(ctx) {
-		if walked++; err != nil || len(refs) > maxAssessed || walked > maxSurveyed {
+		if walked++; err != nil || len(refs) > upkeep.VersionsAtOnce || walked > maxSurveyed {
 			return true, err
 		}
 		refs[ref] = true
 	}
 	return false, nil
 }
-
-var errEnough = errors.New("the survey has reached its limit")
 
 // assessment is what a survey of a version found.
 type assessment struct {
@@ -166,7 +164,7 @@ func (a assessment) addTo(health *api.StorageHealth) {
 }
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look surveyor) (risk assessment, files int, _ error) {
+func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
@@ -188,7 +186,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 	if err != nil {
 		return risk, 0, err
 	}
-	risk.shortNotes, risk.unnoted = len(add(notes, found).Nodes) > 0, lacksNote(v, found)
+	risk.shortNotes, risk.unnoted = len(add(notes, found).Nodes) > 0, upkeep.LacksNote(v, found)
 	open := k.versions.Opener(ctx, segment.Background, v.Groups)
 	var underSingle int64 // the most rows under a page with one copy
 	var awaited []int     // the nodes that may have what is out of reach
@@ -202,20 +200,20 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 		switch page := add(file, found); {
 		case page.UnavailableRows > 0:
 			risk.UnavailableRows += c.Rows
-			risk.pageless, awaited = v.IsJoin(), union(awaited, k.versions.AwaitedFor(v.Groups, c.File))
+			risk.pageless, awaited = v.IsJoin(), upkeep.Union(awaited, k.versions.AwaitedFor(v.Groups, c.File))
 			return false
 		case page.SingleRows > 0:
 			underSingle = max(underSingle, c.Rows)
 		}
 		return true
 	}
-	err = look.all(ctx, v.Groups, v.All().Under(open, pages), replica.ByName, func(chunk surveyed) error {
-		some := add(chunk.pieces, chunk.found)
+	err = look.All(ctx, v.Groups, v.All().Under(open, pages), replica.ByName, func(chunk upkeep.Surveyed) error {
+		some := add(chunk.Pieces, chunk.Found)
 		risk.SingleRows, risk.UnavailableRows = risk.SingleRows+some.SingleRows, risk.UnavailableRows+some.UnavailableRows
 		var companions []replica.Piece
-		for i, p := range chunk.listed {
-			if chunk.pieces[i].Margin(chunk.found[i]) < 0 {
-				awaited = union(awaited, k.versions.AwaitedFor(v.Groups, p))
+		for i, p := range chunk.Listed {
+			if chunk.Pieces[i].Margin(chunk.Found[i]) < 0 {
+				awaited = upkeep.Union(awaited, k.versions.AwaitedFor(v.Groups, p))
 			}
 			companions = append(companions, p.Companions()...)
 		}
@@ -224,12 +222,12 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 			return err
 		}
 		add(companions, found) // which have no rows
-		if files += len(chunk.pieces); files >= limit {
-			return errEnough
+		if files += len(chunk.Pieces); files >= limit {
+			return upkeep.ErrEnough
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, errEnough) { // a page that is there but can't be read
+	if err != nil && !errors.Is(err, upkeep.ErrEnough) { // a page that is there but can't be read
 		if len(v.All().Children) == 0 || errors.Is(err, errs.Unavailable) && !errors.Is(err, replica.ErrNoCopy) { // the survey itself failed
 			return risk, files, err
 		}
@@ -241,7 +239,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look sur
 		risk.SingleRows = underSingle
 	}
 	if len(awaited) > 0 { // the homes that lack those rows may never have had them
-		risk.Nodes = union(without(risk.Nodes, risk.lacking...), awaited)
+		risk.Nodes = upkeep.Union(upkeep.Without(risk.Nodes, risk.lacking...), awaited)
 	}
 	return risk, files, cmp.Or(ctx.Err(), unsurveyed)
 }

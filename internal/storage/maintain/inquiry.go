@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -40,7 +41,7 @@ type inquirer func(context.Context, inquiry) (map[uint64]finding, error)
 // askCatalog is the inquirer that answers at once.
 func (k *Keeper) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
 	findings := map[uint64]finding{}
-	for ids := range slices.Chunk(union(q.Owners), ownersAtOnce) {
+	for ids := range slices.Chunk(upkeep.Union(q.Owners), upkeep.OwnersAtOnce) {
 		owners, err := k.versions.Owners(ctx, ids, false)
 		if err != nil {
 			return nil, err
@@ -49,7 +50,7 @@ func (k *Keeper) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding,
 			findings[o.ID] = finding{Owner: o, Holdings: slices.Collect(maps.Values(o.Holdings))}
 		}
 	}
-	for ids := range slices.Chunk(union(q.Committed), ownersAtOnce) { // afterwards, so that a holding which has gone has been noted
+	for ids := range slices.Chunk(upkeep.Union(q.Committed), upkeep.OwnersAtOnce) { // afterwards, so that a holding which has gone has been noted
 		freed, err := k.versions.Freed(ctx, ids)
 		if err != nil {
 			return nil, err
@@ -63,7 +64,7 @@ func (k *Keeper) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding,
 
 // askJanitor is the inquirer that spares the catalog, for as long as there is a janitor that answers.
 func (k *Keeper) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
-	if janitor, elected := k.Janitor(); !elected || k.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
+	if janitor, elected := k.versions.Members.Leader(upkeep.JanitorName); !elected || k.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
 		return k.askCatalog(ctx, q)
 	}
 	for _, f := range findings {
@@ -75,13 +76,8 @@ func (k *Keeper) askJanitor(ctx context.Context, q inquiry) (findings map[uint64
 	return findings, nil
 }
 
-// collectEvery is the time between a collector's rounds.
-func (k *Keeper) collectEvery() time.Duration {
-	return k.versions.Pace * time.Duration(k.versions.Catalog.Timeouts().Slack)
-}
-
 func (k *Keeper) inquireHere(ctx context.Context, q inquiry) (map[uint64]finding, error) {
-	return k.inquiries.join(ctx, q, k.collectEvery()/2, k.askCatalog)
+	return k.inquiries.join(ctx, q, k.env.SlowPace()/2, k.askCatalog)
 }
 
 // inquiryPool joins inquiries into one.

@@ -16,18 +16,17 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// janitorName is the name that the janitor holds.
-const janitorName = "table"
-
 // Janitor returns the node that was last seen to be the janitor.
-func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leader(janitorName) }
+func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leader(upkeep.JanitorName) }
 
 // janitor has the duties that no node can do for its own files.
 type janitor struct {
@@ -52,15 +51,15 @@ type failedTry struct {
 // holdsOff reports whether it is too soon for another try. Every recording may be waiting for a seal that nobody asks for, so those are seldom looked at.
 func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
 	if errors.Is(f.err, errUnasked) {
-		return f.rev == mark.Rev && time.Since(f.at) < reviewPaces*pace
+		return f.rev == mark.Rev && time.Since(f.at) < upkeep.ReviewPaces*pace
 	}
-	return time.Since(f.at) < retryPaces*pace
+	return time.Since(f.at) < upkeep.RetryPaces*pace
 }
 
 // endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
 // or disk is out, the node gets a stamp instead, which goes once that is true with nobody out.
 func (j *janitor) endAudits(ctx context.Context) error {
-	lists, err := j.versions.Catalog.ListMany(ctx, version.AuditPrefix, uncomparedPrefix)
+	lists, err := j.versions.Catalog.ListMany(ctx, version.AuditPrefix, upkeep.UncomparedPrefix)
 	if err != nil {
 		return err
 	}
@@ -79,7 +78,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 	if len(asked) == 0 {
 		return nil
 	}
-	backlogs, silent := askAll[backlog](ctx, j.Keeper, pendingPath, struct{}{})
+	backlogs, silent := upkeep.AskAll[backlog](ctx, j.env, pendingPath, struct{}{})
 	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
 	}
@@ -100,7 +99,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 		}
 		ops := []catalog.Op{catalog.Delete(e.Key)}
 		if deferred {
-			ops = append(ops, j.stamp(uncomparedPrefix, node))
+			ops = append(ops, j.env.Stamp(upkeep.UncomparedPrefix, node))
 		}
 		//guard:audit-end e.Same()
 		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
@@ -142,11 +141,6 @@ func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, w
 	})
 }
 
-// filesOf yields a version's pieces, pages and notes.
-func (k *Keeper) filesOf(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
-	return v.Files(k.versions.Opener(ctx, segment.Background, v.Groups))
-}
-
 // Mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
 // The groups of an unfit home are not its business, unless neither home can list them: their other homes move them.
 func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
@@ -175,7 +169,7 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	var unnoted, unread error
-	if lacksNote(v, notes) { // notes only repeat the catalog, so a new one serves
+	if upkeep.LacksNote(v, notes) { // notes only repeat the catalog, so a new one serves
 		if unnoted = k.versions.RenewNote(ctx, ref); unnoted == nil {
 			return version.ErrRaced
 		}
@@ -207,58 +201,53 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 
 var errUnresealed = errs.Unavailable.Errorf("some of its stripes have yet to be sealed afresh")
 
-// lacksNote reports whether a version is an open ingest that needs a new note, given the conditions of those that it has.
-func lacksNote(v *version.Version, notes [][]replica.Condition) bool {
-	return v.IsNoted() && (len(notes) == 0 || slices.ContainsFunc(notes, replica.AllGone))
-}
-
 // mendAll is Mend for some of a version's files.
 func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
 	var lost *replica.Piece // for good, from a stripe
 	anyMended := false      // which may let the next try decode that
 	others := standIns{Keeper: k, of: v}
-	err := k.survey(ctx, v.Groups, files, replica.ByName, func(chunk surveyed) error {
+	err := k.env.Survey(ctx, v.Groups, files, replica.ByName, func(chunk upkeep.Surveyed) error {
 		links, err := k.lostLinks(ctx, chunk)
 		if err != nil {
 			return err
 		}
 		mended := false
 		var unmended []replica.Piece
-		for i, p := range chunk.pieces {
-			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i], links[i]); err != nil {
+		for i, p := range chunk.Pieces {
+			if err := k.rescue(ctx, v, chunk.Listed[i], chunk.Found[i], links[i]); err != nil {
 				return err
 			}
-			if replica.AllGone(chunk.found[i]) && (others.restore(ctx, chunk.listed[i]) || len(links[i]) == 0 && others.restoreFromFound(ctx, chunk.listed[i])) {
+			if replica.AllGone(chunk.Found[i]) && (others.restore(ctx, chunk.Listed[i]) || len(links[i]) == 0 && others.restoreFromFound(ctx, chunk.Listed[i])) {
 				mended = true
 				continue
 			}
 			copied := false
 			for slot := range p.Copies {
-				if chunk.found[i][slot] == replica.Gone {
-					copied = k.mendCopy(ctx, v.Groups, chunk.listed[i], slot, offered{Sources: links[i]}) || copied
+				if chunk.Found[i][slot] == replica.Gone {
+					copied = k.mendCopy(ctx, v.Groups, chunk.Listed[i], slot, offered{Sources: links[i]}) || copied
 				}
 			}
-			if mended = mended || copied; !copied && replica.AllGone(chunk.found[i]) {
-				unmended = append(unmended, chunk.listed[i])
+			if mended = mended || copied; !copied && replica.AllGone(chunk.Found[i]) {
+				unmended = append(unmended, chunk.Listed[i])
 			}
 		}
 		if others.restoreFromRemains(ctx, unmended) || mended { // a mark goes only on what a survey shows
 			anyMended = true
-			if chunk.pieces, chunk.found, err = k.versions.SurveyHomes(ctx, v.Groups, chunk.listed, replica.ByName); err != nil {
+			if chunk.Pieces, chunk.Found, err = k.versions.SurveyHomes(ctx, v.Groups, chunk.Listed, replica.ByName); err != nil {
 				return err
 			}
 		}
-		for i, p := range chunk.pieces {
+		for i, p := range chunk.Pieces {
 			for slot, c := range p.Copies {
-				if found := chunk.found[i][slot]; !found.Readable() {
+				if found := chunk.Found[i][slot]; !found.Readable() {
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
 				}
 			}
 			if p.IsUnwritten() {
 				short = cmp.Or(short, errUnresealed)
-			} else if lost == nil && p.Stripe != nil && replica.LostForGood(chunk.found[i]) && k.isLostForGood(ctx, v.Groups, chunk.listed[i]) {
-				lost = &chunk.listed[i]
+			} else if lost == nil && p.Stripe != nil && replica.LostForGood(chunk.Found[i]) && k.env.IsLostForGood(ctx, v.Groups, chunk.Listed[i]) {
+				lost = &chunk.Listed[i]
 			}
 		}
 		return nil
@@ -297,7 +286,7 @@ func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p repli
 	if k.versions.View(k.files.Roster()).Spent(home) {
 		return false
 	}
-	file.label, file.Sources, file.Bare = labelOf(p, version.HoldingID{}), append(placesOf(groups.Anywhere(p)), file.Sources...), true
+	file.Label, file.Sources, file.Bare = label.Of(p, version.HoldingID{}), append(upkeep.PlacesOf(groups.Anywhere(p)), file.Sources...), true
 	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

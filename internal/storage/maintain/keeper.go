@@ -27,41 +27,22 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Intervals, in ticks.
-const (
-	retryPaces  = 15      // the longest between tries at what could not be mended
-	labelPaces  = 30      // between labellings of an open ingest's files
-	reviewPaces = 1800    // between comparisons of every group
-	censusPaces = 302_400 // a week at the usual pace
-)
-
-// Keys of the catalog. Each ends with a node.
-const (
-	// askedPrefix holds the boot of the last of its processes to have asked for an audit.
-	askedPrefix = "table/asked/"
-	// These two are stamps, whose value is when they were made.
-	//
-	// emptyPrefix says that it may lack files of which no node knows, as after a start with an empty segment. Only a census settles that.
-	emptyPrefix = "table/empty/"
-	// uncomparedPrefix says that its audit ended while others were out. If it is on an old disk, they could not say what it lacks.
-	// A census settles that too, and so does a comparison once nobody is out.
-	uncomparedPrefix = "table/uncompared/"
-)
+// askedPrefix, followed by a node, holds the boot of the last of its processes to have asked for an audit.
+const askedPrefix = "table/asked/"
 
 // TopDecoder parses the file that describes a version, whichever release wrote it.
 type TopDecoder func(data []byte) (*version.Record, *manifest.Page, error)
@@ -72,6 +53,7 @@ type Keeper struct {
 	files     *replica.Store
 	reader    *read.Reader
 	peers     *rpc.Peers
+	env       *upkeep.Env
 	decodeTop TopDecoder
 
 	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
@@ -80,7 +62,7 @@ type Keeper struct {
 	// Unconverted lists up to limit versions of an earlier release that have yet to be converted. Set it before any use.
 	Unconverted func(ctx context.Context, limit int) ([]api.AtRisk, error)
 
-	doubted inbox[uint64] // owners that may have files to delete here
+	doubted upkeep.Inbox[uint64] // owners that may have files to delete here
 	// unmended has the damaged files whose last try failed.
 	unmended *lru.Cache[segment.Name, backoff]
 	// uncommitted has those that await their owner's commit. They are tried at every tick, but their links are scrubbed only once.
@@ -100,16 +82,14 @@ type Keeper struct {
 	gifts     sync.Map      // of share to gift: those that a move has no more need of, or no room for
 	booked    sync.Map      // of replica.Store.DiskOf to *bookings
 	fenced    sync.Map      // of segment to *replica.Roster: see isSegmentDrained
-	tidying   chan struct{} // full during a round
 	decoding  chan struct{} // full during a turn of giveWayToJobs
 
-	lastRestore atomic.Pointer[catalog.Entry] // see restoredEntry
-	sortedOnce  atomic.Bool                   // see unclaimed.Unsorted
+	sortedOnce atomic.Bool // see unclaimed.Unsorted
 }
 
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
-	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, tidying: make(chan struct{}, 1)}
+	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, env: upkeep.New(versions, peers)}
 	k.decoding, k.repeats.Keeper = make(chan struct{}, 1), k
 	k.repairer.Keeper, k.fillers = k, map[segment.Need]*filler{}
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
@@ -172,11 +152,11 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("examining files that the catalog does not know", k.examineUnclaimed)
-	tasks.Go(func() { k.repeat(ctx, k.collectEvery(), "counting what lost+found shares", k.repeats.step) })
+	tasks.Go(func() { k.repeat(ctx, k.env.SlowPace(), "counting what lost+found shares", k.repeats.step) })
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })
-	tasks.Go(func() { k.repeat(ctx, k.collectEvery(), "collecting files", (&collector{Keeper: k}).step) })
+	tasks.Go(func() { k.repeat(ctx, k.env.SlowPace(), "collecting files", (&collector{Keeper: k}).step) })
 	for _, f := range k.fillers {
 		tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "making further copies", f.step) })
 	}
@@ -184,12 +164,12 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	tasks.Go(func() {
 		k.repeat(ctx, s.Pace*slack, "finding the files that need further copies", (&decider{Keeper: k}).step)
 	})
-	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
-	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
+	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.Add) })
+	s.Members.Lead(ctx, upkeep.JanitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k}
 		sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
 		all := Duties{
-			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
+			"tidying the catalog": k.env.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
 			"adopting files into lost+found": (&adopter{Keeper: k}).step, "sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
 		}
@@ -204,13 +184,6 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	k.repairer.tasks.Wait()
 }
 
-// tidy does the janitor's round, after any that is under way.
-func (k *Keeper) tidy(ctx context.Context) error {
-	k.tidying <- struct{}{}
-	defer func() { <-k.tidying }()
-	return k.versions.Tidy(ctx)
-}
-
 // repeat runs step again and again. An error that repeats is logged once. A step that lacks room gets that of the caches.
 func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
 	for failing := false; ctx.Err() == nil; sleep.For(ctx, gap) {
@@ -220,10 +193,6 @@ func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, ste
 		}
 		failing = err != nil
 	}
-}
-
-func (k *Keeper) site(segment int) replica.Site {
-	return replica.Site{Segment: segment, Node: k.versions.Node}
 }
 
 // diskWatch tells the cluster what becomes of this node's disks.
@@ -263,7 +232,7 @@ func (w *diskWatch) askAudit(ctx context.Context) error {
 	}
 	// Until the first census, and the first since a restore, nothing is known of files that both homes lack.
 	if w.empty || entries[0].Rev == 0 || censusIn(entries[0]).Restore != catalog.LastRestore(entries[1]) {
-		ops = append(ops, w.stamp(emptyPrefix, self))
+		ops = append(ops, w.env.Stamp(upkeep.EmptyPrefix, self))
 	}
 	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
 		w.announce, w.returned, w.empty = false, false, false
@@ -281,49 +250,5 @@ func (w *diskWatch) look() {
 	}
 }
 
-// stamp sets a node's key under a prefix to the time.
-func (k *Keeper) stamp(prefix string, node int) catalog.Op {
-	return catalog.PutJSON(prefix+strconv.Itoa(node), k.versions.Clock.Now())
-}
-
 // AskAudit returns the changes that have every group with a home on a node compared.
 func AskAudit(node int) []catalog.Op { return append(version.Audit(node), version.NewEpoch()) }
-
-// askAll makes a call on every node within reach, and returns the replies by node, and the nodes that gave none. It leaves out removed nodes.
-func askAll[Reply any](ctx context.Context, k *Keeper, path string, request any) (replies map[int]Reply, silent []int) {
-	var nodes []int
-	for node, n := range k.files.Roster().Nodes {
-		if n.State != member.Removed {
-			nodes = append(nodes, node)
-		}
-	}
-	return askSome[Reply](ctx, k, nodes, path, request)
-}
-
-// askSome is askAll for some nodes.
-func askSome[Reply any](ctx context.Context, k *Keeper, nodes []int, path string, request any) (replies map[int]Reply, silent []int) {
-	const width, timeout = 32, 10 * time.Second
-	roster := k.files.Roster()
-	var mu sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(width)
-	replies = map[int]Reply{}
-	for _, node := range nodes {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			var reply Reply
-			answered := k.files.Reachable(roster, node) && k.peers.Call(ctx, node, path, request, &reply) == nil
-			mu.Lock()
-			defer mu.Unlock()
-			if answered {
-				replies[node] = reply
-			} else {
-				silent = append(silent, node)
-			}
-			return nil
-		})
-	}
-	_ = calls.Wait() // none fails
-	return replies, silent
-}

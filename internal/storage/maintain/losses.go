@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -49,7 +50,7 @@ type formerFiles struct {
 	// mayStay says that the nodes in use have room for their stripes.
 	mayStay bool
 	// kept is the owners whose files stay, and mayKeep the most that those may have of a piece that counts as lost.
-	kept    owners
+	kept    upkeep.Owners
 	mayKeep remains
 	// lost is the pieces that lack has agreed to.
 	lost map[segment.Name]replica.Piece
@@ -64,7 +65,7 @@ func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *ver
 	if err != nil || !has.MustGo(m.versions.RoomForStripes()) {
 		return nil, err
 	}
-	files = &formerFiles{Keeper: m.Keeper, of: old, kept: owners{}, mayKeep: damagedLeft}
+	files = &formerFiles{Keeper: m.Keeper, of: old, kept: upkeep.Owners{}, mayKeep: damagedLeft}
 	if has.Partial { // its other rows can't wait for a node that may never return
 		files.mayKeep = strandedLeft
 	}
@@ -105,7 +106,7 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 		return false
 	}
 	for _, held := range older {
-		lists = append(lists, held.During(f.openOrSkip(ctx, segment.Background, groups), p.Box.From, p.Box.To)) // after a restore, it may have been freed
+		lists = append(lists, held.During(f.env.OpenOrSkip(ctx, segment.Background, groups), p.Box.From, p.Box.To)) // after a restore, it may have been freed
 	}
 	isRows := false // and not a page or parity
 	for _, pieces := range lists {
@@ -114,7 +115,7 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 				return false
 			}
 			search, most := groups.OnAnySegment, nothingLeft
-			if f.kept.wrote(old) {
+			if f.kept.Wrote(old) {
 				search, most = groups.Everywhere, f.mayKeep
 			}
 			//guard:loss-remains most => max(most, strandedLeft)
@@ -166,7 +167,7 @@ func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost repl
 	if has, err := k.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {
 		return err
 	}
-	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(without(d.auditing, d.down...)) > 0 {
+	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(upkeep.Without(d.auditing, d.down...)) > 0 {
 		return err
 	}
 	if unknown, err := k.adoption(ctx); err != nil || unknown.pending() {
@@ -184,8 +185,10 @@ func (k *Keeper) freeCrampedSpare(ctx context.Context, v *version.Version) error
 		return err
 	}
 	former := &formerFiles{Keeper: k, of: v}
-	//guard:cramped-spare-whole k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
-	showWhole := func() error { return k.showWhole(ctx, v, v.Code(), k.filesOf(ctx, v), replica.ByName, former.excuse) }
+	showWhole := func() error {
+		//guard:cramped-spare-whole k.showWhole(ctx, v, v.Code(), k.env.FilesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
+		return k.showWhole(ctx, v, v.Code(), k.env.FilesOf(ctx, v), replica.ByName, former.excuse)
+	}
 	if must, err := k.versions.MustCutSpare(ctx, &v.Record); err != nil {
 		return err
 	} else if must {

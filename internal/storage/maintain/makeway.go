@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -29,7 +30,7 @@ type wayRequest struct {
 }
 
 // makeWay is for a share whose group must move, and has no room or no node to go to. It reports whether room is being made.
-func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, stuck placement.Cause) bool {
+func (k *Keeper) makeWay(ctx context.Context, sh upkeep.Shard, place placement.Place, stuck placement.Cause) bool {
 	roster := k.files.Roster()
 	view := k.versions.View(roster)
 	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
@@ -37,7 +38,7 @@ func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, s
 		return false
 	}
 	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	settled := k.settledSites(ctx, placement.Housed{Group: sh.group, Place: place}, size.Room)
+	settled := k.settledSites(ctx, placement.Housed{Group: sh.Group, Place: place}, size.Room)
 	var open, beside []replica.Site
 	for _, site := range roster.Sites {
 		switch f := view(site); {
@@ -48,15 +49,15 @@ func (k *Keeper) makeWay(ctx context.Context, sh share, place placement.Place, s
 			beside = append(beside, site)
 		}
 	}
-	if sh.group.K > 0 && !view.Out(place.Homes.At(slot)) { // it would sooner wait than crowd a rack
-		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.group.Crowds(roster, place.Homes.With(slot, site), slot) })
+	if sh.Group.K > 0 && !view.Out(place.Homes.At(slot)) { // it would sooner wait than crowd a rack
+		open = slices.DeleteFunc(open, func(site replica.Site) bool { return sh.Group.Crowds(roster, place.Homes.With(slot, site), slot) })
 	}
 	// One that has no node may only be waiting for a narrower code, or for a rack.
 	lacksRoom := stuck == placement.NoRoom || slices.ContainsFunc(open, func(site replica.Site) bool { return view(site).Full })
 	if !lacksRoom || len(open) == 0 || len(beside) == 0 {
 		return false
 	}
-	from, to := k.roomiestFirst(ctx, sh.group, open), k.roomiestFirst(ctx, sh.group, beside)[0]
+	from, to := k.roomiestFirst(ctx, sh.Group, open), k.roomiestFirst(ctx, sh.Group, beside)[0]
 	var usable int64
 	for _, disk := range from {
 		usable += disk.free
@@ -121,14 +122,14 @@ func (k *Keeper) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, 
 	if err != nil {
 		return 0, err
 	}
-	here, roster := k.site(r.Segment), k.files.Roster()
+	here, roster := k.env.Site(r.Segment), k.files.Roster()
 	var movable []placement.Housed
-	for sh, now := range k.shares(groups) {
-		switch h := (placement.Housed{Group: sh.group, Place: now.place}); {
-		case sh.segment != r.Segment:
+	for sh, now := range k.env.Shards(groups) {
+		switch h := (placement.Housed{Group: sh.Group, Place: now.Place}); {
+		case sh.Segment != r.Segment:
 		case h.Place.Next != nil && !h.Place.Homes.Has(here): // a half copy, whose own move may be stuck
 		case h.Place.Goal().Has(r.To) && !h.Place.Goal().And(h.Place.Further).Has(here) && !h.Place.Homes.Any(k.versions.View(roster).Out):
-			leaving += now.digest.Room
+			leaving += now.Digest.Room
 		case h.MayMakeWay(roster, k.versions.View(roster), here, r.To):
 			movable = append(movable, h)
 		}
@@ -150,8 +151,8 @@ func (k *Keeper) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, 
 
 // sendAside begins to move as much of a group as a request wants, and returns its room.
 func (k *Keeper) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
-	sh, homes := share{r.Segment, h.Group}, h.Place.Homes
-	slot, all := slices.Index(homes.Sites(), k.site(r.Segment)), k.slicesOf(sh, 1+k.digestOf(sh).Bytes/mostSlices)
+	sh, homes := upkeep.Shard{Segment: r.Segment, Group: h.Group}, h.Place.Homes
+	slot, all := slices.Index(homes.Sites(), k.env.Site(r.Segment)), k.slicesOf(sh, 1+k.env.DigestOf(sh).Bytes/mostSlices)
 	goals, going := slices.Repeat([]placement.Slots{homes.With(slot, replica.Site{Segment: placement.Nowhere})}, len(all)), 0
 	if whole := placement.Sum(all).Room; whole <= min(2*r.Room, r.Free) { // which is not worth a split
 		r.Room = whole

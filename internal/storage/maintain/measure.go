@@ -10,10 +10,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -54,10 +54,10 @@ func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents,
 		return c, err
 	}
 	c.Groups = map[string]int64{}
-	for sh, now := range k.shares(groups) {
-		if now.place.Homes.And(now.place.Further).Has(k.site(sh.segment)) {
-			c.Groups[sh.group.String()] = now.digest.Bytes
-		} else if now.place.Next == nil && !k.repairer.stuck(sh) {
+	for sh, now := range k.env.Shards(groups) {
+		if now.Place.Homes.And(now.Place.Further).Has(k.env.Site(sh.Segment)) {
+			c.Groups[sh.Group.String()] = now.Digest.Bytes
+		} else if now.Place.Next == nil && !k.repairer.stuck(sh) {
 			c.Leaving = true
 		}
 	}
@@ -77,7 +77,7 @@ func (k *Keeper) linkedHere(groups *placement.Groups, owners []uint64) (linked, 
 				if first < 0 || names[first].Name != e.Name {
 					continue // it is dealt with under that name
 				}
-				in := groupsAtHome(groups, k.site(seg.ID), names)
+				in := groupsAtHome(groups, k.env.Site(seg.ID), names)
 				for i, g := range in {
 					if i > 0 {
 						repeated[g.String()] += e.Size
@@ -124,7 +124,7 @@ func (k *Keeper) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
 			return nil, err
 		}
 	}
-	return union(owners), nil
+	return upkeep.Union(owners), nil
 }
 
 // measurement is what all the disks hold, or will once the moves under way have ended.
@@ -138,33 +138,20 @@ type measurement struct {
 	held *placement.Usage
 }
 
-// steady says why no group should begin to move now, if there is a reason.
-func (k *Keeper) steady(roster *replica.Roster) error {
-	for node, n := range roster.Nodes {
-		if k.files.Maintained(roster, node) {
-			return errs.Unavailable.Errorf("node %d is under maintenance", node)
-		}
-		if n.State != member.Removed && !k.files.Reachable(roster, node) && !k.files.Lost(roster, node) {
-			return errs.Unavailable.Errorf("node %d is down", node)
-		}
-	}
-	return nil
-}
-
 // measure asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
 func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	s, roster := k.versions, k.files.Roster()
-	if err := k.steady(roster); err != nil {
+	if err := k.env.CheckSteady(roster); err != nil {
 		return w, err
 	}
-	if err := k.tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
+	if err := k.env.Tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}
 	sharing, err := k.sharingOwners(ctx)
 	if err != nil {
 		return w, err
 	}
-	replies, silent := askAll[contents](ctx, k, measurePath, measureRequest{sharing})
+	replies, silent := upkeep.AskAll[contents](ctx, k.env, measurePath, measureRequest{sharing})
 	if i := slices.IndexFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }); i >= 0 {
 		return w, errs.Unavailable.Errorf("node %d does not say what it holds", silent[i])
 	}

@@ -3,9 +3,6 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -14,7 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -105,9 +101,9 @@ func inPlace(within []int) layout {
 
 // homesOf returns where each of a version's pieces is.
 func (k *Keeper) homesOf(ctx context.Context, class segment.Class, v *version.Version) (homes []placement.Slots, _ error) {
-	for p, err := range v.All().All(k.opener(ctx, class, v.Groups)) {
+	for p, err := range v.All().All(k.env.Opener(ctx, class, v.Groups)) {
 		if err != nil {
-			return nil, k.racedOr(ctx, v, err)
+			return nil, k.env.RacedOr(ctx, v, err)
 		}
 		homes = append(homes, placement.SitesOf(v.Groups.Locate(p).Copies))
 		// Any sealed pieces come first. They have one copy, and the rest are about to.
@@ -159,71 +155,5 @@ func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to a
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
 func (k *Keeper) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
-	return k.racedOr(ctx, old, k.versions.AsMover(ctx, work))
-}
-
-// racedOr returns ErrRaced in place of an error that may have come from the moving of a version's files.
-// Another node may have done the reading, and then only the kind of its error is known.
-func (k *Keeper) racedOr(ctx context.Context, old *version.Version, err error) error {
-	if err != nil && ctx.Err() == nil {
-		now, unread := k.versions.Load(ctx, old.Ref())
-		if errors.Is(unread, errs.NotFound) || unread == nil && (now.FilesKey() != old.FilesKey() || errors.Is(err, errs.Unavailable) && now.Groups.Epoch != old.Groups.Epoch) {
-			return version.ErrRaced
-		}
-	}
-	return err
-}
-
-// errLost is in the chain of a move's error if trying again would not help.
-var errLost = errors.New("all its copies are lost or damaged")
-
-// lostOr adds errLost to the error of reading a file, unless that may pass.
-func (k *Keeper) lostOr(ctx context.Context, file replica.Piece, err error) error {
-	if found, unread := k.files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unread == nil && replica.AllGone(found[0]) {
-		return fmt.Errorf("%w: %w", err, errLost)
-	}
-	return err
-}
-
-// opener reads the pages of a version that is to move.
-func (k *Keeper) opener(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
-	open := k.versions.Opener(ctx, class, groups)
-	return func(file replica.Piece) (*manifest.Page, error) {
-		page, err := open(file)
-		if err != nil {
-			return nil, k.lostOr(ctx, groups.Anywhere(file), err)
-		}
-		return page, nil
-	}
-}
-
-// surveyed is some pieces of a version with their copies located, and the condition of each copy.
-type surveyed struct {
-	listed, pieces []replica.Piece
-	found          [][]replica.Condition
-}
-
-// surveyor looks for the copies of a manifest's pieces: on their homes, or on the further homes too.
-type surveyor func(context.Context, *placement.Groups, []replica.Piece, replica.Depth) ([]replica.Piece, [][]replica.Condition, error)
-
-// survey looks for pieces on their homes.
-func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], d replica.Depth, each func(surveyed) error) error {
-	return surveyor(k.versions.SurveyHomes).all(ctx, groups, pieces, d, each)
-}
-
-// all goes through pieces a chunk at a time. It ends at the first error.
-func (look surveyor) all(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], d replica.Depth, each func(surveyed) error) error {
-	for listed, err := range manifest.Chunks(pieces, version.Chunk) {
-		if err != nil {
-			return err
-		}
-		chunk := surveyed{listed: listed}
-		if chunk.pieces, chunk.found, err = look(ctx, groups, listed, d); err != nil {
-			return err
-		}
-		if err := each(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
+	return k.env.RacedOr(ctx, old, k.versions.AsMover(ctx, work))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -18,7 +19,7 @@ func (k *Keeper) setLabels(seg *segment.Segment, labels map[segment.Name]segment
 	seg.SetLabels(labels)
 	for name, l := range labels {
 		if f := k.fillers[l.Need()]; f != nil {
-			f.fresh.add(held{segment.Entry{Name: name, Label: l}, seg})
+			f.fresh.Add(upkeep.File{Entry: segment.Entry{Name: name, Label: l}, Seg: seg})
 		}
 	}
 }
@@ -36,7 +37,7 @@ func (d *decider) step(ctx context.Context) error {
 	}
 	some, left, err := d.decideNeeds(ctx, d.askJanitor)
 	if !some && left {
-		d.rest = retryPaces
+		d.rest = upkeep.RetryPaces
 	}
 	return err
 }
@@ -45,9 +46,9 @@ func (d *decider) step(ctx context.Context) error {
 func (k *Keeper) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
 	var all []uint64
 	for _, seg := range k.files.Local() {
-		all = union(all, seg.Undecided(decidedAtOnce))
+		all = upkeep.Union(all, seg.Undecided(decidedAtOnce))
 	}
-	for ids := range slices.Chunk(all, ownersAtOnce) {
+	for ids := range slices.Chunk(all, upkeep.OwnersAtOnce) {
 		findings, err := ask(ctx, inquiry{Owners: ids})
 		failure = cmp.Or(failure, err)
 		for _, found := range findings {

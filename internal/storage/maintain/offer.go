@@ -11,16 +11,18 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const (
 	offerPath = "/node/maintain/offer"
-	// offerFiles is the most files in an offer, and takeWidth how many of them are copied at once.
-	offerFiles, takeWidth = 256, 2
+	// takeWidth is how many files of an offer are copied at once.
+	takeWidth = 2
 )
 
 // offer asks a segment to have some files of a group, and to copy those that it lacks.
@@ -38,7 +40,7 @@ type offer struct {
 }
 
 type offered struct {
-	label
+	label.Label
 	// Sources has, for a stripe, the places of all its files.
 	Sources []replica.Copy `json:"sources"`
 	// Further are read only if the Sources fail, since they may not have been made.
@@ -76,7 +78,7 @@ func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
 // take answers an offer. When it returns, the segment has every file that is not Unreadable.
 func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	//guard:offer-leaving o.Group => placement.Group{}
-	seg, err := k.staying(share{o.To.Segment, o.Group})
+	seg, err := k.staying(upkeep.Shard{Segment: o.To.Segment, Group: o.Group})
 	if err != nil {
 		return reply, err
 	}
@@ -84,8 +86,8 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 		return reply, errs.Invalid.Errorf("a group has no slot %d", o.Slot)
 	}
 	if o.Digest != nil {
-		sh := share{o.To.Segment, o.Group}
-		own := k.digestOfNeed(sh, o.Need)
+		sh := upkeep.Shard{Segment: o.To.Segment, Group: o.Group}
+		own := k.env.DigestOfNeed(sh, o.Need)
 		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Files: own.Files, Bytes: own.Bytes, Spare: seg.Spare()}, nil
 	}
 	failures := make([]error, len(o.Files))
@@ -93,16 +95,16 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	copying.SetLimit(takeWidth)
 	for i, f := range o.Files {
 		copying.Go(func() error {
-			to := replica.Copy{Site: o.To, File: f.nameIn(o.Slot)}
+			to := replica.Copy{Site: o.To, File: f.NameIn(o.Slot)}
 			if o.Further && !seg.Has(to.File, f.Size) {
 				if f.Need != segment.FurtherAlways && seg.Spare() == 0 {
 					failures[i] = errs.Overloaded.Errorf("segment %d has no room to spare for further copies", seg.ID)
 					return nil
 				}
-				defer k.doubted.add(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
+				defer k.doubted.Add(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
 			}
 			if failures[i] = k.restore(ctx, to, f, o.Slot); failures[i] == nil && !f.Bare {
-				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.in(o.Group)})
+				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.In(o.Group)})
 			}
 			return nil
 		})
@@ -120,7 +122,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 
 // serving is a share as it is offered for one slot.
 type serving struct {
-	share
+	upkeep.Shard
 	slot   int
 	digest segment.Digest
 }
@@ -129,18 +131,18 @@ type serving struct {
 // Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other slot's names.
 // Each of the many other homes of stripes asks, so for those one walk serves for a while.
 func (k *Keeper) allServe(sh serving) bool {
-	if at, ok := k.served.Get(sh); ok && time.Since(at) < reviewPaces/2*k.versions.Pace {
+	if at, ok := k.served.Get(sh); ok && time.Since(at) < upkeep.ReviewPaces/2*k.versions.Pace {
 		return true
 	}
-	for entries := range k.batchesOf(sh.share) {
+	for entries := range k.env.BatchesOf(sh.Shard) {
 		for _, e := range entries {
-			l, _ := parseLabel(e.Label)
-			if e.Name != l.nameIn(sh.slot) || l.K > 0 && e.Size != l.Members[sh.slot].Size || k.files.Local()[sh.segment].IsRotten(e.Name) {
+			l, _ := label.Parse(e.Label)
+			if e.Name != l.NameIn(sh.slot) || l.K > 0 && e.Size != l.Members[sh.slot].Size || k.files.Local()[sh.Segment].IsRotten(e.Name) {
 				return false
 			}
 		}
 	}
-	if sh.group.K > 0 {
+	if sh.Group.K > 0 {
 		k.served.Add(sh, monotonic.Now())
 	}
 	return true
@@ -163,7 +165,7 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 	}
 	defer close(done)
 	defer k.restored.Delete(first)
-	seg, size := k.files.Local()[to.Segment], f.fileIn(slot, f.Sources).Size
+	seg, size := k.files.Local()[to.Segment], f.FileIn(slot, f.Sources).Size
 	has := func(name segment.Name) bool { return !f.Wrong && seg.Has(name, size) }
 	if has(to.File) {
 		return nil
@@ -173,9 +175,9 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 			return nil
 		}
 	}
-	defer k.giveWayToJobs(ctx, f.fileIn(slot, f.Sources), to)()
+	defer k.giveWayToJobs(ctx, f.FileIn(slot, f.Sources), to)()
 	from := func(sources []replica.Copy, but replica.Copy) error {
-		p, roster := f.fileIn(slot, sources), k.files.Roster()
+		p, roster := f.FileIn(slot, sources), k.files.Roster()
 		// A lost node would take seconds not to answer.
 		p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c == but || k.files.Lost(roster, c.Node) })
 		return k.files.Restore(ctx, segment.Background, p, to)
@@ -200,9 +202,9 @@ type tally struct {
 
 // spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
 // A file of a stripe belongs in one slot, so it counts if that one has it, whatever the others lack.
-func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to placement.Slots, slots []int, done func([]held) error) (result tally, _ error) {
-	seg := k.files.Local()[sh.segment]
-	for entries := range k.batchesOf(sh) {
+func (k *Keeper) spread(ctx context.Context, sh upkeep.Shard, from placement.Place, to placement.Slots, slots []int, done func([]upkeep.File) error) (result tally, _ error) {
+	seg := k.files.Local()[sh.Segment]
+	for entries := range k.env.BatchesOf(sh) {
 		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, from)
 		if err != nil {
 			return result, err
@@ -211,7 +213,7 @@ func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to 
 		var sending errgroup.Group
 		for _, slot := range slots {
 			sending.Go(func() (err error) {
-				replies[slot], err = k.send(ctx, offer{Group: sh.group, To: to.At(slot), Slot: slot, Files: offers})
+				replies[slot], err = k.send(ctx, offer{Group: sh.Group, To: to.At(slot), Slot: slot, Files: offers})
 				return err
 			})
 		}
@@ -221,22 +223,22 @@ func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to 
 		unreadable := map[int][]int{} // by file, the slots
 		for slot, reply := range replies {
 			for _, i := range reply.Unreadable {
-				if len(unreadable[i]) == 0 || sh.group.K > 0 { // whole copies are alike
+				if len(unreadable[i]) == 0 || sh.Group.K > 0 { // whole copies are alike
 					unreadable[i] = append(unreadable[i], slot)
 				}
 			}
 		}
-		var safe []held
+		var safe []upkeep.File
 		var hurt []*version.Holding
 		var missed []replica.Piece
 		for i, f := range files {
 			for _, slot := range unreadable[i] {
-				hurt, missed = append(hurt, holdings[i]), append(missed, offers[i].fileIn(slot, offers[i].Sources))
+				hurt, missed = append(hurt, holdings[i]), append(missed, offers[i].FileIn(slot, offers[i].Sources))
 			}
 			//guard:handover-unreadable len(unreadable[i]) > 0
 			lacking := len(unreadable[i]) > 0
-			if sh.group.K > 0 {
-				own := roleOf(f.Entry)
+			if sh.Group.K > 0 {
+				own := label.RoleOf(f.Entry)
 				//guard:handover-own-home !slices.Contains(slots, own)
 				//guard:handover-own-unreadable slices.Contains(unreadable[i], own)
 				lacking = !slices.Contains(slots, own) || slices.Contains(unreadable[i], own)
@@ -248,7 +250,7 @@ func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to 
 		found, err := k.files.Survey(ctx, missed, replica.ByName, replica.EveryNode)
 		result.unreadable += len(missed)
 		result.unreached += len(slices.DeleteFunc(found, replica.AllGone))
-		if err := cmp.Or(err, k.markHurt(ctx, hurt), done(safe)); err != nil {
+		if err := cmp.Or(err, k.env.MarkHurt(ctx, hurt), done(safe)); err != nil {
 			return result, err
 		}
 	}
@@ -256,33 +258,33 @@ func (k *Keeper) spread(ctx context.Context, sh share, from placement.Place, to 
 }
 
 // stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
-func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []held, offers []offered, holdings []*version.Holding, _ error) {
+func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
 	for i, e := range entries {
-		l, _ := parseLabel(e.Label)
-		ids[i] = l.holding()
+		l, _ := label.Parse(e.Label)
+		ids[i] = l.Holding()
 	}
 	found, err := k.versions.Holdings(ctx, ids)
 	for i, e := range entries {
 		if !found[ids[i]].Keeps(e.Name) {
-			k.doubted.add(e.Name.Owner)
+			k.doubted.Add(e.Name.Owner)
 			continue
 		}
-		l, _ := parseLabel(e.Label)
-		sources := []replica.Copy{{Site: k.site(seg.ID), File: e.Name}}
+		l, _ := label.Parse(e.Label)
+		sources := []replica.Copy{{Site: k.env.Site(seg.ID), File: e.Name}}
 		for slot, home := range from.Homes.All() {
-			sources = append(sources, replica.Copy{Site: home, File: l.nameIn(slot)})
+			sources = append(sources, replica.Copy{Site: home, File: l.NameIn(slot)})
 		}
 		var further []replica.Copy
 		for _, home := range from.Further.All() {
 			if l.Need.Further() {
-				further = append(further, replica.Copy{Site: home, File: l.nameIn(furtherSlot)})
+				further = append(further, replica.Copy{Site: home, File: l.NameIn(label.FurtherSlot)})
 			}
 		}
 		for slot, m := range l.Members { // a whole copy there would be offered by its holder, but a decoding needs K at once
 			further = append(further, replica.Copy{Site: from.Goal().At(slot), File: m.Name}, replica.Copy{Site: cmp.Or(from.Former, &from.Homes).At(slot), File: m.Name})
 		}
-		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources, Further: further}), append(holdings, found[ids[i]])
+		files, offers, holdings = append(files, upkeep.File{Entry: e, Seg: seg}), append(offers, offered{Label: l, Sources: sources, Further: further}), append(holdings, found[ids[i]])
 	}
 	return files, offers, holdings, err
 }
@@ -290,4 +292,9 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 // or returns the outcome of a try that ended with these offers, and with an error or none.
 func (t tally) or(err error) placement.Outcome {
 	return cmp.Or(failed(err), placement.Outcome{Unreadable: t.unreadable})
+}
+
+// samePieces reports whether two shares of a group have the same pieces. The files of one stripe differ in size.
+func samePieces(g placement.Group, a, b segment.Digest) bool {
+	return a == b || g.K > 0 && a.Files == b.Files && a.Hash == b.Hash
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 // restsPerMargin is how many times as long a node rests as it decodes, for each loss that the stripe could still take.
@@ -17,7 +18,7 @@ const restsPerMargin = 2
 // giveWayToJobs waits for a turn to rebuild a file, and returns what ends that. A decoding reads K files at once, so a rebuild at full
 // speed takes the links and the cores, and the disks' queues can't protect jobs from it.
 func (k *Keeper) giveWayToJobs(ctx context.Context, file replica.Piece, to replica.Copy) (end func()) {
-	patience := checkPaces * k.versions.Pace
+	patience := upkeep.CheckPaces * k.versions.Pace
 	for ctx.Err() == nil && priority.HadJob(ctx, patience) {
 		rests := restsFor(file, to, k.files.Serves)
 		if rests == 0 {

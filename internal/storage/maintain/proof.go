@@ -11,10 +11,12 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -26,12 +28,6 @@ var errUnproven = errors.New("its old copies are kept: try again when `chirpdb c
 
 // errLostRows is in the chain of the error of a proof that has shown everything but the pieces that are listed as lost.
 var errLostRows = errors.New("ingest its original again, or run `chirpdb accept-loss`")
-
-// owners is a set of those of some holdings.
-type owners map[uint64]bool
-
-// wrote reports whether a file is one of theirs.
-func (o owners) wrote(file replica.Piece) bool { return o[file.Copies[0].File.Owner] }
 
 // filesAmong yields the files of a tree that take picks, from the pages that enter picks.
 func filesAmong(tree *manifest.Page, open manifest.Opener, enter, take func(replica.Piece) bool) iter.Seq2[replica.Piece, error] {
@@ -46,7 +42,7 @@ func filesAmong(tree *manifest.Page, open manifest.Opener, enter, take func(repl
 
 // prove proves each holding with stripes in a version's chain, and then the version if it is sealed.
 func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
-	v, has, err := k.loadStripes(ctx, ref)
+	v, has, err := k.env.LoadStripes(ctx, ref)
 	if err != nil || has.Unproven == nil && !v.IsUnproven() {
 		return err
 	}
@@ -55,10 +51,10 @@ func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	defer release()
-	if v, has, err = k.loadStripes(ctx, ref); err != nil {
+	if v, has, err = k.env.LoadStripes(ctx, ref); err != nil {
 		return err
 	}
-	proof := func() error { return k.racedOr(ctx, v, k.proveHoldings(replica.InBackground(ctx), v, has)) }
+	proof := func() error { return k.env.RacedOr(ctx, v, k.proveHoldings(replica.InBackground(ctx), v, has)) }
 	if !v.IsUnproven() {
 		return proof()
 	}
@@ -68,13 +64,6 @@ func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
 	return err
 }
 
-func (k *Keeper) loadStripes(ctx context.Context, ref signal.Ref) (v *version.Version, has version.Stripes, err error) {
-	if v, err = k.versions.Load(ctx, ref); err == nil {
-		has, err = k.versions.StripesOf(ctx, &v.Record)
-	}
-	return v, has, err
-}
-
 // proveHoldings goes by the version's own manifest, since nothing mends the top page of one that has been purged.
 // If it finds a holding to be Partial, it records that and returns ErrRaced.
 func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
@@ -82,13 +71,13 @@ func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has vers
 		return errs.Unavailable.Errorf("some stripes of %s have yet to be sealed afresh, so %w", v.Ref(), errUnproven)
 	}
 	own := v.Holding.Owner
-	listers, unproven, unread := owners{own: true}, owners{own: v.IsUnproven()}, owners{own: v.IsUnproven()}
+	listers, unproven, unread := upkeep.Owners{own: true}, upkeep.Owners{own: v.IsUnproven()}, upkeep.Owners{own: v.IsUnproven()}
 	for _, held := range has.Unproven {
 		owner, sealed := held.ID.Owner, !held.Code.IsCopies()
 		listers[owner], unproven[owner], unread[owner] = true, sealed, sealed && held.Proof != version.ReadBack
 	}
-	filesOf := func(some owners) iter.Seq2[replica.Piece, error] {
-		return filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), listers.wrote, some.wrote)
+	filesOf := func(some upkeep.Owners) iter.Seq2[replica.Piece, error] {
+		return filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), listers.Wrote, some.Wrote)
 	}
 	partial := replica.PartialStripes{}
 	for p, err := range filesOf(unproven) {
@@ -101,7 +90,7 @@ func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has vers
 		slog.Warn("an earlier release left some stripes without their parity, so they will be sealed afresh", "signal", v.Ref(), "stripes", len(partial))
 		return cmp.Or(k.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, version.Partial), version.ErrRaced)
 	}
-	proof, restored := version.Proven, owners{}
+	proof, restored := version.Proven, upkeep.Owners{}
 	isLost := func(_ context.Context, p replica.Piece, found []replica.Condition) bool {
 		if p.IsUnwritten() {
 			if proof = version.ReadBack; found[0].Readable() {
@@ -138,7 +127,7 @@ func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has vers
 
 // freeSpare gives up the old copies of a version that is proven, unless any of its stripes is short of a file just now.
 // An append's spare may be all that keeps the copies of the earlier rows, so their stripes count too, unless they are among those just shown.
-func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) error {
+func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Owners) error {
 	v, err := k.versions.Load(ctx, ref)
 	if err != nil || !v.HasSpare() {
 		return err
@@ -151,7 +140,7 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown owners) er
 
 // cutSpares cuts the spare of a version that is proven, if it must be, and then each earlier one that was waiting for that.
 func (k *Keeper) cutSpares(ctx context.Context, ref signal.Ref) error {
-	shown := owners{}
+	shown := upkeep.Owners{}
 	for at := ref; ; {
 		v, err := k.versions.Load(ctx, at)
 		if err != nil {
@@ -168,16 +157,16 @@ func (k *Keeper) cutSpares(ctx context.Context, ref signal.Ref) error {
 }
 
 // showChain is showWhole for all the files of a version, but those of some owners. It adds the others to those.
-func (k *Keeper) showChain(ctx context.Context, v *version.Version, shown owners) error {
-	met := owners{}
+func (k *Keeper) showChain(ctx context.Context, v *version.Version, shown upkeep.Owners) error {
+	met := upkeep.Owners{}
 	unshown := func(p replica.Piece) bool {
 		met[p.Copies[0].File.Owner] = true
-		return !shown.wrote(p)
+		return !shown.Wrote(p)
 	}
 	files := filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), unshown, unshown)
 	//guard:spare-stripes-whole k.showWhole(ctx, v, v.Code(), files, replica.ByName, nil) => func(any) error { return nil }(files)
 	if err := k.showWhole(ctx, v, v.Code(), files, replica.ByName, nil); err != nil {
-		return k.racedOr(ctx, v, err)
+		return k.env.RacedOr(ctx, v, err)
 	}
 	maps.Copy(shown, met)
 	return nil
@@ -191,21 +180,21 @@ func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placeme
 	excused func(context.Context, replica.Piece, []replica.Condition) bool,
 ) (short error) {
 	racks := placement.RacksOf(k.files.Roster())
-	err := surveyor(k.versions.SurveyCopies).all(ctx, v.Groups, files, depth, func(chunk surveyed) (err error) {
-		for i, p := range chunk.pieces {
-			found, margin := chunk.found[i], max(replica.LeastMargin, code.M)
+	err := upkeep.Surveyor(k.versions.SurveyCopies).All(ctx, v.Groups, files, depth, func(chunk upkeep.Surveyed) (err error) {
+		for i, p := range chunk.Pieces {
+			found, margin := chunk.Found[i], max(replica.LeastMargin, code.M)
 			if excused != nil && excused(ctx, p, found) {
 				continue
 			}
 			if p.Stripe != nil {
 				margin = p.Stripe.Parity()
 			} else if !code.IsCopies() && p.Margin(found) < margin {
-				if p, found, err = k.withFurtherCopies(ctx, v.Groups, chunk.listed[i], depth); err != nil {
+				if p, found, err = k.withFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
 					return err
 				}
 			}
 			if p.Stripe != nil && found[0] == replica.Gone && depth == replica.ByReread { // its pages may pass their checksums, and then no repair would look twice
-				k.mendCopy(ctx, v.Groups, chunk.listed[i], 0, offered{Wrong: true})
+				k.mendCopy(ctx, v.Groups, chunk.Listed[i], 0, offered{Wrong: true})
 			}
 			//guard:proof-racks racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) => racks == nil
 			if short == nil && p.Stripe != nil && racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) {
@@ -226,11 +215,11 @@ func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placeme
 
 // withFurtherCopies has a page's further homes take their copies now, and not when the filler comes to it. It returns a new survey of the page.
 func (k *Keeper) withFurtherCopies(ctx context.Context, groups *placement.Groups, page replica.Piece, depth replica.Depth) (replica.Piece, []replica.Condition, error) {
-	file := offered{label: labelOf(page, version.HoldingID{}), Sources: groups.Locate(page).Copies, Bare: true}
+	file := offered{Label: label.Of(page, version.HoldingID{}), Sources: groups.Locate(page).Copies, Bare: true}
 	file.Need = segment.FurtherAlways
 	for _, c := range groups.FurtherCopies(page) {
 		if k.files.Reachable(k.files.Roster(), c.Node) {
-			_ = k.peers.Call(ctx, c.Node, offerPath, offer{Group: groups.Find(page).Group, To: c.Site, Slot: furtherSlot, Files: []offered{file}, Further: true}, nil) // the survey shows a failure
+			_ = k.peers.Call(ctx, c.Node, offerPath, offer{Group: groups.Find(page).Group, To: c.Site, Slot: label.FurtherSlot, Files: []offered{file}, Further: true}, nil) // the survey shows a failure
 		}
 	}
 	located, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{page}, depth)

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -35,10 +36,6 @@ const (
 	movesTogether = 500
 	// mostFailures is about an hour of tries, for which a move that keeps failing keeps the copies that it has made.
 	mostFailures = 120
-	// waitPaces is the pause before a rebalance that was held up tries again.
-	waitPaces = 3
-	// checkPaces is the time between looks for moves that will never end.
-	checkPaces = 5
 )
 
 // Rebalancing says how far the latest rebalance has come.
@@ -95,7 +92,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 			}
 		case obstacle := <-ended:
 			if obstacle != nil {
-				defer sleep.For(ctx, waitPaces*j.versions.Pace)
+				defer sleep.For(ctx, upkeep.WaitPaces*j.versions.Pace)
 				return r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = obstacle.Error() })
 			}
 			slog.Info("the disks have been evened out", "moved_bytes", r.moved.Load(), "spread", r.spread)
@@ -177,7 +174,7 @@ func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, e
 // measureAtRest gives the segments that groups have left some time to delete them.
 func (r *rebalancer) measureAtRest(ctx context.Context) (measurement, error) {
 	for tries := 0; ; tries++ {
-		if w, err := r.measure(ctx); err != nil || !w.leaving || tries == retryPaces || !sleep.For(ctx, r.versions.Pace) {
+		if w, err := r.measure(ctx); err != nil || !w.leaving || tries == upkeep.RetryPaces || !sleep.For(ctx, r.versions.Pace) {
 			return w, cmp.Or(err, ctx.Err())
 		}
 	}
@@ -202,13 +199,13 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 			}
 			return place.Next == nil || place.Homes == homes
 		})
-		if err := r.steady(r.files.Roster()); err != nil {
+		if err := r.env.CheckSteady(r.files.Roster()); err != nil {
 			return err
 		} else if now := fmt.Sprint(r.troubled()); now != troubles {
 			return errs.Unavailable.Errorf("a disk or a node has failed, returned or begun to drain")
 		}
 		queued, places := map[replica.Site]int64{}, map[placement.Group]placement.Place{}
-		if ticks%checkPaces == 0 {
+		if ticks%upkeep.CheckPaces == 0 {
 			moving = r.callOffStuck(ctx, groups, moving, places)
 		}
 		load := func(m placement.Move) {
@@ -259,7 +256,7 @@ func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups,
 	for i, m := range moving {
 		asked[i] = m.Group
 	}
-	replies, _ := askAll[[]prospect](ctx, r.Keeper, movablePath, asked)
+	replies, _ := upkeep.AskAll[[]prospect](ctx, r.env, movablePath, asked)
 	var going []placement.Move
 	heldUp := ""
 	for i, m := range moving {
@@ -294,23 +291,23 @@ func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]prosp
 	prospects := make([]prospect, len(groups))
 	for i, g := range groups {
 		for id := range r.files.Local() {
-			if r.digestOf(share{id, g}).Files > 0 {
-				prospects[i] = cmp.Or(prospects[i], r.prospectOf(share{id, g}))
+			if r.env.DigestOf(upkeep.Shard{Segment: id, Group: g}).Files > 0 {
+				prospects[i] = cmp.Or(prospects[i], r.prospectOf(upkeep.Shard{Segment: id, Group: g}))
 			}
 		}
 	}
 	return prospects, nil
 }
 
-func (r *repairer) prospectOf(sh share) prospect {
+func (r *repairer) prospectOf(sh upkeep.Shard) prospect {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := r.states[sh] // a part that has just split off has none
-	if state == nil || !state.KeepsFailing() && state.Waits < retryPaces {
+	if state == nil || !state.KeepsFailing() && state.Waits < upkeep.RetryPaces {
 		return prospect{HasFiles: true}
 	}
 	hopeless := max(state.Failures, state.Waits) >= mostFailures || state.Last.Stuck != ""
-	return prospect{true, fmt.Sprintf("some rows on segment %d can't be moved yet: %v", sh.segment, state.Last), hopeless}
+	return prospect{true, fmt.Sprintf("some rows on segment %d can't be moved yet: %v", sh.Segment, state.Last), hopeless}
 }
 
 // carve splits the groups of which only parts should move, and returns the moves.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -25,11 +26,11 @@ type reclaimer struct {
 
 	ticks int
 	// failures counts the tries in a row at which a share has not given its room.
-	failures map[share]int
+	failures map[upkeep.Shard]int
 }
 
 func (r *reclaimer) step(ctx context.Context) error {
-	groups, _, err := r.followGroups(ctx)
+	groups, _, err := r.env.FollowGroups(ctx)
 	if err != nil {
 		return err
 	}
@@ -39,14 +40,14 @@ func (r *reclaimer) step(ctx context.Context) error {
 func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failure error) {
 	r.ticks++
 	view, bytes := r.versions.View(r.files.Roster()), map[int]int64{}
-	var yielding []share
-	for sh, now := range r.sharesOfNeed(groups, segment.FurtherIfRoom) {
+	var yielding []upkeep.Shard
+	for sh, now := range r.env.ShardsOfNeed(groups, segment.FurtherIfRoom) {
 		// A share that is to be handed over counts too, since a group soon leaves a further home that lacks room.
-		if !(placement.Shard{Housed: placement.Housed{Group: sh.group, Place: now.place}, Site: r.site(sh.segment)}).MayYield(view) {
+		if !(placement.Shard{Housed: placement.Housed{Group: sh.Group, Place: now.Place}, Site: r.env.Site(sh.Segment)}).MayYield(view) {
 			continue
 		}
 		if yielding = append(yielding, sh); r.failures[sh] < reclaimTries {
-			bytes[sh.segment] += now.digest.Bytes
+			bytes[sh.Segment] += now.Digest.Bytes
 		}
 	}
 	for id, seg := range r.files.Local() {
@@ -55,12 +56,12 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 		}
 		seg.SetReclaimable(bytes[id])
 	}
-	failures := map[share]int{}
+	failures := map[upkeep.Shard]int{}
 	for _, sh := range yielding {
-		if !r.files.Local()[sh.segment].Status().Reclaiming {
+		if !r.files.Local()[sh.Segment].Status().Reclaiming {
 			continue
 		}
-		if failures[sh] = r.failures[sh]; failures[sh] >= reclaimTries && r.ticks%waitPaces != 0 {
+		if failures[sh] = r.failures[sh]; failures[sh] >= reclaimTries && r.ticks%upkeep.WaitPaces != 0 {
 			continue
 		}
 		if out := r.giveBack(ctx, sh); out.Done() {
@@ -74,7 +75,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 }
 
 // giveBack hands a share over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
-func (r *reclaimer) giveBack(ctx context.Context, sh share) placement.Outcome {
+func (r *reclaimer) giveBack(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	if err := r.repairer.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
 		return placement.Outcome{Wait: placement.Regrouped}
 	} else if err != nil {
@@ -83,10 +84,10 @@ func (r *reclaimer) giveBack(ctx context.Context, sh share) placement.Outcome {
 	return r.handOver(ctx, sh)
 }
 
-// askAll has every disk give back the room of its further copies of rows, for a repair or a drain that has found too little.
+// AskAll has every disk give back the room of its further copies of rows, for a repair or a drain that has found too little.
 func (r *reclaimer) askAll(ctx context.Context) {
-	if at := r.asked.Load(); at == nil || time.Since(*at) > retryPaces*r.versions.Pace {
-		askAll[struct{}](ctx, r.Keeper, reclaimPath, struct{}{}) // one that misses this is asked again
+	if at := r.asked.Load(); at == nil || time.Since(*at) > upkeep.RetryPaces*r.versions.Pace {
+		upkeep.AskAll[struct{}](ctx, r.env, reclaimPath, struct{}{}) // one that misses this is asked again
 	}
 }
 

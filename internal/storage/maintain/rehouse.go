@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -65,19 +66,19 @@ func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (try atte
 
 // finishMove does a share's part in filling its group's new homes, and commits the move if nobody else's part is left.
 // Unless it fails, it returns what holds the move up, if anything.
-func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) (held placement.Cause, _ error) {
+func (k *Keeper) finishMove(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
 	s, next := k.versions, *place.Next
 	try, unstarted, err := k.attemptAt(ctx, place)
 	if err != nil {
 		return "", err
 	}
-	home := place.Homes.Has(k.site(sh.segment))
+	home := place.Homes.Has(k.env.Site(sh.Segment))
 	if home {
 		if held, err := k.give(ctx, sh, place, try); held != "" || err != nil {
 			return held, err
 		}
 	}
-	files, held, err := k.givenByHomes(ctx, sh.group, place, try)
+	files, held, err := k.givenByHomes(ctx, sh.Group, place, try)
 	if held != "" || err != nil {
 		return held, err
 	}
@@ -86,15 +87,15 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 			return held, err
 		}
 	}
-	//guard:rehouse-maintained sh.group.Margin(next, s.View(k.files.Roster()).Maintained) < 0
-	if sh.group.Margin(next, s.View(k.files.Roster()).Maintained) < 0 {
+	//guard:rehouse-maintained sh.Group.Margin(next, s.View(k.files.Roster()).Maintained) < 0
+	if sh.Group.Margin(next, s.View(k.files.Roster()).Maintained) < 0 {
 		return "", errs.Unavailable.Errorf("too many of nodes %v, which are to have the group, are under maintenance", next.Nodes())
 	}
-	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.group: place.MovedTo(next)})
+	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.Group: place.MovedTo(next)})
 	//guard:rehouse-stamp files == 0
 	if files == 0 { // so nothing shows that the new homes have them all
 		for _, node := range next.Nodes() {
-			ops = append(ops, k.stamp(emptyPrefix, node))
+			ops = append(ops, k.env.Stamp(upkeep.EmptyPrefix, node))
 		}
 	}
 	//guard:rehouse-starts unstarted
@@ -102,7 +103,7 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 }
 
 // give offers a share to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as hurt.
-func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try attempt) (held placement.Cause, _ error) {
+func (k *Keeper) give(ctx context.Context, sh upkeep.Shard, place placement.Place, try attempt) (held placement.Cause, _ error) {
 	if k.hasGiven(sh, try) {
 		return "", nil
 	}
@@ -110,8 +111,8 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 		return "", err
 	}
 	// One new home can be filled while another is away.
-	digest, roster := k.digestOf(sh), k.files.Roster()
-	due := placement.Housed{Group: sh.group, Place: place}.ToFill()
+	digest, roster := k.env.DigestOf(sh), k.files.Roster()
+	due := placement.Housed{Group: sh.Group, Place: place}.ToFill()
 	slots := slices.DeleteFunc(slices.Clone(due), func(slot int) bool { return !k.files.Reachable(roster, place.Next.At(slot).Node) })
 	var booked []int
 	for _, slot := range slots {
@@ -146,9 +147,9 @@ func (k *Keeper) give(ctx context.Context, sh share, place placement.Place, try 
 	return "", nil
 }
 
-func (k *Keeper) hasGiven(sh share, try attempt) bool {
+func (k *Keeper) hasGiven(sh upkeep.Shard, try attempt) bool {
 	last, ok := k.gifts.Load(sh)
-	return ok && last == gift{try, k.digestOf(sh), false}
+	return ok && last == gift{try, k.env.DigestOf(sh), false}
 }
 
 // givenByHomes returns how many files a group's old homes have given, or else what holds one of them up.
@@ -192,16 +193,16 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 }
 
 func (k *Keeper) givenHere(ctx context.Context, q givenQuestion) (answer givenAnswer, _ error) {
-	sh := share{q.Segment, q.Group}
-	if k.files.Local()[sh.segment] == nil {
-		return answer, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.segment)
+	sh := upkeep.Shard{Segment: q.Segment, Group: q.Group}
+	if k.files.Local()[sh.Segment] == nil {
+		return answer, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)
 	}
-	if k.digestOf(sh).Files == 0 { // or they have yet to be labelled
+	if k.env.DigestOf(sh).Files == 0 { // or they have yet to be labelled
 		if _, err := k.labelOrMark(ctx); err != nil {
 			return answer, err
 		}
 	}
-	digest := k.digestOf(sh)
+	digest := k.env.DigestOf(sh)
 	last, _ := k.gifts.Load(sh)
 	return givenAnswer{Done: digest.Files == 0 || k.hasGiven(sh, q.Attempt), Files: digest.Files, NoRoom: last == gift{q.Attempt, digest, true}}, nil
 }

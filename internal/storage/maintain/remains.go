@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -84,7 +85,7 @@ func (s *standIns) remainsOf(ctx context.Context, listed replica.Piece) (sources
 // allDisksAnswer returns errs.Conflict if the catalog has been restored with loss, and some disk can't be searched.
 // That catalog may not know of a move or a repair, so any disk may have any rows.
 func (k *Keeper) allDisksAnswer(ctx context.Context) error {
-	restored, err := k.restoredEntry(ctx)
+	restored, err := k.env.RestoredEntry(ctx)
 	//guard:salvage-awaits-all restored.Rev == 0 => true
 	if err != nil || restored.Rev == 0 {
 		return err
@@ -113,7 +114,7 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 	roster := s.files.Roster()
 	files := []replica.Piece{groups.Everywhere(roster, listed)}
 	if p.Stripe != nil {
-		p.Stripe, files = &replica.Stripe{K: p.Stripe.K, Members: p.Stripe.Members}, append(files, siblingsOf(files[0])...)
+		p.Stripe, files = &replica.Stripe{K: p.Stripe.K, Members: p.Stripe.Members}, append(files, upkeep.SiblingsOf(files[0])...)
 	}
 	files[0].Stripe = nil
 	if len(listed.Spare) > 0 { // whichever version's spare that is

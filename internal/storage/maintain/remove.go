@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -31,7 +32,7 @@ func (k *Keeper) GiveUp(ctx context.Context, node int) error {
 	if k.files.Roster().IsLive(node) {
 		return errs.Invalid.Errorf("node %d is running, so its rows can be copied: remove it without --accept-loss, or stop it first", node)
 	}
-	return k.versions.Commit(ctx, nil, version.NewEpoch(), k.stamp(emptyPrefix, node))
+	return k.versions.Commit(ctx, nil, version.NewEpoch(), k.env.Stamp(upkeep.EmptyPrefix, node))
 }
 
 // DrainedSegments returns the segments that are being drained on their own, and are known to hold nothing that is needed.
@@ -83,7 +84,7 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 		return false, err
 	}
 	others := d.exposure()
-	others.Nodes, others.Resting = without(others.Nodes, node), without(d.maintained, d.unproven()...)
+	others.Nodes, others.Resting = upkeep.Without(others.Nodes, node), upkeep.Without(d.maintained, d.unproven()...)
 	//guard:drain-no-rebuild others => exposure{}
 	ref, err := k.anyExposed(ctx, d, others)
 	if ref != nil {
@@ -168,16 +169,16 @@ func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int)
 // findsMissing reports whether a file that one of its homes lacks might be read. narrow is given all the places where it may be, and picks those that count.
 func (k *Keeper) findsMissing(ctx context.Context, v *version.Version, narrow func(replica.Piece) replica.Piece) bool {
 	roster := k.files.Roster()
-	return k.survey(ctx, v.Groups, k.filesInReach(ctx, v), replica.ByName, func(chunk surveyed) error {
+	return k.env.Survey(ctx, v.Groups, k.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
 		var missing []replica.Piece
-		for i, p := range chunk.listed {
-			if homes := len(chunk.pieces[i].Copies); replica.ReadableCopies(chunk.found[i][:homes]) < homes { // the other files of a stripe are listed too
+		for i, p := range chunk.Listed {
+			if homes := len(chunk.Pieces[i].Copies); replica.ReadableCopies(chunk.Found[i][:homes]) < homes { // the other files of a stripe are listed too
 				missing = append(missing, narrow(v.Groups.Everywhere(roster, p)))
 			}
 		}
 		found, err := k.files.Survey(ctx, missing, replica.ByName, replica.EveryNode)
 		if slices.ContainsFunc(found, func(copies []replica.Condition) bool { return !replica.LostForGood(copies) }) {
-			return errEnough
+			return upkeep.ErrEnough
 		}
 		return err
 	}) != nil
@@ -188,14 +189,14 @@ func (k *Keeper) findsMissing(ctx context.Context, v *version.Version, narrow fu
 func (k *Keeper) uses(ctx context.Context, v *version.Version, node int) bool {
 	purpose, _ := version.PurposeOf(v.Ref())
 	roster := k.files.Roster()
-	err := k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
-		for i, p := range chunk.listed {
-			place, found := v.Groups.Find(p).Place, chunk.found[i]
+	err := k.env.Survey(ctx, v.Groups, k.env.FilesOf(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
+		for i, p := range chunk.Listed {
+			place, found := v.Groups.Find(p).Place, chunk.Found[i]
 			home := place.Homes.HasNode(node) || place.Goal().HasNode(node)
 			spare := slices.Contains(found, replica.Gone) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
-			last := chunk.pieces[i].Margin(found) < 0 && (purpose == version.ForFound || replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node))
+			last := chunk.Pieces[i].Margin(found) < 0 && (purpose == version.ForFound || replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node))
 			if home || spare || last {
-				return errEnough
+				return upkeep.ErrEnough
 			}
 		}
 		return nil

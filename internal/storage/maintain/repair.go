@@ -6,9 +6,11 @@ import (
 	"errors"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -29,19 +31,19 @@ func untilSettled(ctx context.Context, try func() placement.Outcome) (last place
 
 // repair takes a share's next step: it finds the facts that placement.Decide asks for, and carries out the action.
 // It fails with ErrRaced when it has changed the group's place, as another step follows.
-func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) placement.Outcome {
+func (k *Keeper) repair(ctx context.Context, sh upkeep.Shard, digest segment.Digest) placement.Outcome {
 	s := k.versions
-	place, err := s.PlaceOf(ctx, sh.group) // after ErrSplit, the group's parts take over at the next tick
+	place, err := s.PlaceOf(ctx, sh.Group) // after ErrSplit, the group's parts take over at the next tick
 	if err != nil {
 		return failed(err)
 	}
-	within, err := k.listOf(ctx, sh.group)
+	within, err := k.listOf(ctx, sh.Group)
 	if err != nil {
 		return failed(err)
 	}
-	h, view := placement.Housed{Group: sh.group, Place: place}, s.View(k.files.Roster())
+	h, view := placement.Housed{Group: sh.Group, Place: place}, s.View(k.files.Roster())
 	for facts := (placement.Facts{}); ; {
-		a, err := placement.Decide(placement.Shard{Housed: h, Site: k.site(sh.segment)}, view, facts)
+		a, err := placement.Decide(placement.Shard{Housed: h, Site: k.env.Site(sh.Segment)}, view, facts)
 		switch a.Do {
 		case placement.AskHomesWhole:
 			_, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
@@ -62,7 +64,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) pl
 				return failed(cmp.Or(err, version.ErrRaced))
 			}
 		case placement.SetGoal:
-			return failed(cmp.Or(s.SetPlace(ctx, sh.group, a.Place), version.ErrRaced))
+			return failed(cmp.Or(s.SetPlace(ctx, sh.Group, a.Place), version.ErrRaced))
 		case placement.Stay:
 			return k.stay(ctx, sh, place, digest, a)
 		case placement.CompareInReach:
@@ -86,7 +88,7 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) pl
 
 // stay is the step of a share that should move, but has nowhere to go. It is never done. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
-func (k *Keeper) stay(ctx context.Context, sh share, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
+func (k *Keeper) stay(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
 	if a.Why == placement.NoNode {
 		k.freeRoom(ctx)
 	}
@@ -113,9 +115,9 @@ func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 	}
 	var ids []version.HoldingID
 	for _, seg := range k.files.Local() {
-		for _, e := range seg.InGroup(g.Whole().String(), segment.Range{}, segment.Name{}, offerFiles/len(k.files.Local())+1) {
-			l, _ := parseLabel(e.Label)
-			ids = append(ids, l.holding())
+		for _, e := range seg.InGroup(g.Whole().String(), segment.Range{}, segment.Name{}, upkeep.FilesAtOnce/len(k.files.Local())+1) {
+			l, _ := label.Parse(e.Label)
+			ids = append(ids, l.Holding())
 		}
 	}
 	holdings, err := k.versions.Holdings(ctx, ids)
@@ -133,8 +135,8 @@ func (k *Keeper) Repair(ctx context.Context) (failure error) {
 	if err != nil {
 		return err
 	}
-	for sh, now := range k.shares(groups) {
-		if out := untilSettled(ctx, func() placement.Outcome { return k.repair(ctx, sh, now.digest) }); out.Failed() {
+	for sh, now := range k.env.Shards(groups) {
+		if out := untilSettled(ctx, func() placement.Outcome { return k.repair(ctx, sh, now.Digest) }); out.Failed() {
 			failure = errors.Join(failure, out)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -41,32 +42,32 @@ type repairer struct {
 	begun bool  // it has been through the shares once
 	// Stripes that could lose another home have a line of their own. Their shares take hours, and must not hold every worker.
 	urgent, calm line
-	states       map[share]*shareState
+	states       map[upkeep.Shard]*shareState
 	walked       *repeats // the last from before the states' digests
 }
 
 // line is some workers, and the shares that were due at the last tick and have yet to be taken up, the least margin first.
 type line struct {
 	running int
-	queue   []share
+	queue   []upkeep.Shard
 }
 
 type shareState struct {
 	// doubts counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
 	doubts, compared int
 	// comparedInReach counts those dealt with among the homes of stripes that were not out.
-	comparedInReach int
-	lacking         []replica.Site // the homes that were last found to have fewer files, and have yet to be given them
-	standing                       // at the last tick
-	busy            bool
-	untraced        bool // it was here at the start, and may be where a forgotten move left it
+	comparedInReach  int
+	lacking          []replica.Site // the homes that were last found to have fewer files, and have yet to be given them
+	upkeep.ShardInfo                // at the last tick
+	busy             bool
+	untraced         bool // it was here at the start, and may be where a forgotten move left it
 	placement.Tries
 	due time.Time
 }
 
 // margin returns how many more nodes the share's group may lose, as far as this node knows.
 func (s *shareState) margin(g placement.Group, view placement.View) int {
-	return g.Margin(s.place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(s.lacking, home) })
+	return g.Margin(s.Place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(s.lacking, home) })
 }
 
 func (r *repairer) step(ctx context.Context) (err error) {
@@ -88,7 +89,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	}
 	late, troubles := r.late, fmt.Sprint(r.troubled())
 	news := troubles != r.troubles
-	if len(started) > 0 || news || len(late) > 0 && r.ticks%retryPaces == 0 {
+	if len(started) > 0 || news || len(late) > 0 && r.ticks%upkeep.RetryPaces == 0 {
 		r.troubles, r.late = troubles, nil
 		var all bool
 		if all, err = r.labelOrMark(ctx); !all {
@@ -98,12 +99,12 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	}
 	r.ticks++
 	walked := r.repeats.last.Load()
-	shares := maps.Collect(r.shares(groups)) // before the lock, since a disk may be slow to list them
+	shares := maps.Collect(r.env.Shards(groups)) // before the lock, since a disk may be slow to list them
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	states := map[share]*shareState{}
+	states := map[upkeep.Shard]*shareState{}
 	for sh, now := range shares {
-		place, state := now.place, r.states[sh]
+		place, state := now.Place, r.states[sh]
 		if state == nil {
 			if state = (&shareState{}); !r.begun {
 				state.doubts, state.untraced = 1, true
@@ -111,17 +112,17 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
 		missed := place.Rev != 0 || place.Homes.Any(func(home replica.Site) bool { return late[home.Node] })
-		changed := place.Rev != state.place.Rev || missed && now.digest != state.digest && !place.Further.Has(r.site(sh.segment))
-		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
+		changed := place.Rev != state.Place.Rev || missed && now.Digest != state.Digest && !place.Further.Has(r.env.Site(sh.Segment))
+		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%upkeep.ReviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
 		}
 		if news || place.Further.Any(func(site replica.Site) bool { return started[site.Node] }) { // a wait for a rack may be over
 			state.due = time.Time{}
 		}
-		if place.Rev != state.place.Rev {
+		if place.Rev != state.Place.Rev {
 			state.Waits = 0
 		}
-		state.standing, states[sh] = now, state
+		state.ShardInfo, states[sh] = now, state
 	}
 	for sh, state := range r.states {
 		if state.busy {
@@ -129,7 +130,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		}
 	}
 	for sh := range r.gifts.Range {
-		if place, ok := groups.Of(sh.(share).group); !ok || place.Next == nil && place.Rev != 0 {
+		if place, ok := groups.Of(sh.(upkeep.Shard).Group); !ok || place.Next == nil && place.Rev != 0 {
 			r.gifts.Delete(sh)
 		}
 	}
@@ -139,7 +140,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 }
 
 // stuck reports whether a share's last try left only files that can't be read.
-func (r *repairer) stuck(sh share) bool {
+func (r *repairer) stuck(sh upkeep.Shard) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.states[sh] != nil && r.states[sh].Last.Unreadable > 0
@@ -156,7 +157,7 @@ func (r *repairer) removedHomes() (nodes []int) {
 	defer r.mu.Unlock()
 	roster := r.files.Roster()
 	for _, state := range r.states {
-		for _, home := range state.place.Homes.All() {
+		for _, home := range state.Place.Homes.All() {
 			if roster.Is(home.Node, member.Removed) && !slices.Contains(nodes, home.Node) {
 				nodes = append(nodes, home.Node)
 			}
@@ -181,7 +182,7 @@ func (k *Keeper) troubled() map[int]replica.Absence {
 // startDue starts workers for the shares that need one. r.mu must be held.
 func (r *repairer) startDue(ctx context.Context) {
 	type ranked struct {
-		share
+		upkeep.Shard
 		margin int
 		draw   uint64 // the same on every node, so that a group's homes come to it together
 	}
@@ -190,16 +191,16 @@ func (r *repairer) startDue(ctx context.Context) {
 	var due []ranked
 	for sh, state := range r.states {
 		if !state.busy && monotonic.Now().After(state.due) && (r.needsWork(view, sh, state) || r.mayPart(view, racks, sh, state)) {
-			due = append(due, ranked{sh, state.margin(sh.group, view), xxh3.HashString(sh.group.String())})
+			due = append(due, ranked{sh, state.margin(sh.Group, view), xxh3.HashString(sh.Group.String())})
 		}
 	}
 	slices.SortFunc(due, func(a, b ranked) int { return cmp.Or(a.margin-b.margin, cmp.Compare(a.draw, b.draw)) })
 	r.urgent.queue, r.calm.queue = nil, nil
 	for _, sh := range due {
-		if sh.group.K > 0 && sh.margin >= replica.LeastMargin {
-			r.calm.queue = append(r.calm.queue, sh.share)
+		if sh.Group.K > 0 && sh.margin >= replica.LeastMargin {
+			r.calm.queue = append(r.calm.queue, sh.Shard)
 		} else {
-			r.urgent.queue = append(r.urgent.queue, sh.share)
+			r.urgent.queue = append(r.urgent.queue, sh.Shard)
 		}
 	}
 	for _, l := range []*line{&r.urgent, &r.calm} {
@@ -222,7 +223,7 @@ func (r *repairer) hasQueue() bool {
 }
 
 // nextDue takes the first urgent share, or else the first of a worker's own line. If there is none, that worker must end.
-func (r *repairer) nextDue(own *line) (sh share, ok bool) {
+func (r *repairer) nextDue(own *line) (sh upkeep.Shard, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, l := range []*line{&r.urgent, own} {
@@ -235,32 +236,32 @@ func (r *repairer) nextDue(own *line) (sh share, ok bool) {
 	return sh, false
 }
 
-func (r *repairer) needsWork(view placement.View, sh share, state *shareState) bool {
-	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.place.Homes.Any(view.Out)
-	return !placement.Shard{Housed: placement.Housed{Group: sh.group, Place: state.place}, Site: r.site(sh.segment), Compared: compared}.IsIdle(view)
+func (r *repairer) needsWork(view placement.View, sh upkeep.Shard, state *shareState) bool {
+	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.Place.Homes.Any(view.Out)
+	return !placement.Shard{Housed: placement.Housed{Group: sh.Group, Place: state.Place}, Site: r.env.Site(sh.Segment), Compared: compared}.IsIdle(view)
 }
 
 // mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the
 // group, so nothing that happens there puts the share in doubt. The search is costly, so one that fails puts off the next.
-func (r *repairer) mayPart(view placement.View, racks placement.Racks, sh share, state *shareState) bool {
-	if !racks.Crowded(sh.group, state.place.Homes) || state.place.Homes.Any(view.Out) {
+func (r *repairer) mayPart(view placement.View, racks placement.Racks, sh upkeep.Shard, state *shareState) bool {
+	if !racks.Crowded(sh.Group, state.Place.Homes) || state.Place.Homes.Any(view.Out) {
 		return false
 	}
-	_, ok := r.versions.PartRacks(placement.Housed{Group: sh.group, Place: state.place}, nil)
+	_, ok := r.versions.PartRacks(placement.Housed{Group: sh.Group, Place: state.Place}, nil)
 	if !ok {
-		state.due = monotonic.Now().Add(retryPaces * r.versions.Pace)
+		state.due = monotonic.Now().Add(upkeep.RetryPaces * r.versions.Pace)
 	}
 	return ok
 }
 
-func (r *repairer) work(ctx context.Context, sh share) {
+func (r *repairer) work(ctx context.Context, sh upkeep.Shard) {
 	r.mu.Lock()
 	state := r.states[sh]
 	if state == nil || state.busy || ctx.Err() != nil {
 		r.mu.Unlock()
 		return
 	}
-	doubts, digest := state.doubts, state.digest
+	doubts, digest := state.doubts, state.Digest
 	state.busy = true
 	r.mu.Unlock()
 
@@ -275,7 +276,7 @@ func (r *repairer) work(ctx context.Context, sh share) {
 	defer r.mu.Unlock()
 	tries, pause := state.After(out)
 	if tries.KeepsFailing() && !state.KeepsFailing() && ctx.Err() == nil {
-		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", out)
+		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.Segment, "group", sh.Group.String(), "error", out)
 	}
 	state.busy, state.Tries = false, tries
 	if out.Done() || out.HomesWhole {
@@ -303,12 +304,12 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
 	for sh, state := range r.states {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
-		live := !state.place.Homes.Any(func(home replica.Site) bool { return !roster.IsLive(home.Node) }) && !roster.Failed[sh.segment]
+		live := !state.Place.Homes.Any(func(home replica.Site) bool { return !roster.IsLive(home.Node) }) && !roster.Failed[sh.Segment]
 		shown := state.KeepsFailing() && state.Last.Unreadable > 0 || (state.KeepsFailing() || state.Last.Wait != "") && !live
 		if state.compared == state.doubts {
 			continue
 		}
-		for _, node := range r.nodesOf(state.place) {
+		for _, node := range r.nodesOf(state.Place) {
 			if !shown && (live || r.needsWork(r.versions.View(roster), sh, state)) {
 				nodes[node] = true
 			} else if !live {

@@ -27,7 +27,7 @@ func (k *Keeper) takeUpRows(ctx context.Context, v *version.Version) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
 	}
-	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
+	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return err
 	}
 	paged, prefix := *v, *v
@@ -48,7 +48,7 @@ func (k *Keeper) takeUpRows(ctx context.Context, v *version.Version) error {
 func (k *Keeper) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
 	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return false, err
-	} else if lost == nil && k.isInReach(ctx, v) {
+	} else if lost == nil && k.env.IsInReach(ctx, v) {
 		return false, nil
 	}
 	early := k.whyEarly(ctx) // before the search, which it vouches for
@@ -97,7 +97,7 @@ func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version)
 		} else if sum += p.Sum; len(p.Copies) > 0 {
 			continue
 		}
-		for own, err := range v.All().During(k.openOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
+		for own, err := range v.All().During(k.env.OpenOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
 			//guard:take-up-remains k.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft
 			if err != nil || own.Box.Overlap(p.Box) > 0 && k.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft {
 				return nil, 0, false
@@ -105,12 +105,12 @@ func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version)
 		}
 		lacking[p.Box], rows = true, rows+int64(p.Box.Streams)
 	}
-	return lacking, rows, sum == want.Sum && (rows == 0 || k.steady(roster) == nil) // a node that is only late may have them
+	return lacking, rows, sum == want.Sum && (rows == 0 || k.env.CheckSteady(roster) == nil) // a node that is only late may have them
 }
 
 // whyEarly returns errMoving while stripes may be hidden, because nodes have yet to start or to sort their files. A repair would copy their rows twice.
 func (k *Keeper) whyEarly(ctx context.Context) error {
-	restored, err := k.restoredEntry(ctx)
+	restored, err := k.env.RestoredEntry(ctx)
 	if err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
 		return err
 	}
@@ -128,7 +128,7 @@ func (k *Keeper) whyEarly(ctx context.Context) error {
 
 // mayAwaitStripes reports whether a copy that a read has missed here is left to the janitor. If it were linked from a stripe, its other copy would be made too.
 func (k *Keeper) mayAwaitStripes(ctx context.Context, groups *placement.Groups, listed replica.Piece, c replica.Copy) bool {
-	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 || k.files.Local()[c.Segment].IsRotten(c.File) {
+	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.files.Local()[c.Segment].IsRotten(c.File) {
 		return false
 	}
 	_, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{listed}, replica.ByName)
@@ -158,7 +158,7 @@ func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.P
 	if base != nil && err == nil {
 		err = k.takeUpRows(ctx, base)
 	}
-	if err != nil || base == nil || !k.isInReach(ctx, base) {
+	if err != nil || base == nil || !k.env.IsInReach(ctx, base) {
 		return nil, err
 	}
 	return base, nil

@@ -10,21 +10,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-// restoredEntry returns the entry of catalog.RestoredKey. It is read once, since no node runs through a restore.
-func (k *Keeper) restoredEntry(ctx context.Context) (catalog.Entry, error) {
-	if known := k.lastRestore.Load(); known != nil {
-		return *known, nil
-	}
-	e, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
-	if err == nil {
-		k.files.Restored.Store(e.Rev != 0)
-		k.lastRestore.Store(&e)
-	}
-	return e, err
-}
 
 // sorter sets aside, for lost+found, the files that a catalog restored with loss does not need.
 type sorter struct {
@@ -33,12 +21,12 @@ type sorter struct {
 }
 
 func (s *sorter) step(ctx context.Context) (failure error) {
-	if s.restored, failure = s.restoredEntry(ctx); failure != nil {
+	if s.restored, failure = s.env.RestoredEntry(ctx); failure != nil {
 		return failure
 	}
 	for _, seg := range s.files.Local() {
 		unsorted, err := seg.Unsorted(catalog.LastRestore(s.restored))
-		for ids := range slices.Chunk(unsorted, ownersAtOnce) {
+		for ids := range slices.Chunk(unsorted, upkeep.OwnersAtOnce) {
 			owners, unread := s.versions.Owners(ctx, ids, false)
 			if unread != nil {
 				return unread
@@ -112,9 +100,9 @@ func (s *sorter) lacksPage(ctx context.Context, o *version.Owner) bool {
 func (k *Keeper) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
 	if !v.HasSpare() {
 		return false, nil
-	} else if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 {
+	} else if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return false, err
 	}
 	spare, err := k.versions.Holding(ctx, v.Spare)
-	return err == nil && len(spare.Tree) > 0 && k.isLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), k.racedOr(ctx, v, err)
+	return err == nil && len(spare.Tree) > 0 && k.env.IsLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), k.env.RacedOr(ctx, v, err)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -28,11 +29,11 @@ type chainMove struct {
 	class segment.Class
 	moved *atomic.Int64 // bytes copied
 	// written is the holdings that it has made, and shown is those that it has seen to be whole since they were committed.
-	written, shown owners
+	written, shown upkeep.Owners
 }
 
 func (k *Keeper) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
-	return &rowMover{chainMove: &chainMove{k, class, moved, owners{}, owners{}}, sameMirrors: true}
+	return &rowMover{chainMove: &chainMove{k, class, moved, upkeep.Owners{}, upkeep.Owners{}}, sameMirrors: true}
 }
 
 // rowMover moves the pieces of a version, or of several that continue each other.
@@ -168,11 +169,11 @@ func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.
 		}
 		depth = replica.ByReread
 	}
-	own := owners{w.Owner: true}
-	made := func(p replica.Piece) bool { return own.wrote(p) && !w.IsLost(p) }
-	return m.survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.opener(ctx, m.class, w.Groups), own.wrote, made), depth, func(chunk surveyed) error {
-		//guard:move-own-files slices.Contains(slices.Concat(chunk.found...), replica.Gone)
-		if slices.Contains(slices.Concat(chunk.found...), replica.Gone) {
+	own := upkeep.Owners{w.Owner: true}
+	made := func(p replica.Piece) bool { return own.Wrote(p) && !w.IsLost(p) }
+	return m.env.Survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.env.Opener(ctx, m.class, w.Groups), own.Wrote, made), depth, func(chunk upkeep.Surveyed) error {
+		//guard:move-own-files slices.Contains(slices.Concat(chunk.Found...), replica.Gone)
+		if slices.Contains(slices.Concat(chunk.Found...), replica.Gone) {
 			return version.ErrRaced
 		}
 		return nil
@@ -182,7 +183,7 @@ func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.
 // move has w adopt a version's pieces from some sample on, until it has some totals. It must have been given those before.
 func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64, all manifest.Totals) (err error) {
 	wanted := func(t manifest.Totals) bool { return (from == 0 || t.To > from) && t.From < all.To }
-	pieces, look := old.All().Search(m.opener(ctx, m.class, w.Groups), wanted), surveyor(m.versions.SurveyCopies)
+	pieces, look := old.All().Search(m.env.Opener(ctx, m.class, w.Groups), wanted), upkeep.Surveyor(m.versions.SurveyCopies)
 	if m.found != nil {
 		pieces, look = m.found.page.Search(m.openAnywhere(ctx, w.Groups), wanted), m.surveyFound
 	}
@@ -202,15 +203,15 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 }
 
 // copy has w list some pieces, each with two copies.
-func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], look surveyor) error {
-	return look.all(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
+func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], look upkeep.Surveyor) error {
+	return look.All(ctx, w.Groups, pieces, replica.ByName, func(chunk upkeep.Surveyed) error {
 		var orders []replica.Recopy
 		roster, before := m.files.Roster(), w.Copied
 		defer func() { m.moved.Add(w.Copied - before) }()
-		for i, p := range chunk.pieces {
+		for i, p := range chunk.Pieces {
 			parts := m.place(p, m.ordinal)
 			m.ordinal++
-			if replica.AllGone(chunk.found[i]) && (m.unfound[p.Box] && p.Stripe == nil || m.lacks(ctx, p)) {
+			if replica.AllGone(chunk.Found[i]) && (m.unfound[p.Box] && p.Stripe == nil || m.lacks(ctx, p)) {
 				if err := cmp.Or(w.AdoptAll(ctx, orders), m.addLost(ctx, w, p, parts[0])); err != nil {
 					return err
 				}
@@ -219,7 +220,7 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 			}
 			for _, part := range parts {
 				if part.Size == p.Size {
-					keep(roster, &part.Target, version.OnHomes(p), chunk.found[i], m.sameMirrors)
+					keep(roster, &part.Target, version.OnHomes(p), chunk.Found[i], m.sameMirrors)
 				}
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -79,7 +80,7 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 
 // takeUpBeforeLoss has a version that lacks files take up any that lost+found has, once all of that can be seen.
 func (k *Keeper) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
-	if restored, err := k.restoredEntry(ctx); err != nil || restored.Rev == 0 || k.isInReach(ctx, v) {
+	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.env.IsInReach(ctx, v) {
 		return err
 	} else if err := k.allDisksAnswer(ctx); err != nil {
 		return err
@@ -92,22 +93,22 @@ func (k *Keeper) takeUpBeforeLoss(ctx context.Context, v *version.Version) error
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
 func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
 	others := standIns{Keeper: k, of: v}
-	err = surveyor(k.versions.SurveyCopies).all(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk surveyed) error {
+	err = upkeep.Surveyor(k.versions.SurveyCopies).All(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk upkeep.Surveyed) error {
 		var orders []replica.Recopy
 		var salvaged []replica.Piece
-		for i, p := range chunk.pieces {
-			if replica.ReadableCopies(chunk.found[i]) > 0 {
-				orders = append(orders, version.InPlace(p, chunk.found[i], segment.Job))
+		for i, p := range chunk.Pieces {
+			if replica.ReadableCopies(chunk.Found[i]) > 0 {
+				orders = append(orders, version.InPlace(p, chunk.Found[i], segment.Job))
 				continue
 			}
-			if other, err := others.find(ctx, chunk.listed[i]); err != nil {
+			if other, err := others.find(ctx, chunk.Listed[i]); err != nil {
 				return err
 			} else if other != nil {
 				orders = append(orders, replica.Recopy{From: *other, Part: p, Class: segment.Job})
-				changed = changed || !replica.AllGone(chunk.found[i]) || !others.restoreFrom(ctx, chunk.listed[i], *other)
+				changed = changed || !replica.AllGone(chunk.Found[i]) || !others.restoreFrom(ctx, chunk.Listed[i], *other)
 				continue
 			}
-			p, mended, err := others.salvagePiece(ctx, w.Owner, chunk.listed[i])
+			p, mended, err := others.salvagePiece(ctx, w.Owner, chunk.Listed[i])
 			if err != nil {
 				return err
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -62,7 +63,7 @@ func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Vers
 		if err == nil {
 			err = version.UntilSettled(ctx, func() error { return k.proveChain(ctx, v.Ref(), freeSpare) })
 		}
-		if !errors.Is(err, errUnproven) || try == retryPaces || !sleep.For(ctx, k.versions.Pace) {
+		if !errors.Is(err, errUnproven) || try == upkeep.RetryPaces || !sleep.For(ctx, k.versions.Pace) {
 			return err
 		}
 	}
@@ -104,7 +105,7 @@ func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int
 		}
 	}()
 	return version.UntilSettled(ctx, func() error {
-		v, has, err := k.loadStripes(ctx, ref)
+		v, has, err := k.env.LoadStripes(ctx, ref)
 		if err != nil {
 			return err
 		}
@@ -209,7 +210,7 @@ func (k *Keeper) proveChain(ctx context.Context, ref signal.Ref, free bool) erro
 			err = k.prove(ctx, v.Ref())
 		}
 	}
-	shown := owners{}
+	shown := upkeep.Owners{}
 	for _, v := range chain {
 		if err == nil && free && v.HasSpare() {
 			err = k.freeSpare(ctx, v.Ref(), shown)

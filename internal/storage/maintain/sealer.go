@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -123,7 +124,7 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 		}
 		return s.choose(v, has)
 	})
-	if err == nil || errors.Is(err, errEnough) {
+	if err == nil || errors.Is(err, upkeep.ErrEnough) {
 		if err = s.prove(ctx, ref); err == nil {
 			err = s.cutSpares(ctx, ref)
 		}
@@ -158,13 +159,13 @@ func (k *Keeper) unlessPurged(ctx context.Context, ref signal.Ref, err error) er
 	return err
 }
 
-// choose returns the code that a marked version is to have, or errEnough if it may stay as it is.
+// choose returns the code that a marked version is to have, or ErrEnough if it may stay as it is.
 func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code, error) {
 	code := s.codeFor(v, has)
 	switch {
 	case has.MustGo(s.versions.RoomForStripes()) && (!v.Dropped || v.InTrash):
 	case v.Dropped || v.Open || v.Seal != nil || code.IsCopies():
-		return code, errEnough
+		return code, upkeep.ErrEnough
 	case !s.SealsUnasked && !v.SealAsked:
 		return code, errUnasked
 	}
@@ -178,7 +179,7 @@ func (s *sealer) freeSpares(ctx context.Context) error {
 		end = ""
 	}
 	return s.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
-		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref, owners{}))
+		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref, upkeep.Owners{}))
 	})
 }
 

@@ -6,52 +6,54 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // A segment that changes its part in a group may be left with files that it should not have. This file has them deleted.
 
-func needsFurther(f held) bool { return f.Label.Need().Further() }
+func needsFurther(f upkeep.File) bool { return f.Label.Need().Further() }
 
 // isFurtherCopy reports whether a file is to stay here as a further copy. Rows give way when their room is needed.
-func (k *Keeper) isFurtherCopy(f held, place placement.Place) bool {
+func (k *Keeper) isFurtherCopy(f upkeep.File, place placement.Place) bool {
 	need := f.Label.Need()
-	return place.Further.Has(k.site(f.seg.ID)) && !isMisnamed(f.Entry, furtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.seg.Status().Reclaiming)
+	return place.Further.Has(k.env.Site(f.Seg.ID)) && !label.IsMisnamed(f.Entry, label.FurtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.Seg.Status().Reclaiming)
 }
 
 // shed deletes the files that a further home should not have, or those that a home has under another slot's name as well as its own.
-func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) placement.Outcome {
-	seg, slot := k.files.Local()[sh.segment], slices.Index(place.Homes.Sites(), k.site(sh.segment))
-	for entries := range k.batchesOf(sh) {
-		var doubles []held
+func (k *Keeper) shed(ctx context.Context, sh upkeep.Shard, place placement.Place) placement.Outcome {
+	seg, slot := k.files.Local()[sh.Segment], slices.Index(place.Homes.Sites(), k.env.Site(sh.Segment))
+	for entries := range k.env.BatchesOf(sh) {
+		var doubles []upkeep.File
 		for _, e := range entries {
-			if slot < 0 && !k.isFurtherCopy(held{e, seg}, place) {
+			if slot < 0 && !k.isFurtherCopy(upkeep.File{Entry: e, Seg: seg}, place) {
 				return k.handOver(ctx, sh)
-			} else if slot >= 0 && isMisnamed(e, slot) {
-				doubles = append(doubles, held{e, seg})
+			} else if slot >= 0 && label.IsMisnamed(e, slot) {
+				doubles = append(doubles, upkeep.File{Entry: e, Seg: seg})
 			}
 		}
 		if len(doubles) == 0 {
 			continue
 		}
-		out := k.whileDeleting(ctx, sh, func(now placement.Place, discard func([]held) error) placement.Outcome {
+		out := k.whileDeleting(ctx, sh, func(now placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 			//guard:double-same-place now.Rev != place.Rev
 			if now.Rev != place.Rev {
 				return failed(version.ErrRaced)
 			}
-			if sh.group.K > 0 { // they are another home's files, and no copies of this one's
-				result, err := k.spread(ctx, sh, now, now.Homes, now.Homes.Where(func(home replica.Site) bool { return home != k.site(sh.segment) }), func(files []held) error {
-					return discard(slices.DeleteFunc(files, func(f held) bool { return !isMisnamed(f.Entry, slot) }))
+			if sh.Group.K > 0 { // they are another home's files, and no copies of this one's
+				result, err := k.spread(ctx, sh, now, now.Homes, now.Homes.Where(func(home replica.Site) bool { return home != k.env.Site(sh.Segment) }), func(files []upkeep.File) error {
+					return discard(slices.DeleteFunc(files, func(f upkeep.File) bool { return !label.IsMisnamed(f.Entry, slot) }))
 				})
 				return result.or(err)
 			}
-			return failed(discard(slices.DeleteFunc(doubles, func(f held) bool {
-				l, _ := parseLabel(f.Label)
-				//guard:double-has-own !seg.Has(l.nameIn(slot), l.Size)
-				return !seg.Has(l.nameIn(slot), l.Size)
+			return failed(discard(slices.DeleteFunc(doubles, func(f upkeep.File) bool {
+				l, _ := label.Parse(f.Label)
+				//guard:double-has-own !seg.Has(l.NameIn(slot), l.Size)
+				return !seg.Has(l.NameIn(slot), l.Size)
 			})))
 		})
 		if !out.Done() {
@@ -63,18 +65,18 @@ func (k *Keeper) shed(ctx context.Context, sh share, place placement.Place) plac
 
 // passOn gives a group's further homes those of a stray's files that they should have, so that its leaving costs no copy.
 // It succeeds too if the cluster has no node or no room for them.
-func (k *Keeper) passOn(ctx context.Context, sh share, place placement.Place, files []held) error {
+func (k *Keeper) passOn(ctx context.Context, sh upkeep.Shard, place placement.Place, files []upkeep.File) error {
 	var entries []segment.Entry
 	for _, f := range files {
 		if needsFurther(f) {
 			entries = append(entries, f.Entry)
 		}
 	}
-	if len(entries) == 0 || place.Further.Has(k.site(sh.segment)) {
+	if len(entries) == 0 || place.Further.Has(k.env.Site(sh.Segment)) {
 		return nil
 	}
-	if next := k.appointed(sh.group, place, place.Further); next.Further != place.Further {
-		return errors.Join(k.versions.SetPlace(ctx, sh.group, next), version.ErrRaced)
+	if next := k.appointed(sh.Group, place, place.Further); next.Further != place.Further {
+		return errors.Join(k.versions.SetPlace(ctx, sh.Group, next), version.ErrRaced)
 	}
 	if err := k.offerFurther(ctx, sh, place, entries); !errors.Is(err, errs.Overloaded) {
 		return err

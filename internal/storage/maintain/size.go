@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 const sizePath = "/node/maintain/size"
@@ -41,22 +43,22 @@ func (k *Keeper) sizeHere(ctx context.Context, r sizeRequest) (shareSize, error)
 			return shareSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", k.versions.Node))
 		}
 	}
-	return k.sizeOf(share{r.Segment, r.Group}, r.Grain), nil
+	return k.sizeOf(upkeep.Shard{Segment: r.Segment, Group: r.Group}, r.Grain), nil
 }
 
-func (k *Keeper) sizeOf(sh share, grain int64) shareSize {
-	size := shareSize{Digest: k.digestOf(sh)}
+func (k *Keeper) sizeOf(sh upkeep.Shard, grain int64) shareSize {
+	size := shareSize{Digest: k.env.DigestOf(sh)}
 	if grain > 0 {
 		size.Slices = k.slicesOf(sh, grain)
 	}
 	return size
 }
 
-func (k *Keeper) slicesOf(sh share, grain int64) []placement.Slice {
+func (k *Keeper) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
 	var files []placement.Slice
-	for entries := range k.batchesOf(sh) {
+	for entries := range k.env.BatchesOf(sh) {
 		for _, e := range entries {
-			files = append(files, placement.Slice{From: e.Label.Piece(), Bytes: e.Size, Room: e.Room(), Role: roleOf(e)})
+			files = append(files, placement.Slice{From: e.Label.Piece(), Bytes: e.Size, Room: e.Room(), Role: label.RoleOf(e)})
 		}
 	}
 	return placement.Gather(files, grain)
@@ -64,22 +66,22 @@ func (k *Keeper) slicesOf(sh share, grain int64) []placement.Slice {
 
 // sizeOfGroup returns the largest of a share and those on its group's homes. A home may have only some
 // of the files, which would fit where all do not. short says that one lacks some, or can't say.
-func (k *Keeper) sizeOfGroup(ctx context.Context, sh share, homes placement.Slots, grain int64) (largest shareSize, short bool) {
+func (k *Keeper) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placement.Slots, grain int64) (largest shareSize, short bool) {
 	own, roster := k.sizeOf(sh, grain), k.files.Roster()
 	sizes := make([]shareSize, homes.Len())
 	largest = own
 	for slot, home := range homes.All() {
-		if home == k.site(sh.segment) {
+		if home == k.env.Site(sh.Segment) {
 			sizes[slot] = own
 		} else if !roster.Failed[home.Segment] && roster.IsLive(home.Node) && k.files.Reachable(roster, home.Node) {
-			sizes[slot], _ = k.askSize(ctx, home, sh.group, grain) // one that does not answer counts as empty
+			sizes[slot], _ = k.askSize(ctx, home, sh.Group, grain) // one that does not answer counts as empty
 		}
 		if sizes[slot].Bytes > largest.Bytes {
 			largest = sizes[slot]
 		}
 	}
 	return largest, slices.ContainsFunc(sizes, func(size shareSize) bool {
-		if sh.group.K > 0 { // the files of one stripe differ in size
+		if sh.Group.K > 0 { // the files of one stripe differ in size
 			return size.Files < max(own.Files, largest.Files)
 		}
 		return size.Bytes < largest.Bytes

@@ -1,19 +1,16 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -35,10 +32,10 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 
 // stillPresent refuses a node if another that answered a roll call has since stopped, started again or lost a disk. Those under maintenance may have.
 func (k *Keeper) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
-	counted := without(without(slices.Sorted(maps.Keys(d.present)), node), maintained...)
-	now, _ := askSome[presence](ctx, k, counted, rollCallPath, struct{}{})
+	counted := upkeep.Without(upkeep.Without(slices.Sorted(maps.Keys(d.present)), node), maintained...)
+	now, _ := upkeep.AskSome[presence](ctx, k.env, counted, rollCallPath, struct{}{})
 	for _, other := range counted {
-		if is, answered := now[other]; !answered || is.Boot != d.present[other].Boot || len(without(is.Failed, d.failed...)) > 0 {
+		if is, answered := now[other]; !answered || is.Boot != d.present[other].Boot || len(upkeep.Without(is.Failed, d.failed...)) > 0 {
 			return errs.Conflict.Errorf("node %d may not be safe to stop: during the check there was a failure of nodes %v, %w", node, []int{other}, ErrCatchingUp)
 		}
 	}
@@ -47,18 +44,18 @@ func (k *Keeper) stillPresent(ctx context.Context, d *doubts, node int, maintain
 
 // spareDespite is Spare, given the doubts.
 func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
-	away := without(union(maintained, d.down), node)
+	away := upkeep.Without(upkeep.Union(maintained, d.down), node)
 	if d.unconverted != nil && len(away) > 0 {
 		return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, away[0], BringThemBack)
 	}
-	starting := without(d.unproven(), away...)
+	starting := upkeep.Without(d.unproven(), away...)
 	var out exposure // each question adds to those before it, since a group's homes may be out for different reasons
 	refuse := func(q exposure, why string, args ...any) error {
 		if len(q.Nodes)+len(q.Segments) == 0 {
 			return nil
 		}
 		if q.Beside != nil {
-			out = exposure{Nodes: union(out.Nodes, q.Nodes), Segments: union(out.Segments, q.Segments), Beside: q.Beside}
+			out = exposure{Nodes: upkeep.Union(out.Nodes, q.Nodes), Segments: upkeep.Union(out.Segments, q.Segments), Beside: q.Beside}
 			q = out
 		}
 		ref, err := k.anyExposed(ctx, d, q)
@@ -67,8 +64,8 @@ func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintain
 		}
 		return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s "+why, append([]any{node, version.Title(*ref)}, args...)...)
 	}
-	err := refuse(exposure{Nodes: union(away, d.removed), Beside: &node},
-		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", union(away, d.removed), BringThemBack)
+	err := refuse(exposure{Nodes: upkeep.Union(away, d.removed), Beside: &node},
+		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", upkeep.Union(away, d.removed), BringThemBack)
 	if err != nil {
 		return err
 	}
@@ -93,7 +90,7 @@ func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintain
 	if slices.Contains(d.down, node) {
 		return errs.Unavailable.Errorf("node %d does not say what it holds, though it counts as up: try again shortly", node)
 	}
-	if late := without(d.down, away...); len(late) > 0 { // no question has allowed for them
+	if late := upkeep.Without(d.down, away...); len(late) > 0 { // no question has allowed for them
 		return errs.Conflict.Errorf("node %d may not be safe to stop: there was no answer from nodes %v, %w", node, late, ErrCatchingUp)
 	}
 	return k.spareOfUngrouped(ctx, d, node, away)
@@ -101,7 +98,7 @@ func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintain
 
 // spareWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
 func (k *Keeper) spareWhileDown(d *doubts, node int) error {
-	for _, other := range without(d.down, node) {
+	for _, other := range upkeep.Without(d.down, node) {
 		if !k.files.Lost(d.roster, other) {
 			return errs.Conflict.Errorf("nodes %d and %d are both down, and some rows may have no other copy: start one of them", node, other)
 		}
@@ -134,16 +131,16 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away
 		stays := func(c replica.Copy) bool {
 			return c.Node != node && !slices.Contains(away, c.Node) && found[c].Readable()
 		}
-		left := slices.DeleteFunc(siblingsOf(p), func(file replica.Piece) bool { return !slices.ContainsFunc(file.Copies, stays) })
+		left := slices.DeleteFunc(upkeep.SiblingsOf(p), func(file replica.Piece) bool { return !slices.ContainsFunc(file.Copies, stays) })
 		return slices.ContainsFunc(p.Copies, mayHave) && !slices.ContainsFunc(p.Copies, stays) && (p.Stripe == nil || len(left) < p.Stripe.K)
 	}
 	for ref, err := range k.hurt(ctx, d) {
 		if err != nil {
 			return err
 		}
-		if err := k.spareOfHurt(ctx, ref, onlyOnNode); errors.Is(err, errEnough) {
+		if err := k.spareOfHurt(ctx, ref, onlyOnNode); errors.Is(err, upkeep.ErrEnough) {
 			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(ref))
-		} else if errors.Is(err, errPageAway) {
+		} else if errors.Is(err, upkeep.ErrPageAway) {
 			return errs.Conflict.Errorf("node %d may not be safe to stop: %s lacks copies, and the list of its rows is out of reach. Bring back or give up any node that is down", node, version.Title(ref))
 		} else if err != nil && !errors.Is(err, errs.NotFound) {
 			return err
@@ -152,78 +149,28 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away
 	return nil
 }
 
-// spareOfHurt returns errEnough if a version has a file that is at stake.
+// spareOfHurt returns ErrEnough if a version has a file that is at stake.
 func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err
 	}
-	for files, err := range manifest.Chunks(k.filesInReach(ctx, v), version.Chunk) {
+	for files, err := range manifest.Chunks(k.env.FilesInReach(ctx, v), version.Chunk) {
 		if err != nil {
 			return err
 		}
 		for i, p := range files {
 			files[i] = v.Groups.Anywhere(p)
 		}
-		found, err := k.conditionsOf(ctx, files)
+		found, err := k.env.ConditionsOf(ctx, files)
 		if err != nil {
 			return err
 		}
 		for _, p := range files {
 			if atStake(p, found) {
-				return errEnough
+				return upkeep.ErrEnough
 			}
 		}
 	}
 	return nil
-}
-
-// conditionsOf returns that of each of the placesOf some pieces.
-func (k *Keeper) conditionsOf(ctx context.Context, pieces []replica.Piece) (map[replica.Copy]replica.Condition, error) {
-	conditions := map[replica.Copy]replica.Condition{}
-	var files []replica.Piece
-	for _, p := range pieces {
-		for _, file := range append(siblingsOf(p), p) {
-			if _, listed := conditions[file.Copies[0]]; !listed {
-				file.Stripe, conditions[file.Copies[0]] = nil, replica.Away
-				files = append(files, file)
-			}
-		}
-	}
-	found, err := k.files.Survey(ctx, files, replica.ByName, replica.EveryNode)
-	for i, file := range files {
-		for j, c := range file.Copies {
-			conditions[c] = found[i][j]
-		}
-	}
-	return conditions, err
-}
-
-// errPageAway is the error of filesInReach for a page that may yet be read.
-var errPageAway = errors.New("a page of the manifest is out of reach")
-
-// filesInReach is filesOf, but passes over whatever is under a page that is lost for good. One that is only away may list anything.
-func (k *Keeper) filesInReach(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
-	return v.Files(k.openOrSkip(ctx, segment.Background, v.Groups))
-}
-
-// openOrSkip takes a page that is lost for good as empty.
-func (k *Keeper) openOrSkip(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
-	open := k.versions.Opener(ctx, class, groups)
-	return func(file replica.Piece) (*manifest.Page, error) {
-		page, err := open(file)
-		if !errors.Is(err, replica.ErrNoCopy) {
-			return page, err
-		}
-		if !k.isLostForGood(ctx, groups, file) {
-			return nil, cmp.Or(ctx.Err(), errPageAway)
-		}
-		return &manifest.Page{}, nil
-	}
-}
-
-// isLostForGood reports whether no disk can have a manifest's file. Its group may have left a dead node that has the last sound copy.
-func (k *Keeper) isLostForGood(ctx context.Context, groups *placement.Groups, listed replica.Piece) bool {
-	found, err := k.files.Survey(ctx, []replica.Piece{groups.Everywhere(k.files.Roster(), listed)}, replica.ByName, replica.EveryNode)
-	return err == nil && replica.LostForGood(found[0])
 }

@@ -68,7 +68,7 @@ func (s *standIns) alike(ctx context.Context, p replica.Piece) (others []replica
 		}
 	}
 	for _, tree := range s.trees {
-		for other, err := range tree.During(s.openOrSkip(ctx, segment.Job, s.of.Groups), p.Box.From, p.Box.To) {
+		for other, err := range tree.During(s.env.OpenOrSkip(ctx, segment.Job, s.of.Groups), p.Box.From, p.Box.To) {
 			if err != nil {
 				away = s.mayReturn(p)
 			} else if other.Box == p.Box && other.Sum == p.Sum && other.Copies[0].File != p.Copies[0].File {
@@ -86,7 +86,7 @@ func (s *standIns) find(ctx context.Context, p replica.Piece) (found *replica.Pi
 	for i, other := range located {
 		if replica.ReadableCopies(conditions[i]) > 0 {
 			return &other, nil
-		} else if !replica.LostForGood(conditions[i]) || !s.isLostForGood(ctx, s.of.Groups, others[i]) {
+		} else if !replica.LostForGood(conditions[i]) || !s.env.IsLostForGood(ctx, s.of.Groups, others[i]) {
 			away = s.mayReturn(p)
 		}
 	}
@@ -102,7 +102,7 @@ func (s *standIns) restore(ctx context.Context, listed replica.Piece) bool {
 // formsInFound returns the pieces that have a listed one's rows, in each of the version's manifests in lost+found.
 // A move in the history that was lost gave new names to the files that it copied, and may have split them.
 func (s *standIns) formsInFound(ctx context.Context, listed replica.Piece) (forms [][]replica.Piece, unread error) {
-	if restored, err := s.restoredEntry(ctx); err != nil || restored.Rev == 0 || s.of.Ingest == nil {
+	if restored, err := s.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || s.of.Ingest == nil {
 		return nil, err
 	}
 	if s.forms == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -28,7 +29,7 @@ const (
 // encode has w list the pieces that it lacks of some totals, in new stripes.
 // A long seal meets repairs and rebalances, and a group that has moved takes no
 // new stripe. So it then goes through its own list, and writes afresh only the stripes that could not be committed.
-func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look surveyor) error {
+func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look upkeep.Surveyor) error {
 	roster, parity := m.files.Roster(), (all.Bytes-w.Totals().Bytes)/int64(w.Code.K)*int64(w.Code.M)
 	if free, known := roster.Unpromised(); known && parity > free/2 { // a try that ran out would have filled the disks under users' work
 		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
@@ -64,7 +65,7 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 }
 
 // encodeLap replaces some pieces, so that all are in sound stripes of w.
-func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replica.Piece, look surveyor) error {
+func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replica.Piece, look upkeep.Surveyor) error {
 	wanted := make([]replica.Site, len(lap))
 	for i, p := range lap {
 		if wanted[i] = p.Copies[0].Site; p.Copies[0].File.Owner != w.Owner {
@@ -81,7 +82,7 @@ func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replic
 }
 
 // encodeRest replaces each piece of a lap that is not yet in a stripe which w could commit.
-func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []replica.Piece, wanted []replica.Site, look surveyor) error {
+func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []replica.Piece, wanted []replica.Site, look upkeep.Surveyor) error {
 	groups, err := m.versions.Groups(ctx)
 	if err != nil {
 		return err
@@ -175,7 +176,7 @@ func (m *rowMover) spreadPages(ctx context.Context, w *version.Mover, all *manif
 		}
 		return own && c.Level != 0
 	}
-	for _, err := range all.Files(m.opener(ctx, m.class, w.Groups), enter) {
+	for _, err := range all.Files(m.env.Opener(ctx, m.class, w.Groups), enter) {
 		if err != nil {
 			return err
 		}

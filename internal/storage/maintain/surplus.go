@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
 // A group that was sent from disk to disk has left a stray share on each. Those are handed over when its move ends, but they may have
@@ -26,26 +28,26 @@ const (
 type vouchRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
-	Files   []label         `json:"files"`
+	Files   []label.Label   `json:"files"`
 	Reread  bool            `json:"reread,omitempty"`
 }
 
 // dropSurplus deletes the files of a stray share that have two sound copies elsewhere. No file of a stripe has that.
-func (k *Keeper) dropSurplus(ctx context.Context, sh share) placement.Outcome {
-	if sh.group.K > 0 {
+func (k *Keeper) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Outcome {
+	if sh.Group.K > 0 {
 		return placement.Outcome{}
 	}
-	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]held) error) placement.Outcome {
+	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		witnesses := k.witnessesOf(ctx, sh, place)
-		for entries := range k.batchesOf(sh) {
-			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.segment], entries, place)
+		for entries := range k.env.BatchesOf(sh) {
+			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.Segment], entries, place)
 			if err != nil {
 				return failed(err)
 			}
-			files = slices.DeleteFunc(files, func(f held) bool { return k.isFurtherCopy(f, place) })
+			files = slices.DeleteFunc(files, func(f upkeep.File) bool { return k.isFurtherCopy(f, place) })
 			//guard:surplus-reread true
 			for _, reread := range []bool{false, true} { // so that no try reads the files that must stay
-				files = k.surplus(ctx, sh.group, place.Homes, witnesses, files, reread)
+				files = k.surplus(ctx, sh.Group, place.Homes, witnesses, files, reread)
 			}
 			if err := discard(files); err != nil {
 				return failed(err)
@@ -56,8 +58,8 @@ func (k *Keeper) dropSurplus(ctx context.Context, sh share) placement.Outcome {
 }
 
 // witnessesOf returns the other sites that have files of a share's group: first its homes, and then those that are to be.
-func (k *Keeper) witnessesOf(ctx context.Context, sh share, place placement.Place) []replica.Site {
-	holders, _ := askAll[[]int](ctx, k, holdersPath, sh.group)
+func (k *Keeper) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
+	holders, _ := upkeep.AskAll[[]int](ctx, k.env, holdersPath, sh.Group)
 	var homes, coming, strays []replica.Site
 	for _, node := range slices.Sorted(maps.Keys(holders)) {
 		for _, id := range holders[node] {
@@ -66,7 +68,7 @@ func (k *Keeper) witnessesOf(ctx context.Context, sh share, place placement.Plac
 				homes = append(homes, site)
 			case place.Goal().Has(site):
 				coming = append(coming, site)
-			case site != k.site(sh.segment):
+			case site != k.env.Site(sh.Segment):
 				strays = append(strays, site)
 			}
 		}
@@ -75,7 +77,7 @@ func (k *Keeper) witnessesOf(ctx context.Context, sh share, place placement.Plac
 }
 
 // surplus returns those of some files for which a home and a witness on another node vouch. One that does not answer vouches for none.
-func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []held, reread bool) (spare []held) {
+func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []upkeep.File, reread bool) (spare []upkeep.File) {
 	nodes := make([][]int, len(files)) // that have vouched
 	for _, site := range witnesses {
 		request := vouchRequest{Segment: site.Segment, Group: g, Reread: reread}
@@ -84,7 +86,7 @@ func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement
 			//guard:surplus-home homes.Has(site) => true
 			//guard:surplus-other-node !slices.Contains(nodes[i], site.Node) => true
 			if len(nodes[i]) == 0 && homes.Has(site) || 0 < len(nodes[i]) && len(nodes[i]) < homes.Len() && !slices.Contains(nodes[i], site.Node) {
-				l, _ := parseLabel(f.Label)
+				l, _ := label.Parse(f.Label)
 				request.Files, at = append(request.Files, l), append(at, i)
 			}
 		}
@@ -110,7 +112,7 @@ func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement
 // holdersHere returns this node's segments that have files of a group.
 func (k *Keeper) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
 	for id := range k.files.Local() {
-		if k.digestOf(share{id, g}).Files > 0 {
+		if k.env.DigestOf(upkeep.Shard{Segment: id, Group: g}).Files > 0 {
 			ids = append(ids, id)
 		}
 	}
@@ -120,7 +122,7 @@ func (k *Keeper) holdersHere(_ context.Context, g placement.Group) (ids []int, _
 // vouchHere answers a vouchRequest.
 func (k *Keeper) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
 	//guard:vouch-leaving r.Group => placement.Group{}
-	seg, err := k.staying(share{r.Segment, r.Group})
+	seg, err := k.staying(upkeep.Shard{Segment: r.Segment, Group: r.Group})
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -87,7 +88,7 @@ func (g *Gauge) ownMargin(ctx context.Context, sig *api.Signal) (margin int, _ e
 			margin, err = g.marginOf(ctx, v)
 		}
 		if err == nil && margin < replica.LeastMargin { // its files may have been given up for those of a move
-			if err = g.keeper.racedOr(ctx, v, errEnough); errors.Is(err, errEnough) {
+			if err = g.keeper.env.RacedOr(ctx, v, upkeep.ErrEnough); errors.Is(err, upkeep.ErrEnough) {
 				return nil
 			}
 		}
@@ -113,7 +114,7 @@ func (g *Gauge) readDoubts(ctx context.Context) error {
 			return err
 		}
 	}
-	g.doubted, g.failed, g.hurt = union(d.down, d.removed, d.unproven()), d.failed, hurt
+	g.doubted, g.failed, g.hurt = upkeep.Union(d.down, d.removed, d.unproven()), d.failed, hurt
 	g.pagesShort = d.margins.Short > 0
 	return nil
 }
@@ -143,18 +144,18 @@ func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
 		}
 		return !large || c.Level != 0
 	}
-	count := func(chunk surveyed) error {
-		for i, p := range chunk.pieces {
-			least = min(least, p.Margin(chunk.found[i]))
+	count := func(chunk upkeep.Surveyed) error {
+		for i, p := range chunk.Pieces {
+			least = min(least, p.Margin(chunk.Found[i]))
 		}
 		return nil
 	}
-	err := surveyor(s.SurveyCopies).all(ctx, v.Groups, v.All().Files(open, enter), replica.ByName, count)
+	err := upkeep.Surveyor(s.SurveyCopies).All(ctx, v.Groups, v.All().Files(open, enter), replica.ByName, count)
 	if err == nil && large {
 		var rows int
 		rows, err = g.marginOfGroups(ctx, v, open)
 		least = min(least, rows)
-		err = cmp.Or(err, surveyor(s.SurveyCopies).all(ctx, v.Groups, leaves.All(nil), replica.ByName, count))
+		err = cmp.Or(err, upkeep.Surveyor(s.SurveyCopies).All(ctx, v.Groups, leaves.All(nil), replica.ByName, count))
 	}
 	if errors.Is(err, replica.ErrNoCopy) || errors.Is(err, errs.Corrupt) {
 		return -1, nil
@@ -223,16 +224,16 @@ func (r *repairer) margins() (all margins) {
 	defer r.mu.Unlock()
 	roster := r.files.Roster()
 	view, racks := r.versions.View(roster), placement.RacksOf(roster)
-	var repeated map[share]int64
-	if all.Unwalked = !r.walked.holds(r.linkChanges(), func(sh share) bool { return r.states[sh] != nil }); !all.Unwalked {
+	var repeated map[upkeep.Shard]int64
+	if all.Unwalked = !r.walked.holds(r.linkChanges(), func(sh upkeep.Shard) bool { return r.states[sh] != nil }); !all.Unwalked {
 		repeated = r.walked.bytes
 	}
 	for sh, state := range r.states {
-		place, here := state.place, r.site(sh.segment)
-		crowded, own := racks.Crowded(sh.group, place.Homes), max(0, state.digest.Bytes-repeated[sh])
-		if sh.group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
-			data, _ := place.Homes.Cut(sh.group.K)
-			margin := state.margin(sh.group, view) // if it is negative nothing can be decoded, but each home's own rows can still be read
+		place, here := state.Place, r.env.Site(sh.Segment)
+		crowded, own := racks.Crowded(sh.Group, place.Homes), max(0, state.Digest.Bytes-repeated[sh])
+		if sh.Group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
+			data, _ := place.Homes.Cut(sh.Group.K)
+			margin := state.margin(sh.Group, view) // if it is negative nothing can be decoded, but each home's own rows can still be read
 			counted := data.Where(func(home replica.Site) bool {
 				return home == here || margin >= 0 && view.Out(home) && place.Lead(here, view)
 			})
@@ -259,7 +260,7 @@ func (r *repairer) margins() (all margins) {
 		if !slices.ContainsFunc(roster.Sites, func(site replica.Site) bool { return !place.Homes.HasNode(site.Node) }) {
 			wanted = 0 // the cluster has no further node
 		}
-		margin, copied := sh.group.Margin(place.Homes, view.Out), min(copied, state.digest.Bytes)
+		margin, copied := sh.Group.Margin(place.Homes, view.Out), min(copied, state.Digest.Bytes)
 		if margin >= replica.LeastMargin { // with a home out, a further copy is only the second
 			wanted = max(0, wanted-copied)
 		}

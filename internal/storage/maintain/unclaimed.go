@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -48,23 +49,23 @@ func (k *Keeper) adoption(ctx context.Context) (adoption, error) {
 }
 
 // unclaimedFiles yields this node's.
-func (k *Keeper) unclaimedFiles(yield func(held) bool) {
+func (k *Keeper) unclaimedFiles(yield func(upkeep.File) bool) {
 	for _, seg := range k.files.Local() {
 		for _, e := range seg.Entries(segment.Unclaimed) {
-			if !yield(held{e, seg}) {
+			if !yield(upkeep.File{Entry: e, Seg: seg}) {
 				return
 			}
 		}
 	}
 }
 
-func (k *Keeper) copyOf(f held) replica.Copy {
-	return replica.Copy{Site: k.site(f.seg.ID), File: f.Name}
+func (k *Keeper) copyOf(f upkeep.File) replica.Copy {
+	return replica.Copy{Site: k.env.Site(f.Seg.ID), File: f.Name}
 }
 
 // examineUnclaimed asks for the adoption of this node's unclaimed files, and reads those that are new.
 func (k *Keeper) examineUnclaimed(ctx context.Context) error {
-	files := slices.DeleteFunc(slices.Collect(k.unclaimedFiles), func(f held) bool { return f.seg.IsRuined(f.Name) })
+	files := slices.DeleteFunc(slices.Collect(k.unclaimedFiles), func(f upkeep.File) bool { return f.Seg.IsRuined(f.Name) })
 	if len(files) == 0 {
 		return nil
 	}
@@ -76,7 +77,7 @@ func (k *Keeper) examineUnclaimed(ctx context.Context) error {
 	reading.SetLimit(2 * len(k.files.Local()))
 	for _, i := range rand.Perm(len(files)) { // so that all the disks work at once
 		f := files[i]
-		if _, done := k.examined.Load(k.copyOf(f)); !done && !f.seg.IsRotten(f.Name) {
+		if _, done := k.examined.Load(k.copyOf(f)); !done && !f.Seg.IsRotten(f.Name) {
 			reading.Go(func() error { return k.examine(ctx, f) })
 		}
 	}
@@ -84,11 +85,11 @@ func (k *Keeper) examineUnclaimed(ctx context.Context) error {
 }
 
 // examine finds a file's size and sum, or else leaves it marked as rotten.
-func (k *Keeper) examine(ctx context.Context, f held) (err error) {
-	size, _ := f.seg.Size(f.Name) // the read reports why there is none
+func (k *Keeper) examine(ctx context.Context, f upkeep.File) (err error) {
+	size, _ := f.Seg.Size(f.Name) // the read reports why there is none
 	file := replica.Blob(max(1, size))
 	file.Copies = []replica.Copy{k.copyOf(f)}
-	if file.Sum, err = replica.SumOnDevice(ctx, f.seg, segment.Background, f.Name, file); err == nil {
+	if file.Sum, err = replica.SumOnDevice(ctx, f.Seg, segment.Background, f.Name, file); err == nil {
 		k.examined.Store(file.Copies[0], file)
 	}
 	return err
@@ -128,9 +129,9 @@ func (k *Keeper) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed
 	for f := range k.unclaimedFiles {
 		file, examined := k.examined.Load(k.copyOf(f))
 		switch writer := f.Name.First().Owner; {
-		case f.seg.IsRuined(f.Name):
+		case f.Seg.IsRuined(f.Name):
 			u.Ruined = append(u.Ruined, f.Name)
-		case f.seg.IsRotten(f.Name):
+		case f.Seg.IsRotten(f.Name):
 			u.Damaged = append(u.Damaged, f.Name)
 		case !examined:
 			u.Busy = true
@@ -158,11 +159,11 @@ type search struct {
 }
 
 func (k *Keeper) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s search) {
-	s.byNode, s.silent = askAll[unclaimed](ctx, k, unclaimedPath, q)
-	s.out = union(s.silent)
+	s.byNode, s.silent = upkeep.AskAll[unclaimed](ctx, k.env, unclaimedPath, q)
+	s.out = upkeep.Union(s.silent)
 	for node, u := range s.byNode {
 		if u.Failed {
-			s.out = union(s.out, []int{node})
+			s.out = upkeep.Union(s.out, []int{node})
 		}
 		s.Busy, s.Writers = s.Busy || u.Busy, append(s.Writers, u.Writers...)
 		s.Files = append(s.Files, u.Files...)
@@ -208,7 +209,7 @@ func (k *Keeper) claimHere(ctx context.Context, c claim) (none struct{}, err err
 			name = name.As(segment.Unclaimed)
 			if _, absent := seg.Size(name); absent == nil {
 				err = cmp.Or(err, seg.Remove(ctx, name))
-				k.examined.Delete(replica.Copy{Site: k.site(id), File: name})
+				k.examined.Delete(replica.Copy{Site: k.env.Site(id), File: name})
 			}
 		}
 	}

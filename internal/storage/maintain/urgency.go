@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -25,13 +26,13 @@ func (k *Keeper) showsMargin(ctx context.Context, h placement.Housed, view place
 
 // finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.
 // It then returns ErrRaced, as it does if a site is found unsound while it is being filled.
-func (k *Keeper) finishMoveQuickly(ctx context.Context, sh share, place placement.Place) (held placement.Cause, _ error) {
+func (k *Keeper) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
 	s := k.versions
 	changed, roster := s.Members.Changed(), k.files.Roster()
 	laggards := place.Laggards(s.View(roster))
 	for _, slot := range laggards {
 		size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-		request := roomRequest{Group: sh.group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.group, Place: place})}
+		request := roomRequest{Group: sh.Group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.Group, Place: place})}
 		unsound := slices.DeleteFunc(slices.Clone(roster.Sites), roster.Sound)
 		if _, _, err := k.redirect(ctx, request, place, slot, short, unsound); err != nil {
 			return "", err

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -28,10 +29,10 @@ func (r *repairer) waitsHere(_ context.Context, node int) (w waits, _ error) {
 	defer r.mu.Unlock()
 	view, leaving := r.versions.View(r.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
 	for sh, state := range r.states {
-		if !leaving.covers(sh.group, state.place, r.site(sh.segment)) {
+		if !leaving.covers(sh.Group, state.Place, r.env.Site(sh.Segment)) {
 			continue
 		}
-		for _, site := range state.place.Homes.And(state.place.Goal()).All() {
+		for _, site := range state.Place.Homes.And(state.Place.Goal()).All() {
 			if view.Out(site) && !slices.Contains(w.Nodes, site.Node) {
 				w.Nodes = append(w.Nodes, site.Node)
 			}
@@ -49,12 +50,12 @@ func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
 		return err
 	}
 	var all waits
-	replies, _ := askAll[waits](ctx, k, waitsPath, node)
+	replies, _ := upkeep.AskAll[waits](ctx, k.env, waitsPath, node)
 	for _, w := range replies {
-		all = waits{union(all.Nodes, w.Nodes), all.NoNode || w.NoNode, all.NoRoom || w.NoRoom}
+		all = waits{upkeep.Union(all.Nodes, w.Nodes), all.NoNode || w.NoNode, all.NoRoom || w.NoRoom}
 	}
 	if all.NoNode || all.NoRoom || d.unconverted != nil || d.blind() { // any of them might end the wait
-		all.Nodes = union(all.Nodes, d.out())
+		all.Nodes = upkeep.Union(all.Nodes, d.out())
 	}
 	says := []string{fmt.Sprintf("node %d is draining, and some of its rows do not yet have two copies elsewhere", node)}
 	if d.unconverted != nil {
@@ -68,7 +69,7 @@ func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
 	} else if all.NoRoom {
 		says = append(says, "The disks that could take some files lack room: drop signals, or add disks")
 	}
-	for _, out := range without(all.Nodes, node) {
+	for _, out := range upkeep.Without(all.Nodes, node) {
 		says = append(says, fmt.Sprintf("It waits for node %d, which is down or has a failed disk: bring that back, or remove it", out))
 	}
 	return errs.Conflict.Errorf("%s", strings.Join(says, ". "))
@@ -80,7 +81,7 @@ func (k *Keeper) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) 
 		if err != nil {
 			break
 		}
-		if _, has, err := k.loadStripes(ctx, ref); err == nil && has.Cramped(k.versions.RoomForStripes()) {
+		if _, has, err := k.env.LoadStripes(ctx, ref); err == nil && has.Cramped(k.versions.RoomForStripes()) {
 			return ref, true
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -45,7 +46,7 @@ func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, 
 			}
 			for _, name := range namesOf(f.Name, f.Size) {
 				written, _ := seg.Written(name)
-				seen = append(seen, sighting{replica.Copy{Site: k.site(id), File: name}, i, written})
+				seen = append(seen, sighting{replica.Copy{Site: k.env.Site(id), File: name}, i, written})
 			}
 		}
 	}
@@ -58,7 +59,7 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 		return nil, nil
 	}
 	seen := make([][]sighting, len(files))
-	replies, silent := askAll[[]sighting](ctx, k, wherePath, files)
+	replies, silent := upkeep.AskAll[[]sighting](ctx, k.env, wherePath, files)
 	for _, reply := range replies {
 		for _, s := range reply {
 			seen[s.Sought] = append(seen[s.Sought], s)
@@ -69,7 +70,7 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 	}
 	unseen := slices.ContainsFunc(seen, func(copies []sighting) bool { return len(copies) == 0 })
 	if unseen && slices.ContainsFunc(silent, k.files.Roster().IsLive) {
-		return seen, errs.Unavailable.Errorf("nodes %v may have files of lost+found, and do not answer: try again", union(silent))
+		return seen, errs.Unavailable.Errorf("nodes %v may have files of lost+found, and do not answer: try again", upkeep.Union(silent))
 	}
 	return seen, ctx.Err()
 }
@@ -99,7 +100,7 @@ func (k *Keeper) copiesAnywhere(ctx context.Context, pieces []replica.Piece, dam
 
 // mayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
 func (k *Keeper) mayBeDamaged(ctx context.Context, p replica.Piece) bool {
-	seen, err := k.copiesAnywhere(ctx, append(siblingsOf(p), p), true)
+	seen, err := k.copiesAnywhere(ctx, append(upkeep.SiblingsOf(p), p), true)
 	return err != nil || len(slices.Concat(seen...)) > 0
 }
 
@@ -120,12 +121,12 @@ func apartFirst(seen []sighting) (apart []sighting) {
 // lostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
 // may list files that an earlier restore set aside, or that the lost history kept only under the names of a move or a conversion.
 // For a sealed piece it also returns those of any spare, wherever they have been moved to.
-func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Copy, error) {
+func (k *Keeper) lostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
 	spared := false
-	for i, p := range chunk.pieces {
-		if !replica.AllGone(chunk.found[i]) {
+	for i, p := range chunk.Pieces {
+		if !replica.AllGone(chunk.Found[i]) {
 			continue
 		}
 		for _, c := range p.Copies {
@@ -135,7 +136,7 @@ func (k *Keeper) lostLinks(ctx context.Context, chunk surveyed) ([][]replica.Cop
 			files, pieceOf, spared = append(files, sought{Name: c.File, Size: p.Size}), append(pieceOf, i), true
 		}
 	}
-	links := make([][]replica.Copy, len(chunk.pieces))
+	links := make([][]replica.Copy, len(chunk.Pieces))
 	if len(files) == 0 {
 		return links, nil
 	}
@@ -163,7 +164,7 @@ func (k *Keeper) locate(ctx context.Context, groups *placement.Groups, pieces []
 		files[i].Stripe = nil
 	}
 	for _, p := range pieces {
-		for _, file := range siblingsOf(p) {
+		for _, file := range upkeep.SiblingsOf(p) {
 			if _, listed := at[file.Copies[0].File]; !listed {
 				at[file.Copies[0].File], files = len(files), append(files, file)
 			}

@@ -1,0 +1,128 @@
+// Package label is the format of the record that a segment keeps beside each committed file. A label names the file's
+// group, holding and other copies, so that a repair needs no manifest.
+package label
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Label is what a segment keeps beside a committed file, so that its group can be copied without
+// reading a manifest. All copies of a piece have the same, and so have all the files of a stripe.
+type Label struct {
+	head
+	// K and Members are set for a stripe, whose Names and Size are those of its first parity.
+	K       int      `json:"k,omitempty"`
+	Members []member `json:"members,omitempty"`
+}
+
+// member is a replica.Member without its site, which the group's place gives.
+type member struct {
+	Name segment.Name `json:"name"`
+	Size int64        `json:"size"`
+	Sum  uint64       `json:"sum"`
+	Rows bool         `json:"rows,omitempty"`
+}
+
+// head is the part that every label has.
+type head struct {
+	// Names are the files' names on the group's first and second homes. They come first, for segment.Label.Piece.
+	Names [replica.Copies]segment.Name `json:"names"`
+	// Size is the manifest's. The file's own may be less, if a crash tore it.
+	Size int64 `json:"size"`
+	// Index is that of the holding, among its owner's.
+	Index int32 `json:"index"`
+	// Need comes last, for segment.Label.Need.
+	Need segment.Need `json:"need,omitempty"`
+}
+
+// Old marks a file of format 1. It is in no group, and is kept while its owner is Old.
+var Old = segment.Label{Group: "old", Data: "old"}
+
+// Of returns the label of a piece that a holding keeps.
+func Of(p replica.Piece, id version.HoldingID) Label {
+	l := Label{head: head{Size: p.Size, Index: int32(id.Index)}}
+	if p.Stripe == nil {
+		l.Names = [...]segment.Name{p.Copies[0].File, p.Copies[1].File}
+		return l
+	}
+	for _, m := range p.Stripe.Members {
+		l.Members = append(l.Members, member{m.File, m.Size, m.Sum, m.Rows})
+	}
+	l.K, l.Names, l.Size = p.Stripe.K, [...]segment.Name{placement.KeyOf(p), placement.KeyOf(p)}, l.Members[p.Stripe.K].Size
+	return l
+}
+
+// In returns the label as a segment stores it, for a file of a group.
+func (l Label) In(g placement.Group) segment.Label {
+	data, _ := binary.Append(nil, binary.LittleEndian, l.head) // its size is fixed
+	if l.K > 0 {
+		data, _ = binary.Append(append(data, byte(l.K)), binary.LittleEndian, l.Members) // and so is each of theirs
+	}
+	return segment.Label{Group: g.Whole().String(), Data: string(data)}.With(l.Need)
+}
+
+// Parse reports whether a file is in a group.
+func Parse(stored segment.Label) (l Label, ok bool) {
+	n, err := binary.Decode(append([]byte(stored.Data), byte(segment.Undecided)), binary.LittleEndian, &l.head)
+	if err == nil && n < len(stored.Data) {
+		members := []byte(stored.Data[n+1:])
+		l.K, l.Members = int(stored.Data[n]), make([]member, len(members)/binary.Size(member{}))
+		_, err = binary.Decode(members, binary.LittleEndian, l.Members)
+	}
+	return l, err == nil
+}
+
+// FurtherSlot is the slot whose names the files have on further homes.
+const FurtherSlot = 0
+
+// NameIn returns the file's name in a slot of its group.
+func (l Label) NameIn(slot int) segment.Name {
+	if l.K > 0 {
+		return l.Members[slot].Name
+	}
+	return l.Names[slot]
+}
+
+// RoleOf returns that of a file in its stripe, or 0 for a whole copy.
+func RoleOf(e segment.Entry) int {
+	l, _ := Parse(e.Label)
+	return max(0, slices.IndexFunc(l.Members, func(m member) bool { return m.Name == e.Name }))
+}
+
+// FileIn describes the file of a slot, given where to look for it. For a stripe, sources must list a place for every member.
+func (l Label) FileIn(slot int, sources []replica.Copy) replica.Piece {
+	if l.K == 0 {
+		file := replica.Blob(l.Size)
+		for _, c := range sources {
+			if !slices.Contains(file.Copies, c) {
+				file.Copies = append(file.Copies, c)
+			}
+		}
+		return file
+	}
+	stripe := &replica.Stripe{K: l.K, Elsewhere: sources}
+	for _, m := range l.Members {
+		first := slices.IndexFunc(sources, func(c replica.Copy) bool { return c.File == m.Name })
+		stripe.Members = append(stripe.Members, replica.Member{Copy: sources[first], Size: m.Size, Sum: m.Sum, Rows: m.Rows})
+	}
+	file := stripe.File(slot)
+	file.Copies = stripe.CopiesOf(slot)
+	return file
+}
+
+// IsMisnamed reports whether a file has the name for another slot.
+func IsMisnamed(e segment.Entry, slot int) bool {
+	l, _ := Parse(e.Label)
+	return e.Name != l.NameIn(slot)
+}
+
+// Holding returns the one that keeps the file.
+func (l Label) Holding() version.HoldingID {
+	return version.HoldingID{Owner: l.Names[0].Owner, Index: int(l.Index)}
+}

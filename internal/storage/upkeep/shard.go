@@ -1,0 +1,77 @@
+package upkeep
+
+import (
+	"iter"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Shard is one segment's files of a group.
+type Shard struct {
+	Segment int
+	Group   placement.Group
+}
+
+// BatchesOf yields a share's files, as many at a time as an offer takes.
+func (env *Env) BatchesOf(sh Shard) iter.Seq[[]segment.Entry] {
+	return func(yield func([]segment.Entry) bool) {
+		for after := (segment.Name{}); ; {
+			entries := env.files.Local()[sh.Segment].InGroup(sh.Group.Whole().String(), sh.Group.Range, after, FilesAtOnce)
+			if len(entries) == 0 {
+				return
+			}
+			if after = entries[len(entries)-1].Name; !yield(entries) {
+				return
+			}
+		}
+	}
+}
+
+// DigestOf sums up a shard's files.
+func (env *Env) DigestOf(sh Shard) segment.Digest { return env.DigestOfNeed(sh, segment.Undecided) }
+
+// DigestOfNeed sums up only the files with one need of further copies, or with any other need all.
+func (env *Env) DigestOfNeed(sh Shard, need segment.Need) segment.Digest {
+	return env.files.Local()[sh.Segment].FurtherDigest(need, sh.Group.Whole().String(), sh.Group.Range)
+}
+
+// ShardInfo is where a share's group is, and what the share has.
+type ShardInfo struct {
+	Place  placement.Place
+	Digest segment.Digest
+}
+
+// Shards yields this node's shares of some groups.
+func (env *Env) Shards(groups *placement.Groups) iter.Seq2[Shard, ShardInfo] {
+	return env.ShardsOfNeed(groups, segment.Undecided)
+}
+
+// ShardsOfNeed is to shares as DigestOfNeed is to DigestOf.
+func (env *Env) ShardsOfNeed(groups *placement.Groups, need segment.Need) iter.Seq2[Shard, ShardInfo] {
+	return func(yield func(Shard, ShardInfo) bool) {
+		for id, seg := range env.files.Local() {
+			for text, digest := range seg.FurtherGroups(need) {
+				whole, err := placement.ParseGroup(text)
+				if err != nil {
+					continue
+				}
+				for _, part := range groups.Parts(whole) {
+					sh := Shard{id, part.Group}
+					if part.Group != whole {
+						digest = env.DigestOfNeed(sh, need)
+					}
+					if digest.Files > 0 && !yield(sh, ShardInfo{part.Place, digest}) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// File is a file on this node.
+type File struct {
+	segment.Entry
+	Seg *segment.Segment
+}
