@@ -102,7 +102,7 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 			unmended[name] = unmended[name] || o.Live && seg.IsRotten(name)
 		}
 	}
-	unread := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+	unread := k.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		var further []replica.Copy
 		if need.Further() {
 			further = groups.FurtherCopies(p)

@@ -78,7 +78,7 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 	if err != nil {
 		return reply, err
 	}
-	ungrouped, err := k.labelAll(ctx)
+	ungrouped, err := k.LabelAll(ctx)
 	if err != nil {
 		return reply, err
 	}

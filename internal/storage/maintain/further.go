@@ -259,7 +259,7 @@ func (k *Keeper) offerFurther(ctx context.Context, sh upkeep.Shard, place placem
 
 // AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
 func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
-	_, _, failure := k.decideNeeds(ctx, k.askCatalog)
+	failure := k.DecideNeeds(ctx)
 	if groups, err := k.versions.Groups(ctx); err == nil { // or the fillers report it
 		failure = errors.Join(failure, (&reclaimer{Keeper: k}).round(ctx, groups))
 	}
@@ -271,4 +271,11 @@ func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
 		failure = errors.Join(failure, err)
 	}
 	return failure
+}
+
+// noteLabel has a file that needs further copies offered to its group's further homes at the next tick.
+func (k *Keeper) noteLabel(file upkeep.File) {
+	if f := k.fillers[file.Label.Need()]; f != nil {
+		f.fresh.Add(file)
+	}
 }

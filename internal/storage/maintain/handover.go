@@ -83,7 +83,7 @@ func (k *Keeper) whileDeleting(ctx context.Context, sh upkeep.Shard, work deleti
 		if slices.ContainsFunc(files, func(f upkeep.File) bool { return f.Seg.AwaitsSorting(f.Name.Owner, restore) }) {
 			return unsorted
 		}
-		return k.discard(ctx, files, restore)
+		return k.Discard(ctx, files, restore)
 	})
 	if errors.Is(out.Err, unsorted) {
 		return placement.Outcome{Wait: placement.Unsorted}

@@ -33,6 +33,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -49,6 +50,8 @@ type TopDecoder func(data []byte) (*version.Record, *manifest.Page, error)
 
 // Keeper does one node's share of the upkeep.
 type Keeper struct {
+	*collect.Collector
+
 	versions  *version.Store
 	files     *replica.Store
 	reader    *read.Reader
@@ -62,7 +65,6 @@ type Keeper struct {
 	// Unconverted lists up to limit versions of an earlier release that have yet to be converted. Set it before any use.
 	Unconverted func(ctx context.Context, limit int) ([]api.AtRisk, error)
 
-	doubted upkeep.Inbox[uint64] // owners that may have files to delete here
 	// unmended has the damaged files whose last try failed.
 	unmended *lru.Cache[segment.Name, backoff]
 	// uncommitted has those that await their owner's commit. They are tried at every tick, but their links are scrubbed only once.
@@ -71,7 +73,6 @@ type Keeper struct {
 	served *lru.Cache[serving, time.Time]
 	// lostTops has what the top pages in lost+found were found to list.
 	lostTops  *lru.Cache[segment.Name, rowsOf]
-	inquiries inquiryPool
 	repairer  repairer
 	fillers   map[segment.Need]*filler
 	reclaimer reclaimer
@@ -90,6 +91,8 @@ type Keeper struct {
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, env: upkeep.New(versions, peers)}
+	k.Collector = collect.New(versions, peers, k.env)
+	k.OnLabel = k.noteLabel
 	k.decoding, k.repeats.Keeper = make(chan struct{}, 1), k
 	k.repairer.Keeper, k.fillers = k, map[segment.Need]*filler{}
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
@@ -106,6 +109,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 
 // Routes adds the calls that other nodes make.
 func (k *Keeper) Routes(mux *http.ServeMux) {
+	k.Collector.Routes(mux)
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
 	mux.Handle("POST "+makeWayPath, rpc.JSON(k.makeWayHere))
@@ -123,7 +127,6 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
 	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
-	mux.Handle("POST "+inquiryPath, rpc.JSON(k.inquireHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
 	mux.Handle("POST "+unclaimedPath, rpc.JSON(k.unclaimedHere))
 	mux.Handle("POST "+claimPath, rpc.JSON(k.claimHere))
@@ -147,6 +150,9 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	for what, step := range own {
 		every(what, step)
 	}
+	for _, duty := range k.Collector.Duties() {
+		tasks.Go(func() { k.repeat(ctx, duty.Every, duty.What, duty.Step) })
+	}
 	every("releasing pins", s.ReleasePins)
 	tasks.Go(func() { k.WatchDisks(ctx) })
 	every("mending damaged files", k.MendDamage)
@@ -156,15 +162,11 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })
-	tasks.Go(func() { k.repeat(ctx, k.env.SlowPace(), "collecting files", (&collector{Keeper: k}).step) })
 	for _, f := range k.fillers {
 		tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "making further copies", f.step) })
 	}
 	every("giving back the room of further copies", k.reclaimer.step)
-	tasks.Go(func() {
-		k.repeat(ctx, s.Pace*slack, "finding the files that need further copies", (&decider{Keeper: k}).step)
-	})
-	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.Add) })
+	tasks.Go(func() { k.files.Scrub(ctx, k.Recheck) })
 	s.Members.Lead(ctx, upkeep.JanitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k}
 		sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}

@@ -42,13 +42,13 @@ func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents,
 	if err != nil {
 		return c, err
 	}
-	owners := k.unlabelled()
+	owners := k.Unlabelled()
 	for _, e := range notices {
 		var some []uint64
 		_ = e.Decode(&some) // the scrubber finds what an unreadable notice named
 		owners = append(owners, some...)
 	}
-	_, _ = k.settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
+	_, _ = k.Settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return c, err

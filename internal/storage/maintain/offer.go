@@ -101,7 +101,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 					failures[i] = errs.Overloaded.Errorf("segment %d has no room to spare for further copies", seg.ID)
 					return nil
 				}
-				defer k.doubted.Add(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
+				defer k.Recheck(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
 			}
 			if failures[i] = k.restore(ctx, to, f, o.Slot); failures[i] == nil && !f.Bare {
 				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.In(o.Group)})
@@ -267,7 +267,7 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 	found, err := k.versions.Holdings(ctx, ids)
 	for i, e := range entries {
 		if !found[ids[i]].Keeps(e.Name) {
-			k.doubted.Add(e.Name.Owner)
+			k.Recheck(e.Name.Owner)
 			continue
 		}
 		l, _ := label.Parse(e.Label)

@@ -107,7 +107,7 @@ func (k *Keeper) give(ctx context.Context, sh upkeep.Shard, place placement.Plac
 	if k.hasGiven(sh, try) {
 		return "", nil
 	}
-	if _, err := k.labelOrMark(ctx); err != nil {
+	if _, err := k.LabelOrMark(ctx); err != nil {
 		return "", err
 	}
 	// One new home can be filled while another is away.
@@ -198,7 +198,7 @@ func (k *Keeper) givenHere(ctx context.Context, q givenQuestion) (answer givenAn
 		return answer, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)
 	}
 	if k.env.DigestOf(sh).Files == 0 { // or they have yet to be labelled
-		if _, err := k.labelOrMark(ctx); err != nil {
+		if _, err := k.LabelOrMark(ctx); err != nil {
 			return answer, err
 		}
 	}

@@ -92,7 +92,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	if len(started) > 0 || news || len(late) > 0 && r.ticks%upkeep.RetryPaces == 0 {
 		r.troubles, r.late = troubles, nil
 		var all bool
-		if all, err = r.labelOrMark(ctx); !all {
+		if all, err = r.LabelOrMark(ctx); !all {
 			r.late = maps.Clone(started)
 			maps.Copy(r.late, late)
 		}

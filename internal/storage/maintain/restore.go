@@ -57,7 +57,7 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 	}
 	o = again[0]
 	listed := map[segment.Name]bool{}
-	unread := s.eachFile(ctx, o, func(p replica.Piece, _ version.HoldingID, _ segment.Need) {
+	unread := s.EachFile(ctx, o, func(p replica.Piece, _ version.HoldingID, _ segment.Need) {
 		for _, c := range p.Copies {
 			listed[c.File] = true
 		}

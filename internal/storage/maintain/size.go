@@ -39,7 +39,7 @@ func (k *Keeper) sizeHere(ctx context.Context, r sizeRequest) (shareSize, error)
 		return shareSize{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
 	}
 	if r.Labelled {
-		if ungrouped, err := k.labelAll(ctx); err != nil || len(ungrouped) > 0 {
+		if ungrouped, err := k.LabelAll(ctx); err != nil || len(ungrouped) > 0 {
 			return shareSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", k.versions.Node))
 		}
 	}

@@ -189,11 +189,11 @@ type claim struct {
 }
 
 func (k *Keeper) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
-	if _, err := k.settle(ctx, c.Dissolved, false); err != nil {
+	if _, err := k.Settle(ctx, c.Dissolved, false); err != nil {
 		return none, err
 	}
 	if len(c.Delete) > 0 { // a label keeps the holding's links even if the catalog forgets it
-		if _, err := k.labelAll(ctx); err != nil {
+		if _, err := k.LabelAll(ctx); err != nil {
 			return none, err
 		}
 	}

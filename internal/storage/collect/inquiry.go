@@ -1,4 +1,4 @@
-package maintain
+package collect
 
 import (
 	"context"
@@ -39,7 +39,7 @@ type finding struct {
 type inquirer func(context.Context, inquiry) (map[uint64]finding, error)
 
 // askCatalog is the inquirer that answers at once.
-func (k *Keeper) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
+func (k *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
 	findings := map[uint64]finding{}
 	for ids := range slices.Chunk(upkeep.Union(q.Owners), upkeep.OwnersAtOnce) {
 		owners, err := k.versions.Owners(ctx, ids, false)
@@ -63,7 +63,7 @@ func (k *Keeper) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding,
 }
 
 // askJanitor is the inquirer that spares the catalog, for as long as there is a janitor that answers.
-func (k *Keeper) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
+func (k *Collector) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
 	if janitor, elected := k.versions.Members.Leader(upkeep.JanitorName); !elected || k.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
 		return k.askCatalog(ctx, q)
 	}
@@ -76,7 +76,7 @@ func (k *Keeper) askJanitor(ctx context.Context, q inquiry) (findings map[uint64
 	return findings, nil
 }
 
-func (k *Keeper) inquireHere(ctx context.Context, q inquiry) (map[uint64]finding, error) {
+func (k *Collector) inquireHere(ctx context.Context, q inquiry) (map[uint64]finding, error) {
 	return k.inquiries.join(ctx, q, k.env.SlowPace()/2, k.askCatalog)
 }
 

@@ -1,4 +1,4 @@
-package maintain
+package collect
 
 import (
 	"cmp"
@@ -14,20 +14,18 @@ import (
 // decidedAtOnce is how many owners on each segment have their needs decided at one tick.
 const decidedAtOnce = 200
 
-// setLabels labels files, and has those that need further copies offered to their groups' further homes.
-func (k *Keeper) setLabels(seg *segment.Segment, labels map[segment.Name]segment.Label) {
+// setLabels labels some files of a segment.
+func (k *Collector) setLabels(seg *segment.Segment, labels map[segment.Name]segment.Label) {
 	seg.SetLabels(labels)
 	for name, l := range labels {
-		if f := k.fillers[l.Need()]; f != nil {
-			f.fresh.Add(upkeep.File{Entry: segment.Entry{Name: name, Label: l}, Seg: seg})
-		}
+		k.OnLabel(upkeep.File{Entry: segment.Entry{Name: name, Label: l}, Seg: seg})
 	}
 }
 
 // decider completes the labels that don't say whether their files need further copies: those that were
 // written while a holding was open, or by an earlier release. It changes no file's group, and deletes nothing.
 type decider struct {
-	*Keeper
+	*Collector
 	rest int // ticks, since what is left is open or can't be read
 }
 
@@ -43,7 +41,7 @@ func (d *decider) step(ctx context.Context) error {
 }
 
 // decideNeeds reports whether it decided any, and whether there were any to decide.
-func (k *Keeper) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
+func (k *Collector) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
 	var all []uint64
 	for _, seg := range k.files.Local() {
 		all = upkeep.Union(all, seg.Undecided(decidedAtOnce))
@@ -62,7 +60,7 @@ func (k *Keeper) decideNeeds(ctx context.Context, ask inquirer) (some, left bool
 	return some, len(all) > 0, failure
 }
 
-func (k *Keeper) decideOwner(ctx context.Context, o *version.Owner) (some bool, unread error) {
+func (k *Collector) decideOwner(ctx context.Context, o *version.Owner) (some bool, unread error) {
 	stored, labels := map[*segment.Segment]map[segment.Name]segment.Label{}, map[segment.Name]segment.Label{}
 	for _, seg := range k.files.Local() {
 		stored[seg] = map[segment.Name]segment.Label{}
@@ -83,4 +81,10 @@ func (k *Keeper) decideOwner(ctx context.Context, o *version.Owner) (some bool, 
 		}
 	}
 	return some, unread
+}
+
+// DecideNeeds does a round of that work now.
+func (k *Collector) DecideNeeds(ctx context.Context) error {
+	_, _, err := k.decideNeeds(ctx, k.askCatalog)
+	return err
 }

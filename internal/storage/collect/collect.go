@@ -1,4 +1,8 @@
-package maintain
+// Package collect labels each file on this node once it is committed, and deletes the files that nothing needs.
+//
+// It deletes a labelled file only if the catalog says that the file's holding has been freed, which is never undone. A file that
+// the catalog merely does not know is set aside for lost+found. Package version states the invariants that keep this from racing with a commit.
+package collect
 
 import (
 	"cmp"
@@ -7,11 +11,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -21,16 +27,47 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// collector labels this node's committed files, and deletes those that nothing needs.
-// Package version states the invariants by which that races with nothing.
-type collector struct {
-	*Keeper
+// Collector labels this node's committed files, and deletes those that nothing needs.
+type Collector struct {
+	versions *version.Store
+	files    *replica.Store
+	peers    *rpc.Peers
+	env      *upkeep.Env
+
+	// OnLabel is told of each file that is given a label. Set it before any use.
+	OnLabel func(upkeep.File)
+
+	recheck   upkeep.Inbox[uint64] // owners that may have files to delete here
+	inquiries inquiryPool
+}
+
+// New returns a node's Collector.
+func New(versions *version.Store, peers *rpc.Peers, env *upkeep.Env) *Collector {
+	return &Collector{versions: versions, files: versions.Files, peers: peers, env: env, OnLabel: func(upkeep.File) {}}
+}
+
+// Routes adds the call that other nodes make while this one is the janitor.
+func (k *Collector) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+inquiryPath, rpc.JSON(k.inquireHere))
+}
+
+// Duties returns the background work of every node.
+func (k *Collector) Duties() []upkeep.Duty {
+	return []upkeep.Duty{
+		{What: "collecting files", Every: k.env.SlowPace(), Step: (&rounds{Collector: k}).step},
+		{What: "finding the files that need further copies", Every: k.env.SlowPace(), Step: (&decider{Collector: k}).step},
+	}
+}
+
+// rounds is what the collector remembers from one tick to the next.
+type rounds struct {
+	*Collector
 	seen   int64 // the last notice's revision
 	ticks  int
 	failed map[uint64]bool // owners whose pages could not be read, and which wait for a later tick
 }
 
-func (c *collector) step(ctx context.Context) error {
+func (c *rounds) step(ctx context.Context) error {
 	notices, err := c.versions.Catalog.FollowShared(ctx, version.SweepPrefix)
 	if err != nil {
 		return err
@@ -41,18 +78,18 @@ func (c *collector) step(ctx context.Context) error {
 		if e.Rev > seen && e.Decode(&owners) == nil {
 			c.seen = max(c.seen, e.Rev)
 			for _, owner := range owners {
-				c.doubted.Add(owner)
+				c.recheck.Add(owner)
 			}
 		}
 	}
 	if c.ticks++; c.ticks%upkeep.RetryPaces == 0 {
 		for owner := range c.failed {
-			c.doubted.Add(owner)
+			c.recheck.Add(owner)
 		}
 		c.failed = nil
 	}
-	waiting := slices.DeleteFunc(c.unlabelled(), func(owner uint64) bool { return c.failed[owner] })
-	failed, err := c.settleBy(ctx, c.askJanitor, append(waiting, c.doubted.Take(4*upkeep.OwnersAtOnce)...), c.ticks%upkeep.LabelPaces == 0)
+	waiting := slices.DeleteFunc(c.Unlabelled(), func(owner uint64) bool { return c.failed[owner] })
+	failed, err := c.settleBy(ctx, c.askJanitor, append(waiting, c.recheck.Take(4*upkeep.OwnersAtOnce)...), c.ticks%upkeep.LabelPaces == 0)
 	for _, owner := range failed {
 		if c.failed == nil {
 			c.failed = map[uint64]bool{}
@@ -62,17 +99,18 @@ func (c *collector) step(ctx context.Context) error {
 	return err
 }
 
-func (k *Keeper) unlabelled() (owners []uint64) {
+// Unlabelled returns the owners of the files here that have no label yet.
+func (k *Collector) Unlabelled() (owners []uint64) {
 	for _, seg := range k.files.Local() {
 		owners = append(owners, seg.Unlabelled()...)
 	}
 	return owners
 }
 
-// labelAll labels every file here that has been committed, those of open holdings too. It returns the holdings of the
+// LabelAll labels every file here that has been committed, those of open holdings too. It returns the holdings of the
 // owners for which it can't, as when a page of a manifest is out of reach.
-func (k *Keeper) labelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
-	failed, _ := k.settle(ctx, k.unlabelled(), true) // the collector reports why
+func (k *Collector) LabelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
+	failed, _ := k.Settle(ctx, k.Unlabelled(), true) // the collector reports why
 	for ids := range slices.Chunk(failed, upkeep.OwnersAtOnce) {
 		owners, err := k.versions.Owners(ctx, ids, false)
 		if err != nil {
@@ -85,29 +123,29 @@ func (k *Keeper) labelAll(ctx context.Context) (ungrouped []*version.Holding, _ 
 	return ungrouped, nil
 }
 
-// labelOrMark is labelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as hurt.
-func (k *Keeper) labelOrMark(ctx context.Context) (all bool, _ error) {
-	ungrouped, err := k.labelAll(ctx)
+// LabelOrMark is LabelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as hurt.
+func (k *Collector) LabelOrMark(ctx context.Context) (all bool, _ error) {
+	ungrouped, err := k.LabelAll(ctx)
 	return err == nil && len(ungrouped) == 0, cmp.Or(err, k.env.MarkHurt(ctx, ungrouped))
 }
 
 // Collect looks at every file on this node now, as the background work does in its own time.
-func (k *Keeper) Collect(ctx context.Context) error {
+func (k *Collector) Collect(ctx context.Context) error {
 	var owners []uint64
 	for _, seg := range k.files.Local() {
 		owners = append(owners, seg.Owners()...)
 	}
-	_, err := k.settle(ctx, owners, true)
+	_, err := k.Settle(ctx, owners, true)
 	return err
 }
 
-// settle labels or deletes the files of some owners, and returns those with which it failed.
+// Settle labels or deletes the files of some owners, and returns those with which it failed.
 // Unless open is set, it leaves alone the open holdings that are still being added to.
-func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
+func (k *Collector) Settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
 	return k.settleBy(ctx, k.askCatalog, owners, open)
 }
 
-func (k *Keeper) settleBy(ctx context.Context, ask inquirer, owners []uint64, open bool) (failed []uint64, failure error) {
+func (k *Collector) settleBy(ctx context.Context, ask inquirer, owners []uint64, open bool) (failed []uint64, failure error) {
 	//guard:collect-unclaimed owner == segment.Unclaimed
 	owners = slices.DeleteFunc(owners, func(owner uint64) bool { return owner == segment.Unclaimed })
 	slices.Sort(owners)
@@ -172,7 +210,7 @@ func inquiryAbout(files map[uint64][]upkeep.File) (q inquiry) {
 }
 
 // settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.
-func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []upkeep.File, freed bool) error {
+func (k *Collector) settleOwner(ctx context.Context, o *version.Owner, files []upkeep.File, freed bool) error {
 	forgotten := !freed && slices.ContainsFunc(files, func(f upkeep.File) bool { return isOrphan(f, o) })
 	if own := o.Holdings[version.HoldingID{Owner: o.ID}]; own != nil {
 		//guard:collect-dissolved own.Dissolved
@@ -236,10 +274,10 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []upke
 	}
 	//guard:collect-linked o.Unlinked
 	if len(garbage) > 0 && o.Unlinked {
-		k.doubted.Add(o.ID)
+		k.recheck.Add(o.ID)
 		return unread
 	}
-	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))
+	return errors.Join(unread, k.Discard(ctx, garbage, o.Restore))
 }
 
 func setAside(ctx context.Context, files []upkeep.File, o *version.Owner) (err error) {
@@ -253,8 +291,8 @@ func setAside(ctx context.Context, files []upkeep.File, o *version.Owner) (err e
 }
 
 // findLabels fills in the labels of those of an owner's files that its holdings list.
-func (k *Keeper) findLabels(ctx context.Context, o *version.Owner, labels map[segment.Name]segment.Label) (unread error) {
-	return k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+func (k *Collector) findLabels(ctx context.Context, o *version.Owner, labels map[segment.Name]segment.Label) (unread error) {
+	return k.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		files := p.Copies
 		for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
 			if m := p.Stripe.Members[role]; !m.Rows { // a Partial stripe may lack the piece that has these as its companions
@@ -269,8 +307,8 @@ func (k *Keeper) findLabels(ctx context.Context, o *version.Owner, labels map[se
 	})
 }
 
-// eachFile visits the pieces and pages that an owner's holdings keep. It goes on past a page that can't be read, and returns the first such error.
-func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID, segment.Need)) (unread error) {
+// EachFile visits the pieces and pages that an owner's holdings keep. It goes on past a page that can't be read, and returns the first such error.
+func (k *Collector) EachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID, segment.Need)) (unread error) {
 	groups, err := k.versions.GroupsSince(ctx, 0) // a page that has moved since is looked for again
 	if err != nil {
 		return err
@@ -309,8 +347,8 @@ func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(repl
 	return unread
 }
 
-// discard deletes files, or sets them aside for lost+found if their segment has not been sorted since a restore.
-func (k *Keeper) discard(ctx context.Context, files []upkeep.File, restore int64) error {
+// Discard deletes files, or sets them aside for lost+found if their segment has not been sorted since a restore.
+func (k *Collector) Discard(ctx context.Context, files []upkeep.File, restore int64) error {
 	var removals errgroup.Group
 	removals.SetLimit(2 * len(k.files.Local()))
 	for _, f := range files {
@@ -318,3 +356,6 @@ func (k *Keeper) discard(ctx context.Context, files []upkeep.File, restore int64
 	}
 	return removals.Wait()
 }
+
+// Recheck has the next round look at an owner's files, some of which may be garbage.
+func (k *Collector) Recheck(owner uint64) { k.recheck.Add(owner) }
