@@ -23,6 +23,8 @@ import (
 const (
 	// writersAtOnce is how many owners' files one question to the nodes asks for, and adoptWidth how many are adopted at a time.
 	writersAtOnce, adoptWidth = 64, 8
+	// copyWidth is how many files of one holding are given a second copy at once.
+	copyWidth = 2
 	// foundFiles is the most files in one holding of lost+found, and so in one try that may be wasted.
 	foundFiles = 4 * version.Chunk
 )
@@ -291,7 +293,7 @@ func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece
 	}
 	linked := make([]replica.Piece, len(files))
 	var copying errgroup.Group
-	copying.SetLimit(takeWidth)
+	copying.SetLimit(copyWidth)
 	for i, p := range files {
 		var to replica.Target
 		if kept := links[i]; len(kept) >= replica.Copies {

@@ -2,12 +2,14 @@ package maintain
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -45,21 +47,29 @@ type doubts struct {
 	// unconverted is a version of an earlier release, if any is left. Its files are in no group, so any disk may have them.
 	unconverted *signal.Ref
 	// margins is only for showing, since it is up to a tick old.
-	margins margins
+	margins repair.Margins
 }
 
 // presence is a node's answer to a roll call. It is newer than anything that the catalog says of the node.
 type presence struct {
-	Boot      string   `json:"boot"`
-	Failed    []int    `json:"failed,omitempty"`
-	Removed   []int    `json:"removed,omitempty"`
-	Unclaimed bool     `json:"unclaimed,omitempty"`
-	Damaged   []uint64 `json:"damaged,omitempty"`
-	Margins   margins  `json:"margins"`
+	Boot      string         `json:"boot"`
+	Failed    []int          `json:"failed,omitempty"`
+	Removed   []int          `json:"removed,omitempty"`
+	Unclaimed bool           `json:"unclaimed,omitempty"`
+	Damaged   []uint64       `json:"damaged,omitempty"`
+	Margins   repair.Margins `json:"margins"`
 }
 
 func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
-	p := presence{Boot: k.versions.Members.OwnBoot(), Removed: k.repairer.removedHomes(), Margins: k.repairer.margins()}
+	p := presence{Boot: k.versions.Members.OwnBoot(), Margins: k.Margins()}
+	roster := k.files.Roster()
+	for _, status := range k.Statuses() {
+		for _, home := range status.Place.Homes.All() {
+			if roster.Is(home.Node, member.Removed) && !slices.Contains(p.Removed, home.Node) {
+				p.Removed = append(p.Removed, home.Node)
+			}
+		}
+	}
 	for id, seg := range k.files.Local() {
 		if seg.Status().Failure != nil {
 			p.Failed = append(p.Failed, id)
@@ -106,7 +116,7 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 		}
 		d.failed, d.removed = slices.Concat(d.failed, n.Failed, present[node].Failed), append(d.removed, present[node].Removed...)
 		d.unclaimed = d.unclaimed || present[node].Unclaimed
-		d.margins.add(present[node].Margins)
+		d.margins.Add(present[node].Margins)
 		d.damaged = append(d.damaged, present[node].Damaged...)
 		if !roster.IsLive(node) {
 			d.down = append(d.down, node)
@@ -188,4 +198,39 @@ func nodesIn(entries []catalog.Entry) (nodes []int) {
 		nodes = append(nodes, version.NumberIn(e.Key))
 	}
 	return nodes
+}
+
+// hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
+func (k *Keeper) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
+	return func(yield func(signal.Ref, error) bool) {
+		//guard:hurt-unmarked d.damaged => d.damaged[:0]
+		for ids := range slices.Chunk(d.damaged, upkeep.OwnersAtOnce) {
+			refs, err := k.usersOfOwners(ctx, ids)
+			if err != nil {
+				yield(signal.Ref{}, err)
+				return
+			}
+			for _, ref := range refs {
+				if !yield(ref, nil) {
+					return
+				}
+			}
+		}
+		k.versions.RefsUnder(ctx, version.HurtPrefix)(yield)
+	}
+}
+
+// usersOfOwners returns the versions that use any of some owners' holdings.
+func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
+	owners, err := k.versions.Owners(ctx, ids, false)
+	for _, o := range owners {
+		for _, h := range o.Holdings {
+			users, err := k.versions.Users(ctx, h, upkeep.VersionsAtOnce)
+			if err != nil {
+				return nil, err
+			}
+			refs = append(refs, users...)
+		}
+	}
+	return refs, err
 }

@@ -243,3 +243,12 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look upk
 	}
 	return risk, files, cmp.Or(ctx.Err(), unsurveyed)
 }
+
+// marginsAreUnknown reports whether the margins of a roll call may count some of lost+found twice, or not at all.
+func (k *Keeper) marginsAreUnknown(ctx context.Context, d *doubts, a adoption) (bool, error) {
+	if d.unclaimed || !d.margins.Unwalked || a.restore == 0 && a.adopted.Rev == 0 {
+		return d.unclaimed, nil
+	}
+	holdings, err := k.versions.FoundHoldings(ctx)
+	return len(holdings) > 0, err
+}

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -78,7 +77,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 	if len(asked) == 0 {
 		return nil
 	}
-	backlogs, silent := upkeep.AskAll[backlog](ctx, j.env, pendingPath, struct{}{})
+	backlogs, silent := j.Backlogs(ctx)
 	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
 	}
@@ -225,7 +224,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 			copied := false
 			for slot := range p.Copies {
 				if chunk.Found[i][slot] == replica.Gone {
-					copied = k.mendCopy(ctx, v.Groups, chunk.Listed[i], slot, offered{Sources: links[i]}) || copied
+					copied = k.MendCopy(ctx, v.Groups, chunk.Listed[i], slot, links[i], false) || copied
 				}
 			}
 			if mended = mended || copied; !copied && replica.AllGone(chunk.Found[i]) {
@@ -275,18 +274,4 @@ func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece
 		return nil
 	}
 	return k.versions.Resettle(ctx, group, v.OnSegments)
-}
-
-// mendCopy has the home of one of a piece's copies make that again. file has any sources that the group's place does not give.
-func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, file offered) bool {
-	home := groups.Locate(p).Copies[slot].Site
-	if p.Stripe != nil {
-		slot = p.Role
-	}
-	if k.versions.View(k.files.Roster()).Spent(home) {
-		return false
-	}
-	file.Label, file.Sources, file.Bare = label.Of(p, version.HoldingID{}), append(upkeep.PlacesOf(groups.Anywhere(p)), file.Sources...), true
-	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
-	return err == nil && len(reply.Unreadable) == 0
 }

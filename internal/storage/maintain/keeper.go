@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
@@ -51,6 +53,7 @@ type TopDecoder func(data []byte) (*version.Record, *manifest.Page, error)
 // Keeper does one node's share of the upkeep.
 type Keeper struct {
 	*collect.Collector
+	*repair.Repairer
 
 	versions  *version.Store
 	files     *replica.Store
@@ -65,25 +68,10 @@ type Keeper struct {
 	// Unconverted lists up to limit versions of an earlier release that have yet to be converted. Set it before any use.
 	Unconverted func(ctx context.Context, limit int) ([]api.AtRisk, error)
 
-	// unmended has the damaged files whose last try failed.
-	unmended *lru.Cache[segment.Name, backoff]
-	// uncommitted has those that await their owner's commit. They are tried at every tick, but their links are scrubbed only once.
-	uncommitted *lru.Cache[segment.Name, bool]
-	// served has when shares of stripes were last found to have the right files.
-	served *lru.Cache[serving, time.Time]
 	// lostTops has what the top pages in lost+found were found to list.
-	lostTops  *lru.Cache[segment.Name, rowsOf]
-	repairer  repairer
-	fillers   map[segment.Need]*filler
-	reclaimer reclaimer
-	repeats   repeatCounter
-	examined  sync.Map      // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
-	restored  sync.Map      // of replica.Copy: the files that are being restored here
-	leaving   sync.Map      // of share: those that are deleting files
-	gifts     sync.Map      // of share to gift: those that a move has no more need of, or no room for
-	booked    sync.Map      // of replica.Store.DiskOf to *bookings
-	fenced    sync.Map      // of segment to *replica.Roster: see isSegmentDrained
-	decoding  chan struct{} // full during a turn of giveWayToJobs
+	lostTops *lru.Cache[segment.Name, rowsOf]
+	examined sync.Map // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
+	fenced   sync.Map // of segment to *replica.Roster: see isSegmentDrained
 
 	sortedOnce atomic.Bool // see unclaimed.Unsorted
 }
@@ -92,17 +80,8 @@ type Keeper struct {
 func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, env: upkeep.New(versions, peers)}
 	k.Collector = collect.New(versions, peers, k.env)
-	k.OnLabel = k.noteLabel
-	k.decoding, k.repeats.Keeper = make(chan struct{}, 1), k
-	k.repairer.Keeper, k.fillers = k, map[segment.Need]*filler{}
-	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
-		k.fillers[need] = &filler{Keeper: k, need: need}
-	}
-	k.reclaimer.Keeper, k.files.Reclaiming = k, k.reclaimer.isReclaiming
+	k.Repairer = repair.New(versions, peers, k.env, k.Collector)
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
-	k.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
-	k.uncommitted, _ = lru.New[segment.Name, bool](1 << 16)
-	k.served, _ = lru.New[serving, time.Time](1 << 12)
 	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)
 	return k
 }
@@ -110,22 +89,12 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 // Routes adds the calls that other nodes make.
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	k.Collector.Routes(mux)
-	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
-	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
-	mux.Handle("POST "+makeWayPath, rpc.JSON(k.makeWayHere))
-	mux.Handle("POST "+waitsPath, rpc.JSON(k.repairer.waitsHere))
-	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimer.askedHere))
+	k.Repairer.Routes(mux)
+	mux.Handle("POST "+waitsPath, rpc.JSON(k.waitsHere))
 	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
-	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
-	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
-	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
-	mux.Handle("POST "+givenPath, rpc.JSON(k.givenHere))
 	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
 	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
-	mux.Handle("POST "+pendingPath, rpc.JSON(k.repairer.pending))
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
-	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
-	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
 	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
 	mux.Handle("POST "+unclaimedPath, rpc.JSON(k.unclaimedHere))
@@ -150,40 +119,34 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	for what, step := range own {
 		every(what, step)
 	}
-	for _, duty := range k.Collector.Duties() {
+	for _, duty := range slices.Concat(k.Collector.Duties(), k.Repairer.Duties()) {
 		tasks.Go(func() { k.repeat(ctx, duty.Every, duty.What, duty.Step) })
 	}
 	every("releasing pins", s.ReleasePins)
 	tasks.Go(func() { k.WatchDisks(ctx) })
-	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	every("examining files that the catalog does not know", k.examineUnclaimed)
-	tasks.Go(func() { k.repeat(ctx, k.env.SlowPace(), "counting what lost+found shares", k.repeats.step) })
-	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
-	slack := time.Duration(s.Catalog.Timeouts().Slack)
-	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })
-	for _, f := range k.fillers {
-		tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "making further copies", f.step) })
-	}
-	every("giving back the room of further copies", k.reclaimer.step)
 	tasks.Go(func() { k.files.Scrub(ctx, k.Recheck) })
 	s.Members.Lead(ctx, upkeep.JanitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k}
 		sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
 		all := Duties{
-			"tidying the catalog": k.env.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
+			"tidying the catalog": k.env.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census,
 			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
 			"adopting files into lost+found": (&adopter{Keeper: k}).step, "sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
 		}
 		maps.Copy(all, janitors)
 		var leading sync.WaitGroup
+		for _, duty := range k.JanitorDuties() {
+			all[duty.What] = duty.Step
+		}
 		for what, step := range all {
 			leading.Go(func() { k.repeat(ctx, s.Pace, what, step) })
 		}
 		leading.Wait()
 	})
 	tasks.Wait()
-	k.repairer.tasks.Wait()
+	k.AwaitWorkers()
 }
 
 // repeat runs step again and again. An error that repeats is logged once. A step that lacks room gets that of the caches.
@@ -225,7 +188,7 @@ func (w *diskWatch) step(ctx context.Context) error {
 }
 
 func (w *diskWatch) askAudit(ctx context.Context) error {
-	w.served.Purge() // the disk may be another
+	w.DiskMayHaveChanged()
 	self := w.versions.Node
 	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
 	entries, err := w.versions.Catalog.GetMany(ctx, censusKey, catalog.RestoredKey)

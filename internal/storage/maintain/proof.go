@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -189,12 +188,12 @@ func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placeme
 			if p.Stripe != nil {
 				margin = p.Stripe.Parity()
 			} else if !code.IsCopies() && p.Margin(found) < margin {
-				if p, found, err = k.withFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
+				if p, found, err = k.WithFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
 					return err
 				}
 			}
 			if p.Stripe != nil && found[0] == replica.Gone && depth == replica.ByReread { // its pages may pass their checksums, and then no repair would look twice
-				k.mendCopy(ctx, v.Groups, chunk.Listed[i], 0, offered{Wrong: true})
+				k.MendCopy(ctx, v.Groups, chunk.Listed[i], 0, nil, true)
 			}
 			//guard:proof-racks racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) => racks == nil
 			if short == nil && p.Stripe != nil && racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) {
@@ -211,20 +210,4 @@ func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placeme
 		return err
 	})
 	return cmp.Or(err, short)
-}
-
-// withFurtherCopies has a page's further homes take their copies now, and not when the filler comes to it. It returns a new survey of the page.
-func (k *Keeper) withFurtherCopies(ctx context.Context, groups *placement.Groups, page replica.Piece, depth replica.Depth) (replica.Piece, []replica.Condition, error) {
-	file := offered{Label: label.Of(page, version.HoldingID{}), Sources: groups.Locate(page).Copies, Bare: true}
-	file.Need = segment.FurtherAlways
-	for _, c := range groups.FurtherCopies(page) {
-		if k.files.Reachable(k.files.Roster(), c.Node) {
-			_ = k.peers.Call(ctx, c.Node, offerPath, offer{Group: groups.Find(page).Group, To: c.Site, Slot: label.FurtherSlot, Files: []offered{file}, Further: true}, nil) // the survey shows a failure
-		}
-	}
-	located, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{page}, depth)
-	if err != nil {
-		return page, nil, err
-	}
-	return located[0], found[0], nil
 }

@@ -126,15 +126,6 @@ func (k *Keeper) whyEarly(ctx context.Context) error {
 	return nil
 }
 
-// mayAwaitStripes reports whether a copy that a read has missed here is left to the janitor. If it were linked from a stripe, its other copy would be made too.
-func (k *Keeper) mayAwaitStripes(ctx context.Context, groups *placement.Groups, listed replica.Piece, c replica.Copy) bool {
-	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.files.Local()[c.Segment].IsRotten(c.File) {
-		return false
-	}
-	_, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{listed}, replica.ByName)
-	return err == nil && replica.ReadableCopies(found[0]) == 0
-}
-
 // followSealedBase rebases an open append that never closed, once the version that it continues has taken up its stripes.
 func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error {
 	base, err := k.baseOf(ctx, v, v.All(), k.openAnywhere(ctx, v.Groups))

@@ -182,7 +182,7 @@ func (m *rowMover) spreadPages(ctx context.Context, w *version.Mover, all *manif
 		}
 	}
 	for failures := 0; len(pages) > 0; {
-		page, found, err := m.withFurtherCopies(ctx, w.Groups, pages[0], replica.ByName)
+		page, found, err := m.WithFurtherCopies(ctx, w.Groups, pages[0], replica.ByName)
 		if err != nil {
 			return err
 		}

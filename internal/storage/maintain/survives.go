@@ -177,98 +177,10 @@ func (g *Gauge) marginOfGroups(ctx context.Context, v *version.Version, open man
 		place, _ := v.Groups.Of(sh.Group) // it has counted by these groups
 		margin := sh.Group.Margin(place.Homes, inDoubt)
 		// Only in a group that began with further homes are all the files to be on them.
-		if sure := slices.DeleteFunc(place.Homes.Sites(), inDoubt); margin < least && len(sure) > 0 && sh.Group.Further.Len() > 0 && g.keeper.furtherHaveAll(ctx, sh.Group, sure[0], place.Further) {
+		if sure := slices.DeleteFunc(place.Homes.Sites(), inDoubt); margin < least && len(sure) > 0 && sh.Group.Further.Len() > 0 && g.keeper.FurtherHaveAll(ctx, sh.Group, sure[0], place.Further) {
 			margin = sh.Group.Margin(place.Homes.And(place.Further), inDoubt)
 		}
 		least = min(least, margin)
 	}
 	return least, nil
-}
-
-// furtherHaveAll reports whether a group's further homes show every file that one of its homes has.
-func (k *Keeper) furtherHaveAll(ctx context.Context, g placement.Group, home replica.Site, further placement.Slots) bool {
-	var size shareSize
-	if k.peers.Call(ctx, home.Node, sizePath, sizeRequest{Segment: home.Segment, Group: g, Labelled: true}, &size) != nil {
-		return false
-	}
-	reply, _ := k.askFurther(ctx, g, further, segment.Undecided, size.Digest) // one that does not answer shows nothing
-	return reply.Same
-}
-
-// margins is how safe the groups were at the last tick, in the bytes of one copy. Each is counted by the site that leads it.
-type margins struct {
-	Bytes map[int]int64 `json:"bytes,omitempty"` // by margin
-	// Short is those that should have further copies, and have too few copies within reach.
-	Short int64 `json:"short,omitempty"`
-	// Crowded is those that could not lose some rack.
-	Crowded int64 `json:"crowded,omitempty"`
-	// Unwalked says that some node has yet to count what lost+found now shares.
-	Unwalked bool `json:"unwalked,omitempty"`
-}
-
-func (m *margins) add(o margins) {
-	m.Short, m.Crowded, m.Unwalked = m.Short+o.Short, m.Crowded+o.Crowded, m.Unwalked || o.Unwalked
-	if m.Bytes == nil {
-		m.Bytes = map[int]int64{}
-	}
-	for margin, bytes := range o.Bytes {
-		if m.Bytes[margin] += bytes; m.Bytes[margin] == 0 {
-			delete(m.Bytes, margin)
-		}
-	}
-}
-
-// margins returns this node's part.
-func (r *repairer) margins() (all margins) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	roster := r.files.Roster()
-	view, racks := r.versions.View(roster), placement.RacksOf(roster)
-	var repeated map[upkeep.Shard]int64
-	if all.Unwalked = !r.walked.holds(r.linkChanges(), func(sh upkeep.Shard) bool { return r.states[sh] != nil }); !all.Unwalked {
-		repeated = r.walked.bytes
-	}
-	for sh, state := range r.states {
-		place, here := state.Place, r.env.Site(sh.Segment)
-		crowded, own := racks.Crowded(sh.Group, place.Homes), max(0, state.Digest.Bytes-repeated[sh])
-		if sh.Group.K > 0 { // each home of rows counts its own, and the lead as much again for each that is out
-			data, _ := place.Homes.Cut(sh.Group.K)
-			margin := state.margin(sh.Group, view) // if it is negative nothing can be decoded, but each home's own rows can still be read
-			counted := data.Where(func(home replica.Site) bool {
-				return home == here || margin >= 0 && view.Out(home) && place.Lead(here, view)
-			})
-			bytes := int64(len(counted)) * own
-			all.add(margins{Bytes: map[int]int64{max(0, margin): bytes}})
-			if crowded {
-				all.Crowded += bytes
-			}
-			continue
-		} else if !place.Lead(here, view) {
-			continue
-		}
-		var wanted, copied int64
-		for _, f := range r.fillers {
-			if progress := f.progress.Load(); progress != nil {
-				wanted, copied = wanted+(*progress)[sh].wanted, copied+(*progress)[sh].copied
-			}
-		}
-		if place.Further.Has(here) {
-			copied = wanted
-		} else if place.Further.Any(view.Out) {
-			copied = 0
-		}
-		if !slices.ContainsFunc(roster.Sites, func(site replica.Site) bool { return !place.Homes.HasNode(site.Node) }) {
-			wanted = 0 // the cluster has no further node
-		}
-		margin, copied := sh.Group.Margin(place.Homes, view.Out), min(copied, state.Digest.Bytes)
-		if margin >= replica.LeastMargin { // with a home out, a further copy is only the second
-			wanted = max(0, wanted-copied)
-		}
-		copied = min(copied, own)
-		all.add(margins{Bytes: map[int]int64{margin: own - copied, margin + max(placement.FurtherHomes, place.Further.Len()): copied}, Short: wanted})
-		if crowded {
-			all.Crowded += own
-		}
-	}
-	return all
 }

@@ -24,12 +24,10 @@ type waits struct {
 }
 
 // waitsHere answers for this node's shares, as of the last tick.
-func (r *repairer) waitsHere(_ context.Context, node int) (w waits, _ error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	view, leaving := r.versions.View(r.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
-	for sh, state := range r.states {
-		if !leaving.covers(sh.Group, state.Place, r.env.Site(sh.Segment)) {
+func (k *Keeper) waitsHere(_ context.Context, node int) (w waits, _ error) {
+	view, leaving := k.versions.View(k.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
+	for sh, state := range k.Statuses() {
+		if !leaving.covers(sh.Group, state.Place, k.env.Site(sh.Segment)) {
 			continue
 		}
 		for _, site := range state.Place.Homes.And(state.Place.Goal()).All() {
@@ -37,8 +35,7 @@ func (r *repairer) waitsHere(_ context.Context, node int) (w waits, _ error) {
 				w.Nodes = append(w.Nodes, site.Node)
 			}
 		}
-		stuck := state.Last.Stuck
-		w.NoNode, w.NoRoom = w.NoNode || stuck == placement.NoNode, w.NoRoom || stuck == placement.NoRoom || stuck == placement.MakingWay
+		w.NoNode, w.NoRoom = w.NoNode || state.Stuck == placement.NoNode, w.NoRoom || state.Stuck == placement.NoRoom || state.Stuck == placement.MakingWay
 	}
 	return w, nil
 }

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -10,8 +10,10 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // repeatRest is how many times as long as its last walk a repeatCounter rests.
@@ -19,7 +21,9 @@ const repeatRest = 50
 
 // repeatCounter finds the files of lost+found here that the margins count already, under a version's name or another of its own.
 type repeatCounter struct {
-	*Keeper
+	versions *version.Store
+	env      *upkeep.Env
+
 	last atomic.Pointer[repeats]
 
 	links int64 // linkChanges at the last step
@@ -33,8 +37,8 @@ type repeats struct {
 }
 
 // linkChanges adds up those of this node's segments.
-func (k *Keeper) linkChanges() (changes int64) {
-	for _, seg := range k.files.Local() {
+func linkChanges(files *replica.Store) (changes int64) {
+	for _, seg := range files.Local() {
 		changes += seg.LinkChanges()
 	}
 	return changes
@@ -56,7 +60,7 @@ func (r *repeats) holds(links int64, exists func(upkeep.Shard) bool) bool {
 // step walks once the links here have been still for a step. By then the other nodes have collected the same files.
 func (c *repeatCounter) step(ctx context.Context) error {
 	before := c.links
-	if c.links = c.linkChanges(); c.links != before || time.Until(c.due) > 0 {
+	if c.links = linkChanges(c.versions.Files); c.links != before || time.Until(c.due) > 0 {
 		return nil
 	}
 	groups, _, err := c.env.FollowGroups(ctx)
@@ -88,7 +92,7 @@ func (c *repeatCounter) step(ctx context.Context) error {
 // It gives up at a name that has no label yet, and so may be counted at any moment.
 func (c *repeatCounter) walk(groups *placement.Groups, found upkeep.Owners) (bytes map[upkeep.Shard]int64, labelled bool) {
 	bytes = map[upkeep.Shard]int64{}
-	for id, seg := range c.files.Local() {
+	for id, seg := range c.versions.Files.Local() {
 		for owner := range found {
 			for _, e := range seg.Entries(owner) {
 				own, unlabelled := placement.ParseGroup(e.Label.Group)
@@ -110,13 +114,4 @@ func (c *repeatCounter) walk(groups *placement.Groups, found upkeep.Owners) (byt
 		}
 	}
 	return bytes, true
-}
-
-// marginsAreUnknown reports whether the margins of a roll call may count some of lost+found twice, or not at all.
-func (k *Keeper) marginsAreUnknown(ctx context.Context, d *doubts, a adoption) (bool, error) {
-	if d.unclaimed || !d.margins.Unwalked || a.restore == 0 && a.adopted.Rev == 0 {
-		return d.unclaimed, nil
-	}
-	holdings, err := k.versions.FoundHoldings(ctx)
-	return len(holdings) > 0, err
 }

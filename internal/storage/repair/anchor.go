@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 type anchors = map[placement.Group]placement.Anchor
 
 // anchoredGroups adds to the links that were measured what the versions that are distributed by scan or by stream, or have paired mirrors, ask of their groups.
-func (k *Keeper) anchoredGroups(ctx context.Context, w measurement) (anchors, error) {
+func (k *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors, error) {
 	anchored := maps.Clone(w.linked)
 	for v, err := range k.versions.Records(ctx, "") {
 		if err != nil {
@@ -36,7 +36,7 @@ func (k *Keeper) anchoredGroups(ctx context.Context, w measurement) (anchors, er
 }
 
 // anchor adds those of one version.
-func (k *Keeper) anchor(ctx context.Context, ref signal.Ref, anchored anchors) error {
+func (k *Repairer) anchor(ctx context.Context, ref signal.Ref, anchored anchors) error {
 	v, err := k.versions.Load(ctx, ref)
 	if err != nil {
 		return err

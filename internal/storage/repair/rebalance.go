@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -39,14 +39,14 @@ const (
 )
 
 // Rebalancing says how far the latest rebalance has come.
-func (k *Keeper) Rebalancing(ctx context.Context) (state api.Rebalancing, _ error) {
+func (k *Repairer) Rebalancing(ctx context.Context) (state api.Rebalancing, _ error) {
 	e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
 	err = cmp.Or(err, e.Decode(&state))
 	return state, err
 }
 
 // SetRebalancing has the janitor even out the disks, unless it is at that already, or has it stop.
-func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
+func (k *Repairer) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
 	ctx, err := k.versions.Catalog.TakeTurn(ctx, "rebalance")
 	if err != nil {
 		return state, err
@@ -70,12 +70,12 @@ func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (state api.Rebala
 }
 
 // rebalance works on a rebalance that has been asked for, until that ends, is cancelled or is held up. It records the progress at each tick.
-func (j *janitor) rebalance(ctx context.Context) error {
-	began, err := j.Rebalancing(ctx)
+func (k *Repairer) rebalance(ctx context.Context) error {
+	began, err := k.Rebalancing(ctx)
 	if err != nil || !began.Running {
 		return err
 	}
-	r := &rebalancer{Keeper: j.Keeper}
+	r := &rebalancer{Repairer: k}
 	r.moved.Store(began.MovedBytes)
 	r.total.Store(began.MovedBytes + began.LeftBytes)
 	working, stop := context.WithCancel(ctx)
@@ -84,7 +84,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 	go func() { ended <- r.run(working) }()
 	for {
 		select {
-		case <-time.After(j.versions.Pace):
+		case <-time.After(k.versions.Pace):
 			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting, _ = r.heldUp.Load().(string) }); errors.Is(err, errs.Cancelled) {
 				stop()
 				<-ended //nolint:errcheck // it was cancelled
@@ -92,7 +92,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 			}
 		case obstacle := <-ended:
 			if obstacle != nil {
-				defer sleep.For(ctx, upkeep.WaitPaces*j.versions.Pace)
+				defer sleep.For(ctx, upkeep.WaitPaces*k.versions.Pace)
 				return r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = obstacle.Error() })
 			}
 			slog.Info("the disks have been evened out", "moved_bytes", r.moved.Load(), "spread", r.spread)
@@ -105,7 +105,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 
 // rebalancer is one try at evening out the disks.
 type rebalancer struct {
-	*Keeper
+	*Repairer
 	moved, total atomic.Int64 // bytes
 	spread       float64      // at the end
 	// heldUp is why a move keeps failing, or "".
@@ -287,7 +287,7 @@ type prospect struct {
 	GivenUp bool   `json:"given_up,omitempty"`
 }
 
-func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]prospect, error) {
+func (r *scheduler) movable(_ context.Context, groups []placement.Group) ([]prospect, error) {
 	prospects := make([]prospect, len(groups))
 	for i, g := range groups {
 		for id := range r.files.Local() {
@@ -299,7 +299,7 @@ func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]prosp
 	return prospects, nil
 }
 
-func (r *repairer) prospectOf(sh upkeep.Shard) prospect {
+func (r *scheduler) prospectOf(sh upkeep.Shard) prospect {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := r.states[sh] // a part that has just split off has none

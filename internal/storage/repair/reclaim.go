@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ const reclaimTries = 3
 // reclaimer gives back the room of this node's further copies of rows when a disk needs it, and tells each segment how much that could be.
 // It runs apart from the fillers, so that no writer waits behind the making of copies.
 type reclaimer struct {
-	*Keeper
+	*Repairer
 	asked    atomic.Pointer[time.Time] // when a repair or a drain last asked for the room
 	gaveBack atomic.Pointer[time.Time] // when a disk last gave some back
 
@@ -76,7 +76,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 
 // giveBack hands a share over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
 func (r *reclaimer) giveBack(ctx context.Context, sh upkeep.Shard) placement.Outcome {
-	if err := r.repairer.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
+	if err := r.scheduler.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
 		return placement.Outcome{Wait: placement.Regrouped}
 	} else if err != nil {
 		return failed(err)

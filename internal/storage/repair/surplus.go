@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"context"
@@ -33,7 +33,7 @@ type vouchRequest struct {
 }
 
 // dropSurplus deletes the files of a stray share that have two sound copies elsewhere. No file of a stripe has that.
-func (k *Keeper) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Outcome {
+func (k *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	if sh.Group.K > 0 {
 		return placement.Outcome{}
 	}
@@ -58,7 +58,7 @@ func (k *Keeper) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Out
 }
 
 // witnessesOf returns the other sites that have files of a share's group: first its homes, and then those that are to be.
-func (k *Keeper) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
+func (k *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
 	holders, _ := upkeep.AskAll[[]int](ctx, k.env, holdersPath, sh.Group)
 	var homes, coming, strays []replica.Site
 	for _, node := range slices.Sorted(maps.Keys(holders)) {
@@ -77,7 +77,7 @@ func (k *Keeper) witnessesOf(ctx context.Context, sh upkeep.Shard, place placeme
 }
 
 // surplus returns those of some files for which a home and a witness on another node vouch. One that does not answer vouches for none.
-func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []upkeep.File, reread bool) (spare []upkeep.File) {
+func (k *Repairer) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []upkeep.File, reread bool) (spare []upkeep.File) {
 	nodes := make([][]int, len(files)) // that have vouched
 	for _, site := range witnesses {
 		request := vouchRequest{Segment: site.Segment, Group: g, Reread: reread}
@@ -110,7 +110,7 @@ func (k *Keeper) surplus(ctx context.Context, g placement.Group, homes placement
 }
 
 // holdersHere returns this node's segments that have files of a group.
-func (k *Keeper) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
+func (k *Repairer) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
 	for id := range k.files.Local() {
 		if k.env.DigestOf(upkeep.Shard{Segment: id, Group: g}).Files > 0 {
 			ids = append(ids, id)
@@ -120,7 +120,7 @@ func (k *Keeper) holdersHere(_ context.Context, g placement.Group) (ids []int, _
 }
 
 // vouchHere answers a vouchRequest.
-func (k *Keeper) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
+func (k *Repairer) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
 	//guard:vouch-leaving r.Group => placement.Group{}
 	seg, err := k.staying(upkeep.Shard{Segment: r.Segment, Group: r.Group})
 	if err != nil {

@@ -1,17 +1,16 @@
-package maintain
+package repair
 
 import (
 	"context"
 	"errors"
-	"iter"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
@@ -32,7 +31,7 @@ func (b backoff) doubled(pace time.Duration) backoff {
 // MendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
 //
 // Invariant: a report is forgotten only once its file is mended or needless. A mark of hurt won't do, since the janitor mends no further copy.
-func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
+func (k *Repairer) MendDamage(ctx context.Context) (failure error) {
 	reports := k.files.Damaged()
 	var fresh []segment.Name
 	for name := range reports {
@@ -78,7 +77,7 @@ func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
 var errUncommitted = errors.New("the files have yet to be committed")
 
 // mendFiles returns the files that it can't mend. Unless those are further copies, it marks their versions as hurt.
-func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
+func (k *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
 	owners, err := k.versions.Owners(ctx, []uint64{owner}, true)
 	if err != nil {
 		return nil, err
@@ -102,7 +101,7 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 			unmended[name] = unmended[name] || o.Live && seg.IsRotten(name)
 		}
 	}
-	unread := k.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+	unread := k.collector.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		var further []replica.Copy
 		if need.Further() {
 			further = groups.FurtherCopies(p)
@@ -135,37 +134,26 @@ func (k *Keeper) mendFiles(ctx context.Context, owner uint64, names map[segment.
 	return unmended, k.env.MarkHurt(ctx, hurt)
 }
 
-// hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
-func (k *Keeper) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
-	return func(yield func(signal.Ref, error) bool) {
-		//guard:hurt-unmarked d.damaged => d.damaged[:0]
-		for ids := range slices.Chunk(d.damaged, upkeep.OwnersAtOnce) {
-			refs, err := k.usersOfOwners(ctx, ids)
-			if err != nil {
-				yield(signal.Ref{}, err)
-				return
-			}
-			for _, ref := range refs {
-				if !yield(ref, nil) {
-					return
-				}
-			}
-		}
-		k.versions.RefsUnder(ctx, version.HurtPrefix)(yield)
+// mayAwaitStripes reports whether a copy that a read has missed here is left to the janitor. If it were linked from a stripe, its other copy would be made too.
+func (k *Repairer) mayAwaitStripes(ctx context.Context, groups *placement.Groups, listed replica.Piece, c replica.Copy) bool {
+	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.files.Local()[c.Segment].IsRotten(c.File) {
+		return false
 	}
+	_, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{listed}, replica.ByName)
+	return err == nil && replica.ReadableCopies(found[0]) == 0
 }
 
-// usersOfOwners returns the versions that use any of some owners' holdings.
-func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
-	owners, err := k.versions.Owners(ctx, ids, false)
-	for _, o := range owners {
-		for _, h := range o.Holdings {
-			users, err := k.versions.Users(ctx, h, upkeep.VersionsAtOnce)
-			if err != nil {
-				return nil, err
-			}
-			refs = append(refs, users...)
-		}
+// MendCopy has the home of one of a piece's copies make that again. It is read from the group's sites, or from some other sources.
+// If wrong is set, the home's file is replaced even though it seems whole.
+func (k *Repairer) MendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, sources []replica.Copy, wrong bool) bool {
+	home := groups.Locate(p).Copies[slot].Site
+	if p.Stripe != nil {
+		slot = p.Role
 	}
-	return refs, err
+	if k.versions.View(k.files.Roster()).Spent(home) {
+		return false
+	}
+	file := offered{Label: label.Of(p, version.HoldingID{}), Sources: append(upkeep.PlacesOf(groups.Anywhere(p)), sources...), Bare: true, Wrong: wrong}
+	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
+	return err == nil && len(reply.Unreadable) == 0
 }

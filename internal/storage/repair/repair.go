@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -31,7 +31,7 @@ func untilSettled(ctx context.Context, try func() placement.Outcome) (last place
 
 // repair takes a share's next step: it finds the facts that placement.Decide asks for, and carries out the action.
 // It fails with ErrRaced when it has changed the group's place, as another step follows.
-func (k *Keeper) repair(ctx context.Context, sh upkeep.Shard, digest segment.Digest) placement.Outcome {
+func (k *Repairer) repair(ctx context.Context, sh upkeep.Shard, digest segment.Digest) placement.Outcome {
 	s := k.versions
 	place, err := s.PlaceOf(ctx, sh.Group) // after ErrSplit, the group's parts take over at the next tick
 	if err != nil {
@@ -88,7 +88,7 @@ func (k *Keeper) repair(ctx context.Context, sh upkeep.Shard, digest segment.Dig
 
 // stay is the step of a share that should move, but has nowhere to go. It is never done. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
-func (k *Keeper) stay(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
+func (k *Repairer) stay(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
 	if a.Why == placement.NoNode {
 		k.freeRoom(ctx)
 	}
@@ -109,7 +109,7 @@ func (k *Keeper) stay(ctx context.Context, sh upkeep.Shard, place placement.Plac
 }
 
 // listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
-func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
+func (k *Repairer) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 	if g.ConfinedTo(nil) {
 		return nil, nil
 	}
@@ -130,7 +130,7 @@ func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 }
 
 // Repair takes every share on this node through its steps now, as the background work does when they are due.
-func (k *Keeper) Repair(ctx context.Context) (failure error) {
+func (k *Repairer) Repair(ctx context.Context) (failure error) {
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -56,14 +56,14 @@ type taken struct {
 	// Files and Bytes are those in the segment's own digest.
 	Files int   `json:"files,omitempty"`
 	Bytes int64 `json:"bytes,omitempty"`
-	// Spare is as in segment.Status.
-	Spare int64 `json:"spare,omitempty"`
+	// ExtraRoom is as in segment.Status.
+	ExtraRoom int64 `json:"spare,omitempty"`
 	// Unreadable lists the files of which no source could be read.
 	Unreadable []int `json:"unreadable,omitempty"`
 }
 
 // send makes an offer. If a site has no room for what it lacks, the caches give up theirs, and its group begins to leave it.
-func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
+func (k *Repairer) send(ctx context.Context, o offer) (reply taken, err error) {
 	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
 		k.files.EmptyCaches(ctx)
 		within, unread := k.listOf(ctx, o.Group)
@@ -76,7 +76,7 @@ func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
 }
 
 // take answers an offer. When it returns, the segment has every file that is not Unreadable.
-func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
+func (k *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
 	//guard:offer-leaving o.Group => placement.Group{}
 	seg, err := k.staying(upkeep.Shard{Segment: o.To.Segment, Group: o.Group})
 	if err != nil {
@@ -88,7 +88,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	if o.Digest != nil {
 		sh := upkeep.Shard{Segment: o.To.Segment, Group: o.Group}
 		own := k.env.DigestOfNeed(sh, o.Need)
-		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Files: own.Files, Bytes: own.Bytes, Spare: seg.Spare()}, nil
+		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Files: own.Files, Bytes: own.Bytes, ExtraRoom: seg.Spare()}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -101,7 +101,7 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 					failures[i] = errs.Overloaded.Errorf("segment %d has no room to spare for further copies", seg.ID)
 					return nil
 				}
-				defer k.Recheck(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
+				defer k.collector.Recheck(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
 			}
 			if failures[i] = k.restore(ctx, to, f, o.Slot); failures[i] == nil && !f.Bare {
 				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.In(o.Group)})
@@ -130,7 +130,7 @@ type serving struct {
 // allServe reports whether a share's files can be read as the copies of one slot, which their digest does not show.
 // Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other slot's names.
 // Each of the many other homes of stripes asks, so for those one walk serves for a while.
-func (k *Keeper) allServe(sh serving) bool {
+func (k *Repairer) allServe(sh serving) bool {
 	if at, ok := k.served.Get(sh); ok && time.Since(at) < upkeep.ReviewPaces/2*k.versions.Pace {
 		return true
 	}
@@ -150,10 +150,10 @@ func (k *Keeper) allServe(sh serving) bool {
 
 // restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once,
 // and under several names if versions have links to it. It is copied once.
-func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot int) error {
+func (k *Repairer) restore(ctx context.Context, to replica.Copy, f offered, slot int) error {
 	first, done := replica.Copy{Site: to.Site, File: to.File.First()}, make(chan struct{})
 	for {
-		other, busy := k.restored.LoadOrStore(first, done)
+		other, busy := k.restoring.LoadOrStore(first, done)
 		if !busy {
 			break
 		}
@@ -164,7 +164,7 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, f offered, slot i
 		}
 	}
 	defer close(done)
-	defer k.restored.Delete(first)
+	defer k.restoring.Delete(first)
 	seg, size := k.files.Local()[to.Segment], f.FileIn(slot, f.Sources).Size
 	has := func(name segment.Name) bool { return !f.Wrong && seg.Has(name, size) }
 	if has(to.File) {
@@ -202,7 +202,7 @@ type tally struct {
 
 // spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
 // A file of a stripe belongs in one slot, so it counts if that one has it, whatever the others lack.
-func (k *Keeper) spread(ctx context.Context, sh upkeep.Shard, from placement.Place, to placement.Slots, slots []int, done func([]upkeep.File) error) (result tally, _ error) {
+func (k *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.Place, to placement.Slots, slots []int, done func([]upkeep.File) error) (result tally, _ error) {
 	seg := k.files.Local()[sh.Segment]
 	for entries := range k.env.BatchesOf(sh) {
 		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, from)
@@ -258,7 +258,7 @@ func (k *Keeper) spread(ctx context.Context, sh upkeep.Shard, from placement.Pla
 }
 
 // stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
-func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
+func (k *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
 	for i, e := range entries {
 		l, _ := label.Parse(e.Label)
@@ -267,7 +267,7 @@ func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []
 	found, err := k.versions.Holdings(ctx, ids)
 	for i, e := range entries {
 		if !found[ids[i]].Keeps(e.Name) {
-			k.Recheck(e.Name.Owner)
+			k.collector.Recheck(e.Name.Owner)
 			continue
 		}
 		l, _ := label.Parse(e.Label)

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -14,7 +14,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
@@ -27,10 +26,10 @@ const (
 	repairWidth = 8
 )
 
-// repairer looks after this node's shares. At each tick it compares each with its group's place,
+// scheduler looks after this node's shares. At each tick it compares each with its group's place,
 // and starts whatever is due. What it remembers only saves work: a node that starts afresh comes to the same end.
-type repairer struct {
-	*Keeper
+type scheduler struct {
+	*Repairer
 	troubles string // the unfit nodes and segments at the last tick
 	// late holds the nodes that started while some files here could not be labelled. Those files have yet to be compared.
 	late  map[int]bool
@@ -42,7 +41,7 @@ type repairer struct {
 	begun bool  // it has been through the shares once
 	// Stripes that could lose another home have a line of their own. Their shares take hours, and must not hold every worker.
 	urgent, calm line
-	states       map[upkeep.Shard]*shareState
+	states       map[upkeep.Shard]*shardState
 	walked       *repeats // the last from before the states' digests
 }
 
@@ -52,9 +51,9 @@ type line struct {
 	queue   []upkeep.Shard
 }
 
-type shareState struct {
-	// doubts counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
-	doubts, compared int
+type shardState struct {
+	// changes counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
+	changes, compared int
 	// comparedInReach counts those dealt with among the homes of stripes that were not out.
 	comparedInReach  int
 	lacking          []replica.Site // the homes that were last found to have fewer files, and have yet to be given them
@@ -66,11 +65,11 @@ type shareState struct {
 }
 
 // margin returns how many more nodes the share's group may lose, as far as this node knows.
-func (s *shareState) margin(g placement.Group, view placement.View) int {
+func (s *shardState) margin(g placement.Group, view placement.View) int {
 	return g.Margin(s.Place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(s.lacking, home) })
 }
 
-func (r *repairer) step(ctx context.Context) (err error) {
+func (r *scheduler) step(ctx context.Context) (err error) {
 	s := r.versions
 	epochs, err := s.Catalog.FollowShared(ctx, version.EpochKey)
 	if err != nil {
@@ -92,7 +91,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	if len(started) > 0 || news || len(late) > 0 && r.ticks%upkeep.RetryPaces == 0 {
 		r.troubles, r.late = troubles, nil
 		var all bool
-		if all, err = r.LabelOrMark(ctx); !all {
+		if all, err = r.collector.LabelOrMark(ctx); !all {
 			r.late = maps.Clone(started)
 			maps.Copy(r.late, late)
 		}
@@ -102,19 +101,19 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	shares := maps.Collect(r.env.Shards(groups)) // before the lock, since a disk may be slow to list them
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	states := map[upkeep.Shard]*shareState{}
+	states := map[upkeep.Shard]*shardState{}
 	for sh, now := range shares {
 		place, state := now.Place, r.states[sh]
 		if state == nil {
-			if state = (&shareState{}); !r.begun {
-				state.doubts, state.untraced = 1, true
+			if state = (&shardState{}); !r.begun {
+				state.changes, state.untraced = 1, true
 			}
 		}
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
 		missed := place.Rev != 0 || place.Homes.Any(func(home replica.Site) bool { return late[home.Node] })
 		changed := place.Rev != state.Place.Rev || missed && now.Digest != state.Digest && !place.Further.Has(r.env.Site(sh.Segment))
 		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%upkeep.ReviewPaces == 0 {
-			state.doubts, state.due = state.doubts+1, time.Time{}
+			state.changes, state.due = state.changes+1, time.Time{}
 		}
 		if news || place.Further.Any(func(site replica.Site) bool { return started[site.Node] }) { // a wait for a rack may be over
 			state.due = time.Time{}
@@ -129,9 +128,9 @@ func (r *repairer) step(ctx context.Context) (err error) {
 			states[sh] = state
 		}
 	}
-	for sh := range r.gifts.Range {
+	for sh := range r.pushes.Range {
 		if place, ok := groups.Of(sh.(upkeep.Shard).Group); !ok || place.Next == nil && place.Rev != 0 {
-			r.gifts.Delete(sh)
+			r.pushes.Delete(sh)
 		}
 	}
 	r.states, r.seen, r.begun, r.walked = states, seen, true, walked
@@ -140,34 +139,19 @@ func (r *repairer) step(ctx context.Context) (err error) {
 }
 
 // stuck reports whether a share's last try left only files that can't be read.
-func (r *repairer) stuck(sh upkeep.Shard) bool {
+func (r *scheduler) stuck(sh upkeep.Shard) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.states[sh] != nil && r.states[sh].Last.Unreadable > 0
 }
 
 // nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
-func (k *Keeper) nodesOf(place placement.Place) []int {
+func (k *Repairer) nodesOf(place placement.Place) []int {
 	return slices.Concat([]int{k.versions.Node}, place.Homes.Nodes(), place.Goal().Nodes())
 }
 
-// removedHomes returns the removed nodes that a share here had as a home at the last tick.
-func (r *repairer) removedHomes() (nodes []int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	roster := r.files.Roster()
-	for _, state := range r.states {
-		for _, home := range state.Place.Homes.All() {
-			if roster.Is(home.Node, member.Removed) && !slices.Contains(nodes, home.Node) {
-				nodes = append(nodes, home.Node)
-			}
-		}
-	}
-	return nodes
-}
-
 // troubled returns the segments that are unfit, each with its node's absence.
-func (k *Keeper) troubled() map[int]replica.Absence {
+func (k *Repairer) troubled() map[int]replica.Absence {
 	roster, unfit := k.files.Roster(), map[int]replica.Absence{}
 	for node, n := range roster.Nodes {
 		for _, id := range n.Segments {
@@ -180,7 +164,7 @@ func (k *Keeper) troubled() map[int]replica.Absence {
 }
 
 // startDue starts workers for the shares that need one. r.mu must be held.
-func (r *repairer) startDue(ctx context.Context) {
+func (r *scheduler) startDue(ctx context.Context) {
 	type ranked struct {
 		upkeep.Shard
 		margin int
@@ -216,14 +200,14 @@ func (r *repairer) startDue(ctx context.Context) {
 }
 
 // hasQueue reports whether some urgent shares wait for a worker.
-func (r *repairer) hasQueue() bool {
+func (r *scheduler) hasQueue() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(r.urgent.queue) > 0
 }
 
 // nextDue takes the first urgent share, or else the first of a worker's own line. If there is none, that worker must end.
-func (r *repairer) nextDue(own *line) (sh upkeep.Shard, ok bool) {
+func (r *scheduler) nextDue(own *line) (sh upkeep.Shard, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, l := range []*line{&r.urgent, own} {
@@ -236,14 +220,14 @@ func (r *repairer) nextDue(own *line) (sh upkeep.Shard, ok bool) {
 	return sh, false
 }
 
-func (r *repairer) needsWork(view placement.View, sh upkeep.Shard, state *shareState) bool {
-	compared := state.compared == state.doubts || state.comparedInReach == state.doubts && state.Place.Homes.Any(view.Out)
+func (r *scheduler) needsWork(view placement.View, sh upkeep.Shard, state *shardState) bool {
+	compared := state.compared == state.changes || state.comparedInReach == state.changes && state.Place.Homes.Any(view.Out)
 	return !placement.Shard{Housed: placement.Housed{Group: sh.Group, Place: state.Place}, Site: r.env.Site(sh.Segment), Compared: compared}.IsIdle(view)
 }
 
 // mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the
 // group, so nothing that happens there puts the share in doubt. The search is costly, so one that fails puts off the next.
-func (r *repairer) mayPart(view placement.View, racks placement.Racks, sh upkeep.Shard, state *shareState) bool {
+func (r *scheduler) mayPart(view placement.View, racks placement.Racks, sh upkeep.Shard, state *shardState) bool {
 	if !racks.Crowded(sh.Group, state.Place.Homes) || state.Place.Homes.Any(view.Out) {
 		return false
 	}
@@ -254,14 +238,14 @@ func (r *repairer) mayPart(view placement.View, racks placement.Racks, sh upkeep
 	return ok
 }
 
-func (r *repairer) work(ctx context.Context, sh upkeep.Shard) {
+func (r *scheduler) work(ctx context.Context, sh upkeep.Shard) {
 	r.mu.Lock()
 	state := r.states[sh]
 	if state == nil || state.busy || ctx.Err() != nil {
 		r.mu.Unlock()
 		return
 	}
-	doubts, digest := state.doubts, state.Digest
+	doubts, digest := state.changes, state.Digest
 	state.busy = true
 	r.mu.Unlock()
 
@@ -287,8 +271,8 @@ func (r *repairer) work(ctx context.Context, sh upkeep.Shard) {
 	}
 }
 
-// backlog is what a node has yet to compare.
-type backlog struct {
+// Backlog is what a node has yet to compare.
+type Backlog struct {
 	// Seen is the revision up to which it has taken up starts.
 	Seen  int64 `json:"seen"`
 	Nodes []int `json:"nodes"`
@@ -298,7 +282,7 @@ type backlog struct {
 
 // pending returns the nodes of the shares that are in doubt and could be compared now.
 // One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
-func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
+func (r *scheduler) pending(context.Context, struct{}) (Backlog, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster, nodes, deferred := r.files.Roster(), map[int]bool{}, map[int]bool{}
@@ -306,7 +290,7 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
 		live := !state.Place.Homes.Any(func(home replica.Site) bool { return !roster.IsLive(home.Node) }) && !roster.Failed[sh.Segment]
 		shown := state.KeepsFailing() && state.Last.Unreadable > 0 || (state.KeepsFailing() || state.Last.Wait != "") && !live
-		if state.compared == state.doubts {
+		if state.compared == state.changes {
 			continue
 		}
 		for _, node := range r.nodesOf(state.Place) {
@@ -317,5 +301,10 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 			}
 		}
 	}
-	return backlog{r.seen, slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
+	return Backlog{r.seen, slices.Collect(maps.Keys(nodes)), slices.Collect(maps.Keys(deferred))}, nil
+}
+
+// Backlogs asks every node what it has yet to compare. It also returns the nodes that do not answer.
+func (k *Repairer) Backlogs(ctx context.Context) (_ map[int]Backlog, silent []int) {
+	return upkeep.AskAll[Backlog](ctx, k.env, pendingPath, struct{}{})
 }

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"context"
@@ -19,13 +19,13 @@ import (
 func needsFurther(f upkeep.File) bool { return f.Label.Need().Further() }
 
 // isFurtherCopy reports whether a file is to stay here as a further copy. Rows give way when their room is needed.
-func (k *Keeper) isFurtherCopy(f upkeep.File, place placement.Place) bool {
+func (k *Repairer) isFurtherCopy(f upkeep.File, place placement.Place) bool {
 	need := f.Label.Need()
 	return place.Further.Has(k.env.Site(f.Seg.ID)) && !label.IsMisnamed(f.Entry, label.FurtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.Seg.Status().Reclaiming)
 }
 
 // shed deletes the files that a further home should not have, or those that a home has under another slot's name as well as its own.
-func (k *Keeper) shed(ctx context.Context, sh upkeep.Shard, place placement.Place) placement.Outcome {
+func (k *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.Place) placement.Outcome {
 	seg, slot := k.files.Local()[sh.Segment], slices.Index(place.Homes.Sites(), k.env.Site(sh.Segment))
 	for entries := range k.env.BatchesOf(sh) {
 		var doubles []upkeep.File
@@ -65,7 +65,7 @@ func (k *Keeper) shed(ctx context.Context, sh upkeep.Shard, place placement.Plac
 
 // passOn gives a group's further homes those of a stray's files that they should have, so that its leaving costs no copy.
 // It succeeds too if the cluster has no node or no room for them.
-func (k *Keeper) passOn(ctx context.Context, sh upkeep.Shard, place placement.Place, files []upkeep.File) error {
+func (k *Repairer) passOn(ctx context.Context, sh upkeep.Shard, place placement.Place, files []upkeep.File) error {
 	var entries []segment.Entry
 	for _, f := range files {
 		if needsFurther(f) {

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"context"
@@ -17,7 +17,7 @@ const restsPerMargin = 2
 
 // giveWayToJobs waits for a turn to rebuild a file, and returns what ends that. A decoding reads K files at once, so a rebuild at full
 // speed takes the links and the cores, and the disks' queues can't protect jobs from it.
-func (k *Keeper) giveWayToJobs(ctx context.Context, file replica.Piece, to replica.Copy) (end func()) {
+func (k *Repairer) giveWayToJobs(ctx context.Context, file replica.Piece, to replica.Copy) (end func()) {
 	patience := upkeep.CheckPaces * k.versions.Pace
 	for ctx.Err() == nil && priority.HadJob(ctx, patience) {
 		rests := restsFor(file, to, k.files.Serves)

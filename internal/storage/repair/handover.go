@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 // This file deletes the files of a share whose group has left its segment.
 
 // handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
-func (k *Keeper) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcome {
+func (k *Repairer) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
@@ -42,7 +42,7 @@ func (k *Keeper) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcom
 }
 
 // whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
-func (k *Keeper) whileLeaving(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
+func (k *Repairer) whileLeaving(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
 	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		//guard:handover-stray !place.IsStray(k.env.Site(sh.Segment))
 		if !place.IsStray(k.env.Site(sh.Segment)) {
@@ -59,7 +59,7 @@ type deletion func(place placement.Place, discard func([]upkeep.File) error) pla
 //
 // The group might be sent here meanwhile, by a node that would count on these very files. So this
 // segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
-func (k *Keeper) whileDeleting(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
+func (k *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
 	if _, busy := k.leaving.LoadOrStore(sh, true); busy {
 		return placement.Outcome{Wait: placement.Deleting}
 	}
@@ -83,7 +83,7 @@ func (k *Keeper) whileDeleting(ctx context.Context, sh upkeep.Shard, work deleti
 		if slices.ContainsFunc(files, func(f upkeep.File) bool { return f.Seg.AwaitsSorting(f.Name.Owner, restore) }) {
 			return unsorted
 		}
-		return k.Discard(ctx, files, restore)
+		return k.collector.Discard(ctx, files, restore)
 	})
 	if errors.Is(out.Err, unsorted) {
 		return placement.Outcome{Wait: placement.Unsorted}
@@ -93,7 +93,7 @@ func (k *Keeper) whileDeleting(ctx context.Context, sh upkeep.Shard, work deleti
 
 // staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving
 // as those of a larger or smaller group, since nodes hear of a split at different times.
-func (k *Keeper) staying(sh upkeep.Shard) (*segment.Segment, error) {
+func (k *Repairer) staying(sh upkeep.Shard) (*segment.Segment, error) {
 	seg := k.files.Local()[sh.Segment]
 	if seg == nil {
 		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"context"
@@ -20,7 +20,7 @@ import (
 // Invariant: a segment becomes a home only once it has every file that the old homes can give. Each old home offers its
 // share to all the new ones, remembers that it has, and asks the other old homes. The last to finish commits.
 
-const givenPath = "/node/maintain/given"
+const pushedPath = "/node/maintain/given"
 
 // attempt is one try at a move. If the place changes, or a new home starts again and so may have lost what it was given, another begins.
 type attempt struct {
@@ -28,21 +28,21 @@ type attempt struct {
 	Start int64 `json:"start"` // that of the latest start of any new home's node
 }
 
-// gift is a share that its group's new homes have been given in full, or else have no room for.
-type gift struct {
+// push is a share that its group's new homes have been given in full, or else have no room for.
+type push struct {
 	attempt
 	digest segment.Digest
 	noRoom bool
 }
 
-// givenQuestion asks an old home how far it has come.
-type givenQuestion struct {
+// pushQuestion asks an old home how far it has come.
+type pushQuestion struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
 	Attempt attempt         `json:"attempt"`
 }
 
-type givenAnswer struct {
+type pushAnswer struct {
 	// Done says that the new homes have all of its Files, of which there may be none.
 	Done  bool `json:"done"`
 	Files int  `json:"files"`
@@ -51,7 +51,7 @@ type givenAnswer struct {
 }
 
 // attemptAt returns the present try at a move, and the conditions that none of its new homes has started again.
-func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (try attempt, unstarted []catalog.Cond, _ error) {
+func (k *Repairer) attemptAt(ctx context.Context, place placement.Place) (try attempt, unstarted []catalog.Cond, _ error) {
 	var keys []string
 	for _, node := range place.Next.Nodes() {
 		keys = append(keys, version.StartKey(node))
@@ -66,7 +66,7 @@ func (k *Keeper) attemptAt(ctx context.Context, place placement.Place) (try atte
 
 // finishMove does a share's part in filling its group's new homes, and commits the move if nobody else's part is left.
 // Unless it fails, it returns what holds the move up, if anything.
-func (k *Keeper) finishMove(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
+func (k *Repairer) finishMove(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
 	s, next := k.versions, *place.Next
 	try, unstarted, err := k.attemptAt(ctx, place)
 	if err != nil {
@@ -74,16 +74,16 @@ func (k *Keeper) finishMove(ctx context.Context, sh upkeep.Shard, place placemen
 	}
 	home := place.Homes.Has(k.env.Site(sh.Segment))
 	if home {
-		if held, err := k.give(ctx, sh, place, try); held != "" || err != nil {
+		if held, err := k.push(ctx, sh, place, try); held != "" || err != nil {
 			return held, err
 		}
 	}
-	files, held, err := k.givenByHomes(ctx, sh.Group, place, try)
+	files, held, err := k.pushedByHomes(ctx, sh.Group, place, try)
 	if held != "" || err != nil {
 		return held, err
 	}
 	if !home { // its share keeps growing until they are done
-		if held, err := k.give(ctx, sh, place, try); held != "" || err != nil {
+		if held, err := k.push(ctx, sh, place, try); held != "" || err != nil {
 			return held, err
 		}
 	}
@@ -102,12 +102,12 @@ func (k *Keeper) finishMove(ctx context.Context, sh upkeep.Shard, place placemen
 	return "", s.Commit(ctx, slices.Concat(conds, unstarted), ops...)
 }
 
-// give offers a share to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as hurt.
-func (k *Keeper) give(ctx context.Context, sh upkeep.Shard, place placement.Place, try attempt) (held placement.Cause, _ error) {
-	if k.hasGiven(sh, try) {
+// push offers a share to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as hurt.
+func (k *Repairer) push(ctx context.Context, sh upkeep.Shard, place placement.Place, try attempt) (held placement.Cause, _ error) {
+	if k.hasPushed(sh, try) {
 		return "", nil
 	}
-	if _, err := k.LabelOrMark(ctx); err != nil {
+	if _, err := k.collector.LabelOrMark(ctx); err != nil {
 		return "", err
 	}
 	// One new home can be filled while another is away.
@@ -123,7 +123,7 @@ func (k *Keeper) give(ctx context.Context, sh upkeep.Shard, place placement.Plac
 		}
 	}
 	if len(booked) < len(slots) { // and one can while another lacks room
-		k.gifts.Store(sh, gift{try, digest, true})
+		k.pushes.Store(sh, push{try, digest, true})
 		if slices.ContainsFunc(booked, func(slot int) bool { return !place.Homes.Has(place.Next.At(slot)) }) {
 			if _, err := k.spread(ctx, sh, place, *place.Next, booked, ignore); err != nil {
 				return "", err
@@ -131,7 +131,7 @@ func (k *Keeper) give(ctx context.Context, sh upkeep.Shard, place placement.Plac
 		}
 		return placement.NoRoom, nil
 	}
-	k.gifts.Delete(sh)
+	k.pushes.Delete(sh)
 	result, err := k.spread(ctx, sh, place, *place.Next, slots, ignore)
 	switch {
 	case err != nil:
@@ -143,17 +143,17 @@ func (k *Keeper) give(ctx context.Context, sh upkeep.Shard, place placement.Plac
 	case result.unreached > 0:
 		return "", errs.Unavailable.Errorf("%d of its files could not be copied, though they may not be lost", result.unreached)
 	}
-	k.gifts.Store(sh, gift{try, digest, false})
+	k.pushes.Store(sh, push{try, digest, false})
 	return "", nil
 }
 
-func (k *Keeper) hasGiven(sh upkeep.Shard, try attempt) bool {
-	last, ok := k.gifts.Load(sh)
-	return ok && last == gift{try, k.env.DigestOf(sh), false}
+func (k *Repairer) hasPushed(sh upkeep.Shard, try attempt) bool {
+	last, ok := k.pushes.Load(sh)
+	return ok && last == push{try, k.env.DigestOf(sh), false}
 }
 
-// givenByHomes returns how many files a group's old homes have given, or else what holds one of them up.
-func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, held placement.Cause, _ error) {
+// pushedByHomes returns how many files a group's old homes have given, or else what holds one of them up.
+func (k *Repairer) pushedByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, held placement.Cause, _ error) {
 	roster, stopped := k.files.Roster(), false
 	// A stripe's home that keeps its slot has nothing to give but news of stripes, which enough others have too.
 	silent := place.Homes.Where(k.versions.View(roster).Out)
@@ -161,7 +161,7 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 		return slices.Contains(silent, slices.Index(place.Homes.Sites(), home))
 	})
 	for slot, home := range place.Homes.All() {
-		var answer givenAnswer
+		var answer pushAnswer
 		switch {
 		case roster.Failed[home.Segment] || k.files.Lost(roster, home.Node):
 			continue
@@ -175,7 +175,7 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 			//guard:rehouse-awaits-home return 0, placement.HomeOut, nil => continue
 			return 0, placement.HomeOut, nil
 		}
-		if err := k.peers.Call(ctx, home.Node, givenPath, givenQuestion{home.Segment, g, try}, &answer); err != nil {
+		if err := k.peers.Call(ctx, home.Node, pushedPath, pushQuestion{home.Segment, g, try}, &answer); err != nil {
 			return 0, "", fmt.Errorf("asking node %d whether it has given its files: %w", home.Node, err)
 		} else if answer.NoRoom {
 			return 0, placement.NoRoom, nil
@@ -192,17 +192,17 @@ func (k *Keeper) givenByHomes(ctx context.Context, g placement.Group, place plac
 	return files, "", nil
 }
 
-func (k *Keeper) givenHere(ctx context.Context, q givenQuestion) (answer givenAnswer, _ error) {
+func (k *Repairer) pushedHere(ctx context.Context, q pushQuestion) (answer pushAnswer, _ error) {
 	sh := upkeep.Shard{Segment: q.Segment, Group: q.Group}
 	if k.files.Local()[sh.Segment] == nil {
 		return answer, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)
 	}
 	if k.env.DigestOf(sh).Files == 0 { // or they have yet to be labelled
-		if _, err := k.LabelOrMark(ctx); err != nil {
+		if _, err := k.collector.LabelOrMark(ctx); err != nil {
 			return answer, err
 		}
 	}
 	digest := k.env.DigestOf(sh)
-	last, _ := k.gifts.Load(sh)
-	return givenAnswer{Done: digest.Files == 0 || k.hasGiven(sh, q.Attempt), Files: digest.Files, NoRoom: last == gift{q.Attempt, digest, true}}, nil
+	last, _ := k.pushes.Load(sh)
+	return pushAnswer{Done: digest.Files == 0 || k.hasPushed(sh, q.Attempt), Files: digest.Files, NoRoom: last == push{q.Attempt, digest, true}}, nil
 }

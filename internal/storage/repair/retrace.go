@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -19,9 +19,9 @@ import (
 const retraceTries = 5
 
 // retraceOnce is retrace for a share that was here at the start, until that has succeeded. It comes before any other work on a share.
-func (r *repairer) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
+func (r *scheduler) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
 	r.mu.Lock()
-	state := cmp.Or(r.states[sh], &shareState{untraced: !r.begun})
+	state := cmp.Or(r.states[sh], &shardState{untraced: !r.begun})
 	untraced, patient := state.untraced, state.Failures < retraceTries
 	r.mu.Unlock()
 	if !untraced {
@@ -39,7 +39,7 @@ func (r *repairer) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
 
 // retrace begins those moves for a share's group, if its place is from before the restore, and then returns ErrRaced.
 // If patient is set, it fails while a node that is not lost does not answer.
-func (k *Keeper) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int64, patient bool) error {
+func (k *Repairer) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int64, patient bool) error {
 	place, err := k.versions.PlaceOf(ctx, sh.Group)
 	if err != nil || place.Rev >= restoredAt {
 		return err
@@ -70,7 +70,7 @@ func (k *Keeper) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int64,
 }
 
 // filesBySite lists a group's files on its homes, and on the other sites that could be.
-func (k *Keeper) filesBySite(ctx context.Context, g placement.Group, homes placement.Slots, patient bool) (map[replica.Site][]placement.Slice, error) {
+func (k *Repairer) filesBySite(ctx context.Context, g placement.Group, homes placement.Slots, patient bool) (map[replica.Site][]placement.Slice, error) {
 	roster, held := k.files.Roster(), map[replica.Site][]placement.Slice{}
 	holders, silent := upkeep.AskAll[[]int](ctx, k.env, holdersPath, g)
 	if patient && slices.ContainsFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }) {

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -38,8 +38,8 @@ type roomRequest struct {
 	Room    int64           `json:"room"` // that the whole group takes
 	// Distinct says that the links to a file count as one. That takes a walk of the share, so it is only for one that seems too large.
 	Distinct bool `json:"distinct,omitempty"`
-	// Sparing leaves the room that jobs and ingests need.
-	Sparing bool `json:"sparing,omitempty"`
+	// KeepsWorkingRoom leaves the room that jobs and ingests need.
+	KeepsWorkingRoom bool `json:"sparing,omitempty"`
 	// Book keeps the room, if there is enough. Place is then the revision of the group's place.
 	Book  bool  `json:"book,omitempty"`
 	Place int64 `json:"place,omitempty"`
@@ -64,7 +64,7 @@ type booking struct {
 	since time.Time // when that changed
 }
 
-func (k *Keeper) askRoom(ctx context.Context, site replica.Site, r roomRequest) (reply roomReply, err error) {
+func (k *Repairer) askRoom(ctx context.Context, site replica.Site, r roomRequest) (reply roomReply, err error) {
 	r.Segment = site.Segment
 	err = k.peers.Call(ctx, site.Node, bookPath, r, &reply)
 	return reply, err
@@ -72,13 +72,13 @@ func (k *Keeper) askRoom(ctx context.Context, site replica.Site, r roomRequest) 
 
 // book has the site in one slot of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it.
 // booked is false if no disk can take the group, whole or split.
-func (k *Keeper) book(ctx context.Context, sh upkeep.Shard, place placement.Place, slot int) (booked bool, _ error) {
+func (k *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.Place, slot int) (booked bool, _ error) {
 	site := place.Next.At(slot)
 	if place.Homes.Has(site) {
 		return true, nil
 	}
 	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	request := roomRequest{Group: sh.Group, Room: size.Room, Sparing: k.isSparing(ctx, placement.Housed{Group: sh.Group, Place: place}), Book: true, Place: place.Rev}
+	request := roomRequest{Group: sh.Group, Room: size.Room, KeepsWorkingRoom: k.keepsWorkingRoom(ctx, placement.Housed{Group: sh.Group, Place: place}), Book: true, Place: place.Rev}
 	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err == nil, err
 	}
@@ -122,13 +122,13 @@ func (k *Keeper) book(ctx context.Context, sh upkeep.Shard, place placement.Plac
 
 // fitsButForHalfCopy reports whether a group would fit, given also the room that its own files take on the site that it is going to.
 // Its parts then either keep those files, or give that room back as they end their moves.
-func (k *Keeper) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
+func (k *Repairer) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
 	half, _ := k.askSize(ctx, site, g, 0) // one that does not answer has none
 	return placement.Fit(all, append(slices.Clip(rooms), half.Room), false) != nil
 }
 
 // redirect gives one slot of a group's goal to a site that has room, but for some, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
-func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
+func (k *Repairer) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
 	within, err := k.listOf(ctx, r.Group)
 	if err != nil {
 		return nil, nil, err
@@ -163,7 +163,7 @@ func (k *Keeper) redirect(ctx context.Context, r roomRequest, place placement.Pl
 }
 
 // split commits the parts of a group, each with its own site in one slot of its goal. One that has Nowhere keeps the group's.
-func (k *Keeper) split(ctx context.Context, place placement.Place, slot int, parts []placement.Part) error {
+func (k *Repairer) split(ctx context.Context, place placement.Place, slot int, parts []placement.Part) error {
 	places := place.Split(parts)
 	parts = slices.DeleteFunc(parts, func(p placement.Part) bool { return p.To.At(slot).Segment == placement.Nowhere })
 	for _, part := range parts {
@@ -184,7 +184,7 @@ func (k *Keeper) split(ctx context.Context, place placement.Place, slot int, par
 }
 
 // bookHere answers a roomRequest.
-func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, _ error) {
+func (k *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomReply, _ error) {
 	sh := upkeep.Shard{Segment: r.Segment, Group: r.Group}
 	seg, err := k.staying(sh)
 	if err != nil {
@@ -213,7 +213,7 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 	if err != nil {
 		return reply, err
 	}
-	if r.Sparing {
+	if r.KeepsWorkingRoom {
 		room -= seg.WorkingRoom()
 	}
 	reply = roomReply{Free: room - others + own.lacks, Disk: k.files.DiskOf(r.Segment)}
@@ -226,7 +226,7 @@ func (k *Keeper) bookHere(ctx context.Context, r roomRequest) (reply roomReply, 
 }
 
 // stillBooked forgets the moves that are complete, have gone elsewhere or stand still, and returns the room that the rest need.
-func (k *Keeper) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking) (bytes int64, _ error) {
+func (k *Repairer) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking) (bytes int64, _ error) {
 	if len(moves) == 0 {
 		return 0, nil
 	}
@@ -249,7 +249,7 @@ func (k *Keeper) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking
 }
 
 // lacks returns how much more room a segment here needs to have all of a group.
-func (k *Keeper) lacks(r roomRequest) int64 {
+func (k *Repairer) lacks(r roomRequest) int64 {
 	sh := upkeep.Shard{Segment: r.Segment, Group: r.Group}
 	if r.Distinct {
 		return max(0, r.Room-placement.Sum(k.slicesOf(sh, r.Room)).Room)
@@ -258,7 +258,7 @@ func (k *Keeper) lacks(r roomRequest) int64 {
 }
 
 // freeRoom is for work that has found no site for a copy. If some are full, the caches give up their room for its next try.
-func (k *Keeper) freeRoom(ctx context.Context) {
+func (k *Repairer) freeRoom(ctx context.Context) {
 	if len(k.files.Roster().Full) > 0 {
 		k.files.EmptyCaches(ctx)
 	}

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -18,25 +18,25 @@ func anySite(replica.Site) bool { return true }
 func ignore([]upkeep.File) error { return nil }
 
 // compare gives a group's homes whatever they lack of a share's files.
-func (k *Keeper) compare(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
+func (k *Repairer) compare(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
 	return k.compareWith(ctx, sh, place, digest, anySite)
 }
 
 // compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
-func (k *Keeper) compareInReach(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
+func (k *Repairer) compareInReach(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
 	if sh.Group.K == 0 {
 		return placement.Outcome{}
 	}
 	view := k.versions.View(k.files.Roster())
-	return k.repairer.oncePerDoubt(sh, func() placement.Outcome {
+	return k.scheduler.oncePerChange(sh, func() placement.Outcome {
 		return k.compareWith(ctx, sh, place, digest, func(home replica.Site) bool { return !view.Out(home) })
 	})
 }
 
-func (r *repairer) oncePerDoubt(sh upkeep.Shard, compare func() placement.Outcome) placement.Outcome {
+func (r *scheduler) oncePerChange(sh upkeep.Shard, compare func() placement.Outcome) placement.Outcome {
 	r.mu.Lock()
-	state := cmp.Or(r.states[sh], &shareState{doubts: 1})
-	doubts, done := state.doubts, state.doubts == max(state.compared, state.comparedInReach)
+	state := cmp.Or(r.states[sh], &shardState{changes: 1})
+	doubts, done := state.changes, state.changes == max(state.compared, state.comparedInReach)
 	r.mu.Unlock()
 	if done {
 		return placement.Outcome{}
@@ -50,7 +50,7 @@ func (r *repairer) oncePerDoubt(sh upkeep.Shard, compare func() placement.Outcom
 }
 
 // compareWith is compare for only some homes.
-func (k *Keeper) compareWith(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
+func (k *Repairer) compareWith(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
 	here, homes := k.env.Site(sh.Segment), place.Homes
 	digests := map[segment.Need]segment.Digest{}
 	if homes.Has(here) {
@@ -77,18 +77,18 @@ func (k *Keeper) compareWith(ctx context.Context, sh upkeep.Shard, place placeme
 		}
 	}
 	if len(differing) > 0 {
-		k.repairer.setLacking(sh, lacking)
+		k.scheduler.setLacking(sh, lacking)
 		result, err := k.spread(ctx, sh, place, homes, differing, ignore)
 		if out := result.or(err); !out.Done() {
 			return out
 		}
 	}
-	k.repairer.setLacking(sh, nil)
+	k.scheduler.setLacking(sh, nil)
 	return placement.Outcome{}
 }
 
-func (r *repairer) setLacking(sh upkeep.Shard, homes []replica.Site) {
+func (r *scheduler) setLacking(sh upkeep.Shard, homes []replica.Site) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	cmp.Or(r.states[sh], &shareState{}).lacking = homes
+	cmp.Or(r.states[sh], &shardState{}).lacking = homes
 }

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -37,18 +37,18 @@ type contents struct {
 }
 
 // measureHere first deletes the files that are known to be unused, and labels the new ones.
-func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents, _ error) {
+func (k *Repairer) measureHere(ctx context.Context, r measureRequest) (c contents, _ error) {
 	notices, _, err := k.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
 	if err != nil {
 		return c, err
 	}
-	owners := k.Unlabelled()
+	owners := k.collector.Unlabelled()
 	for _, e := range notices {
 		var some []uint64
 		_ = e.Decode(&some) // the scrubber finds what an unreadable notice named
 		owners = append(owners, some...)
 	}
-	_, _ = k.Settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
+	_, _ = k.collector.Settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return c, err
@@ -57,7 +57,7 @@ func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents,
 	for sh, now := range k.env.Shards(groups) {
 		if now.Place.Homes.And(now.Place.Further).Has(k.env.Site(sh.Segment)) {
 			c.Groups[sh.Group.String()] = now.Digest.Bytes
-		} else if now.Place.Next == nil && !k.repairer.stuck(sh) {
+		} else if now.Place.Next == nil && !k.scheduler.stuck(sh) {
 			c.Leaving = true
 		}
 	}
@@ -67,7 +67,7 @@ func (k *Keeper) measureHere(ctx context.Context, r measureRequest) (c contents,
 }
 
 // linkedHere returns contents.Linked and contents.Repeated for some owners' files.
-func (k *Keeper) linkedHere(groups *placement.Groups, owners []uint64) (linked, repeated map[string]int64) {
+func (k *Repairer) linkedHere(groups *placement.Groups, owners []uint64) (linked, repeated map[string]int64) {
 	linked, repeated = map[string]int64{}, map[string]int64{}
 	for _, seg := range k.files.Local() {
 		for _, owner := range owners {
@@ -106,7 +106,7 @@ func groupsAtHome(groups *placement.Groups, site replica.Site, files []segment.E
 }
 
 // sharingOwners returns, in order, those of lost+found and of the spares of proven versions.
-func (k *Keeper) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
+func (k *Repairer) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
 	found, err := k.versions.FoundHoldings(ctx)
 	if err != nil {
 		return nil, err
@@ -139,7 +139,7 @@ type measurement struct {
 }
 
 // measure asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
-func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
+func (k *Repairer) measure(ctx context.Context) (w measurement, _ error) {
 	s, roster := k.versions, k.files.Roster()
 	if err := k.env.CheckSteady(roster); err != nil {
 		return w, err

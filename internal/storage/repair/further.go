@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -32,7 +32,7 @@ const fillWidth = 2
 // filler makes the further copies of this node's files that have one need. Pages have their own, and so never wait behind rows.
 // What it remembers only saves work.
 type filler struct {
-	*Keeper
+	*Repairer
 	need  segment.Need
 	fresh upkeep.Inbox[upkeep.File] // the files that have been labelled since the last tick
 	// progress is as of the last tick.
@@ -84,7 +84,7 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 		if time.Since(began) > upkeep.LabelPaces*f.versions.Pace {
 			break // a long round makes way for news
 		}
-		if place.Next != nil || place.Homes.Any(view.Unfit) || f.repairer.hasQueue() { // repairs come first
+		if place.Next != nil || place.Homes.Any(view.Unfit) || f.scheduler.hasQueue() { // repairs come first
 			if !state.shown && f.ticks >= state.countDue && place.Lead(here, view) && !place.Further.Any(view.Out) {
 				filling.Go(func() error { return f.count(ctx, sh, state) })
 			}
@@ -187,7 +187,7 @@ func (f *filler) fill(ctx context.Context, sh upkeep.Shard, state *fillState) er
 		reply, err := f.askFurther(ctx, sh.Group, state.Place.Further, f.need, state.Digest)
 		if state.copied = reply.Bytes; err != nil || reply.Same {
 			return err
-		} else if reply.Spare == 0 && f.need == segment.FurtherIfRoom {
+		} else if reply.ExtraRoom == 0 && f.need == segment.FurtherIfRoom {
 			return errs.Overloaded.Errorf("the further homes of group %s have no room to spare", sh.Group)
 		}
 		batches = f.env.BatchesOf(sh)
@@ -211,20 +211,20 @@ func (f *filler) seekRoom(ctx context.Context, sh upkeep.Shard, now upkeep.Shard
 		return nil
 	}
 	reply, err := f.askFurther(ctx, sh.Group, next.Further, f.need, now.Digest)
-	if err != nil || reply.Spare < 2*f.env.DigestOfNeed(sh, segment.FurtherIfRoom).Room {
+	if err != nil || reply.ExtraRoom < 2*f.env.DigestOfNeed(sh, segment.FurtherIfRoom).Room {
 		return err
 	}
 	return f.versions.SetPlace(ctx, sh.Group, next)
 }
 
 // appointed returns a place with the further homes that it should have, if it is to keep some where it can.
-func (k *Keeper) appointed(g placement.Group, place placement.Place, keep placement.Slots) placement.Place {
+func (k *Repairer) appointed(g placement.Group, place placement.Place, keep placement.Slots) placement.Place {
 	roster := k.files.Roster()
 	return place.WithFurther(placement.Appoint(roster, k.versions.View(roster), place.Homes, keep, max(placement.FurtherHomes, g.Further.Len())))
 }
 
 // askFurther compares some sites' files of one need with a digest. It returns the least that any of them says.
-func (k *Keeper) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
+func (k *Repairer) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
 	for i, site := range sites.All() {
 		var reply taken
 		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: g, To: site, Slot: label.FurtherSlot, Digest: &digest, Need: need}, &reply); err != nil {
@@ -232,13 +232,13 @@ func (k *Keeper) askFurther(ctx context.Context, g placement.Group, sites placem
 		} else if i == 0 {
 			least = reply
 		}
-		least = taken{Same: least.Same && reply.Same, Bytes: min(least.Bytes, reply.Bytes), Spare: min(least.Spare, reply.Spare)}
+		least = taken{Same: least.Same && reply.Same, Bytes: min(least.Bytes, reply.Bytes), ExtraRoom: min(least.ExtraRoom, reply.ExtraRoom)}
 	}
 	return least, nil
 }
 
 // offerFurther returns nil once a group's further homes have some of a share's files. The error is errs.Overloaded if one lacks room.
-func (k *Keeper) offerFurther(ctx context.Context, sh upkeep.Shard, place placement.Place, entries []segment.Entry) error {
+func (k *Repairer) offerFurther(ctx context.Context, sh upkeep.Shard, place placement.Place, entries []segment.Entry) error {
 	if len(entries) == 0 || place.Further.Len() == 0 {
 		return nil
 	}
@@ -258,15 +258,15 @@ func (k *Keeper) offerFurther(ctx context.Context, sh upkeep.Shard, place placem
 }
 
 // AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
-func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
-	failure := k.DecideNeeds(ctx)
+func (k *Repairer) AddFurtherCopies(ctx context.Context) error {
+	failure := k.collector.DecideNeeds(ctx)
 	if groups, err := k.versions.Groups(ctx); err == nil { // or the fillers report it
-		failure = errors.Join(failure, (&reclaimer{Keeper: k}).round(ctx, groups))
+		failure = errors.Join(failure, (&reclaimer{Repairer: k}).round(ctx, groups))
 	}
 	for need := range k.fillers {
 		groups, err := k.versions.Groups(ctx)
 		if err == nil {
-			err = (&filler{Keeper: k, need: need}).round(ctx, groups, func(int) int64 { return 0 })
+			err = (&filler{Repairer: k, need: need}).round(ctx, groups, func(int) int64 { return 0 })
 		}
 		failure = errors.Join(failure, err)
 	}
@@ -274,8 +274,34 @@ func (k *Keeper) AddFurtherCopies(ctx context.Context) error {
 }
 
 // noteLabel has a file that needs further copies offered to its group's further homes at the next tick.
-func (k *Keeper) noteLabel(file upkeep.File) {
+func (k *Repairer) noteLabel(file upkeep.File) {
 	if f := k.fillers[file.Label.Need()]; f != nil {
 		f.fresh.Add(file)
 	}
+}
+
+// WithFurtherCopies has a page's further homes take their copies now, and not when the filler comes to it. It returns a new survey of the page.
+func (k *Repairer) WithFurtherCopies(ctx context.Context, groups *placement.Groups, page replica.Piece, depth replica.Depth) (replica.Piece, []replica.Condition, error) {
+	file := offered{Label: label.Of(page, version.HoldingID{}), Sources: groups.Locate(page).Copies, Bare: true}
+	file.Need = segment.FurtherAlways
+	for _, c := range groups.FurtherCopies(page) {
+		if k.files.Reachable(k.files.Roster(), c.Node) {
+			_ = k.peers.Call(ctx, c.Node, offerPath, offer{Group: groups.Find(page).Group, To: c.Site, Slot: label.FurtherSlot, Files: []offered{file}, Further: true}, nil) // the survey shows a failure
+		}
+	}
+	located, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{page}, depth)
+	if err != nil {
+		return page, nil, err
+	}
+	return located[0], found[0], nil
+}
+
+// FurtherHaveAll reports whether a group's further homes show every file that one of its homes has.
+func (k *Repairer) FurtherHaveAll(ctx context.Context, g placement.Group, home replica.Site, further placement.Slots) bool {
+	var size shardSize
+	if k.peers.Call(ctx, home.Node, sizePath, sizeRequest{Segment: home.Segment, Group: g, Labelled: true}, &size) != nil {
+		return false
+	}
+	reply, _ := k.askFurther(ctx, g, further, segment.Undecided, size.Digest) // one that does not answer shows nothing
+	return reply.Same
 }

@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -30,7 +30,7 @@ type wayRequest struct {
 }
 
 // makeWay is for a share whose group must move, and has no room or no node to go to. It reports whether room is being made.
-func (k *Keeper) makeWay(ctx context.Context, sh upkeep.Shard, place placement.Place, stuck placement.Cause) bool {
+func (k *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement.Place, stuck placement.Cause) bool {
 	roster := k.files.Roster()
 	view := k.versions.View(roster)
 	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
@@ -81,7 +81,7 @@ func (k *Keeper) makeWay(ctx context.Context, sh upkeep.Shard, place placement.P
 
 // settledSites returns those that a group is sure to have: the homes that may stay, whatever its goal says of them,
 // and if several may not, the new ones that have room for it.
-func (k *Keeper) settledSites(ctx context.Context, h placement.Housed, room int64) placement.Slots {
+func (k *Repairer) settledSites(ctx context.Context, h placement.Housed, room int64) placement.Slots {
 	homes := h.Place.Homes
 	sites := slices.DeleteFunc(homes.Sites(), k.versions.View(k.files.Roster()).Spent)
 	for _, site := range h.Place.Goal().All() {
@@ -102,7 +102,7 @@ type siteRoom struct {
 }
 
 // roomiestFirst asks up to mostAsked sites for their room. That of a disk counts for only one of its segments.
-func (k *Keeper) roomiestFirst(ctx context.Context, g placement.Group, sites []replica.Site) (rooms []siteRoom) {
+func (k *Repairer) roomiestFirst(ctx context.Context, g placement.Group, sites []replica.Site) (rooms []siteRoom) {
 	disks := map[int][]string{}
 	for _, i := range rand.Perm(len(sites))[:min(len(sites), mostAsked)] {
 		site := sites[i]
@@ -117,7 +117,7 @@ func (k *Keeper) roomiestFirst(ctx context.Context, g placement.Group, sites []r
 }
 
 // makeWayHere answers a wayRequest with the room of what is now on its way there.
-func (k *Keeper) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, _ error) {
+func (k *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, _ error) {
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return 0, err
@@ -150,7 +150,7 @@ func (k *Keeper) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, 
 }
 
 // sendAside begins to move as much of a group as a request wants, and returns its room.
-func (k *Keeper) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
+func (k *Repairer) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
 	sh, homes := upkeep.Shard{Segment: r.Segment, Group: h.Group}, h.Place.Homes
 	slot, all := slices.Index(homes.Sites(), k.env.Site(r.Segment)), k.slicesOf(sh, 1+k.env.DigestOf(sh).Bytes/mostSlices)
 	goals, going := slices.Repeat([]placement.Slots{homes.With(slot, replica.Site{Segment: placement.Nowhere})}, len(all)), 0

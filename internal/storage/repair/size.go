@@ -1,4 +1,4 @@
-package maintain
+package repair
 
 import (
 	"cmp"
@@ -24,37 +24,37 @@ type sizeRequest struct {
 	Labelled bool `json:"labelled,omitempty"`
 }
 
-type shareSize struct {
+type shardSize struct {
 	segment.Digest
 	Slices []placement.Slice `json:"slices,omitempty"`
 }
 
-func (k *Keeper) askSize(ctx context.Context, site replica.Site, g placement.Group, grain int64) (size shareSize, err error) {
+func (k *Repairer) askSize(ctx context.Context, site replica.Site, g placement.Group, grain int64) (size shardSize, err error) {
 	err = k.peers.Call(ctx, site.Node, sizePath, sizeRequest{Segment: site.Segment, Group: g, Grain: grain}, &size)
 	return size, err
 }
 
-func (k *Keeper) sizeHere(ctx context.Context, r sizeRequest) (shareSize, error) {
+func (k *Repairer) sizeHere(ctx context.Context, r sizeRequest) (shardSize, error) {
 	if k.files.Local()[r.Segment] == nil {
-		return shareSize{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+		return shardSize{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
 	}
 	if r.Labelled {
-		if ungrouped, err := k.LabelAll(ctx); err != nil || len(ungrouped) > 0 {
-			return shareSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", k.versions.Node))
+		if ungrouped, err := k.collector.LabelAll(ctx); err != nil || len(ungrouped) > 0 {
+			return shardSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", k.versions.Node))
 		}
 	}
 	return k.sizeOf(upkeep.Shard{Segment: r.Segment, Group: r.Group}, r.Grain), nil
 }
 
-func (k *Keeper) sizeOf(sh upkeep.Shard, grain int64) shareSize {
-	size := shareSize{Digest: k.env.DigestOf(sh)}
+func (k *Repairer) sizeOf(sh upkeep.Shard, grain int64) shardSize {
+	size := shardSize{Digest: k.env.DigestOf(sh)}
 	if grain > 0 {
 		size.Slices = k.slicesOf(sh, grain)
 	}
 	return size
 }
 
-func (k *Keeper) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
+func (k *Repairer) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
 	var files []placement.Slice
 	for entries := range k.env.BatchesOf(sh) {
 		for _, e := range entries {
@@ -66,9 +66,9 @@ func (k *Keeper) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
 
 // sizeOfGroup returns the largest of a share and those on its group's homes. A home may have only some
 // of the files, which would fit where all do not. short says that one lacks some, or can't say.
-func (k *Keeper) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placement.Slots, grain int64) (largest shareSize, short bool) {
+func (k *Repairer) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placement.Slots, grain int64) (largest shardSize, short bool) {
 	own, roster := k.sizeOf(sh, grain), k.files.Roster()
-	sizes := make([]shareSize, homes.Len())
+	sizes := make([]shardSize, homes.Len())
 	largest = own
 	for slot, home := range homes.All() {
 		if home == k.env.Site(sh.Segment) {
@@ -80,7 +80,7 @@ func (k *Keeper) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placeme
 			largest = sizes[slot]
 		}
 	}
-	return largest, slices.ContainsFunc(sizes, func(size shareSize) bool {
+	return largest, slices.ContainsFunc(sizes, func(size shardSize) bool {
 		if sh.Group.K > 0 { // the files of one stripe differ in size
 			return size.Files < max(own.Files, largest.Files)
 		}

@@ -1,0 +1,112 @@
+// Package repair keeps every group's files on the group's homes: two copies, or a file of each stripe on each.
+//
+// Each node looks after its own shards. It goes by their labels, so a repair reads no manifest and changes no version.
+//
+//   - At each tick the scheduler finds the shards that have work, and placement.Decide chooses each step (scheduler.go, repair.go).
+//   - After a restart, a shard is compared with the group's other homes (compare.go). All copying is by offers (offer.go).
+//   - A group with an unfit home is moved (rehouse.go), to disks that have booked room for it (booking.go, makeway.go).
+//   - Pages, and rows that were placed by hand, also get a third copy on a further home (further.go, reclaim.go).
+//   - A file that a read finds damaged is copied again (damage.go).
+//   - On request, the janitor evens out the disks by moving groups (rebalance.go).
+//
+// It deletes a file only if the group has left that segment and the homes have said that they have it (handover.go), or if the
+// group has nowhere to go and two other nodes have read their copies back (surplus.go). A home deletes only misnamed files (shed.go).
+package repair
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Repairer does one node's part in keeping every group on its homes.
+type Repairer struct {
+	versions  *version.Store
+	files     *replica.Store
+	peers     *rpc.Peers
+	env       *upkeep.Env
+	collector *collect.Collector
+
+	scheduler scheduler
+	fillers   map[segment.Need]*filler
+	reclaimer reclaimer
+	repeats   repeatCounter
+
+	// unmended has the damaged files whose last try failed.
+	unmended *lru.Cache[segment.Name, backoff]
+	// uncommitted has the damaged files that await their owner's commit. They are tried at every tick, but their links are scrubbed only once.
+	uncommitted *lru.Cache[segment.Name, bool]
+	// served has when shards of stripes were last found to have the right files.
+	served *lru.Cache[serving, time.Time]
+
+	restoring sync.Map      // of replica.Copy: the files that are being copied to this node
+	leaving   sync.Map      // of upkeep.Shard: those that are deleting files
+	pushes    sync.Map      // of upkeep.Shard to push: how each last fared in its group's move
+	booked    sync.Map      // of replica.Store.DiskOf to *bookings
+	decoding  chan struct{} // full during a turn of giveWayToJobs
+}
+
+// New returns a node's Repairer, which hears from the collector of each file that it labels.
+func New(versions *version.Store, peers *rpc.Peers, env *upkeep.Env, collector *collect.Collector) *Repairer {
+	k := &Repairer{versions: versions, files: versions.Files, peers: peers, env: env, collector: collector, decoding: make(chan struct{}, 1)}
+	k.scheduler.Repairer, k.reclaimer.Repairer, k.fillers = k, k, map[segment.Need]*filler{}
+	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
+		k.fillers[need] = &filler{Repairer: k, need: need}
+	}
+	k.repeats.versions, k.repeats.env = versions, env
+	k.files.Reclaiming, collector.OnLabel = k.reclaimer.isReclaiming, k.noteLabel
+	k.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
+	k.uncommitted, _ = lru.New[segment.Name, bool](1 << 16)
+	k.served, _ = lru.New[serving, time.Time](1 << 12)
+	return k
+}
+
+// Routes adds the calls that other nodes make.
+func (k *Repairer) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
+	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
+	mux.Handle("POST "+makeWayPath, rpc.JSON(k.makeWayHere))
+	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimer.askedHere))
+	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
+	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
+	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
+	mux.Handle("POST "+pushedPath, rpc.JSON(k.pushedHere))
+	mux.Handle("POST "+pendingPath, rpc.JSON(k.scheduler.pending))
+	mux.Handle("POST "+movablePath, rpc.JSON(k.scheduler.movable))
+	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
+}
+
+// Duties returns the background work of every node. Once that has ended, call AwaitWorkers.
+func (k *Repairer) Duties() []upkeep.Duty {
+	pace, slow := k.versions.Pace, k.env.SlowPace()
+	duties := []upkeep.Duty{
+		{What: "repairing", Every: slow, Step: k.scheduler.step},
+		{What: "mending damaged files", Every: pace, Step: k.MendDamage},
+		{What: "counting what lost+found shares", Every: slow, Step: k.repeats.step},
+		{What: "giving back the room of further copies", Every: pace, Step: k.reclaimer.step},
+	}
+	for _, f := range k.fillers {
+		duties = append(duties, upkeep.Duty{What: "making further copies", Every: slow, Step: f.step})
+	}
+	return duties
+}
+
+// JanitorDuties returns the background work that only the janitor does.
+func (k *Repairer) JanitorDuties() []upkeep.Duty {
+	return []upkeep.Duty{{What: "evening out the disks", Every: k.versions.Pace, Step: k.rebalance}}
+}
+
+// AwaitWorkers returns once no shard is being repaired.
+func (k *Repairer) AwaitWorkers() { k.scheduler.tasks.Wait() }
+
+// DiskMayHaveChanged forgets what was known of the files here, as it must after a start or the return of a disk.
+func (k *Repairer) DiskMayHaveChanged() { k.served.Purge() }
