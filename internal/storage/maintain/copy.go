@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -20,25 +21,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// source is a version to be copied under another name.
-type source struct {
-	version.Record
-	page   *manifest.Page
-	groups *placement.Groups
-	id     string // in the list of lost+found
-
-	// isFound says that it is in lost+found, and not in the trash.
-	isFound bool
-	// leftOut has the pieces in lost+found, of an ingest that never closed, that are too far beyond the rest to be joined to them.
-	leftOut []replica.Piece
-}
-
-// allLeftOut reports whether none of an open ingest's batches can be brought back, though it has some.
-func (src *source) allLeftOut() bool { return len(src.leftOut) > 0 && src.Samples == src.Ingest.Base }
-
 // wasCopiedAs reports whether a version was made as a copy of the source, and has all that the source has now.
 // An open ingest has no checksum. It may have gained batches, or be another try with the same counts.
-func (k *Keeper) wasCopiedAs(ctx context.Context, src *source, v *version.Version) (bool, error) {
+func (k *Keeper) wasCopiedAs(ctx context.Context, src *found.Source, v *version.Version) (bool, error) {
 	if v.CopyOf != src.Ref() || !v.Created.Equal(src.Created) {
 		return false, nil
 	} else if !src.Open {
@@ -46,8 +31,8 @@ func (k *Keeper) wasCopiedAs(ctx context.Context, src *source, v *version.Versio
 	} else if v.Samples != src.Samples || v.Ingest.Missing != src.Ingest.Missing {
 		return false, nil
 	}
-	paged, sent := src.pagedTo(), map[int64]bool{}
-	for _, p := range src.page.Pieces {
+	paged, sent := src.PagedTo(), map[int64]bool{}
+	for _, p := range src.Page.Pieces {
 		sent[p.Box.From] = true
 	}
 	var sum uint64
@@ -58,12 +43,12 @@ func (k *Keeper) wasCopiedAs(ctx context.Context, src *source, v *version.Versio
 			sum += p.Sum
 		}
 	}
-	return sum == src.page.Totals().Sum, nil
+	return sum == src.Page.Totals().Sum, nil
 }
 
 // earlierCopy answers a request for a copy under a name that is taken. Only a repeat succeeds: the version
 // there must be that very copy, still the caller's, and readable.
-func (k *Keeper) earlierCopy(ctx context.Context, caller api.Caller, src *source, ref signal.Ref) (api.Signal, error) {
+func (k *Keeper) earlierCopy(ctx context.Context, caller api.Caller, src *found.Source, ref signal.Ref) (api.Signal, error) {
 	made, err := k.versions.Load(ctx, ref)
 	if err != nil {
 		return api.Signal{}, err
@@ -106,9 +91,9 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 		} else if err := v.UnchangedSince(catalog.Seen(ctx)); err != nil {
 			return err
 		}
-		src := &source{Record: v.Record, page: v.All(), groups: v.Groups}
+		src := &found.Source{Record: v.Record, Page: v.All(), Groups: v.Groups}
 		if v.Open {
-			if src, err = unfinished(v); err != nil {
+			if src, err = found.Unfinished(v); err != nil {
 				return err
 			}
 		} else if v.IsAmendment() {
@@ -117,7 +102,7 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 				return err
 			}
 			defer unpin()
-			src = &source{Record: rows.Record, page: rows.All(), groups: rows.Groups}
+			src = &found.Source{Record: rows.Record, Page: rows.All(), Groups: rows.Groups}
 		}
 		//guard:copy-source v.Same
 		made, err = k.tryCopy(ctx, caller, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
@@ -131,7 +116,7 @@ func broughtBack(made api.Signal) api.Dropped {
 }
 
 // copyAs gives a source's rows new files, and commits them as the only version of a name.
-func (k *Keeper) copyAs(ctx context.Context, caller api.Caller, src *source, name, from string) (made api.Signal, err error) {
+func (k *Keeper) copyAs(ctx context.Context, caller api.Caller, src *found.Source, name, from string) (made api.Signal, err error) {
 	err = version.UntilSettled(ctx, func() error {
 		made, err = k.tryCopy(ctx, caller, src, name, from, nil, nil)
 		return err
@@ -140,7 +125,7 @@ func (k *Keeper) copyAs(ctx context.Context, caller api.Caller, src *source, nam
 }
 
 // tryCopy is one try of copyAs, under some conditions. reply, unless it is nil, gives the request's outcome.
-func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
+func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *found.Source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
 	s := k.versions
 	h, err := s.Head(ctx, name)
 	if err != nil {
@@ -185,17 +170,17 @@ func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *source, na
 var errNoStripes = errors.New("they are not all in sound stripes")
 
 // shareStripes publishes links to the stripes of a source in lost+found, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
-func (k *Keeper) shareStripes(ctx context.Context, src *source, publish func(*version.Mover) error) (err error) {
-	if !src.isFound || src.Open {
+func (k *Keeper) shareStripes(ctx context.Context, src *found.Source, publish func(*version.Mover) error) (err error) {
+	if !src.IsFound || src.Open {
 		return errNoStripes
 	}
 	m := k.newMover(segment.Job, new(atomic.Int64))
-	if m.code, err = k.codeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
+	if m.code, err = k.CodeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
 		return cmp.Or(err, errNoStripes)
 	}
 	return k.versions.AsMover(ctx, func(w *version.Mover) error {
 		w.UseCode(ctx, m.code)
-		if err := m.link(ctx, w, src.page.All(k.openAnywhere(ctx, src.groups))); err != nil || w.Short {
+		if err := m.link(ctx, w, src.Page.All(k.OpenAnywhere(ctx, src.Groups))); err != nil || w.Short {
 			return cmp.Or(err, errNoStripes)
 		}
 		w.BeforeCommit = func(all *manifest.Page) error {
@@ -210,9 +195,9 @@ func (k *Keeper) shareStripes(ctx context.Context, src *source, publish func(*ve
 }
 
 // copyRows gives w the pieces of v, which is a copy of src.
-func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source, v *version.Record) error {
+func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *found.Source, v *version.Record) error {
 	var end int64 // of the pieces so far
-	for pieces, err := range manifest.Chunks(k.piecesOf(ctx, src), version.Chunk) {
+	for pieces, err := range manifest.Chunks(k.PiecesOf(ctx, src), version.Chunk) {
 		if err != nil {
 			return err
 		}
@@ -228,6 +213,23 @@ func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source, v 
 		}
 		if err := w.AdoptAll(ctx, orders); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// addHole lists a gap for the samples of an open ingest that never came.
+func (k *Keeper) addHole(ctx context.Context, w *version.Mover, v *version.Record, from, to int64) error {
+	for step := v.Ingest.BatchSamples; from < to; from += step {
+		gap := v.GapPiece(from, min(to, from+step))
+		for _, part := range placement.New(k.files.Roster(), v.Signal, 0).Place(gap, int(from/step)) {
+			written, err := k.files.Write(ctx, segment.Job, replica.NewName(w.Owner), part.Piece, make([]byte, part.Size), part.Target)
+			if err == nil {
+				err = w.Add(written)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -32,7 +33,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	if err != nil {
 		return health, err
 	}
-	unknown, err := k.adoption(ctx)
+	unknown, err := k.Adoption(ctx)
 	if err != nil {
 		return health, err
 	}
@@ -42,7 +43,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 	} else if health.BytesShort = d.margins.Short; !health.MarginsUnknown {
 		health.BytesByMargin, health.BytesCrowded = d.margins.Bytes, d.margins.Crowded
 	}
-	health.LostAndFound = unknown.pending() || d.unclaimed
+	health.LostAndFound = unknown.Pending() || d.unclaimed
 	if health.Unsealed, err = k.unsealed(ctx); err != nil {
 		return health, err
 	}
@@ -245,8 +246,8 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look upk
 }
 
 // marginsAreUnknown reports whether the margins of a roll call may count some of lost+found twice, or not at all.
-func (k *Keeper) marginsAreUnknown(ctx context.Context, d *doubts, a adoption) (bool, error) {
-	if d.unclaimed || !d.margins.Unwalked || a.restore == 0 && a.adopted.Rev == 0 {
+func (k *Keeper) marginsAreUnknown(ctx context.Context, d *doubts, a found.Adoption) (bool, error) {
+	if d.unclaimed || !d.margins.Unwalked || !a.EverBegun() {
 		return d.unclaimed, nil
 	}
 	holdings, err := k.versions.FoundHoldings(ctx)

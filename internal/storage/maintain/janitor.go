@@ -150,7 +150,7 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	if v.Held != nil && v.Held.Dissolved {
-		return k.finishDissolving(ctx, v.Held)
+		return k.FinishDissolving(ctx, v.Held)
 	}
 	purpose, _ := version.PurposeOf(ref)
 	if purpose == version.ForFound && !v.Held.Code.IsCopies() && k.versions.RoomForStripes().Cramps(v.Held.Code) {
@@ -182,7 +182,7 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 		}
 		return page, err
 	}))
-	if purpose == version.ForFound && cmp.Or(unread, err) != nil && k.isBeyondMending(ctx, v) {
+	if purpose == version.ForFound && cmp.Or(unread, err) != nil && k.IsBeyondMending(ctx, v) {
 		return cmp.Or(k.versions.Dissolve(ctx, v.Held), version.ErrRaced)
 	}
 	if err := cmp.Or(unread, err, unnoted); err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
@@ -207,7 +207,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 	anyMended := false      // which may let the next try decode that
 	others := standIns{Keeper: k, of: v}
 	err := k.env.Survey(ctx, v.Groups, files, replica.ByName, func(chunk upkeep.Surveyed) error {
-		links, err := k.lostLinks(ctx, chunk)
+		links, err := k.LostLinks(ctx, chunk)
 		if err != nil {
 			return err
 		}

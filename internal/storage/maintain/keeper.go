@@ -24,10 +24,8 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -35,11 +33,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -47,20 +44,17 @@ import (
 // askedPrefix, followed by a node, holds the boot of the last of its processes to have asked for an audit.
 const askedPrefix = "table/asked/"
 
-// TopDecoder parses the file that describes a version, whichever release wrote it.
-type TopDecoder func(data []byte) (*version.Record, *manifest.Page, error)
-
 // Keeper does one node's share of the upkeep.
 type Keeper struct {
 	*collect.Collector
 	*repair.Repairer
+	*found.LostAndFound
 
-	versions  *version.Store
-	files     *replica.Store
-	reader    *read.Reader
-	peers     *rpc.Peers
-	env       *upkeep.Env
-	decodeTop TopDecoder
+	versions *version.Store
+	files    *replica.Store
+	reader   *read.Reader
+	peers    *rpc.Peers
+	env      *upkeep.Env
 
 	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
 	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
@@ -68,21 +62,17 @@ type Keeper struct {
 	// Unconverted lists up to limit versions of an earlier release that have yet to be converted. Set it before any use.
 	Unconverted func(ctx context.Context, limit int) ([]api.AtRisk, error)
 
-	// lostTops has what the top pages in lost+found were found to list.
-	lostTops *lru.Cache[segment.Name, rowsOf]
-	examined sync.Map // of replica.Copy to replica.Piece: the unclaimed files here that have been read whole
-	fenced   sync.Map // of segment to *replica.Roster: see isSegmentDrained
+	fenced sync.Map // of segment to *replica.Roster: see isSegmentDrained
 
-	sortedOnce atomic.Bool // see unclaimed.Unsorted
 }
 
 // New returns a Keeper, which does no background work until Run.
-func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keeper {
-	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeTop: decodeTop, env: upkeep.New(versions, peers)}
+func New(versions *version.Store, peers *rpc.Peers, decodeTop found.TopDecoder) *Keeper {
+	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, env: upkeep.New(versions, peers)}
 	k.Collector = collect.New(versions, peers, k.env)
 	k.Repairer = repair.New(versions, peers, k.env, k.Collector)
+	k.LostAndFound = found.New(versions, k.env, k.Collector, decodeTop)
 	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
-	k.lostTops, _ = lru.New[segment.Name, rowsOf](1 << 16)
 	return k
 }
 
@@ -90,15 +80,12 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop TopDecoder) *Keepe
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	k.Collector.Routes(mux)
 	k.Repairer.Routes(mux)
+	k.LostAndFound.Routes(mux)
 	mux.Handle("POST "+waitsPath, rpc.JSON(k.waitsHere))
 	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
 	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
 	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
-	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
-	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
-	mux.Handle("POST "+unclaimedPath, rpc.JSON(k.unclaimedHere))
-	mux.Handle("POST "+claimPath, rpc.JSON(k.claimHere))
 }
 
 // Duties are steps of background work, by what they do.
@@ -119,13 +106,11 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	for what, step := range own {
 		every(what, step)
 	}
-	for _, duty := range slices.Concat(k.Collector.Duties(), k.Repairer.Duties()) {
+	for _, duty := range slices.Concat(k.Collector.Duties(), k.Repairer.Duties(), k.LostAndFound.Duties()) {
 		tasks.Go(func() { k.repeat(ctx, duty.Every, duty.What, duty.Step) })
 	}
 	every("releasing pins", s.ReleasePins)
 	tasks.Go(func() { k.WatchDisks(ctx) })
-	every("sorting files after a restore", (&sorter{Keeper: k}).step)
-	every("examining files that the catalog does not know", k.examineUnclaimed)
 	tasks.Go(func() { k.files.Scrub(ctx, k.Recheck) })
 	s.Members.Lead(ctx, upkeep.JanitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k}
@@ -133,11 +118,11 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 		all := Duties{
 			"tidying the catalog": k.env.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census,
 			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
-			"adopting files into lost+found": (&adopter{Keeper: k}).step, "sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
+			"sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
 		}
 		maps.Copy(all, janitors)
 		var leading sync.WaitGroup
-		for _, duty := range k.JanitorDuties() {
+		for _, duty := range slices.Concat(k.Repairer.JanitorDuties(), k.LostAndFound.JanitorDuties()) {
 			all[duty.What] = duty.Step
 		}
 		for what, step := range all {

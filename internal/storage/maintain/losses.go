@@ -170,7 +170,7 @@ func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost repl
 	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(upkeep.Without(d.auditing, d.down...)) > 0 {
 		return err
 	}
-	if unknown, err := k.adoption(ctx); err != nil || unknown.pending() {
+	if unknown, err := k.Adoption(ctx); err != nil || unknown.Pending() {
 		return err
 	}
 	slog.Warn("a stripe has lost rows, so the recording's other rows will be sealed afresh", "signal", v.Ref())

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
@@ -71,7 +70,7 @@ func holesAmong(spans []segment.Span, size int64) (holes []segment.Span) {
 
 // remainsOf returns a piece and those with some of the same rows, as trace leaves them. It returns what it can even after an error.
 func (s *standIns) remainsOf(ctx context.Context, listed replica.Piece) (sources []replica.Piece, _ error) {
-	doubt := s.allDisksAnswer(ctx)
+	doubt := s.AllDisksAnswer(ctx)
 	alike, away := s.alike(ctx, listed)
 	forms, unread := s.formsInFound(ctx, listed)
 	doubt = cmp.Or(doubt, away, unread)
@@ -80,24 +79,6 @@ func (s *standIns) remainsOf(ctx context.Context, listed replica.Piece) (sources
 		sources, doubt = append(sources, traced), cmp.Or(doubt, err)
 	}
 	return sources, doubt
-}
-
-// allDisksAnswer returns errs.Conflict if the catalog has been restored with loss, and some disk can't be searched.
-// That catalog may not know of a move or a repair, so any disk may have any rows.
-func (k *Keeper) allDisksAnswer(ctx context.Context) error {
-	restored, err := k.env.RestoredEntry(ctx)
-	//guard:salvage-awaits-all restored.Rev == 0 => true
-	if err != nil || restored.Rev == 0 {
-		return err
-	}
-	switch s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)}); {
-	case len(s.out) > 0:
-		return errs.Conflict.Errorf("nodes %v are down or have failed disks. They may have rows that seem to be lost, since a restored catalog does not know where all rows went: bring them back. "+
-			"If one is gone for good, replace its disk or the node, or retire it with `chirpdb cluster remove N --accept-loss`", s.out)
-	case s.Busy:
-		return errs.Conflict.Errorf("the nodes are still searching their disks after the restore, and may find rows that seem to be lost: try again when `chirpdb catalog found` names no node as unsearched")
-	}
-	return nil
 }
 
 // trace returns a piece with the files of it that exist, however damaged, and with those of the rest of its stripe as its Elsewhere.
@@ -124,8 +105,8 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 			files[0].Copies = append(files[0].Copies, roster.SparePlaces(listed)...)
 		}
 	}
-	whole, err1 := s.copiesAnywhere(ctx, files, false)
-	damaged, err2 := s.copiesAnywhere(ctx, files, true)
+	whole, err1 := s.CopiesAnywhere(ctx, files, false)
+	damaged, err2 := s.CopiesAnywhere(ctx, files, true)
 	if unasked := cmp.Or(err1, err2); unasked != nil { // some live node is silent
 		doubt = cmp.Or(doubt, errs.Conflict.Errorf("samples %d to %d of %s may not be lost: %v", p.Box.From, p.Box.To, s.of.Ref(), unasked)) //nolint:errorlint // its kind must not show through
 	}
@@ -154,7 +135,7 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 
 // restoreFromRemains writes on their homes again those of some pieces whose damaged files have every page between them. It reports whether there were any.
 func (s *standIns) restoreFromRemains(ctx context.Context, pieces []replica.Piece) (some bool) {
-	damaged, _ := s.copiesAnywhere(ctx, pieces, true) // the others stay lost, as a survey shows
+	damaged, _ := s.CopiesAnywhere(ctx, pieces, true) // the others stay lost, as a survey shows
 	for i, listed := range pieces {
 		if len(damaged[i]) > 0 {
 			some = s.restoreWith(ctx, listed, func(data []byte) error {
@@ -164,50 +145,4 @@ func (s *standIns) restoreFromRemains(ctx context.Context, pieces []replica.Piec
 		}
 	}
 	return some
-}
-
-// mendUnclaimed rewrites those of some damaged files that the catalog does not know, whose copies have every page between them. It returns the others.
-func (k *Keeper) mendUnclaimed(ctx context.Context, damaged []segment.Name) (ruined []segment.Name, failure error) {
-	byWriter := map[uint64][]segment.Name{}
-	for _, name := range damaged {
-		if writer := name.First().Owner; !slices.Contains(byWriter[writer], name) {
-			byWriter[writer] = append(byWriter[writer], name)
-		}
-	}
-	for writer, names := range byWriter {
-		files, _, silent, err := k.searchLost(ctx, &writer)
-		if err != nil || len(silent) > 0 {
-			return nil, err
-		}
-		for _, name := range names {
-			file := files[name.First()]
-			if err = replica.ErrEveryCopyBad; file.Size > 0 {
-				err = k.files.WithCopyBuffer(ctx, file.Size, func(data []byte) error { return k.rewriteDamaged(ctx, name, file, data) })
-			}
-			if errors.Is(err, replica.ErrEveryCopyBad) {
-				ruined = append(ruined, name)
-			} else {
-				failure = cmp.Or(failure, err)
-			}
-		}
-	}
-	return ruined, failure
-}
-
-// rewriteDamaged reads a file into data, and writes that in place of its damaged copies of one name.
-func (k *Keeper) rewriteDamaged(ctx context.Context, name segment.Name, file replica.Piece, data []byte) error {
-	if err := k.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: file.Size}, data); err != nil {
-		return err
-	}
-	damaged, failure := k.copiesAnywhere(ctx, []replica.Piece{file}, true)
-	mended := false
-	for _, c := range damaged[0] {
-		if c.File == name {
-			mended = k.files.Overwrite(ctx, c, data) == nil || mended
-		}
-	}
-	if failure == nil && !mended { // it has no room, say. Its pages stay where they are
-		return replica.ErrEveryCopyBad
-	}
-	return failure
 }

@@ -124,7 +124,7 @@ func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposur
 	}
 	// Unclaimed files come first, since adoption takes them from here into groups.
 	//guard:drain-unclaimed node => -1
-	if some, err := k.unclaimedOn(ctx, node); some {
+	if some, err := k.UnclaimedOn(ctx, node); some {
 		return false, err
 	}
 	if held := k.exposedAnywhere(ctx, d, part); len(held.Holdings) > 0 {
@@ -151,7 +151,7 @@ func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposur
 			return false, err
 		}
 		//guard:drain-dissolving v.Held => nil
-		if dissolving, err := k.isDissolving(ctx, v.Held); err != nil || dissolving || needs(ctx, v, node) {
+		if dissolving, err := k.IsDissolving(ctx, v.Held); err != nil || dissolving || needs(ctx, v, node) {
 			return false, err
 		}
 	}

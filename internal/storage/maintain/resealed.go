@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"log/slog"
-	"math"
-	"slices"
 	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -51,15 +49,18 @@ func (k *Keeper) takeUpFullest(ctx context.Context, v *version.Version) (lacks b
 	} else if lost == nil && k.env.IsInReach(ctx, v) {
 		return false, nil
 	}
-	early := k.whyEarly(ctx) // before the search, which it vouches for
-	var best *source
+	hidden, early := k.StripesMayBeHidden(ctx) // before the search, which it vouches for
+	if hidden {                                // a repair would copy their rows twice
+		early = errMoving
+	}
+	var best *found.Source
 	var lost map[signal.Box]bool
-	least := k.missingRows(ctx, pagesOf(v)) // the other rows are linked back under their own names
-	for src, err := range k.lostFormsOf(ctx, &v.Record) {
+	least := k.MissingRows(ctx, found.PagesOf(v)) // the other rows are linked back under their own names
+	for src, err := range k.FormsOf(ctx, &v.Record) {
 		if err != nil {
 			return true, err
 		}
-		code, unread := k.codeAt(ctx, src, 0)
+		code, unread := k.CodeAt(ctx, src, 0)
 		lacking, rows, ok := k.lackingIn(ctx, src, v)
 		switch {
 		case unread != nil || !ok:
@@ -75,21 +76,14 @@ func (k *Keeper) takeUpFullest(ctx context.Context, v *version.Version) (lacks b
 	return true, k.replaceWith(ctx, v, best, lost)
 }
 
-// pagesOf returns a listed version as a source, with no gaps for any batches that it lacks.
-func pagesOf(v *version.Version) *source {
-	src := &source{Record: v.Record, page: v.All(), groups: v.Groups}
-	src.Rows = src.page.Totals().Rows
-	return src
-}
-
 // lackingIn returns the pieces of a version that a source can't give, and their rows. ok says that the version may take it up, and list those as lost.
 //
 // Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed,
 // and the mover sees to the source's damaged files.
-func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
+func (k *Keeper) lackingIn(ctx context.Context, src *found.Source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
 	lacking, roster, want := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals()
 	var sum uint64 // an open ingest may have closed with other batches
-	for p, err := range k.piecesOf(ctx, src) {
+	for p, err := range k.PiecesOf(ctx, src) {
 		if err != nil {
 			return nil, 0, false
 		} else if p.Box.From >= want.To {
@@ -108,27 +102,9 @@ func (k *Keeper) lackingIn(ctx context.Context, src *source, v *version.Version)
 	return lacking, rows, sum == want.Sum && (rows == 0 || k.env.CheckSteady(roster) == nil) // a node that is only late may have them
 }
 
-// whyEarly returns errMoving while stripes may be hidden, because nodes have yet to start or to sort their files. A repair would copy their rows twice.
-func (k *Keeper) whyEarly(ctx context.Context) error {
-	restored, err := k.env.RestoredEntry(ctx)
-	if err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
-		return err
-	}
-	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)})
-	for node, u := range s.byNode {
-		if u.Unsorted {
-			s.silent = append(s.silent, node)
-		}
-	}
-	if k.mayHideStripes(s.silent) {
-		return errMoving
-	}
-	return nil
-}
-
 // followSealedBase rebases an open append that never closed, once the version that it continues has taken up its stripes.
 func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error {
-	base, err := k.baseOf(ctx, v, v.All(), k.openAnywhere(ctx, v.Groups))
+	base, err := k.baseOf(ctx, v, v.All(), k.OpenAnywhere(ctx, v.Groups))
 	if errors.Is(err, replica.ErrNoCopy) || err == nil && (base == nil || base.Samples != v.Ingest.Base || base.Holding == v.Held.Parent) {
 		return nil
 	} else if err != nil {
@@ -155,24 +131,16 @@ func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.P
 	return base, nil
 }
 
-// codeAt returns that of a source's rows at a sample. Any sealed rows come first, and all have one code.
-func (k *Keeper) codeAt(ctx context.Context, src *source, sample int64) (placement.Code, error) {
-	for p, err := range src.page.During(k.openAnywhere(ctx, src.groups), sample, math.MaxInt64) {
-		return placement.FirstGroup(p).Code(), err
-	}
-	return placement.Code{}, nil
-}
-
 // replaceWith gives a version new files, from a source with its rows. They are links, unless the cluster has no room for the source's code.
 // It lists some pieces as lost.
-func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *source, lost map[signal.Box]bool) error {
-	nearest, err := k.baseOf(ctx, v, src.page, k.openAnywhere(ctx, src.groups))
+func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *found.Source, lost map[signal.Box]bool) error {
+	nearest, err := k.baseOf(ctx, v, src.Page, k.OpenAnywhere(ctx, src.Groups))
 	if err != nil {
 		return err
 	}
 	m := k.newMover(segment.Background, new(atomic.Int64))
 	m.place, m.found, m.unfound = inPlace(v.OnSegments), src, lost
-	has, err := k.codeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
+	has, err := k.CodeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
 	if err != nil {
 		return err
 	}
@@ -191,48 +159,4 @@ func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *sourc
 	}
 	slog.Info("a recording that was sealed or moved after the backup has taken up its rows from lost+found", "signal", v.Ref())
 	return cmp.Or(k.markLate(ctx, v.Ref()), version.ErrRaced)
-}
-
-// surveyFound is a surveyor for the pieces of a manifest in lost+found.
-func (k *Keeper) surveyFound(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
-	pieces := slices.Clone(listed)
-	if err := k.locate(ctx, groups, pieces); err != nil {
-		return nil, nil, err
-	}
-	for i, p := range pieces {
-		if len(p.Copies) == 0 {
-			pieces[i].Copies = groups.Locate(listed[i]).Copies
-		}
-	}
-	found, err := k.files.Survey(ctx, pieces, d, replica.EveryNode)
-	return pieces, found, err
-}
-
-// lostFormsOf yields the manifests in lost+found that list a version's rows. For an open ingest, they are those of what it closed as.
-func (k *Keeper) lostFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*source, error] {
-	return func(yield func(*source, error) bool) {
-		files, _, err := k.lostEverywhere(ctx, nil)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		wanted := func(rows rowsOf) bool { return rows.name == r.Name && (r.Open || rows.checksum == r.Checksum) }
-		for name, file := range files {
-			if known, ok := k.lostTops.Get(name); ok && !wanted(known) || version.IsNote(name) {
-				continue
-			}
-			src, err := k.readFound(ctx, file)
-			if err != nil {
-				continue
-			}
-			rows := rowsOf{src.Name, src.Checksum}
-			if src.IsJoin() { // an amendment has the name and checksum of its recording, and lists nothing
-				rows = rowsOf{}
-			}
-			another := r.Open && (src.Ref() != r.Ref() || !src.Created.Equal(r.Created))
-			if k.lostTops.Add(name, rows); wanted(rows) && !another && !yield(src, nil) {
-				return
-			}
-		}
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -46,7 +47,7 @@ type rowMover struct {
 	// code is that of the stripes to move into, if any. Any base must have the same.
 	code placement.Code
 	// found, if it is set, is where the rows are read, in place of the version's own files.
-	found *source
+	found *found.Source
 	// unfound has its pieces that can't be read whole. Each is listed as lost if nothing is left of it.
 	unfound map[signal.Box]bool
 	// links says that it has stripes of that code, which are to stay as they are.
@@ -185,7 +186,7 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	wanted := func(t manifest.Totals) bool { return (from == 0 || t.To > from) && t.From < all.To }
 	pieces, look := old.All().Search(m.env.Opener(ctx, m.class, w.Groups), wanted), upkeep.Surveyor(m.versions.SurveyCopies)
 	if m.found != nil {
-		pieces, look = m.found.page.Search(m.openAnywhere(ctx, w.Groups), wanted), m.surveyFound
+		pieces, look = m.found.Page.Search(m.OpenAnywhere(ctx, w.Groups), wanted), m.SurveyFound
 	}
 	switch {
 	case m.code.IsCopies():
@@ -231,19 +232,19 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 
 // lacks reports whether the move may go without a piece of which it has found no copy.
 func (m *rowMover) lacks(ctx context.Context, p replica.Piece) bool {
-	//guard:take-up-damaged m.mayBeDamaged(ctx, p)
-	return m.unfound[p.Box] && !m.mayBeDamaged(ctx, p) || m.former.lack(ctx, p)
+	//guard:take-up-damaged m.MayBeDamaged(ctx, p)
+	return m.unfound[p.Box] && !m.MayBeDamaged(ctx, p) || m.former.lack(ctx, p)
 }
 
 // addLost has w list a lost piece, with two homes on which it could be restored. Any damaged copies in lost+found stay its own, for the sake of their sound pages.
 func (m *rowMover) addLost(ctx context.Context, w *version.Mover, p replica.Piece, to placement.Placed) error {
 	var kept []replica.Copy
 	if m.unfound[p.Box] {
-		damaged, err := m.copiesAnywhere(ctx, []replica.Piece{p}, true)
+		damaged, err := m.CopiesAnywhere(ctx, []replica.Piece{p}, true)
 		if err != nil {
 			return err
 		}
-		kept = worthKeeping(m.files.Roster(), damaged[0])
+		kept = found.WorthKeeping(m.files.Roster(), damaged[0])
 		kept = kept[:min(len(kept), replica.Copies)]
 	}
 	if err := cmp.Or(m.files.Link(ctx, kept, w.Owner)...); errors.Is(err, errs.NotFound) { // sorting or adoption has renamed it
@@ -284,4 +285,15 @@ func keep(roster *replica.Roster, t *replica.Target, held []replica.Copy, found 
 			t.Kept[1] = &c
 		}
 	}
+}
+
+// spareHasGone reports whether a restored catalog gives a version a spare that has been freed since the backup.
+func (k *Keeper) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
+	if !v.HasSpare() {
+		return false, nil
+	} else if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
+		return false, err
+	}
+	spare, err := k.versions.Holding(ctx, v.Spare)
+	return err == nil && len(spare.Tree) > 0 && k.env.IsLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), k.env.RacedOr(ctx, v, err)
 }

@@ -82,7 +82,7 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 func (k *Keeper) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
 	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.env.IsInReach(ctx, v) {
 		return err
-	} else if err := k.allDisksAnswer(ctx); err != nil {
+	} else if err := k.AllDisksAnswer(ctx); err != nil {
 		return err
 	} else if err := k.takeUpRows(ctx, v); errors.Is(err, version.ErrRaced) {
 		return err

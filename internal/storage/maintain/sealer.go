@@ -56,7 +56,7 @@ func (s *sealer) markAll(ctx context.Context) error {
 	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now {
 		return err
 	}
-	if err := s.markCrampedFound(ctx); err != nil {
+	if err := s.MarkCrampedFound(ctx); err != nil {
 		return err
 	}
 	marked := map[signal.Ref]bool{} // which keep their times

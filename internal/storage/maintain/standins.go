@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -21,7 +22,7 @@ type standIns struct {
 	*Keeper
 	of    *version.Version
 	trees []*version.Holding // nil until they are needed
-	forms []*source          // those in lost+found, likewise
+	forms []*found.Source    // those in lost+found, likewise
 }
 
 // readTrees finds the holdings of the version's name that no other of them continues, and those that it keeps for lost rows.
@@ -106,9 +107,9 @@ func (s *standIns) formsInFound(ctx context.Context, listed replica.Piece) (form
 		return nil, err
 	}
 	if s.forms == nil {
-		all, ingest := []*source{}, s.of.Record
+		all, ingest := []*found.Source{}, s.of.Record
 		ingest.Open = true // it may since have closed with other batches
-		for src, err := range s.lostFormsOf(ctx, &ingest) {
+		for src, err := range s.FormsOf(ctx, &ingest) {
 			if err != nil {
 				return nil, err
 			}
@@ -119,8 +120,8 @@ func (s *standIns) formsInFound(ctx context.Context, listed replica.Piece) (form
 	for _, src := range s.forms {
 		var parts []replica.Piece
 		var sum uint64
-		for p, err := range src.page.During(s.openAnywhere(ctx, src.groups), listed.Box.From, listed.Box.To) {
-			if mayYetBeRead(err) {
+		for p, err := range src.Page.During(s.OpenAnywhere(ctx, src.Groups), listed.Box.From, listed.Box.To) {
+			if found.MayYetBeRead(err) {
 				unread = err
 			} else if part := listed.Part(listed.Box.SharedStreams(p.Box)); err == nil && p.Box == part.Box && p.Size == part.Size {
 				parts, sum = append(parts, p), sum+p.Sum
@@ -138,7 +139,7 @@ func (s *standIns) restoreFromFound(ctx context.Context, listed replica.Piece) b
 	forms, _ := s.formsInFound(ctx, listed) // the piece then stays lost, as a survey shows
 	return slices.ContainsFunc(forms, func(parts []replica.Piece) bool {
 		unfound := func(p replica.Piece) bool { return len(p.Copies) == 0 }
-		return s.locate(ctx, s.forms[0].groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
+		return s.Locate(ctx, s.forms[0].Groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
 	})
 }
 

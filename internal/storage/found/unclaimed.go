@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
@@ -32,24 +33,29 @@ const (
 	notAdopted = -1
 )
 
-// adoption is what the catalog says of that work.
-type adoption struct {
+// Adoption is what the catalog says of that work.
+type Adoption struct {
 	restore         int64
 	linked, adopted catalog.Entry
 }
 
-func (a adoption) pending() bool { return catalog.LastRestore(a.adopted) != a.restore }
+// EverBegun reports whether there has been a restore with loss, or any file that the catalog did not know.
+func (a Adoption) EverBegun() bool { return a.restore != 0 || a.adopted.Rev != 0 }
 
-func (k *Keeper) adoption(ctx context.Context) (adoption, error) {
+// Pending reports whether some files may have yet to be adopted.
+func (a Adoption) Pending() bool { return catalog.LastRestore(a.adopted) != a.restore }
+
+// Adoption reads that.
+func (k *LostAndFound) Adoption(ctx context.Context) (Adoption, error) {
 	entries, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, version.LinkedKey, adoptedKey)
 	if err != nil {
-		return adoption{}, err
+		return Adoption{}, err
 	}
-	return adoption{catalog.LastRestore(entries[0]), entries[1], entries[2]}, nil
+	return Adoption{catalog.LastRestore(entries[0]), entries[1], entries[2]}, nil
 }
 
 // unclaimedFiles yields this node's.
-func (k *Keeper) unclaimedFiles(yield func(upkeep.File) bool) {
+func (k *LostAndFound) unclaimedFiles(yield func(upkeep.File) bool) {
 	for _, seg := range k.files.Local() {
 		for _, e := range seg.Entries(segment.Unclaimed) {
 			if !yield(upkeep.File{Entry: e, Seg: seg}) {
@@ -59,18 +65,18 @@ func (k *Keeper) unclaimedFiles(yield func(upkeep.File) bool) {
 	}
 }
 
-func (k *Keeper) copyOf(f upkeep.File) replica.Copy {
+func (k *LostAndFound) copyOf(f upkeep.File) replica.Copy {
 	return replica.Copy{Site: k.env.Site(f.Seg.ID), File: f.Name}
 }
 
 // examineUnclaimed asks for the adoption of this node's unclaimed files, and reads those that are new.
-func (k *Keeper) examineUnclaimed(ctx context.Context) error {
+func (k *LostAndFound) examineUnclaimed(ctx context.Context) error {
 	files := slices.DeleteFunc(slices.Collect(k.unclaimedFiles), func(f upkeep.File) bool { return f.Seg.IsRuined(f.Name) })
 	if len(files) == 0 {
 		return nil
 	}
-	state, err := k.adoption(ctx)
-	if err == nil && !state.pending() {
+	state, err := k.Adoption(ctx)
+	if err == nil && !state.Pending() {
 		err = k.versions.Commit(ctx, nil, catalog.PutJSON(adoptedKey, notAdopted))
 	}
 	var reading errgroup.Group
@@ -85,7 +91,7 @@ func (k *Keeper) examineUnclaimed(ctx context.Context) error {
 }
 
 // examine finds a file's size and sum, or else leaves it marked as rotten.
-func (k *Keeper) examine(ctx context.Context, f upkeep.File) (err error) {
+func (k *LostAndFound) examine(ctx context.Context, f upkeep.File) (err error) {
 	size, _ := f.Seg.Size(f.Name) // the read reports why there is none
 	file := replica.Blob(max(1, size))
 	file.Copies = []replica.Copy{k.copyOf(f)}
@@ -120,7 +126,7 @@ type unclaimed struct {
 // settled reports whether nothing on the working segments is left to adopt.
 func (u unclaimed) settled() bool { return !u.Busy && len(u.Writers)+len(u.Damaged) == 0 }
 
-func (k *Keeper) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed, _ error) {
+func (k *LostAndFound) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed, _ error) {
 	u.Unsorted = !k.sortedOnce.Load()
 	unsorted := map[int]bool{} // before the files are listed, since sorting adds to them
 	for id, seg := range k.files.Local() {
@@ -158,7 +164,7 @@ type search struct {
 	silent, out []int
 }
 
-func (k *Keeper) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s search) {
+func (k *LostAndFound) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s search) {
 	s.byNode, s.silent = upkeep.AskAll[unclaimed](ctx, k.env, unclaimedPath, q)
 	s.out = upkeep.Union(s.silent)
 	for node, u := range s.byNode {
@@ -188,12 +194,12 @@ type claim struct {
 	Dissolved []uint64 `json:"dissolved,omitempty"`
 }
 
-func (k *Keeper) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
-	if _, err := k.Settle(ctx, c.Dissolved, false); err != nil {
+func (k *LostAndFound) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
+	if _, err := k.collector.Settle(ctx, c.Dissolved, false); err != nil {
 		return none, err
 	}
 	if len(c.Delete) > 0 { // a label keeps the holding's links even if the catalog forgets it
-		if _, err := k.LabelAll(ctx); err != nil {
+		if _, err := k.collector.LabelAll(ctx); err != nil {
 			return none, err
 		}
 	}
@@ -216,18 +222,51 @@ func (k *Keeper) claimHere(ctx context.Context, c claim) (none struct{}, err err
 	return none, err
 }
 
-// unclaimedOn reports whether a node may have unknown files that no holding keeps yet. It returns a Conflict if waiting won't settle that.
-func (k *Keeper) unclaimedOn(ctx context.Context, node int) (bool, error) {
-	state, err := k.adoption(ctx)
+// UnclaimedOn reports whether a node may have unknown files that no holding keeps yet. It returns a Conflict if waiting won't settle that.
+func (k *LostAndFound) UnclaimedOn(ctx context.Context, node int) (bool, error) {
+	state, err := k.Adoption(ctx)
 	if err != nil {
 		return true, err
 	}
 	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
 	s.out = slices.DeleteFunc(s.out, func(out int) bool { return k.files.Roster().Nodes[out].Relisted })
-	unsearched := (state.pending() || !s.settled()) && slices.Contains(s.out, node)
+	unsearched := (state.Pending() || !s.settled()) && slices.Contains(s.out, node)
 	if unsearched && len(s.out) > replica.LeastMargin {
 		return true, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
 			"If one will never return, or had been removed and a restore listed it again, give it up with `chirpdb cluster remove N --accept-loss`", s.out)
 	}
 	return unsearched || !s.byNode[node].settled(), nil
+}
+
+// StripesMayBeHidden reports whether stripes in lost+found may not show yet, because nodes have yet to start or to sort their files.
+func (k *LostAndFound) StripesMayBeHidden(ctx context.Context) (bool, error) {
+	restored, err := k.env.RestoredEntry(ctx)
+	if err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
+		return false, err
+	}
+	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)})
+	for node, u := range s.byNode {
+		if u.Unsorted {
+			s.silent = append(s.silent, node)
+		}
+	}
+	return k.mayHideStripes(s.silent), nil
+}
+
+// AllDisksAnswer returns errs.Conflict if the catalog has been restored with loss, and some disk can't be searched.
+// That catalog may not know of a move or a repair, so any disk may have any rows.
+func (k *LostAndFound) AllDisksAnswer(ctx context.Context) error {
+	restored, err := k.env.RestoredEntry(ctx)
+	//guard:salvage-awaits-all restored.Rev == 0 => true
+	if err != nil || restored.Rev == 0 {
+		return err
+	}
+	switch s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)}); {
+	case len(s.out) > 0:
+		return errs.Conflict.Errorf("nodes %v are down or have failed disks. They may have rows that seem to be lost, since a restored catalog does not know where all rows went: bring them back. "+
+			"If one is gone for good, replace its disk or the node, or retire it with `chirpdb cluster remove N --accept-loss`", s.out)
+	case s.Busy:
+		return errs.Conflict.Errorf("the nodes are still searching their disks after the restore, and may find rows that seem to be lost: try again when `chirpdb catalog found` names no node as unsearched")
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"cmp"
@@ -32,7 +32,7 @@ const (
 // adopter is the janitor's part in bringing unclaimed files into lost+found. It takes every sound file, whether or not
 // a page lists it. From then on they are repaired as any holding's are, and only found.go knows what they mean.
 type adopter struct {
-	*Keeper
+	*LostAndFound
 	waited int // ticks, for nodes that are silent
 	// linked has the top pages and notes whose shared files have been preserved in this adoption.
 	linked map[segment.Name]bool
@@ -42,9 +42,9 @@ type adopter struct {
 }
 
 func (a *adopter) step(ctx context.Context) error {
-	state, err := a.adoption(ctx)
-	if err != nil || !state.pending() {
-		*a = adopter{Keeper: a.Keeper}
+	state, err := a.Adoption(ctx)
+	if err != nil || !state.Pending() {
+		*a = adopter{LostAndFound: a.LostAndFound}
 		return err
 	}
 	s, roster := a.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore}), a.files.Roster()
@@ -91,7 +91,7 @@ func hidesPages(roster *replica.Roster, nodes []int) bool {
 }
 
 // mayHideStripes reports whether that is so of those silent nodes that are not yet lost.
-func (k *Keeper) mayHideStripes(silent []int) bool {
+func (k *LostAndFound) mayHideStripes(silent []int) bool {
 	roster := k.files.Roster()
 	return hidesPages(roster, slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return k.files.Lost(roster, node) }))
 }
@@ -124,7 +124,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 				_, silent := upkeep.AskAll[struct{}](ctx, a.env, claimPath, claim{Preserve: shared})
 				err = enough(silent)
 			}
-			if mayYetBeRead(err) { // a page that is torn or gone leaves no whole version to keep
+			if MayYetBeRead(err) { // a page that is torn or gone leaves no whole version to keep
 				return false, err
 			}
 		}
@@ -136,7 +136,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 }
 
 // sharedBy yields the names of other owners' files that a top page or a note lists. It passes over the pages that have been entered, and adds to those.
-func (k *Keeper) sharedBy(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) iter.Seq2[[]segment.Name, error] {
+func (k *LostAndFound) sharedBy(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) iter.Seq2[[]segment.Name, error] {
 	owner := top.Copies[0].File.First().Owner
 	enter := func(c *manifest.Child) bool {
 		name := c.File.Copies[0].File
@@ -150,7 +150,7 @@ func (k *Keeper) sharedBy(ctx context.Context, top replica.Piece, entered map[se
 			yield(nil, err)
 			return
 		}
-		for pieces, err := range manifest.Chunks(src.page.Files(k.openAnywhere(ctx, src.groups), enter), version.Chunk) {
+		for pieces, err := range manifest.Chunks(src.Page.Files(k.OpenAnywhere(ctx, src.Groups), enter), version.Chunk) {
 			var shared []segment.Name
 			for _, p := range pieces {
 				for _, c := range p.Copies {
@@ -210,7 +210,7 @@ func (a *adopter) adoptAll(ctx context.Context, restore int64, seen search) erro
 
 // adopt gives a new holding those of a writer's files that lost+found lacks, and then has their unclaimed links deleted.
 // A file that can't be given a second copy stays as it is.
-func (k *Keeper) adopt(ctx context.Context, writer uint64, files []replica.Piece) error {
+func (k *LostAndFound) adopt(ctx context.Context, writer uint64, files []replica.Piece) error {
 	kept, err := k.adoptedAlready(ctx, writer, files)
 	if err != nil {
 		return err
@@ -238,7 +238,7 @@ func (k *Keeper) adopt(ctx context.Context, writer uint64, files []replica.Piece
 
 // adoptedAlready returns the first names of those of a writer's files that lost+found has in two copies, as their homes have just read them.
 // It leaves out any with a further copy to add, as a node that starts late may have, and adds lost+found's own to those files' copies.
-func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
+func (k *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
 	asked, kept := map[segment.Name]*replica.Piece{}, map[segment.Name]bool{}
 	for i, p := range files {
 		asked[p.Copies[0].File.First()] = &files[i]
@@ -268,7 +268,7 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 					has = slices.Concat(has, v.Groups.FurtherCopies(p))
 				}
 				asked[name].Copies = slices.Concat(asked[name].Copies, has)
-				kept[name] = kept[name] || len(worthKeeping(roster, asked[name].Copies)) == len(worthKeeping(roster, has))
+				kept[name] = kept[name] || len(WorthKeeping(roster, asked[name].Copies)) == len(WorthKeeping(roster, has))
 			}
 		}
 	}
@@ -277,11 +277,11 @@ func (k *Keeper) adoptedAlready(ctx context.Context, writer uint64, files []repl
 }
 
 // linkAs returns an owner's links to some files, on two nodes each, and on any that have further copies. It leaves out those for which it fails, and returns the first error.
-func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
+func (k *LostAndFound) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
 	var chosen []replica.Copy
 	var fileOf []int
 	for i, p := range files {
-		for _, c := range worthKeeping(k.files.Roster(), p.Copies) {
+		for _, c := range WorthKeeping(k.files.Roster(), p.Copies) {
 			chosen, fileOf = append(chosen, c), append(fileOf, i)
 		}
 	}
@@ -318,8 +318,8 @@ func (k *Keeper) linkAs(ctx context.Context, owner uint64, files []replica.Piece
 	return slices.DeleteFunc(linked, func(p replica.Piece) bool { return p.Copies == nil }), err
 }
 
-// worthKeeping picks among the copies of a file one on each node, and no more than a page ever has. The first two are in different racks, if any are.
-func worthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy {
+// WorthKeeping picks among the copies of a file one on each node, and no more than a page ever has. The first two are in different racks, if any are.
+func WorthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy {
 	copies = slices.SortedFunc(slices.Values(copies), func(a, b replica.Copy) int { return cmp.Or(a.Node-b.Node, a.Segment-b.Segment) })
 	copies = slices.CompactFunc(copies, func(a, b replica.Copy) bool { return a.Node == b.Node })
 	if apart := slices.IndexFunc(copies, func(c replica.Copy) bool { return roster.Apart(c.Node, copies[0].Node) }); apart > 1 {
@@ -328,9 +328,9 @@ func worthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy 
 	return copies[:min(len(copies), replica.Copies+placement.RoomInUse(roster).Best().FurtherHomes())]
 }
 
-// isBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
+// IsBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
 // One of lost+found would then be marked as hurt until a purge, as after the restore of a backup from before one.
-func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
+func (k *LostAndFound) IsBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
 	err := k.env.Survey(ctx, v.Groups, k.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
 		for i, p := range chunk.Listed {
 			if replica.ReadableCopies(chunk.Found[i]) > 0 {
@@ -345,9 +345,9 @@ func (k *Keeper) isBeyondMending(ctx context.Context, v *version.Version) (lost 
 	return lost && err == nil
 }
 
-// finishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as hurt until they have,
+// FinishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as hurt until they have,
 // since nothing else shows that those files are still wanted.
-func (k *Keeper) finishDissolving(ctx context.Context, held *version.Holding) error {
+func (k *LostAndFound) FinishDissolving(ctx context.Context, held *version.Holding) error {
 	_, silent := upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
 	if slices.ContainsFunc(silent, k.files.Roster().IsLive) {
 		return errs.Unavailable.Errorf("nodes %v have yet to set aside files that are to be adopted again", upkeep.Union(silent))
@@ -355,8 +355,8 @@ func (k *Keeper) finishDissolving(ctx context.Context, held *version.Holding) er
 	return nil
 }
 
-// isDissolving reports whether a holding still waits for that.
-func (k *Keeper) isDissolving(ctx context.Context, held *version.Holding) (bool, error) {
+// IsDissolving reports whether a holding still waits for that.
+func (k *LostAndFound) IsDissolving(ctx context.Context, held *version.Holding) (bool, error) {
 	if held == nil || !held.Dissolved {
 		return false, nil
 	}

@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"context"
@@ -22,7 +22,7 @@ import (
 
 // stripeAdoption is one pass over the manifests in lost+found.
 type stripeAdoption struct {
-	*Keeper
+	*LostAndFound
 	someOut bool          // some node or disk can't be searched
 	holders upkeep.Owners // those of the holdings of stripes in lost+found
 	// met has the first names of the pages and stripes so far, which the versions of a name share.
@@ -32,7 +32,7 @@ type stripeAdoption struct {
 }
 
 // adoptStripes gives holdings to the stripes that have unclaimed files, and returns the files that must wait.
-func (k *Keeper) adoptStripes(ctx context.Context, someOut bool) (waiting map[segment.Name]bool, _ error) {
+func (k *LostAndFound) adoptStripes(ctx context.Context, someOut bool) (waiting map[segment.Name]bool, _ error) {
 	a := stripeAdoption{k, someOut, upkeep.Owners{}, map[segment.Name]bool{}, map[segment.Name]bool{}}
 	if len(k.files.Roster().Nodes) < placement.LeastNodes {
 		return a.waiting, nil
@@ -52,7 +52,7 @@ func (k *Keeper) adoptStripes(ctx context.Context, someOut bool) (waiting map[se
 		for stripes, err := range a.stripesUnder(ctx, top) {
 			if err == nil {
 				err = version.UntilSettled(ctx, func() error { return a.adopt(ctx, stripes) })
-			} else if !mayYetBeRead(err) {
+			} else if !MayYetBeRead(err) {
 				continue // whatever it lists is adopted as plain files
 			}
 			if err != nil {
@@ -63,13 +63,13 @@ func (k *Keeper) adoptStripes(ctx context.Context, someOut bool) (waiting map[se
 	return a.waiting, ctx.Err()
 }
 
-// mayYetBeRead reports whether the error of reading a page in lost+found may pass. One that is torn or gone stays so.
-func mayYetBeRead(err error) bool {
+// MayYetBeRead reports whether the error of reading a page in lost+found may pass. One that is torn or gone stays so.
+func MayYetBeRead(err error) bool {
 	return err != nil && !errors.Is(err, replica.ErrEveryCopyBad) && errs.From(err).Kind == errs.Unavailable
 }
 
 // foundStripes returns the holdings in lost+found that have stripes.
-func (k *Keeper) foundStripes(ctx context.Context) (holdings []*version.Holding, _ error) {
+func (k *LostAndFound) foundStripes(ctx context.Context) (holdings []*version.Holding, _ error) {
 	found, err := k.versions.FoundHoldings(ctx, version.AnyWriter)
 	ids := make([]version.HoldingID, len(found))
 	for i, h := range found {
@@ -103,7 +103,7 @@ func (a *stripeAdoption) stripesUnder(ctx context.Context, top replica.Piece) it
 			return
 		}
 		var some []*replica.Stripe
-		for p, unread := range src.page.Under(a.openAnywhere(ctx, src.groups), func(c *manifest.Child) bool { return isNew(c.File.Copies[0].File) }) {
+		for p, unread := range src.Page.Under(a.OpenAnywhere(ctx, src.Groups), func(c *manifest.Child) bool { return isNew(c.File.Copies[0].File) }) {
 			if err = unread; err != nil || p.Stripe == nil { // any sealed pieces come first
 				break
 			}
@@ -179,7 +179,7 @@ func (a *stripeAdoption) hold(ctx context.Context, w *version.Mover, stripes []s
 	for _, st := range linked {
 		for role, m := range st.Members {
 			if m.Rows {
-				pieces = append(pieces, inStripe(w, st.File(role), st))
+				pieces = append(pieces, InStripe(w, st.File(role), st))
 			}
 		}
 	}
@@ -189,13 +189,13 @@ func (a *stripeAdoption) hold(ctx context.Context, w *version.Mover, stripes []s
 		return err
 	}
 	if a.holders[w.Owner] = true; a.versions.RoomForStripes().Cramps(w.Code) { // a drain has just begun
-		return a.markCrampedFound(ctx)
+		return a.MarkCrampedFound(ctx)
 	}
 	return nil
 }
 
-// markCrampedFound has the janitor dissolve the holdings in lost+found whose stripes have too few nodes. Their files then get two copies each.
-func (k *Keeper) markCrampedFound(ctx context.Context) error {
+// MarkCrampedFound has the janitor dissolve the holdings in lost+found whose stripes have too few nodes. Their files then get two copies each.
+func (k *LostAndFound) MarkCrampedFound(ctx context.Context) error {
 	holdings, err := k.foundStripes(ctx)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ import (
 const tryMark = ".try"
 
 // triesAt returns all that is to be listed of an ingest that never closed, given its full notes. It also returns the nodes that may have more.
-func (k *Keeper) triesAt(ctx context.Context, notes map[segment.Name]*source) ([]*source, []int, error) {
+func (k *LostAndFound) triesAt(ctx context.Context, notes map[segment.Name]*Source) ([]*Source, []int, error) {
 	fullest, unsearched, err := k.fullestOf(ctx, notes)
 	if err != nil || fullest == nil {
 		return nil, unsearched, err
@@ -30,7 +30,7 @@ func (k *Keeper) triesAt(ctx context.Context, notes map[segment.Name]*source) ([
 	// A note's pages have only one try's batches, so any others show only from the earliest.
 	names := furthestFirst(notes)
 	first := names[len(names)-1]
-	if notes[first].pagedTo() == fullest[0].pagedTo() {
+	if notes[first].PagedTo() == fullest[0].PagedTo() {
 		return fullest, unsearched, nil
 	}
 	tries, silent, err := k.gatherBatches(ctx, first, notes[first], false)
@@ -43,7 +43,7 @@ func (k *Keeper) triesAt(ctx context.Context, notes map[segment.Name]*source) ([
 }
 
 // distinctTries returns one of the tries at a batch for each set of samples that they have, oldest first.
-func (k *Keeper) distinctTries(ctx context.Context, src *source, tries [][]replica.Piece, summed bool) ([][]replica.Piece, error) {
+func (k *LostAndFound) distinctTries(ctx context.Context, src *Source, tries [][]replica.Piece, summed bool) ([][]replica.Piece, error) {
 	if len(tries) == 1 && !summed {
 		return tries, nil
 	}

@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 
 // sorter sets aside, for lost+found, the files that a catalog restored with loss does not need.
 type sorter struct {
-	*Keeper
+	*LostAndFound
 	restored catalog.Entry
 }
 
@@ -57,7 +57,7 @@ func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owne
 	}
 	o = again[0]
 	listed := map[segment.Name]bool{}
-	unread := s.EachFile(ctx, o, func(p replica.Piece, _ version.HoldingID, _ segment.Need) {
+	unread := s.collector.EachFile(ctx, o, func(p replica.Piece, _ version.HoldingID, _ segment.Need) {
 		for _, c := range p.Copies {
 			listed[c.File] = true
 		}
@@ -94,15 +94,4 @@ func (s *sorter) lacksPage(ctx context.Context, o *version.Owner) bool {
 		}
 	}
 	return false
-}
-
-// spareHasGone reports whether a restored catalog gives a version a spare that has been freed since the backup.
-func (k *Keeper) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
-	if !v.HasSpare() {
-		return false, nil
-	} else if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
-		return false, err
-	}
-	spare, err := k.versions.Holding(ctx, v.Spare)
-	return err == nil && len(spare.Tree) > 0 && k.env.IsLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), k.env.RacedOr(ctx, v, err)
 }

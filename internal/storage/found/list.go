@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"cmp"
@@ -38,7 +38,7 @@ type lostQuery struct {
 	Found   []version.FoundHolding `json:"found,omitempty"`
 }
 
-func (k *Keeper) lostHere(ctx context.Context, q lostQuery) (lost lostManifests, _ error) {
+func (k *LostAndFound) lostHere(ctx context.Context, q lostQuery) (lost lostManifests, _ error) {
 	u, err := k.unclaimedHere(ctx, unclaimedQuery{Restore: q.Restore})
 	lost.Partial = u.Failed || !u.settled()
 	for id, seg := range k.files.Local() {
@@ -58,7 +58,7 @@ func (k *Keeper) lostHere(ctx context.Context, q lostQuery) (lost lostManifests,
 
 // withFound runs a search of the holdings in lost+found that have some writers' files, or of all. It runs it again
 // if files have been adopted meanwhile, since they may have lost the only name by which it looked for them.
-func (k *Keeper) withFound(ctx context.Context, writers []uint64, search func(restore int64, found []version.FoundHolding)) error {
+func (k *LostAndFound) withFound(ctx context.Context, writers []uint64, search func(restore int64, found []version.FoundHolding)) error {
 	return version.UntilSettled(ctx, func() error {
 		restored, err1 := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
 		found, err2 := k.versions.FoundHoldings(ctx, writers...)
@@ -75,13 +75,13 @@ func (k *Keeper) withFound(ctx context.Context, writers []uint64, search func(re
 
 // lostEverywhere puts a lostQuery to every node. It returns the files by their first names, with their copies
 // paired, and the nodes that may have more.
-func (k *Keeper) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
+func (k *LostAndFound) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
 	files, partial, silent, err := k.searchLost(ctx, owner)
 	return files, upkeep.Union(partial, silent), err
 }
 
 // searchLost is lostEverywhere, but tells apart the nodes that did not answer.
-func (k *Keeper) searchLost(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial, silent []int, err error) {
+func (k *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial, silent []int, err error) {
 	var writers []uint64
 	if owner != nil {
 		writers = append(writers, *owner)
@@ -118,7 +118,7 @@ func (k *Keeper) searchLost(ctx context.Context, owner *uint64) (files map[segme
 
 // trueSize picks among copies of a file that give different sizes. A crash makes one shorter, and rot in its footers may make it seem longer,
 // but its checksums hold only at the true size. If none can be read, it also returns the nodes of those that may be sound.
-func (k *Keeper) trueSize(ctx context.Context, rivals []replica.Piece) (_ replica.Piece, unread []int) {
+func (k *LostAndFound) trueSize(ctx context.Context, rivals []replica.Piece) (_ replica.Piece, unread []int) {
 	if len(rivals) == 1 {
 		return rivals[0], nil
 	}
@@ -135,7 +135,7 @@ func (k *Keeper) trueSize(ctx context.Context, rivals []replica.Piece) (_ replic
 }
 
 // readFound reads a top page in lost+found, or the note that has an open ingest's record.
-func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, error) {
+func (k *LostAndFound) readFound(ctx context.Context, file replica.Piece) (*Source, error) {
 	data, err := k.readWhole(ctx, file)
 	if name := file.Copies[0].File; err != nil && name.Owner == segment.Unclaimed { // adoption may have renamed it since it was listed
 		files, _, unsearched := k.lostEverywhere(ctx, new(name.First().Owner))
@@ -154,25 +154,12 @@ func (k *Keeper) readFound(ctx context.Context, file replica.Piece) (*source, er
 		return nil, errs.NotFound.Errorf("it lists only a part of an earlier release's ingest")
 	}
 	groups, err := k.versions.Groups(ctx)
-	return &source{Record: *record, page: top, groups: groups, isFound: true}, err
-}
-
-// missingRows counts the rows of which no copy can be found, those under a missing page included.
-func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
-	missing := src.Rows
-	for p, err := range k.piecesOf(ctx, src) {
-		if err != nil {
-			break
-		} else if len(p.Copies) > 0 {
-			missing -= int64(p.Box.Streams)
-		}
-	}
-	return missing
+	return &Source{Record: *record, Page: top, Groups: groups, IsFound: true}, err
 }
 
 // Found lists the versions in lost+found. Files can't show whether a version was ever
 // committed, or was dropped later, so several may have the same name and number.
-func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
+func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 	files, partial, err := k.lostEverywhere(ctx, nil)
 	if err != nil {
 		return api.Found{}, err
@@ -187,13 +174,13 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		checksum string
 	}
 	best, closed := map[contents]api.FoundVersion{}, map[identity][]segment.Name{}
-	members := &memberSearch{Keeper: k}
+	members := &memberSearch{versions: k.versions, env: k.env}
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
-	offer := func(src *source) (listedWhole bool) {
+	offer := func(src *Source) (listedWhole bool) {
 		if k.hasWhole(ctx, src) && !k.isPlacedOtherwise(ctx, src) {
 			return false // this is a spare copy of its manifest, or one from before a repair
 		}
-		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.id, Signal: src.Signal, MissingRows: k.missingRows(ctx, src)}
+		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.listedAs, Signal: src.Signal, MissingRows: k.MissingRows(ctx, src)}
 		leftOut := (&manifest.Page{Pieces: src.leftOut}).Totals().Rows
 		v.Signal.Rows, v.MissingRows = v.Signal.Rows+leftOut, v.MissingRows+leftOut
 		if src.IsJoin() {
@@ -202,14 +189,14 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		}
 		key := contents{id, src.Checksum}
 		if src.Open {
-			key.checksum = src.id // it has none, and its tries all differ
+			key.checksum = src.listedAs // it has none, and its tries all differ
 		}
 		if other, ok := best[key]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
 			best[key] = v
 		}
 		return v.MissingRows == 0
 	}
-	openings := map[identity]map[segment.Name]*source{}
+	openings := map[identity]map[segment.Name]*Source{}
 	for name, file := range files {
 		src, err := k.readFound(ctx, file)
 		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
@@ -223,11 +210,11 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 			continue // a crash tore it, or it is a batch's note
 		}
 		if id := (identity{src.Ref(), src.Created}); !src.Open {
-			if src.id = name.String(); offer(src) {
+			if src.listedAs = name.String(); offer(src) {
 				closed[id] = append(closed[id], name)
 			}
-		} else if src.page.Pieces = nil; openings[id] == nil { // its batches are read again if they are needed
-			openings[id] = map[segment.Name]*source{name: src}
+		} else if src.Page.Pieces = nil; openings[id] == nil { // its batches are read again if they are needed
+			openings[id] = map[segment.Name]*Source{name: src}
 		} else {
 			openings[id][name] = src
 		}
@@ -241,7 +228,7 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 		for _, src := range tries {
 			standsIn := func(top segment.Name) bool {
 				whole, err := k.readFound(ctx, files[top])
-				return err == nil && k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), src)
+				return err == nil && k.hasBatches(ctx, whole.Page.All(k.OpenAnywhere(ctx, whole.Groups)), src)
 			}
 			if !slices.ContainsFunc(closed[id], standsIn) {
 				offer(src)
@@ -261,63 +248,53 @@ func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
 	return api.Found{Versions: versions, Unsearched: partial}, ctx.Err()
 }
 
-// BringBack copies a version in lost+found to a name that is free, for its former owner.
-// A repeat of the request returns the same version.
-func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBackRequest) (api.Signal, error) {
-	if err := signal.CheckName(r.Into); err != nil {
-		return api.Signal{}, err
-	}
+// LookUp returns the whole version that has an ID in the list of lost+found, with its former owner.
+func (k *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) {
 	files, partial, err := k.lostEverywhere(ctx, nil)
 	if err != nil {
-		return api.Signal{}, err
+		return nil, err
 	}
 	var name segment.Name
-	file, _, isTry := strings.Cut(r.ID, tryMark)
-	unknown := errs.NotFound.Errorf("lost+found has no %.60q: `chirpdb catalog found` lists what it has", r.ID)
+	file, _, isTry := strings.Cut(id, tryMark)
+	unknown := errs.NotFound.Errorf("lost+found has no %.60q: `chirpdb catalog found` lists what it has", id)
 	if name.UnmarshalText([]byte(file)) != nil || files[name].Size == 0 || isTry && !version.IsNote(name) {
-		return api.Signal{}, unknown
+		return nil, unknown
 	}
 	m, err := k.readFound(ctx, files[name])
 	if err != nil {
-		return api.Signal{}, err
+		return nil, err
 	}
 	if m.Open {
 		tries, unsearched, err := k.gatherBatches(ctx, name, m, true)
-		asked := slices.IndexFunc(tries, func(try *source) bool { return try.id == r.ID })
+		asked := slices.IndexFunc(tries, func(try *Source) bool { return try.listedAs == id })
 		if unsearched = upkeep.Union(partial, unsearched); len(unsearched) > 0 {
-			return api.Signal{}, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", r.ID, unsearched)
+			return nil, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", id, unsearched)
 		} else if err != nil {
-			return api.Signal{}, err
+			return nil, err
 		} else if asked < 0 {
-			return api.Signal{}, unknown
+			return nil, unknown
 		} else if m = tries[asked]; m.allLeftOut() {
-			return api.Signal{}, errs.Invalid.Errorf("too many batches of %s are missing before its first to be stored as gaps: ingest it again from its source", r.ID)
+			return nil, errs.Invalid.Errorf("too many batches of %s are missing before its first to be stored as gaps: ingest it again from its source", id)
 		}
 		if m, err = k.closedFormOf(ctx, m, files); err != nil {
-			return api.Signal{}, err
+			return nil, err
 		}
 	}
-	missing := k.missingRows(ctx, m)
+	missing := k.MissingRows(ctx, m)
 	if missing > 0 { // damaged copies may have every page between them, though they were once given up
 		_, _ = k.mendUnclaimed(ctx, k.searchUnclaimed(ctx, unclaimedQuery{}).Ruined) // the count shows a failure
-		missing = k.missingRows(ctx, m)
+		missing = k.MissingRows(ctx, m)
 	}
 	if missing > 0 {
-		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, missing, m.Rows)
+		return nil, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", id, missing, m.Rows)
 	}
-	if m.Owner, err = k.versions.FoundOwner(ctx, &m.Record); err != nil {
-		return api.Signal{}, err
-	}
-	if m.IsJoin() {
-		return k.bringBackJoin(ctx, caller, m, r.Into)
-	}
-	m.Withhold()
-	return k.copyAs(ctx, caller, m, r.Into, "lost+found")
+	m.Owner, err = k.versions.FoundOwner(ctx, &m.Record)
+	return m, err
 }
 
 // closedFormOf returns the whole version that stands in for an open ingest in a full list, or else that ingest.
 // A list that lacked some nodes may have shown only the open one, which is shorter if the close had begun to delete its notes.
-func (k *Keeper) closedFormOf(ctx context.Context, open *source, files map[segment.Name]replica.Piece) (*source, error) {
+func (k *LostAndFound) closedFormOf(ctx context.Context, open *Source, files map[segment.Name]replica.Piece) (*Source, error) {
 	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b segment.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
 		if name.Owner != open.Ingest.Writer || version.IsNote(name) {
 			continue
@@ -326,8 +303,8 @@ func (k *Keeper) closedFormOf(ctx context.Context, open *source, files map[segme
 		if errors.Is(err, replica.ErrNoCopy) && !errors.Is(err, replica.ErrEveryCopyBad) {
 			return nil, err
 		}
-		if err == nil && whole.Ref() == open.Ref() && whole.Created.Equal(open.Created) && k.missingRows(ctx, whole) == 0 &&
-			k.hasBatches(ctx, whole.page.All(k.openAnywhere(ctx, whole.groups)), open) {
+		if err == nil && whole.Ref() == open.Ref() && whole.Created.Equal(open.Created) && k.MissingRows(ctx, whole) == 0 &&
+			k.hasBatches(ctx, whole.Page.All(k.OpenAnywhere(ctx, whole.Groups)), open) {
 			return whole, nil
 		}
 	}
@@ -335,7 +312,7 @@ func (k *Keeper) closedFormOf(ctx context.Context, open *source, files map[segme
 }
 
 // hasWhole reports whether the catalog lists this very version, or every batch of this open ingest, and all its rows are within reach.
-func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
+func (k *LostAndFound) hasWhole(ctx context.Context, src *Source) bool {
 	v, err := k.versions.Load(ctx, src.Ref())
 	if err != nil || v.Dropped || !v.Created.Equal(src.Created) {
 		return false
@@ -349,9 +326,9 @@ func (k *Keeper) hasWhole(ctx context.Context, src *source) bool {
 
 // isPlacedOtherwise reports whether a source is whole, and has another distribution than the catalog gives its version.
 // It stays in the list once that has taken up its rows, since nothing else shows of the lost command, or of who then owned it.
-func (k *Keeper) isPlacedOtherwise(ctx context.Context, src *source) bool {
+func (k *LostAndFound) isPlacedOtherwise(ctx context.Context, src *Source) bool {
 	v, err := k.versions.Load(ctx, src.Ref())
-	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && k.missingRows(ctx, src) == 0
+	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && k.MissingRows(ctx, src) == 0
 }
 
 // rowsOf identifies the rows of a version.
@@ -359,19 +336,19 @@ type rowsOf struct{ name, checksum string }
 
 // ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does. Those of an open append are its base's.
 // Any that are sealed are given as copies that have gone, so that the version goes on to take up their stripes.
-func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
+func (k *LostAndFound) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
 	forms := []version.Record{*r}
 	if r.Open { // it has the checksum of its base
 		forms = append(forms, *r)
 		forms[0].Open = false
 	}
 	for _, form := range forms {
-		for src, err := range k.lostFormsOf(ctx, &form) {
+		for src, err := range k.FormsOf(ctx, &form) {
 			if err != nil {
 				return nil, err
 			}
 			var pieces []replica.Piece
-			for p, unread := range src.page.Search(k.openAnywhere(ctx, src.groups), func(t manifest.Totals) bool { return !r.Open || t.From < r.Samples }) {
+			for p, unread := range src.Page.Search(k.OpenAnywhere(ctx, src.Groups), func(t manifest.Totals) bool { return !r.Open || t.From < r.Samples }) {
 				pieces, err = append(pieces, k.asUnsealed(p)), errors.Join(err, unread)
 			}
 			if err == nil {
@@ -383,7 +360,7 @@ func (k *Keeper) ListedInLost(ctx context.Context, r *version.Record) ([]replica
 }
 
 // asUnsealed lists a piece with two copies. They are on homes of any stripe that it has, and if possible on ones that serve.
-func (k *Keeper) asUnsealed(p replica.Piece) replica.Piece {
+func (k *LostAndFound) asUnsealed(p replica.Piece) replica.Piece {
 	if p.Stripe == nil {
 		return p
 	}

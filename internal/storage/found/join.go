@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -15,8 +16,9 @@ import (
 
 // memberSearch finds the versions that such joins are to read.
 type memberSearch struct {
-	*Keeper
-	copies map[signal.Ref][]signal.Ref // by what they were made from, and nil until a member is missed
+	versions *version.Store
+	env      *upkeep.Env
+	copies   map[signal.Ref][]signal.Ref // by what they were made from, and nil until a member is missed
 }
 
 // rejoin has a join name a copy of each member that has gone, and be bound by that copy's terms too. It returns the members that have none.
@@ -36,7 +38,7 @@ func (s *memberSearch) rejoin(ctx context.Context, join *version.Record) (lackin
 	return lacking, nil
 }
 
-// missingRows counts those in the members that a join would lack. If that can't be told, it is all of them.
+// MissingRows counts those in the members that a join would lack. If that can't be told, it is all of them.
 func (s *memberSearch) missingRows(ctx context.Context, join version.Record) (missing int64) {
 	lacking, err := s.rejoin(ctx, &join)
 	if err != nil {
@@ -97,28 +99,7 @@ func (s *memberSearch) isWhole(ctx context.Context, v *version.Version) (bool, e
 	return v.IsJoin() || s.env.IsInReach(ctx, v), nil
 }
 
-// bringBackJoin is BringBack's last step for a join. An amendment becomes a recording with rows of its own, as it does from the trash.
-func (k *Keeper) bringBackJoin(ctx context.Context, caller api.Caller, src *source, into string) (api.Signal, error) {
-	amends := src.IsAmendment()
-	if lacking, err := (&memberSearch{Keeper: k}).rejoin(ctx, &src.Record); err != nil {
-		return api.Signal{}, err
-	} else if len(lacking) > 0 {
-		return api.Signal{}, errs.Conflict.Errorf("%s can't be read without its member %s: first start any node that is down, or bring that back from lost+found or the trash", src.Ref(), lacking[0].Ref)
-	}
-	if amends {
-		unpin, err := k.versions.Pin(ctx, src.Members[0].Ref)
-		if err != nil {
-			return api.Signal{}, err
-		}
-		defer unpin()
-		v, err := k.versions.Load(ctx, src.Members[0].Ref)
-		if err != nil {
-			return api.Signal{}, err
-		}
-		v.Name, v.Version, v.Owner, v.ID, v.Original, v.Embargoes = src.Name, src.Version, src.Owner, src.ID, src.Original, src.Embargoes
-		v.Meta, v.Derived, v.Created = src.Meta, src.Derived, src.Created
-		src = &source{Record: v.Record, page: v.All(), groups: v.Groups, isFound: true}
-	}
-	src.Withhold()
-	return k.copyAs(ctx, caller, src, into, "lost+found")
+// Rejoin has a join from lost+found name a copy of each member that has gone. It returns the members that have none.
+func (k *LostAndFound) Rejoin(ctx context.Context, join *version.Record) (lacking []api.Member, _ error) {
+	return (&memberSearch{versions: k.versions, env: k.env}).rejoin(ctx, join)
 }

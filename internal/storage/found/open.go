@@ -1,4 +1,4 @@
-package maintain
+package found
 
 import (
 	"cmp"
@@ -20,12 +20,12 @@ import (
 
 // fullestOf returns the tries at an ingest that never closed, by the one of its full notes whose pages
 // reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
-func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) (best []*source, unsearched []int, _ error) {
+func (k *LostAndFound) fullestOf(ctx context.Context, notes map[segment.Name]*Source) (best []*Source, unsearched []int, _ error) {
 	for _, note := range furthestFirst(notes) {
 		tries, silent, err := k.gatherBatches(ctx, note, notes[note], false)
 		switch unsearched = upkeep.Union(unsearched, silent); {
 		case errors.Is(err, errs.NotFound), err == nil && best != nil && tries[0].allLeftOut():
-		case err != nil || k.missingRows(ctx, tries[0]) == 0:
+		case err != nil || k.MissingRows(ctx, tries[0]) == 0:
 			return tries, unsearched, err
 		case best == nil:
 			best = tries
@@ -35,26 +35,18 @@ func (k *Keeper) fullestOf(ctx context.Context, notes map[segment.Name]*source) 
 }
 
 // furthestFirst returns one of some full notes for each sample at which their pages end, and for each base that they have had.
-func furthestFirst(notes map[segment.Name]*source) []segment.Name {
+func furthestFirst(notes map[segment.Name]*Source) []segment.Name {
 	names := slices.SortedFunc(maps.Keys(notes), func(a, b segment.Name) int {
-		return cmp.Or(cmp.Compare(notes[b].pagedTo(), notes[a].pagedTo()), notes[a].firstPage().Compare(notes[b].firstPage()), cmp.Compare(b.Serial, a.Serial))
+		return cmp.Or(cmp.Compare(notes[b].PagedTo(), notes[a].PagedTo()), notes[a].firstPage().Compare(notes[b].firstPage()), cmp.Compare(b.Serial, a.Serial))
 	})
 	return slices.CompactFunc(names, func(a, b segment.Name) bool {
-		return notes[a].pagedTo() == notes[b].pagedTo() && notes[a].firstPage() == notes[b].firstPage()
+		return notes[a].PagedTo() == notes[b].PagedTo() && notes[a].firstPage() == notes[b].firstPage()
 	})
-}
-
-// firstPage returns the name of the first that a full note lists, if any.
-func (src *source) firstPage() (name segment.Name) {
-	if len(src.page.Children) > 0 {
-		name = src.page.Children[0].File.Copies[0].File
-	}
-	return name
 }
 
 // gatherBatches returns the tries at an ingest which never closed, given one of its full notes. There is one, unless some batch was sent again with other samples.
 // Each has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing. It also returns the nodes that may have more.
-func (k *Keeper) gatherBatches(ctx context.Context, note segment.Name, opening *source, summed bool) (tries []*source, unsearched []int, _ error) {
+func (k *LostAndFound) gatherBatches(ctx context.Context, note segment.Name, opening *Source, summed bool) (tries []*Source, unsearched []int, _ error) {
 	files, unsearched, err := k.lostEverywhere(ctx, &opening.Ingest.Writer)
 	if err != nil {
 		return nil, nil, err
@@ -78,8 +70,8 @@ func (k *Keeper) gatherBatches(ctx context.Context, note segment.Name, opening *
 		if err != nil {
 			return nil, unsearched, err
 		}
-		if src.id = note.String(); count > 1 {
-			src.id += tryMark + strconv.Itoa(try+1)
+		if src.listedAs = note.String(); count > 1 {
+			src.listedAs += tryMark + strconv.Itoa(try+1)
 		}
 		tries = append(tries, src)
 	}
@@ -87,8 +79,8 @@ func (k *Keeper) gatherBatches(ctx context.Context, note segment.Name, opening *
 }
 
 // batchesAfter returns, by index, the batches among some files that lie beyond a full note's pages, as distinctTries leaves them.
-func (k *Keeper) batchesAfter(ctx context.Context, opening *source, files map[segment.Name]replica.Piece, summed bool) (map[int64][][]replica.Piece, error) {
-	in, paged := opening.Ingest, opening.pagedTo()
+func (k *LostAndFound) batchesAfter(ctx context.Context, opening *Source, files map[segment.Name]replica.Piece, summed bool) (map[int64][][]replica.Piece, error) {
+	in, paged := opening.Ingest, opening.PagedTo()
 	tries := map[int64][][]replica.Piece{} // by index; a batch that was sent again may have been written again
 	for name, file := range files {
 		pieces, err := k.batchesIn(ctx, &opening.Record, name, file)
@@ -117,28 +109,28 @@ func (k *Keeper) batchesAfter(ctx context.Context, opening *source, files map[se
 }
 
 // joinBatches returns the source that has a full note's pages, and then some batches.
-func joinBatches(opening *source, tail []version.Batch) (*source, error) {
+func joinBatches(opening *Source, tail []version.Batch) (*Source, error) {
 	in := opening.Ingest
-	folded := (opening.pagedTo() - in.Base + in.BatchSamples - 1) / in.BatchSamples
-	v := &version.Version{Record: opening.Record, Groups: opening.groups, Held: &version.Holding{Tree: opening.page.Children}, Tail: tail}
+	folded := (opening.PagedTo() - in.Base + in.BatchSamples - 1) / in.BatchSamples
+	v := &version.Version{Record: opening.Record, Groups: opening.Groups, Held: &version.Holding{Tree: opening.Page.Children}, Tail: tail}
 	// As for a close, far more gaps than batches mean that the last have wrong numbers.
 	var leftOut []replica.Piece
 	for n := len(v.Tail); n > 0 && v.Tail[n-1].Index+1-folded-int64(n) > int64(version.MostHoles(n)); n-- {
 		v.Tail, leftOut = v.Tail[:n-1], append(leftOut, v.Tail[n-1].Pieces...)
 	}
-	var src *source
+	var src *Source
 	var err error
 	switch {
 	case folded > 0 || len(v.Tail) > 0:
-		src, err = unfinished(v)
+		src, err = Unfinished(v)
 	case len(leftOut) > 0:
-		src = &source{Record: v.Record, page: v.All(), groups: v.Groups}
+		src = &Source{Record: v.Record, Page: v.All(), Groups: v.Groups}
 		src.Samples = in.Base
 	default:
 		err = errs.NotFound.Errorf("lost+found has no batch of %s", v.Ref())
 	}
 	if err == nil {
-		version.Count(&src.Signal, src.page.Totals())
+		version.Count(&src.Signal, src.Page.Totals())
 		src.leftOut = leftOut
 		src.Checksum = "" // it has none until it is closed
 	}
@@ -147,11 +139,11 @@ func joinBatches(opening *source, tail []version.Batch) (*source, error) {
 
 // hasBatches reports whether some pieces have the very samples of every batch of an open ingest. Their rows would not
 // show that: a close fills each missing batch with a gap, and a resumed ingest may have saved other batches, or other bytes in one.
-func (k *Keeper) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *source) bool {
+func (k *LostAndFound) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *Source) bool {
 	found, listed := newBatchTotals(open), newBatchTotals(open)
 	unsummed := map[segment.Name]replica.Piece{} // a plain batch has no note to give its sum
-	all := manifest.Page{Children: open.page.Children, Pieces: slices.Concat(open.page.Pieces, open.leftOut)}
-	for p, err := range all.All(k.openAnywhere(ctx, open.groups)) {
+	all := manifest.Page{Children: open.Page.Children, Pieces: slices.Concat(open.Page.Pieces, open.leftOut)}
+	for p, err := range all.All(k.OpenAnywhere(ctx, open.Groups)) {
 		if err != nil {
 			return false
 		} else if found.add(p); p.Sum == 0 {
@@ -195,7 +187,7 @@ type batchTotals struct {
 	sums       map[int64]uint64
 }
 
-func newBatchTotals(open *source) batchTotals {
+func newBatchTotals(open *Source) batchTotals {
 	return batchTotals{open.Ingest.Base, open.Ingest.BatchSamples, map[int64]int64{}, map[int64]uint64{}}
 }
 
@@ -237,13 +229,8 @@ func (t batchTotals) parts(box signal.Box) iter.Seq2[int64, signal.Box] {
 
 func sameFiles(a, b replica.Piece) bool { return slices.Equal(a.Copies, b.Copies) }
 
-// pagedTo returns the sample at which the pages that a full note lists end.
-func (src *source) pagedTo() int64 {
-	return max(src.Ingest.Base, (&manifest.Page{Children: src.page.Children}).Totals().To)
-}
-
 // batchesIn returns the pieces of the batches that a file is or describes, if any.
-func (k *Keeper) batchesIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
+func (k *LostAndFound) batchesIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
 	if p, ok := r.PlainBatch(name, file.Size); ok {
 		p.Copies = []replica.Copy{file.Copies[0], file.Copies[len(file.Copies)-1]}
 		return []replica.Piece{p}, nil
@@ -265,9 +252,9 @@ func (k *Keeper) batchesIn(ctx context.Context, r *version.Record, name segment.
 }
 
 // sumUp gives a batch's pieces any sums that they lack, and returns the total. The error is replica.ErrEveryCopyBad if one is gone.
-func (k *Keeper) sumUp(ctx context.Context, src *source, pieces []replica.Piece) (total uint64, _ error) {
+func (k *LostAndFound) sumUp(ctx context.Context, src *Source, pieces []replica.Piece) (total uint64, _ error) {
 	located := slices.Clone(pieces)
-	if err := k.locate(ctx, src.groups, located); err != nil {
+	if err := k.Locate(ctx, src.Groups, located); err != nil {
 		return 0, err
 	}
 	for i, p := range located {

@@ -1,9 +1,8 @@
-package maintain
+package found
 
 import (
 	"cmp"
 	"context"
-	"iter"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // The pages in lost+found list files by the names and places that they had in the history that was lost. Such a file may
@@ -37,7 +35,7 @@ type sighting struct {
 	Written time.Time `json:"written,omitzero"` // if the disk can tell
 }
 
-func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
+func (k *LostAndFound) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
 	for i, f := range files {
 		for id, seg := range k.files.Local() {
 			namesOf := seg.NamesOf
@@ -54,7 +52,7 @@ func (k *Keeper) whereHere(_ context.Context, files []sought) (seen []sighting, 
 }
 
 // where returns the copies of each of some files that are within reach. It fails if one seems to have none, but a live node has not answered.
-func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error) {
+func (k *LostAndFound) where(ctx context.Context, files []sought) ([][]sighting, error) {
 	if len(files) == 0 {
 		return nil, nil
 	}
@@ -75,9 +73,9 @@ func (k *Keeper) where(ctx context.Context, files []sought) ([][]sighting, error
 	return seen, ctx.Err()
 }
 
-// copiesAnywhere returns the whole copies, or else the damaged ones, that any node has of each piece's own files and spare, under any name.
+// CopiesAnywhere returns the whole copies, or else the damaged ones, that any node has of each piece's own files and spare, under any name.
 // It returns what it can even after an error.
-func (k *Keeper) copiesAnywhere(ctx context.Context, pieces []replica.Piece, damaged bool) ([][]replica.Copy, error) {
+func (k *LostAndFound) CopiesAnywhere(ctx context.Context, pieces []replica.Piece, damaged bool) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
 	for i, p := range pieces {
@@ -98,9 +96,9 @@ func (k *Keeper) copiesAnywhere(ctx context.Context, pieces []replica.Piece, dam
 	return copies, err
 }
 
-// mayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
-func (k *Keeper) mayBeDamaged(ctx context.Context, p replica.Piece) bool {
-	seen, err := k.copiesAnywhere(ctx, append(upkeep.SiblingsOf(p), p), true)
+// MayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
+func (k *LostAndFound) MayBeDamaged(ctx context.Context, p replica.Piece) bool {
+	seen, err := k.CopiesAnywhere(ctx, append(upkeep.SiblingsOf(p), p), true)
 	return err != nil || len(slices.Concat(seen...)) > 0
 }
 
@@ -118,10 +116,10 @@ func apartFirst(seen []sighting) (apart []sighting) {
 	return append(apart, others...)
 }
 
-// lostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
+// LostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
 // may list files that an earlier restore set aside, or that the lost history kept only under the names of a move or a conversion.
 // For a sealed piece it also returns those of any spare, wherever they have been moved to.
-func (k *Keeper) lostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
+func (k *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
 	spared := false
@@ -154,9 +152,9 @@ func (k *Keeper) lostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]repl
 	return links, err
 }
 
-// locate leaves each piece with the copies of it that can be read, which may be none. It looks on their groups' homes first.
+// Locate leaves each piece with the copies of it that can be read, which may be none. It looks on their groups' homes first.
 // A sealed piece that can only be decoded is left with the copy that it lacks.
-func (k *Keeper) locate(ctx context.Context, groups *placement.Groups, pieces []replica.Piece) error {
+func (k *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pieces []replica.Piece) error {
 	files, at := make([]replica.Piece, len(pieces)), map[segment.Name]int{} // of the stripes' files
 	for i, p := range pieces {
 		pieces[i] = groups.Anywhere(p)
@@ -191,7 +189,7 @@ func (k *Keeper) locate(ctx context.Context, groups *placement.Groups, pieces []
 }
 
 // locateFiles leaves each file with those of its copies that can be read, or failing those with any that some node has.
-func (k *Keeper) locateFiles(ctx context.Context, pieces []replica.Piece) error {
+func (k *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece) error {
 	found, err := k.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
 		return err
@@ -217,11 +215,11 @@ func (k *Keeper) locateFiles(ctx context.Context, pieces []replica.Piece) error 
 	return cmp.Or(err, ctx.Err())
 }
 
-// openAnywhere reads pages wherever locate finds them.
-func (k *Keeper) openAnywhere(ctx context.Context, groups *placement.Groups) manifest.Opener {
+// OpenAnywhere reads pages wherever locate finds them.
+func (k *LostAndFound) OpenAnywhere(ctx context.Context, groups *placement.Groups) manifest.Opener {
 	return func(file replica.Piece) (*manifest.Page, error) {
 		located := []replica.Piece{file}
-		if err := k.locate(ctx, groups, located); err != nil {
+		if err := k.Locate(ctx, groups, located); err != nil {
 			return nil, err
 		}
 		data, err := k.readWhole(ctx, located[0])
@@ -232,27 +230,22 @@ func (k *Keeper) openAnywhere(ctx context.Context, groups *placement.Groups) man
 	}
 }
 
-// piecesOf yields a source's pieces, as locate leaves them.
-func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Piece, error] {
-	return func(yield func(replica.Piece, error) bool) {
-		for pieces, err := range manifest.Chunks(src.page.All(k.openAnywhere(ctx, src.groups)), version.Chunk) {
-			if err == nil {
-				err = k.locate(ctx, src.groups, pieces)
-			}
-			if err != nil {
-				yield(replica.Piece{}, err)
-				return
-			}
-			for _, p := range pieces {
-				if !yield(p, nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (k *Keeper) readWhole(ctx context.Context, file replica.Piece) ([]byte, error) {
+func (k *LostAndFound) readWhole(ctx context.Context, file replica.Piece) ([]byte, error) {
 	data := make([]byte, file.Size)
 	return data, k.files.FetchRows(ctx, segment.Background, file, file, data)
+}
+
+// SurveyFound is a surveyor for the pieces of a manifest in lost+found.
+func (k *LostAndFound) SurveyFound(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
+	pieces := slices.Clone(listed)
+	if err := k.Locate(ctx, groups, pieces); err != nil {
+		return nil, nil, err
+	}
+	for i, p := range pieces {
+		if len(p.Copies) == 0 {
+			pieces[i].Copies = groups.Locate(listed[i]).Copies
+		}
+	}
+	found, err := k.files.Survey(ctx, pieces, d, replica.EveryNode)
+	return pieces, found, err
 }

@@ -1,0 +1,59 @@
+package maintain
+
+import (
+	"context"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// PurgeFound deletes all of lost+found, unless its list may be incomplete or a listed version may need one of its files.
+func (k *Keeper) PurgeFound(ctx context.Context) error { return k.DeleteAll(ctx, k.checkFoundUnneeded) }
+
+// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such counts as hurt.
+func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
+	d, err := k.doubts(ctx)
+	if err != nil {
+		return err
+	} else if doubted := upkeep.Union(d.out(), d.unproven()); len(doubted) > 0 {
+		return errs.Conflict.Errorf("listed signals may still need files in lost+found, since nodes %v have yet to be audited: try again shortly", doubted)
+	}
+	for ref, err := range k.hurt(ctx, d) {
+		var risk assessment
+		if purpose, _ := version.PurposeOf(ref); err == nil && purpose == "" {
+			risk, _, err = k.riskOf(ctx, ref, math.MaxInt, k.versions.SurveyHomes)
+		}
+		if err != nil {
+			return err
+		}
+		//guard:purge-found-unneeded risk.UnavailableRows > 0
+		if risk.UnavailableRows > 0 {
+			return k.whyNeeded(ctx, ref)
+		}
+	}
+	return nil
+}
+
+// whyNeeded is the refusal for a version that lacks rows. It advises a drop only once it has looked for them.
+func (k *Keeper) whyNeeded(ctx context.Context, ref signal.Ref) error {
+	v, err := k.versions.LoadKept(ctx, ref)
+	if err != nil {
+		return err
+	}
+	own := found.PagesOf(v)
+	least := k.MissingRows(ctx, own)
+	for src, err := range k.FormsOf(ctx, &v.Record) {
+		if err != nil {
+			return err
+		}
+		least = min(least, k.MissingRows(ctx, src))
+	}
+	if least == 0 && v.Made == nil {
+		return errs.Conflict.Errorf("%s has yet to take its rows back from lost+found, which has them all: try again shortly", ref)
+	}
+	return errs.Conflict.Errorf("%s lacks rows that lost+found may have: first bring back what `chirpdb catalog found` lists of it. Then, unless it is mended, drop it with --purge", ref)
+}
