@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -131,7 +131,7 @@ func TestRowsThatLoseBothCopiesCostOnlyTheirTask(t *testing.T) {
 					c.kill(first.Node)
 				} else {
 					c.must(os.Remove(c.pathOf(first)))
-					_, err := j.driver.Catalog.Commit(t.Context(), nil, maintain.AskAudit(first.Node)...)
+					_, err := j.driver.Catalog.Commit(t.Context(), nil, safety.AskAudit(first.Node)...)
 					c.must(err)
 				}
 				j.release()

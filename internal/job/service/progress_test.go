@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -64,7 +64,7 @@ func (c *testCluster) loseSaved(r *record, node int) {
 // wipeSaved takes them as an empty disk would.
 func (c *testCluster) wipeSaved(r *record, node int) {
 	c.loseSaved(r, node)
-	_, err := c.nodes[node].Catalog.Commit(c.t.Context(), nil, maintain.AskAudit(node)...)
+	_, err := c.nodes[node].Catalog.Commit(c.t.Context(), nil, safety.AskAudit(node)...)
 	c.must(err)
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 )
 
 // catchUpLimit is how long a request for maintenance waits for nodes that have just started.
@@ -49,7 +49,7 @@ func (s *services) Maintain(ctx context.Context, id int, m api.Maintenance) erro
 		if err == nil {
 			slog.Info("a node is under maintenance", "maintained", id, "seconds", length.Seconds())
 		}
-		passing := errors.Is(err, maintain.ErrCatchingUp) || errors.Is(err, errs.Conflict) && s.anyAnswers(ctx, append(missed, s.missed()...))
+		passing := errors.Is(err, safety.ErrCatchingUp) || errors.Is(err, errs.Conflict) && s.anyAnswers(ctx, append(missed, s.missed()...))
 		if !passing || time.Since(began) > catchUpLimit || !sleep.For(ctx, time.Second/4) {
 			return err
 		}
@@ -119,9 +119,9 @@ func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int
 		switch {
 		case !slices.ContainsFunc(seats, func(seat recovery.Seat) bool { return seat.Node == id }):
 		case spare < 1:
-			return errs.Conflict.Errorf("node %d is not safe to stop: the catalog would lose its majority, as nodes %v are down or under maintenance. %s", id, away, maintain.BringThemBack)
+			return errs.Conflict.Errorf("node %d is not safe to stop: the catalog would lose its majority, as nodes %v are down or under maintenance. %s", id, away, safety.BringThemBack)
 		case spare-len(joining) < 1:
-			return errs.Conflict.Errorf("node %d is not yet safe to stop: the catalog needs nodes %v, %w", id, joining, maintain.ErrCatchingUp)
+			return errs.Conflict.Errorf("node %d is not yet safe to stop: the catalog needs nodes %v, %w", id, joining, safety.ErrCatchingUp)
 		}
 	}
 	return nil

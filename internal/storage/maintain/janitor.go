@@ -7,7 +7,6 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -32,12 +30,6 @@ type janitor struct {
 	*Keeper
 	// tried holds the last failure of the work for each mark.
 	tried sync.Map
-	// counted is the nodes that were in trouble at the last census.
-	counted string
-	// rebuilt is the losses whose rebuild was last seen to have ended.
-	rebuilt string
-	// These count the ticks of the duties that do their work only at some.
-	reachTicks, censusTicks int
 }
 
 // failedTry is a try at the work for a mark.
@@ -53,59 +45,6 @@ func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
 		return f.rev == mark.Rev && time.Since(f.at) < upkeep.ReviewPaces*pace
 	}
 	return time.Since(f.at) < upkeep.RetryPaces*pace
-}
-
-// endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
-// or disk is out, the node gets a stamp instead, which goes once that is true with nobody out.
-func (j *janitor) endAudits(ctx context.Context) error {
-	lists, err := j.versions.Catalog.ListMany(ctx, version.AuditPrefix, upkeep.UncomparedPrefix)
-	if err != nil {
-		return err
-	}
-	roster := j.files.Roster()
-	down := func(n member.Node) bool { return n.State != member.Removed && !roster.IsLive(n.ID) }
-	out := slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return down(n) || n.State != member.Removed && len(n.Failed) > 0 })
-	asked := lists[0]
-	if !out {
-		asked = slices.Concat(lists...)
-	}
-	// A node that is down may return without starting again, so its audit waits for it.
-	asked = slices.DeleteFunc(asked, func(e catalog.Entry) bool {
-		node := version.NumberIn(e.Key)
-		return node < len(roster.Nodes) && down(roster.Nodes[node])
-	})
-	if len(asked) == 0 {
-		return nil
-	}
-	backlogs, silent := j.Backlogs(ctx)
-	if slices.ContainsFunc(silent, roster.IsLive) {
-		return nil
-	}
-	for _, e := range asked {
-		node := version.NumberIn(e.Key)
-		started, err := j.versions.Catalog.Get(ctx, version.StartKey(node))
-		if err != nil {
-			return err
-		}
-		done, deferred := true, out
-		for _, b := range backlogs {
-			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, node)
-			deferred = deferred || slices.Contains(b.Deferred, node) // that node's news of who is out may differ
-		}
-		audit := strings.HasPrefix(e.Key, version.AuditPrefix)
-		if !done || deferred && !audit {
-			continue
-		}
-		ops := []catalog.Op{catalog.Delete(e.Key)}
-		if deferred {
-			ops = append(ops, j.env.Stamp(upkeep.UncomparedPrefix, node))
-		}
-		//guard:audit-end e.Same()
-		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
-			return err
-		}
-	}
-	return nil
 }
 
 // mendHurt tries each hurt version.

@@ -22,13 +22,11 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -37,18 +35,17 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-// askedPrefix, followed by a node, holds the boot of the last of its processes to have asked for an audit.
-const askedPrefix = "table/asked/"
 
 // Keeper does one node's share of the upkeep.
 type Keeper struct {
 	*collect.Collector
 	*repair.Repairer
 	*found.LostAndFound
+	*safety.Checker
 
 	versions *version.Store
 	files    *replica.Store
@@ -59,11 +56,6 @@ type Keeper struct {
 	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
 	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
 	SealsUnasked bool
-	// Unconverted lists up to limit versions of an earlier release that have yet to be converted. Set it before any use.
-	Unconverted func(ctx context.Context, limit int) ([]api.AtRisk, error)
-
-	fenced sync.Map // of segment to *replica.Roster: see isSegmentDrained
-
 }
 
 // New returns a Keeper, which does no background work until Run.
@@ -72,7 +64,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop found.TopDecoder) 
 	k.Collector = collect.New(versions, peers, k.env)
 	k.Repairer = repair.New(versions, peers, k.env, k.Collector)
 	k.LostAndFound = found.New(versions, k.env, k.Collector, decodeTop)
-	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
+	k.Checker = safety.New(versions, peers, k.env, k.Collector, k.Repairer, k.LostAndFound)
 	return k
 }
 
@@ -80,12 +72,9 @@ func New(versions *version.Store, peers *rpc.Peers, decodeTop found.TopDecoder) 
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	k.Collector.Routes(mux)
 	k.Repairer.Routes(mux)
+	k.Checker.Routes(mux)
 	k.LostAndFound.Routes(mux)
-	mux.Handle("POST "+waitsPath, rpc.JSON(k.waitsHere))
 	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
-	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
-	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
-	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
 }
 
 // Duties are steps of background work, by what they do.
@@ -93,7 +82,7 @@ type Duties map[string]func(context.Context) error
 
 // WatchDisks tells the cluster what becomes of this node's disks, until ctx ends. It is the only part of Run that may come before the migrations.
 func (k *Keeper) WatchDisks(ctx context.Context) {
-	k.repeat(ctx, k.versions.Pace, "watching disks", (&diskWatch{Keeper: k, announce: true}).step)
+	k.repeat(ctx, k.versions.Pace, "watching disks", k.DiskWatch())
 }
 
 // Run does the node's background work until ctx ends. At every tick it also runs its own duties, and the janitor's while it is that.
@@ -116,13 +105,13 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 		j := &janitor{Keeper: k}
 		sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
 		all := Duties{
-			"tidying the catalog": k.env.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census,
-			"following appends": j.followAppends, "finding nodes that are cut off": j.findCutOff,
+			"tidying the catalog": k.env.Tidy, "mending versions": j.mendHurt,
+			"following appends":  j.followAppends,
 			"sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
 		}
 		maps.Copy(all, janitors)
 		var leading sync.WaitGroup
-		for _, duty := range slices.Concat(k.Repairer.JanitorDuties(), k.LostAndFound.JanitorDuties()) {
+		for _, duty := range slices.Concat(k.Repairer.JanitorDuties(), k.LostAndFound.JanitorDuties(), k.Checker.JanitorDuties()) {
 			all[duty.What] = duty.Step
 		}
 		for what, step := range all {
@@ -144,61 +133,3 @@ func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, ste
 		failing = err != nil
 	}
 }
-
-// diskWatch tells the cluster what becomes of this node's disks.
-type diskWatch struct {
-	*Keeper
-	// announce is set while the node's partners have yet to be asked to compare their groups with it.
-	// Every start needs that, because a disk that was rolled back looks perfectly healthy from here.
-	announce bool
-	returned bool // a failed disk works again, and has yet to be audited
-	empty    bool // a segment had no files when it was mounted
-	looked   bool // at every segment, once its index was ready
-}
-
-func (w *diskWatch) step(ctx context.Context) error {
-	err := w.files.WatchDisks(ctx, func(returned bool) error {
-		if returned || !w.looked {
-			w.look()
-		}
-		if w.returned = w.returned || returned; !w.returned {
-			return nil
-		}
-		return w.askAudit(ctx) // before the disk is shown as sound, since it may lack files
-	})
-	if err != nil || !w.announce && !w.empty {
-		return err
-	}
-	return w.askAudit(ctx)
-}
-
-func (w *diskWatch) askAudit(ctx context.Context) error {
-	w.DiskMayHaveChanged()
-	self := w.versions.Node
-	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
-	entries, err := w.versions.Catalog.GetMany(ctx, censusKey, catalog.RestoredKey)
-	if err != nil {
-		return err
-	}
-	// Until the first census, and the first since a restore, nothing is known of files that both homes lack.
-	if w.empty || entries[0].Rev == 0 || censusIn(entries[0]).Restore != catalog.LastRestore(entries[1]) {
-		ops = append(ops, w.env.Stamp(upkeep.EmptyPrefix, self))
-	}
-	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
-		w.announce, w.returned, w.empty = false, false, false
-	}
-	return err
-}
-
-// look notes whether a segment is empty. One whose index is not ready counts no files yet. If it
-// were taken for empty, a restart of two nodes with many files would start a census.
-func (w *diskWatch) look() {
-	w.looked = true
-	for _, seg := range w.files.Local() {
-		status := seg.Status()
-		w.looked, w.empty = w.looked && !status.Indexing, w.empty || !status.Indexing && status.Files == 0
-	}
-}
-
-// AskAudit returns the changes that have every group with a home on a node compared.
-func AskAudit(node int) []catalog.Op { return append(version.Audit(node), version.NewEpoch()) }

@@ -167,10 +167,7 @@ func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost repl
 	if has, err := k.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {
 		return err
 	}
-	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(upkeep.Without(d.auditing, d.down...)) > 0 {
-		return err
-	}
-	if unknown, err := k.Adoption(ctx); err != nil || unknown.Pending() {
+	if early, err := k.IsCatchingUp(ctx); err != nil || early {
 		return err
 	}
 	slog.Warn("a stripe has lost rows, so the recording's other rows will be sealed afresh", "signal", v.Ref())

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -181,21 +180,4 @@ func (s *sealer) freeSpares(ctx context.Context) error {
 	return s.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
 		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref, upkeep.Owners{}))
 	})
-}
-
-// unsealed counts the versions that have yet to be sealed or proven.
-func (k *Keeper) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
-	if k.versions.RoomForStripes().Best().IsCopies() {
-		return all, nil
-	}
-	for e, err := range k.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {
-		var u version.Unsealed
-		if err := cmp.Or(err, e.Decode(&u)); err != nil {
-			return all, err
-		}
-		if all.Versions, all.Bytes = all.Versions+1, all.Bytes+u.Bytes; !u.Since.IsZero() && (all.Oldest.IsZero() || u.Since.Before(all.Oldest)) {
-			all.Oldest = u.Since
-		}
-	}
-	return all, nil
 }

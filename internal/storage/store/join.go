@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -48,9 +48,9 @@ func (s *Store) AcceptLoss(ctx context.Context, caller api.Caller, text string) 
 	return s.Keeper.AcceptLoss(ctx, caller, text)
 }
 
-// Gauge is a maintain.Gauge by which a join survives what all its members do.
+// Gauge is a safety.Gauge by which a join survives what all its members do.
 type Gauge struct {
-	*maintain.Gauge
+	*safety.Gauge
 	versions *version.Store
 }
 

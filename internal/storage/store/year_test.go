@@ -11,8 +11,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -119,7 +119,7 @@ func BenchmarkMillionVersions(b *testing.B) {
 			c.timed(b, "first page", func() error { return second(s.List(c.ctx, api.ListRequest{})) })
 			c.timed(b, "idle janitor", func() error { return s.Tidy(c.ctx) })
 			c.timed(b, "audit", func() error {
-				c.commit(maintain.AskAudit(1)...)
+				c.commit(safety.AskAudit(1)...)
 				c.eventually(c.healthy)
 				return nil
 			})

@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 
 // Drained reports whether a node that is draining may be removed: nothing has a copy on it, and no file has a home in doubt or awaits mending.
 // A Conflict says what the removal waits for, other than the node's own files.
-func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
+func (k *Checker) Drained(ctx context.Context, node int) (bool, error) {
 	// The first look spares commits in flight a new epoch at every poll.
 	if vacant, err := k.vacant(ctx, node); !vacant {
 		return false, err
@@ -28,7 +28,7 @@ func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
 }
 
 // GiveUp takes the place of Drained for a node that will never return. A census then shows what was lost with it.
-func (k *Keeper) GiveUp(ctx context.Context, node int) error {
+func (k *Checker) GiveUp(ctx context.Context, node int) error {
 	if k.files.Roster().IsLive(node) {
 		return errs.Invalid.Errorf("node %d is running, so its rows can be copied: remove it without --accept-loss, or stop it first", node)
 	}
@@ -37,7 +37,7 @@ func (k *Keeper) GiveUp(ctx context.Context, node int) error {
 
 // DrainedSegments returns the segments that are being drained on their own, and are known to hold nothing that is needed.
 // One may still have files, such as those of dropped versions, or the old names that an upgrade keeps.
-func (k *Keeper) DrainedSegments(ctx context.Context) (drained []int) {
+func (k *Checker) DrainedSegments(ctx context.Context) (drained []int) {
 	for _, n := range k.files.Roster().Nodes {
 		if n.State == member.Removed {
 			continue
@@ -53,7 +53,7 @@ func (k *Keeper) DrainedSegments(ctx context.Context) (drained []int) {
 
 // isSegmentDrained is false after any failure. Like Drained it begins an epoch and looks again, for the sake of commits in flight.
 // But status asks for as long as the disk stays in, so one epoch serves until the roster changes.
-func (k *Keeper) isSegmentDrained(ctx context.Context, node, id int) bool {
+func (k *Checker) isSegmentDrained(ctx context.Context, node, id int) bool {
 	roster := k.files.Roster()
 	look := func() bool {
 		d, err := k.doubts(ctx)
@@ -75,7 +75,7 @@ func (k *Keeper) isSegmentDrained(ctx context.Context, node, id int) bool {
 
 // vacant is one look for Drained. A removal can't be undone, so it also waits for the groups in which
 // the node had no part. Their repair may yet need its disks.
-func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
+func (k *Checker) vacant(ctx context.Context, node int) (bool, error) {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return false, err
@@ -97,7 +97,7 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 }
 
 // checkMended returns a Conflict while a hurt version lacks a file that may yet be made. One that is lost for good holds up nothing.
-func (k *Keeper) checkMended(ctx context.Context, d *doubts, node int) error {
+func (k *Checker) checkMended(ctx context.Context, d *doubts, node int) error {
 	for ref, err := range k.hurt(ctx, d) {
 		if err != nil {
 			return err
@@ -117,14 +117,14 @@ func (k *Keeper) checkMended(ctx context.Context, d *doubts, node int) error {
 }
 
 // vacantIn reports whether nothing depends on a node, or on the part of it that a question names.
-func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposure) (bool, error) {
+func (k *Checker) vacantIn(ctx context.Context, d *doubts, node int, part exposure) (bool, error) {
 	//guard:drain-unconverted d.unconverted != nil
 	if d.unconverted != nil {
 		return false, nil
 	}
 	// Unclaimed files come first, since adoption takes them from here into groups.
 	//guard:drain-unclaimed node => -1
-	if some, err := k.UnclaimedOn(ctx, node); some {
+	if some, err := k.lostFound.UnclaimedOn(ctx, node); some {
 		return false, err
 	}
 	if held := k.exposedAnywhere(ctx, d, part); len(held.Holdings) > 0 {
@@ -151,7 +151,7 @@ func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposur
 			return false, err
 		}
 		//guard:drain-dissolving v.Held => nil
-		if dissolving, err := k.IsDissolving(ctx, v.Held); err != nil || dissolving || needs(ctx, v, node) {
+		if dissolving, err := k.lostFound.IsDissolving(ctx, v.Held); err != nil || dissolving || needs(ctx, v, node) {
 			return false, err
 		}
 	}
@@ -159,7 +159,7 @@ func (k *Keeper) vacantIn(ctx context.Context, d *doubts, node int, part exposur
 }
 
 // holdsMissing reports whether a node that answers has, under any name, a file that one of its homes lacks, or might have.
-func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int) bool {
+func (k *Checker) holdsMissing(ctx context.Context, v *version.Version, node int) bool {
 	return k.findsMissing(ctx, v, func(p replica.Piece) replica.Piece {
 		p.Stripe, p.Copies = nil, slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c.Node != node })
 		return p
@@ -167,7 +167,7 @@ func (k *Keeper) holdsMissing(ctx context.Context, v *version.Version, node int)
 }
 
 // findsMissing reports whether a file that one of its homes lacks might be read. narrow is given all the places where it may be, and picks those that count.
-func (k *Keeper) findsMissing(ctx context.Context, v *version.Version, narrow func(replica.Piece) replica.Piece) bool {
+func (k *Checker) findsMissing(ctx context.Context, v *version.Version, narrow func(replica.Piece) replica.Piece) bool {
 	roster := k.files.Roster()
 	return k.env.Survey(ctx, v.Groups, k.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
 		var missing []replica.Piece
@@ -186,7 +186,7 @@ func (k *Keeper) findsMissing(ctx context.Context, v *version.Version, narrow fu
 
 // uses reports whether a version may need a copy on a node that can't say: as a home, or as an earlier one that has what the homes lack.
 // Nothing says where the files of lost+found were before their adoption, so any node may have the last copy of one.
-func (k *Keeper) uses(ctx context.Context, v *version.Version, node int) bool {
+func (k *Checker) uses(ctx context.Context, v *version.Version, node int) bool {
 	purpose, _ := version.PurposeOf(v.Ref())
 	roster := k.files.Roster()
 	err := k.env.Survey(ctx, v.Groups, k.env.FilesOf(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {

@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -20,18 +20,18 @@ var ErrCatchingUp = errors.New("which are still catching up after a start: try a
 // BringThemBack is the remedy when a node can't stop because others are away.
 const BringThemBack = "Start those nodes, or end their maintenance with `chirpdb cluster maintain N --cancel`"
 
-// Spare returns nil if every row that is within reach would stay so without a node, and without some others that are under maintenance.
+// CheckSafeToStop returns nil if every row that is within reach would stay so without a node, and without some others that are under maintenance.
 // That holds both now and once the moves that are under way have ended.
-func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
+func (k *Checker) CheckSafeToStop(ctx context.Context, node int, maintained []int) error {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return err
 	}
-	return k.spareDespite(ctx, d, node, maintained)
+	return k.checkDespite(ctx, d, node, maintained)
 }
 
 // stillPresent refuses a node if another that answered a roll call has since stopped, started again or lost a disk. Those under maintenance may have.
-func (k *Keeper) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
+func (k *Checker) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
 	counted := upkeep.Without(upkeep.Without(slices.Sorted(maps.Keys(d.present)), node), maintained...)
 	now, _ := upkeep.AskSome[presence](ctx, k.env, counted, rollCallPath, struct{}{})
 	for _, other := range counted {
@@ -42,8 +42,8 @@ func (k *Keeper) stillPresent(ctx context.Context, d *doubts, node int, maintain
 	return nil
 }
 
-// spareDespite is Spare, given the doubts.
-func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
+// checkDespite is Spare, given the doubts.
+func (k *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
 	away := upkeep.Without(upkeep.Union(maintained, d.down), node)
 	if d.unconverted != nil && len(away) > 0 {
 		return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, away[0], BringThemBack)
@@ -70,10 +70,10 @@ func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintain
 		return err
 	}
 	if !d.roster.IsLive(node) {
-		if err := k.spareWhileDown(d, node); err != nil {
+		if err := k.checkWhileDown(d, node); err != nil {
 			return err
 		}
-		return k.spareOfUngrouped(ctx, d, node, away)
+		return k.checkUngrouped(ctx, d, node, away)
 	}
 	err = refuse(exposure{Segments: d.failed, Beside: &node},
 		"have their other copy on segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", d.failed)
@@ -93,11 +93,11 @@ func (k *Keeper) spareDespite(ctx context.Context, d *doubts, node int, maintain
 	if late := upkeep.Without(d.down, away...); len(late) > 0 { // no question has allowed for them
 		return errs.Conflict.Errorf("node %d may not be safe to stop: there was no answer from nodes %v, %w", node, late, ErrCatchingUp)
 	}
-	return k.spareOfUngrouped(ctx, d, node, away)
+	return k.checkUngrouped(ctx, d, node, away)
 }
 
-// spareWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
-func (k *Keeper) spareWhileDown(d *doubts, node int) error {
+// checkWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
+func (k *Checker) checkWhileDown(d *doubts, node int) error {
 	for _, other := range upkeep.Without(d.down, node) {
 		if !k.files.Lost(d.roster, other) {
 			return errs.Conflict.Errorf("nodes %d and %d are both down, and some rows may have no other copy: start one of them", node, other)
@@ -110,7 +110,7 @@ func (k *Keeper) spareWhileDown(d *doubts, node int) error {
 }
 
 // anyExposed returns a version with files of which a question is true, or nil if there is none.
-func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal.Ref, error) {
+func (k *Checker) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal.Ref, error) {
 	found := k.exposedAnywhere(ctx, d, q)
 	holdings, err := k.versions.Holdings(ctx, found.Holdings)
 	for _, h := range holdings {
@@ -124,8 +124,8 @@ func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal
 	return nil, err
 }
 
-// spareOfUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
-func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
+// checkUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
+func (k *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
 	onlyOnNode := func(p replica.Piece, found map[replica.Copy]replica.Condition) bool {
 		mayHave := func(c replica.Copy) bool { return c.Node == node && found[c] != replica.Gone }
 		stays := func(c replica.Copy) bool {
@@ -138,7 +138,7 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away
 		if err != nil {
 			return err
 		}
-		if err := k.spareOfHurt(ctx, ref, onlyOnNode); errors.Is(err, upkeep.ErrEnough) {
+		if err := k.checkHurt(ctx, ref, onlyOnNode); errors.Is(err, upkeep.ErrEnough) {
 			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(ref))
 		} else if errors.Is(err, upkeep.ErrPageAway) {
 			return errs.Conflict.Errorf("node %d may not be safe to stop: %s lacks copies, and the list of its rows is out of reach. Bring back or give up any node that is down", node, version.Title(ref))
@@ -149,8 +149,8 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, d *doubts, node int, away
 	return nil
 }
 
-// spareOfHurt returns ErrEnough if a version has a file that is at stake.
-func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
+// checkHurt returns ErrEnough if a version has a file that is at stake.
+func (k *Checker) checkHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err

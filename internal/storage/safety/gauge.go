@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"cmp"
@@ -26,8 +26,8 @@ type Gauge struct {
 	// MostSurveyed is the most pieces of a version that are looked for one by one.
 	MostSurveyed int64
 
-	keeper *Keeper
-	asked  int
+	checker *Checker
+	asked   int
 	// doubted and failed are the nodes and segments whose files can't be vouched for, and hurt the versions. hurt is nil until they have been read.
 	doubted, failed []int
 	hurt            map[signal.Ref]bool
@@ -36,14 +36,14 @@ type Gauge struct {
 }
 
 // NewGauge returns a Gauge without asking any node.
-func (k *Keeper) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, keeper: k} }
+func (k *Checker) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, checker: k} }
 
 // leastLogs is how many of the catalog's logs the smallest cluster needs for a recovery. A larger one can lose as many as its rows can.
 const leastLogs = 2
 
 // Survives returns how many more nodes a version and the catalog may lose, or -1 if some of its files are out of reach.
 func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (int, error) {
-	roster, live := g.keeper.files.Roster(), 0
+	roster, live := g.checker.files.Roster(), 0
 	for node := range roster.Nodes {
 		if roster.IsLive(node) {
 			live++
@@ -57,7 +57,7 @@ func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (int, error) {
 func (g *Gauge) Margin(ctx context.Context, sig *api.Signal) (int, error) {
 	least, err := g.ownMargin(ctx, sig)
 	for _, m := range sig.Members {
-		member, unread := g.keeper.versions.Load(ctx, m.Ref)
+		member, unread := g.checker.versions.Load(ctx, m.Ref)
 		margin := -1
 		if unread == nil {
 			margin, unread = g.Margin(ctx, &member.Signal)
@@ -83,12 +83,12 @@ func (g *Gauge) ownMargin(ctx context.Context, sig *api.Signal) (margin int, _ e
 		}
 	}
 	err := version.UntilSettled(ctx, func() error {
-		v, err := g.keeper.versions.Load(ctx, sig.Ref())
+		v, err := g.checker.versions.Load(ctx, sig.Ref())
 		if err == nil {
 			margin, err = g.marginOf(ctx, v)
 		}
 		if err == nil && margin < replica.LeastMargin { // its files may have been given up for those of a move
-			if err = g.keeper.env.RacedOr(ctx, v, upkeep.ErrEnough); errors.Is(err, upkeep.ErrEnough) {
+			if err = g.checker.env.RacedOr(ctx, v, upkeep.ErrEnough); errors.Is(err, upkeep.ErrEnough) {
 				return nil
 			}
 		}
@@ -104,12 +104,12 @@ func (g *Gauge) readDoubts(ctx context.Context) error {
 	if g.hurt != nil {
 		return nil
 	}
-	d, err := g.keeper.doubts(ctx)
+	d, err := g.checker.doubts(ctx)
 	if err != nil {
 		return err
 	}
 	hurt := map[signal.Ref]bool{}
-	for ref, err := range g.keeper.hurt(ctx, d) {
+	for ref, err := range g.checker.hurt(ctx, d) {
 		if hurt[ref] = true; err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ func (g *Gauge) readDoubts(ctx context.Context) error {
 
 // marginOf looks for every file of a version. The rows of one with too many for that go by their groups, unless it is hurt.
 func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
-	s, least := g.keeper.versions, replica.LeastMargin
+	s, least := g.checker.versions, replica.LeastMargin
 	if placement.ByHand(&v.Signal) && v.All().Totals().Pieces > 0 {
 		least += placement.FurtherHomes
 	} else if v.Seal != nil {
@@ -177,7 +177,7 @@ func (g *Gauge) marginOfGroups(ctx context.Context, v *version.Version, open man
 		place, _ := v.Groups.Of(sh.Group) // it has counted by these groups
 		margin := sh.Group.Margin(place.Homes, inDoubt)
 		// Only in a group that began with further homes are all the files to be on them.
-		if sure := slices.DeleteFunc(place.Homes.Sites(), inDoubt); margin < least && len(sure) > 0 && sh.Group.Further.Len() > 0 && g.keeper.FurtherHaveAll(ctx, sh.Group, sure[0], place.Further) {
+		if sure := slices.DeleteFunc(place.Homes.Sites(), inDoubt); margin < least && len(sure) > 0 && sh.Group.Further.Len() > 0 && g.checker.repairer.FurtherHaveAll(ctx, sh.Group, sure[0], place.Further) {
 			margin = sh.Group.Margin(place.Homes.And(place.Further), inDoubt)
 		}
 		least = min(least, margin)

@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -19,7 +19,7 @@ const trialTime = time.Minute
 // is then asked again. Until it agrees the mark is only a trial, which lapses by itself if this call is cut off.
 //
 // The questions and commits take seconds while a node is out, so the last step is to see that no other has failed meanwhile.
-func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
+func (k *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
 	s := k.versions
 	var before, marked time.Time
 	var others []int
@@ -28,7 +28,7 @@ func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, 
 		if last, err = k.doubts(ctx); err != nil {
 			return err
 		}
-		return k.spareDespite(ctx, last, id, others)
+		return k.checkDespite(ctx, last, id, others)
 	}
 	err := s.Members.Maintain(ctx, id, func(nodes []member.Node) (time.Time, error) {
 		before, marked, others = nodes[id].MaintainedUntil, until, nil
@@ -80,10 +80,10 @@ func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, 
 }
 
 // EndMaintenance ends a node's, if it has any.
-func (k *Keeper) EndMaintenance(ctx context.Context, id int) error {
+func (k *Checker) EndMaintenance(ctx context.Context, id int) error {
 	return k.setMaintenance(ctx, id, time.Time{})
 }
 
-func (k *Keeper) setMaintenance(ctx context.Context, id int, until time.Time) error {
+func (k *Checker) setMaintenance(ctx context.Context, id int, until time.Time) error {
 	return k.versions.Members.Maintain(ctx, id, func([]member.Node) (time.Time, error) { return until, nil })
 }

@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -24,9 +24,9 @@ type waits struct {
 }
 
 // waitsHere answers for this node's shares, as of the last tick.
-func (k *Keeper) waitsHere(_ context.Context, node int) (w waits, _ error) {
+func (k *Checker) waitsHere(_ context.Context, node int) (w waits, _ error) {
 	view, leaving := k.versions.View(k.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
-	for sh, state := range k.Statuses() {
+	for sh, state := range k.repairer.Statuses() {
 		if !leaving.covers(sh.Group, state.Place, k.env.Site(sh.Segment)) {
 			continue
 		}
@@ -41,7 +41,7 @@ func (k *Keeper) waitsHere(_ context.Context, node int) (w waits, _ error) {
 }
 
 // WhyUndrained returns a Conflict that names what a node's drain waits for, besides its copying.
-func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
+func (k *Checker) WhyUndrained(ctx context.Context, node int) error {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func (k *Keeper) WhyUndrained(ctx context.Context, node int) error {
 }
 
 // hurtAndCramped returns a version that lacks files, and whose stripes must go. They can't while they have some part of a lost piece.
-func (k *Keeper) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
+func (k *Checker) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
 	for ref, err := range k.versions.RefsUnder(ctx, version.HurtPrefix) {
 		if err != nil {
 			break

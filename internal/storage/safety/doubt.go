@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -60,10 +60,10 @@ type presence struct {
 	Margins   repair.Margins `json:"margins"`
 }
 
-func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
-	p := presence{Boot: k.versions.Members.OwnBoot(), Margins: k.Margins()}
+func (k *Checker) presenceHere(context.Context, struct{}) (presence, error) {
+	p := presence{Boot: k.versions.Members.OwnBoot(), Margins: k.repairer.Margins()}
 	roster := k.files.Roster()
-	for _, status := range k.Statuses() {
+	for _, status := range k.repairer.Statuses() {
 		for _, home := range status.Place.Homes.All() {
 			if roster.Is(home.Node, member.Removed) && !slices.Contains(p.Removed, home.Node) {
 				p.Removed = append(p.Removed, home.Node)
@@ -85,7 +85,7 @@ func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
 }
 
 // doubts asks every node, and then the catalog.
-func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
+func (k *Checker) doubts(ctx context.Context) (*doubts, error) {
 	unconverted, err := k.Unconverted(ctx, 1) // first, so that one which is converted meanwhile is in groups when the nodes are asked
 	if err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
 }
 
 // recordedDoubts goes by the catalog for the nodes that are not among those present.
-func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
+func (k *Checker) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
 	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, upkeep.EmptyPrefix, upkeep.UncomparedPrefix, censusKey, version.StartPrefix)
 	if err != nil {
 		return nil, err
@@ -201,7 +201,7 @@ func nodesIn(entries []catalog.Entry) (nodes []int) {
 }
 
 // hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
-func (k *Keeper) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
+func (k *Checker) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
 		//guard:hurt-unmarked d.damaged => d.damaged[:0]
 		for ids := range slices.Chunk(d.damaged, upkeep.OwnersAtOnce) {
@@ -221,7 +221,7 @@ func (k *Keeper) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, erro
 }
 
 // usersOfOwners returns the versions that use any of some owners' holdings.
-func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
+func (k *Checker) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
 	owners, err := k.versions.Owners(ctx, ids, false)
 	for _, o := range owners {
 		for _, h := range o.Holdings {
@@ -233,4 +233,13 @@ func (k *Keeper) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal
 		}
 	}
 	return refs, err
+}
+
+// IsCatchingUp reports whether files may yet turn up by themselves: a node that is up is being audited, or lost+found has files to adopt.
+func (k *Checker) IsCatchingUp(ctx context.Context) (bool, error) {
+	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(upkeep.Without(d.auditing, d.down...)) > 0 {
+		return true, err
+	}
+	unknown, err := k.lostFound.Adoption(ctx)
+	return unknown.Pending(), err
 }

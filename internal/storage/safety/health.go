@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -28,12 +29,12 @@ const (
 )
 
 // Health says which versions have rows with one copy within reach, or none. With nothing in doubt it reads no version at all.
-func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error) {
+func (k *Checker) Health(ctx context.Context) (health api.StorageHealth, _ error) {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return health, err
 	}
-	unknown, err := k.Adoption(ctx)
+	unknown, err := k.lostFound.Adoption(ctx)
 	if err != nil {
 		return health, err
 	}
@@ -103,7 +104,7 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 }
 
 // addExposed adds the versions that may have a copy on a node or a segment that is in doubt.
-func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]bool) (partial bool, _ error) {
+func (k *Checker) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]bool) (partial bool, _ error) {
 	found := k.exposedAnywhere(ctx, d, d.exposure())
 	holdings, err := k.versions.Holdings(ctx, found.Holdings)
 	if err != nil {
@@ -125,7 +126,7 @@ func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]
 }
 
 // addAll adds every version, for when no node's groups may show those at risk.
-func (k *Keeper) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
+func (k *Checker) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
 	walked := 0
 	for ref, err := range k.versions.AllKept(ctx) {
 		if walked++; err != nil || len(refs) > upkeep.VersionsAtOnce || walked > maxSurveyed {
@@ -165,7 +166,7 @@ func (a assessment) addTo(health *api.StorageHealth) {
 }
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
+func (k *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
@@ -246,10 +247,27 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, look upk
 }
 
 // marginsAreUnknown reports whether the margins of a roll call may count some of lost+found twice, or not at all.
-func (k *Keeper) marginsAreUnknown(ctx context.Context, d *doubts, a found.Adoption) (bool, error) {
+func (k *Checker) marginsAreUnknown(ctx context.Context, d *doubts, a found.Adoption) (bool, error) {
 	if d.unclaimed || !d.margins.Unwalked || !a.EverBegun() {
 		return d.unclaimed, nil
 	}
 	holdings, err := k.versions.FoundHoldings(ctx)
 	return len(holdings) > 0, err
+}
+
+// unsealed counts the versions that have yet to be sealed or proven.
+func (k *Checker) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
+	if k.versions.RoomForStripes().Best().IsCopies() {
+		return all, nil
+	}
+	for e, err := range k.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {
+		var u version.Unsealed
+		if err := cmp.Or(err, e.Decode(&u)); err != nil {
+			return all, err
+		}
+		if all.Versions, all.Bytes = all.Versions+1, all.Bytes+u.Bytes; !u.Since.IsZero() && (all.Oldest.IsZero() || u.Since.Before(all.Oldest)) {
+			all.Oldest = u.Since
+		}
+	}
+	return all, nil
 }

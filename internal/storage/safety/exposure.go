@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -73,12 +73,12 @@ func (q exposure) covers(g placement.Group, place placement.Place, here replica.
 	})
 }
 
-func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ error) {
+func (k *Checker) exposedHere(ctx context.Context, q exposure) (reply exposed, _ error) {
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return reply, err
 	}
-	ungrouped, err := k.LabelAll(ctx)
+	ungrouped, err := k.collector.LabelAll(ctx)
 	if err != nil {
 		return reply, err
 	}
@@ -106,7 +106,7 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 }
 
 // exposedAnywhere puts a question to every node, and returns up to VersionsAtOnce holdings. It adds the nodes that don't answer to those that are down.
-func (k *Keeper) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
+func (k *Checker) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
 	if len(q.Nodes)+len(q.Segments) == 0 {
 		return all
 	}

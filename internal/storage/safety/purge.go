@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -12,10 +12,12 @@ import (
 )
 
 // PurgeFound deletes all of lost+found, unless its list may be incomplete or a listed version may need one of its files.
-func (k *Keeper) PurgeFound(ctx context.Context) error { return k.DeleteAll(ctx, k.checkFoundUnneeded) }
+func (k *Checker) PurgeFound(ctx context.Context) error {
+	return k.lostFound.DeleteAll(ctx, k.checkFoundUnneeded)
+}
 
 // checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such counts as hurt.
-func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
+func (k *Checker) checkFoundUnneeded(ctx context.Context) error {
 	d, err := k.doubts(ctx)
 	if err != nil {
 		return err
@@ -39,18 +41,18 @@ func (k *Keeper) checkFoundUnneeded(ctx context.Context) error {
 }
 
 // whyNeeded is the refusal for a version that lacks rows. It advises a drop only once it has looked for them.
-func (k *Keeper) whyNeeded(ctx context.Context, ref signal.Ref) error {
+func (k *Checker) whyNeeded(ctx context.Context, ref signal.Ref) error {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err
 	}
 	own := found.PagesOf(v)
-	least := k.MissingRows(ctx, own)
-	for src, err := range k.FormsOf(ctx, &v.Record) {
+	least := k.lostFound.MissingRows(ctx, own)
+	for src, err := range k.lostFound.FormsOf(ctx, &v.Record) {
 		if err != nil {
 			return err
 		}
-		least = min(least, k.MissingRows(ctx, src))
+		least = min(least, k.lostFound.MissingRows(ctx, src))
 	}
 	if least == 0 && v.Made == nil {
 		return errs.Conflict.Errorf("%s has yet to take its rows back from lost+found, which has them all: try again shortly", ref)

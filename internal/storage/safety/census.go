@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -47,12 +47,20 @@ func censusIn(e catalog.Entry) (r censusRecord) {
 	return r
 }
 
-// census marks as hurt the versions with a file that has no copy within reach. No node can know of a file that both its
+// census is what the janitor remembers between censuses.
+type census struct {
+	*Checker
+	counted string // the nodes that were in trouble at the last one
+	rebuilt string // the losses whose rebuild was last seen to have ended
+	ticks   int
+}
+
+// step marks as hurt the versions with a file that has no copy within reach. No node can know of a file that both its
 // homes lack, so this is the one walk of all versions. It is made when two nodes may have lost files together, to settle
 // a stamp, when a rebuild has ended, and once a week.
-func (j *janitor) census(ctx context.Context) error {
-	s := j.versions
-	d, err := j.recordedDoubts(ctx, j.files.Roster(), nil)
+func (c *census) step(ctx context.Context) error {
+	s := c.versions
+	d, err := c.recordedDoubts(ctx, c.files.Roster(), nil)
 	if err != nil {
 		return err
 	}
@@ -65,10 +73,10 @@ func (j *janitor) census(ctx context.Context) error {
 	losses, bereft := map[int]loss{}, map[int]string{}
 	for _, node := range d.out() {
 		// A janitor that has just started takes no node for lost.
-		lost := j.files.Lost(d.roster, node) || d.census.Rebuilt[node].Lost && d.isRebuilt(node)
+		lost := c.files.Lost(d.roster, node) || d.census.Rebuilt[node].Lost && d.isRebuilt(node)
 		if l := (loss{lost, d.roster.Nodes[node].Failed, d.starts[node]}); l.Lost || len(l.Failed) > 0 {
 			if losses[node] = l; !d.isRebuilt(node) {
-				bereft[node] = fmt.Sprint(l.Failed, j.files.DownSince(d.roster, node))
+				bereft[node] = fmt.Sprint(l.Failed, c.files.DownSince(d.roster, node))
 			}
 		}
 	}
@@ -82,17 +90,17 @@ func (j *janitor) census(ctx context.Context) error {
 	// Whoever was out usually returns and compares, as when all nodes start, and that settles such a stamp for less.
 	overdue := func(e catalog.Entry) bool {
 		var at time.Time
-		return len(losses) > 0 || len(d.out()) > 0 && (e.Decode(&at) != nil || j.olderThan(at, upkeep.RetryPaces))
+		return len(losses) > 0 || len(d.out()) > 0 && (e.Decode(&at) != nil || c.olderThan(at, upkeep.RetryPaces))
 	}
-	due := len(audited(d.empty)) > 0 || slices.ContainsFunc(audited(d.uncompared), overdue) || j.olderThan(d.census.Began, censusPaces) ||
-		j.rebuildHasEnded(ctx, d, bereft)
+	due := len(audited(d.empty)) > 0 || slices.ContainsFunc(audited(d.uncompared), overdue) || c.olderThan(d.census.Began, censusPaces) ||
+		c.rebuildHasEnded(ctx, d, bereft)
 	for _, e := range d.empty {
 		if node := version.NumberIn(e.Key); !d.isRebuilt(node) {
 			bereft[node] += fmt.Sprint(e.Rev)
 		}
 	}
 	troubles, began := fmt.Sprint(bereft), s.Clock.Now()
-	if !due && (len(bereft) <= replica.LeastMargin || troubles == j.counted) {
+	if !due && (len(bereft) <= replica.LeastMargin || troubles == c.counted) {
 		return nil
 	}
 	restored, err := s.Catalog.Get(ctx, catalog.RestoredKey)
@@ -100,16 +108,16 @@ func (j *janitor) census(ctx context.Context) error {
 		return err
 	}
 	stamps := audited(slices.Concat(d.empty, d.uncompared))
-	if err := j.markLosses(ctx, losses, nodesIn(stamps)); err != nil {
+	if err := c.markLosses(ctx, losses, nodesIn(stamps)); err != nil {
 		return err
 	}
 	if err := s.Commit(ctx, nil, catalog.PutJSON(censusKey, censusRecord{began, catalog.LastRestore(restored), losses})); err != nil {
 		return err
 	}
-	j.counted = troubles
+	c.counted = troubles
 	for _, e := range stamps {
 		//guard:census-node-live !roster.IsLive(node)
-		if node, roster := version.NumberIn(e.Key), j.files.Roster(); !roster.IsLive(node) && !roster.Is(node, member.Removed) {
+		if node, roster := version.NumberIn(e.Key), c.files.Roster(); !roster.IsLive(node) && !roster.Is(node, member.Removed) {
 			continue // it went down meanwhile
 		}
 		//guard:census-stamp e.Same()
@@ -121,38 +129,38 @@ func (j *janitor) census(ctx context.Context) error {
 }
 
 // rebuildHasEnded reports, once for each loss, that no node has a file left whose other home is among what is lost or has failed.
-func (j *janitor) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int]string) bool {
+func (c *census) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int]string) bool {
 	troubles := fmt.Sprint(bereft, d.starts)
-	if j.censusTicks++; len(bereft) == 0 || j.censusTicks%upkeep.CheckPaces != 0 || troubles == j.rebuilt {
+	if c.ticks++; len(bereft) == 0 || c.ticks%upkeep.CheckPaces != 0 || troubles == c.rebuilt {
 		return false
 	}
-	lost := slices.DeleteFunc(slices.Clone(d.down), func(node int) bool { return !j.files.Lost(d.roster, node) })
-	if left := j.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(upkeep.Without(d.down, lost...)) > 0 {
+	lost := slices.DeleteFunc(slices.Clone(d.down), func(node int) bool { return !c.files.Lost(d.roster, node) })
+	if left := c.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(upkeep.Without(d.down, lost...)) > 0 {
 		return false
 	}
-	j.rebuilt = troubles
+	c.rebuilt = troubles
 	return true
 }
 
 // olderThan reports whether a time is more than some ticks ago, or can't be right.
-func (j *janitor) olderThan(at time.Time, paces int) bool {
-	return j.versions.Clock.Now().Sub(at).Abs() > time.Duration(paces)*j.versions.Pace
+func (c *census) olderThan(at time.Time, paces int) bool {
+	return c.versions.Clock.Now().Sub(at).Abs() > time.Duration(paces)*c.versions.Pace
 }
 
 // markLosses walks all versions. It also marks those of which a stamped node lacks a file, since its stamp is to go.
 // It deletes from losses the nodes for lack of which an unmarked version is short of a copy.
-func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped []int) error {
+func (c *census) markLosses(ctx context.Context, losses map[int]loss, stamped []int) error {
 	var mu sync.Mutex
 	var surveys errgroup.Group
 	surveys.SetLimit(4)
-	for ref, err := range j.versions.AllKept(ctx) {
+	for ref, err := range c.versions.AllKept(ctx) {
 		if err != nil {
 			return errors.Join(err, surveys.Wait())
 		}
 		surveys.Go(func() error {
-			risk, _, err := j.riskOf(ctx, ref, math.MaxInt, j.versions.SurveyHomes)
+			risk, _, err := c.riskOf(ctx, ref, math.MaxInt, c.versions.SurveyHomes)
 			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || risk.pageless || len(upkeep.Without(risk.lacking, stamped...)) < len(risk.lacking)) {
-				return j.versions.Commit(ctx, nil, version.MarkHurt(ref))
+				return c.versions.Commit(ctx, nil, version.MarkHurt(ref))
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -1,4 +1,4 @@
-package maintain
+package safety
 
 import (
 	"context"
@@ -29,30 +29,29 @@ const (
 )
 
 // reach reports whether a call gets through to a node. One that is only slow counts as reached.
-func (k *Keeper) reach(ctx context.Context, node int) (bool, error) {
+func (k *Checker) reach(ctx context.Context, node int) (bool, error) {
 	call, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	return !errors.Is(k.peers.Call(call, node, rollCallPath, struct{}{}, nil), rpc.ErrUnreachable), ctx.Err()
 }
 
 // cutOffFrom reports whether calls between this node and another fail, in either direction.
-func (k *Keeper) cutOffFrom(node int) bool {
+func (k *Checker) cutOffFrom(node int) bool {
 	return k.peers.Suspect(node) || k.files.Roster().CutOff(k.versions.Node)
 }
 
 // findCutOff marks the nodes with a lease that can't be reached, and unmarks those that can again.
-func (j *janitor) findCutOff(ctx context.Context) error {
-	s, roster := j.versions, j.files.Roster()
-	j.reachTicks++
+func (k *Checker) findCutOff(ctx context.Context, tick int) error {
+	s, roster := k.versions, k.files.Roster()
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	for node := range roster.Nodes {
 		marked, boot := roster.CutOff(node), s.Members.Boot(node)
-		if boot == "" || roster.Is(node, member.Removed) || !marked && j.reachTicks%upkeep.CheckPaces != 0 {
+		if boot == "" || roster.Is(node, member.Removed) || !marked && tick%upkeep.CheckPaces != 0 {
 			continue
 		}
 		calls.Go(func() error {
-			switch reached, known := j.anyReaches(ctx, roster, node); {
+			switch reached, known := k.anyReaches(ctx, roster, node); {
 			case reached && marked:
 				return s.Commit(ctx, nil, catalog.Delete(replica.CutOffKey(node)))
 			case !reached && known && !marked:
@@ -66,7 +65,7 @@ func (j *janitor) findCutOff(ctx context.Context) error {
 }
 
 // anyReaches reports whether this node or a witness can call another. known is false if no witness answered, as the fault may then be here.
-func (k *Keeper) anyReaches(ctx context.Context, roster *replica.Roster, node int) (reached, known bool) {
+func (k *Checker) anyReaches(ctx context.Context, roster *replica.Roster, node int) (reached, known bool) {
 	if node != k.versions.Node {
 		if reached, err := k.reach(ctx, node); reached || err != nil {
 			return reached, err == nil
