@@ -87,7 +87,7 @@ lint-python:
 	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
 
 # Searches of the catalog's model. They need spin and gcc.
-MODELS := internal/cluster/recovery/model/catalog.pml internal/cluster/host/model/founding.pml internal/storage/maintain/model/seal.pml internal/storage/maintain/model/list/list.pml
+MODELS := internal/cluster/recovery/model/catalog.pml internal/cluster/host/model/founding.pml internal/storage/rewrite/model/seal.pml internal/storage/rewrite/model/list/list.pml
 model:
 	for m in $(MODELS); do grep '^[a-z]' $${m%/*}/quick.txt | QUICK=1 xargs -L1 -P2 scripts/spin.sh $$m || exit; done
 

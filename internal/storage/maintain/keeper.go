@@ -1,134 +1,115 @@
-// Package maintain keeps every committed file in two copies, in three, or in a stripe, and keeps no others.
+// Package maintain puts together the packages that look after stored files, and runs their background work.
 //
-// Each node labels its files with their placement groups as they are committed, and deletes the rest
-// (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
-// and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
-// A group that fits on no disk is split into some that do (booking). Pages, and rows that were placed by hand, also go to a further home (further, reclaim).
-// Recordings are moved into stripes (seal), whose groups have a home for each role, and are repaired in the same way.
+// Between them they keep every committed file in two copies, in three, or in a stripe, and keep no other files:
 //
-// A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its group has left this
-// segment and all its homes have said that they have theirs. If it has nowhere to go, two other nodes' copies will do (surplus).
-// One that the catalog merely does not know goes to lost+found (unclaimed, adopt), which is holdings like any other.
+//   - collect labels each file once it is committed, and deletes garbage.
+//   - repair keeps each group of files on its homes.
+//   - found keeps the files that a restored catalog does not know.
+//   - safety says what is at risk, and which nodes may be stopped or removed.
+//   - rewrite moves, seals and mends whole versions.
 //
-// Whether it is safe to go on, to stop a node or to remove one is decided from one list of doubts (doubt).
-//
-// Work that needs doing once for the whole cluster falls to an elected janitor, whose transactions
-// are safe without the election.
+// Work that needs doing once for the whole cluster falls to an elected janitor. Its transactions are safe even if two nodes think that they are it.
 package maintain
 
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/rewrite"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Keeper does one node's share of the upkeep.
+// Keeper does one node's part of that work.
 type Keeper struct {
 	*collect.Collector
 	*repair.Repairer
 	*found.LostAndFound
 	*safety.Checker
+	*rewrite.Rewriter
 
 	versions *version.Store
-	files    *replica.Store
-	reader   *read.Reader
-	peers    *rpc.Peers
 	env      *upkeep.Env
-
-	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
-	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
-	SealsUnasked bool
 }
 
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeTop found.TopDecoder) *Keeper {
-	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, env: upkeep.New(versions, peers)}
-	k.Collector = collect.New(versions, peers, k.env)
-	k.Repairer = repair.New(versions, peers, k.env, k.Collector)
-	k.LostAndFound = found.New(versions, k.env, k.Collector, decodeTop)
-	k.Checker = safety.New(versions, peers, k.env, k.Collector, k.Repairer, k.LostAndFound)
-	return k
+	env := upkeep.New(versions, peers)
+	collector := collect.New(versions, peers, env)
+	repairer, lostFound := repair.New(versions, peers, env, collector), found.New(versions, env, collector, decodeTop)
+	checker := safety.New(versions, peers, env, collector, repairer, lostFound)
+	return &Keeper{collector, repairer, lostFound, checker, rewrite.New(versions, env, repairer, lostFound, checker), versions, env}
 }
 
 // Routes adds the calls that other nodes make.
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	k.Collector.Routes(mux)
 	k.Repairer.Routes(mux)
-	k.Checker.Routes(mux)
 	k.LostAndFound.Routes(mux)
-	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
+	k.Checker.Routes(mux)
+	k.Rewriter.Routes(mux)
 }
 
-// Duties are steps of background work, by what they do.
+// Janitor returns the node that was last seen to be the janitor.
+func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leader(upkeep.JanitorName) }
+
+// Duties are steps of background work, by what they do. Each is run at every tick.
 type Duties map[string]func(context.Context) error
 
 // WatchDisks tells the cluster what becomes of this node's disks, until ctx ends. It is the only part of Run that may come before the migrations.
 func (k *Keeper) WatchDisks(ctx context.Context) {
-	k.repeat(ctx, k.versions.Pace, "watching disks", k.DiskWatch())
+	k.runAll(ctx, k.everyTick(Duties{"watching disks": k.DiskWatch()}))
 }
 
-// Run does the node's background work until ctx ends. At every tick it also runs its own duties, and the janitor's while it is that.
+// Run does the node's background work until ctx ends. That includes some more duties of its own, and of the janitor's while it is that.
 func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	s := k.versions
 	var tasks sync.WaitGroup
-	every := func(what string, step func(context.Context) error) {
-		tasks.Go(func() { k.repeat(ctx, s.Pace, what, step) })
-	}
-	for what, step := range own {
-		every(what, step)
-	}
-	for _, duty := range slices.Concat(k.Collector.Duties(), k.Repairer.Duties(), k.LostAndFound.Duties()) {
-		tasks.Go(func() { k.repeat(ctx, duty.Every, duty.What, duty.Step) })
-	}
-	every("releasing pins", s.ReleasePins)
 	tasks.Go(func() { k.WatchDisks(ctx) })
-	tasks.Go(func() { k.files.Scrub(ctx, k.Recheck) })
+	tasks.Go(func() { s.Files.Scrub(ctx, k.Recheck) })
+	tasks.Go(func() {
+		k.runAll(ctx, k.everyTick(own), k.everyTick(Duties{"releasing pins": s.ReleasePins}), k.Collector.Duties(), k.Repairer.Duties(), k.LostAndFound.Duties())
+	})
 	s.Members.Lead(ctx, upkeep.JanitorName, func(ctx context.Context, _ catalog.Cond) {
-		j := &janitor{Keeper: k}
-		sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
-		all := Duties{
-			"tidying the catalog": k.env.Tidy, "mending versions": j.mendHurt,
-			"following appends":  j.followAppends,
-			"sealing recordings": sealer.step, "freeing spares": sealer.freeSpares,
-		}
-		maps.Copy(all, janitors)
-		var leading sync.WaitGroup
-		for _, duty := range slices.Concat(k.Repairer.JanitorDuties(), k.LostAndFound.JanitorDuties(), k.Checker.JanitorDuties()) {
-			all[duty.What] = duty.Step
-		}
-		for what, step := range all {
-			leading.Go(func() { k.repeat(ctx, s.Pace, what, step) })
-		}
-		leading.Wait()
+		k.runAll(ctx, k.everyTick(janitors), k.everyTick(Duties{"tidying the catalog": k.env.Tidy}),
+			k.Repairer.JanitorDuties(), k.LostAndFound.JanitorDuties(), k.Checker.JanitorDuties(), k.Rewriter.JanitorDuties())
 	})
 	tasks.Wait()
 	k.AwaitWorkers()
 }
 
-// repeat runs step again and again. An error that repeats is logged once. A step that lacks room gets that of the caches.
-func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
-	for failing := false; ctx.Err() == nil; sleep.For(ctx, gap) {
-		err := k.versions.Uncache(ctx, step(ctx))
+func (k *Keeper) everyTick(duties Duties) (all []upkeep.Duty) {
+	for what, step := range duties {
+		all = append(all, upkeep.Duty{What: what, Every: k.versions.Pace, Step: step})
+	}
+	return all
+}
+
+// runAll repeats some duties side by side until ctx ends.
+func (k *Keeper) runAll(ctx context.Context, lists ...[]upkeep.Duty) {
+	var tasks sync.WaitGroup
+	for _, duty := range slices.Concat(lists...) {
+		tasks.Go(func() { k.repeat(ctx, duty) })
+	}
+	tasks.Wait()
+}
+
+// repeat runs a duty again and again. An error that repeats is logged once. A step that lacks room gets that of the caches.
+func (k *Keeper) repeat(ctx context.Context, duty upkeep.Duty) {
+	for failing := false; ctx.Err() == nil; sleep.For(ctx, duty.Every) {
+		err := k.versions.Uncache(ctx, duty.Step(ctx))
 		if err != nil && !failing && ctx.Err() == nil {
-			slog.Warn("background work failed and will be retried", "work", what, "error", err)
+			slog.Warn("background work failed and will be retried", "work", duty.What, "error", err)
 		}
 		failing = err != nil
 	}

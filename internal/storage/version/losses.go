@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// This file has the catalog's part in moving a recording that has lost rows. See maintain/losses.go.
+// This file has the catalog's part in moving a recording that has lost rows. See rewrite/losses.go.
 
 // Lost returns a lost piece as the mover is to list it, with files on some homes that are never written.
 func (w *Mover) Lost(p replica.Piece, homes []replica.Site) replica.Piece {

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -41,7 +41,7 @@ func (m *chainMove) follow(ctx context.Context, chain []*version.Version) error 
 
 // markLate ends a pass that has rebased the versions up to last. An append that began after those were listed may
 // have taken the old files. It is left to the janitor, since a pass that went on to it might never catch up.
-func (k *Keeper) markLate(ctx context.Context, last signal.Ref) error {
+func (k *Rewriter) markLate(ctx context.Context, last signal.Ref) error {
 	for ref, err := range k.versions.After(ctx, last) {
 		if err != nil {
 			return err
@@ -57,7 +57,7 @@ func (k *Keeper) markLate(ctx context.Context, last signal.Ref) error {
 }
 
 // markBehind asks the janitor to rebase a version, and those after it.
-func (k *Keeper) markBehind(ctx context.Context, ref signal.Ref) error {
+func (k *Rewriter) markBehind(ctx context.Context, ref signal.Ref) error {
 	return k.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, ref), nil))
 }
 
@@ -68,7 +68,7 @@ var errOpen = errors.New("it is still being ingested")
 var errMoving = errors.New("its rows are being moved")
 
 // unlessMoving returns errMoving while some request or node moves the versions of a name.
-func (k *Keeper) unlessMoving(ctx context.Context, name string) error {
+func (k *Rewriter) unlessMoving(ctx context.Context, name string) error {
 	moving, err := k.versions.IsMoving(ctx, name)
 	if moving {
 		return errMoving
@@ -86,7 +86,7 @@ func (m *chainMove) rebaseOrMark(ctx context.Context, ref signal.Ref) error {
 }
 
 // catchUp rebases an append that was marked so, and then those that have been made since.
-func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
+func (k *Rewriter) catchUp(ctx context.Context, ref signal.Ref) error {
 	if err := k.unlessMoving(ctx, ref.Name); err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 }
 
 // markIfStripesMustGo has the sealer rebase an open append whose stripes can't wait for its close. It may have begun since the sealer's last walk.
-func (k *Keeper) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error {
+func (k *Rewriter) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error {
 	v, has, err := k.env.LoadStripes(ctx, ref)
 	if err != nil || !has.MustGo(k.versions.RoomForStripes()) {
 		return k.unlessPurged(ctx, ref, err)
@@ -138,7 +138,7 @@ func (k *Keeper) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error 
 }
 
 // movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.
-func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
+func (k *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
 	old, err = k.versions.Load(ctx, ref)
 	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
 		return nil, nil, nil
@@ -163,7 +163,7 @@ func (k *Keeper) movedBase(ctx context.Context, ref signal.Ref) (old, base *vers
 // formerBase returns the kept version that an append with files of its own continues, if the two are placed alike. No holding
 // links them, so their rows' checksums must show it. Readers count on moves never merging pieces, so the base must have as many.
 // all lists the append's rows, and may go on beyond them.
-func (k *Keeper) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
+func (k *Rewriter) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
 	if v.Ingest == nil || v.Ingest.Base == 0 {
 		return nil, nil //nolint:nilnil // it is no append
 	}
@@ -199,7 +199,7 @@ type ancestor struct {
 }
 
 // ancestors yields those of a version that are still kept, the newest first.
-func (k *Keeper) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
+func (k *Rewriter) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
 	return func(yield func(ancestor, error) bool) {
 		if v.Ingest == nil {
 			return

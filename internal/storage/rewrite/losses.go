@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -29,7 +29,7 @@ const (
 )
 
 // leftOf asks every place that a piece names.
-func (k *Keeper) leftOf(ctx context.Context, p replica.Piece) remains {
+func (k *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
 	found, err := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
 	if err != nil || !replica.AllGone(found[0]) {
 		return rowsLeft
@@ -45,7 +45,7 @@ func (k *Keeper) leftOf(ctx context.Context, p replica.Piece) remains {
 
 // formerFiles is those that a version has before a change.
 type formerFiles struct {
-	*Keeper
+	*Rewriter
 	of *version.Version
 	// mayStay says that the nodes in use have room for their stripes.
 	mayStay bool
@@ -65,7 +65,7 @@ func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *ver
 	if err != nil || !has.MustGo(m.versions.RoomForStripes()) {
 		return nil, err
 	}
-	files = &formerFiles{Keeper: m.Keeper, of: old, kept: upkeep.Owners{}, mayKeep: damagedLeft}
+	files = &formerFiles{Rewriter: m.Rewriter, of: old, kept: upkeep.Owners{}, mayKeep: damagedLeft}
 	if has.Partial { // its other rows can't wait for a node that may never return
 		files.mayKeep = strandedLeft
 	}
@@ -160,14 +160,14 @@ func (f *formerFiles) excuse(ctx context.Context, p replica.Piece, found []repli
 
 // resealAround has a version sealed afresh if a piece of it is lost for good, since no repair can then give the rest of that
 // stripe any parity. It leaves that until the nodes have caught up after a start or a restore, as they may yet find the piece.
-func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost replica.Piece) error {
+func (k *Rewriter) resealAround(ctx context.Context, v *version.Version, lost replica.Piece) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Dropped && !v.InTrash {
 		return nil
 	}
 	if has, err := k.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {
 		return err
 	}
-	if early, err := k.IsCatchingUp(ctx); err != nil || early {
+	if early, err := k.safety.IsCatchingUp(ctx); err != nil || early {
 		return err
 	}
 	slog.Warn("a stripe has lost rows, so the recording's other rows will be sealed afresh", "signal", v.Ref())
@@ -176,12 +176,12 @@ func (k *Keeper) resealAround(ctx context.Context, v *version.Version, lost repl
 
 // freeCrampedSpare gives up the stripes of a spare that hold up a drain, if the version's own lack only rows that the spare lacks too.
 // Any other spare of such a version stays, for the sake of an old disk that may be put back.
-func (k *Keeper) freeCrampedSpare(ctx context.Context, v *version.Version) error {
+func (k *Rewriter) freeCrampedSpare(ctx context.Context, v *version.Version) error {
 	spare, err := k.versions.StripesUnder(ctx, v.Spare)
 	if err != nil || !spare.Cramped(k.versions.RoomForStripes()) {
 		return err
 	}
-	former := &formerFiles{Keeper: k, of: v}
+	former := &formerFiles{Rewriter: k, of: v}
 	showWhole := func() error {
 		//guard:cramped-spare-whole k.showWhole(ctx, v, v.Code(), k.env.FilesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
 		return k.showWhole(ctx, v, v.Code(), k.env.FilesOf(ctx, v), replica.ByName, former.excuse)

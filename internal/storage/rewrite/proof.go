@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ func filesAmong(tree *manifest.Page, open manifest.Opener, enter, take func(repl
 }
 
 // prove proves each holding with stripes in a version's chain, and then the version if it is sealed.
-func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
+func (k *Rewriter) prove(ctx context.Context, ref signal.Ref) error {
 	v, has, err := k.env.LoadStripes(ctx, ref)
 	if err != nil || has.Unproven == nil && !v.IsUnproven() {
 		return err
@@ -65,7 +65,7 @@ func (k *Keeper) prove(ctx context.Context, ref signal.Ref) error {
 
 // proveHoldings goes by the version's own manifest, since nothing mends the top page of one that has been purged.
 // If it finds a holding to be Partial, it records that and returns ErrRaced.
-func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
+func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
 	if has.Partial {
 		return errs.Unavailable.Errorf("some stripes of %s have yet to be sealed afresh, so %w", v.Ref(), errUnproven)
 	}
@@ -126,7 +126,7 @@ func (k *Keeper) proveHoldings(ctx context.Context, v *version.Version, has vers
 
 // freeSpare gives up the old copies of a version that is proven, unless any of its stripes is short of a file just now.
 // An append's spare may be all that keeps the copies of the earlier rows, so their stripes count too, unless they are among those just shown.
-func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Owners) error {
+func (k *Rewriter) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Owners) error {
 	v, err := k.versions.Load(ctx, ref)
 	if err != nil || !v.HasSpare() {
 		return err
@@ -138,7 +138,7 @@ func (k *Keeper) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Own
 }
 
 // cutSpares cuts the spare of a version that is proven, if it must be, and then each earlier one that was waiting for that.
-func (k *Keeper) cutSpares(ctx context.Context, ref signal.Ref) error {
+func (k *Rewriter) cutSpares(ctx context.Context, ref signal.Ref) error {
 	shown := upkeep.Owners{}
 	for at := ref; ; {
 		v, err := k.versions.Load(ctx, at)
@@ -156,7 +156,7 @@ func (k *Keeper) cutSpares(ctx context.Context, ref signal.Ref) error {
 }
 
 // showChain is showWhole for all the files of a version, but those of some owners. It adds the others to those.
-func (k *Keeper) showChain(ctx context.Context, v *version.Version, shown upkeep.Owners) error {
+func (k *Rewriter) showChain(ctx context.Context, v *version.Version, shown upkeep.Owners) error {
 	met := upkeep.Owners{}
 	unshown := func(p replica.Piece) bool {
 		met[p.Copies[0].File.Owner] = true
@@ -175,7 +175,7 @@ func (k *Keeper) showChain(ctx context.Context, v *version.Version, shown upkeep
 // has copies enough to survive what a code does. Otherwise it has what is missing made. It passes over a lost piece if excused, which may be nil, says so.
 //
 // Invariant: no older copy of a row is given up for files that were committed earlier, until this has shown them.
-func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
+func (k *Rewriter) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
 	excused func(context.Context, replica.Piece, []replica.Condition) bool,
 ) (short error) {
 	racks := placement.RacksOf(k.files.Roster())
@@ -188,12 +188,12 @@ func (k *Keeper) showWhole(ctx context.Context, v *version.Version, code placeme
 			if p.Stripe != nil {
 				margin = p.Stripe.Parity()
 			} else if !code.IsCopies() && p.Margin(found) < margin {
-				if p, found, err = k.WithFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
+				if p, found, err = k.repairer.WithFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
 					return err
 				}
 			}
 			if p.Stripe != nil && found[0] == replica.Gone && depth == replica.ByReread { // its pages may pass their checksums, and then no repair would look twice
-				k.MendCopy(ctx, v.Groups, chunk.Listed[i], 0, nil, true)
+				k.repairer.MendCopy(ctx, v.Groups, chunk.Listed[i], 0, nil, true)
 			}
 			//guard:proof-racks racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) => racks == nil
 			if short == nil && p.Stripe != nil && racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) {

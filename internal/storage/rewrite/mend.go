@@ -1,19 +1,14 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"iter"
-	"log/slog"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -22,66 +17,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Janitor returns the node that was last seen to be the janitor.
-func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leader(upkeep.JanitorName) }
-
-// janitor has the duties that no node can do for its own files.
-type janitor struct {
-	*Keeper
-	// tried holds the last failure of the work for each mark.
-	tried sync.Map
-}
-
-// failedTry is a try at the work for a mark.
-type failedTry struct {
-	at  time.Time
-	rev int64 // of the mark
-	err error
-}
-
-// holdsOff reports whether it is too soon for another try. Every recording may be waiting for a seal that nobody asks for, so those are seldom looked at.
-func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
-	if errors.Is(f.err, errUnasked) {
-		return f.rev == mark.Rev && time.Since(f.at) < upkeep.ReviewPaces*pace
-	}
-	return time.Since(f.at) < upkeep.RetryPaces*pace
-}
-
-// mendHurt tries each hurt version.
-func (j *janitor) mendHurt(ctx context.Context) error {
-	return j.eachMarked(ctx, version.HurtPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
-}
-
-// followAppends has each append that has closed take up the files of any move that it missed.
-func (j *janitor) followAppends(ctx context.Context) error {
-	return j.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", j.catchUp)
-}
-
-// eachMarked works on the versions that have a key under a prefix and before any end, unless that has just failed, and deletes the keys of those that are done.
-func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
-	return j.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
-		last, failedBefore := j.tried.Load(e.Key)
-		if failedBefore && last.(failedTry).holdsOff(e, j.versions.Pace) {
-			return nil
-		}
-		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); errors.Is(err, errMoving) {
-			return nil
-		} else if err != nil {
-			expected := errors.Is(err, errOpen) || errors.Is(err, errUnasked) || errors.Is(err, version.ErrSpareShared)
-			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !expected {
-				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
-			}
-			return nil
-		}
-		j.tried.Delete(e.Key)
-		//guard:mark-end e.Same()
-		return j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
-	})
-}
-
 // Mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
 // The groups of an unfit home are not its business, unless neither home can list them: their other homes move them.
-func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
+func (k *Rewriter) Mend(ctx context.Context, ref signal.Ref) error {
 	v, err := k.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
 		return nil
@@ -89,7 +27,7 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	if v.Held != nil && v.Held.Dissolved {
-		return k.FinishDissolving(ctx, v.Held)
+		return k.lostFound.FinishDissolving(ctx, v.Held)
 	}
 	purpose, _ := version.PurposeOf(ref)
 	if purpose == version.ForFound && !v.Held.Code.IsCopies() && k.versions.RoomForStripes().Cramps(v.Held.Code) {
@@ -121,7 +59,7 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 		}
 		return page, err
 	}))
-	if purpose == version.ForFound && cmp.Or(unread, err) != nil && k.IsBeyondMending(ctx, v) {
+	if purpose == version.ForFound && cmp.Or(unread, err) != nil && k.lostFound.IsBeyondMending(ctx, v) {
 		return cmp.Or(k.versions.Dissolve(ctx, v.Held), version.ErrRaced)
 	}
 	if err := cmp.Or(unread, err, unnoted); err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
@@ -140,13 +78,13 @@ func (k *Keeper) Mend(ctx context.Context, ref signal.Ref) error {
 var errUnresealed = errs.Unavailable.Errorf("some of its stripes have yet to be sealed afresh")
 
 // mendAll is Mend for some of a version's files.
-func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
+func (k *Rewriter) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
 	var lost *replica.Piece // for good, from a stripe
 	anyMended := false      // which may let the next try decode that
-	others := standIns{Keeper: k, of: v}
+	others := standIns{Rewriter: k, of: v}
 	err := k.env.Survey(ctx, v.Groups, files, replica.ByName, func(chunk upkeep.Surveyed) error {
-		links, err := k.LostLinks(ctx, chunk)
+		links, err := k.lostFound.LostLinks(ctx, chunk)
 		if err != nil {
 			return err
 		}
@@ -163,7 +101,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 			copied := false
 			for slot := range p.Copies {
 				if chunk.Found[i][slot] == replica.Gone {
-					copied = k.MendCopy(ctx, v.Groups, chunk.Listed[i], slot, links[i], false) || copied
+					copied = k.repairer.MendCopy(ctx, v.Groups, chunk.Listed[i], slot, links[i], false) || copied
 				}
 			}
 			if mended = mended || copied; !copied && replica.AllGone(chunk.Found[i]) {
@@ -197,7 +135,7 @@ func (k *Keeper) mendAll(ctx context.Context, v *version.Version, files iter.Seq
 }
 
 // rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk, or a link in lost+found, can still be read. It then returns ErrRaced.
-func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition, links []replica.Copy) error {
+func (k *Rewriter) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition, links []replica.Copy) error {
 	roster, groups, group := k.files.Roster(), v.Groups, v.Groups.Find(p)
 	if !replica.AllGone(found) || group.Group.Margin(group.Place.Homes, k.versions.View(roster).Unfit) >= 0 {
 		return nil

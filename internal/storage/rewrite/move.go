@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ import (
 // Redistribute moves a version's rows for good. The version keeps its number,
 // rows and checksum. New copies are written first and one transaction switches
 // to them, so nothing waits for the move and a crash only wastes it.
-func (k *Keeper) Redistribute(ctx context.Context, caller api.Caller, r api.RedistributeRequest) (api.Redistributed, error) {
+func (k *Rewriter) Redistribute(ctx context.Context, caller api.Caller, r api.RedistributeRequest) (api.Redistributed, error) {
 	l, err := k.versions.Resolve(ctx, r.Signal)
 	if err != nil {
 		return api.Redistributed{}, err
@@ -40,12 +40,12 @@ func (k *Keeper) Redistribute(ctx context.Context, caller api.Caller, r api.Redi
 
 // Rebalance spreads a numbered version evenly on behalf of a job, and returns
 // the bytes written. Cancelling ctx abandons the move.
-func (k *Keeper) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
+func (k *Rewriter) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
 	ctx = event.By(ctx, event.Actor{User: caller.Name, Via: "job", Now: k.versions.Clock.Now})
 	return k.move(ctx, segment.Job, ref, api.Distribution{}, func(v *version.Version) error { return version.MayRebalance(caller, v.Signal, false) })
 }
 
-func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(*version.Version) error) (int64, error) {
+func (k *Rewriter) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(*version.Version) error) (int64, error) {
 	var moved atomic.Int64
 	err := version.UntilSettled(ctx, func() error {
 		old, err := k.versions.Load(ctx, ref)
@@ -100,7 +100,7 @@ func inPlace(within []int) layout {
 }
 
 // homesOf returns where each of a version's pieces is.
-func (k *Keeper) homesOf(ctx context.Context, class segment.Class, v *version.Version) (homes []placement.Slots, _ error) {
+func (k *Rewriter) homesOf(ctx context.Context, class segment.Class, v *version.Version) (homes []placement.Slots, _ error) {
 	for p, err := range v.All().All(k.env.Opener(ctx, class, v.Groups)) {
 		if err != nil {
 			return nil, k.env.RacedOr(ctx, v, err)
@@ -113,7 +113,7 @@ func (k *Keeper) homesOf(ctx context.Context, class segment.Class, v *version.Ve
 }
 
 // chainOf returns the versions that move with one, the oldest first, and then that one.
-func (k *Keeper) chainOf(ctx context.Context, last *version.Version) ([]*version.Version, error) {
+func (k *Rewriter) chainOf(ctx context.Context, last *version.Version) ([]*version.Version, error) {
 	chain := []*version.Version{last}
 	for base, err := range k.ancestors(ctx, last) {
 		if err != nil {
@@ -154,6 +154,6 @@ func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to a
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
-func (k *Keeper) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
+func (k *Rewriter) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
 	return k.env.RacedOr(ctx, old, k.versions.AsMover(ctx, work))
 }

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ import (
 
 // wasCopiedAs reports whether a version was made as a copy of the source, and has all that the source has now.
 // An open ingest has no checksum. It may have gained batches, or be another try with the same counts.
-func (k *Keeper) wasCopiedAs(ctx context.Context, src *found.Source, v *version.Version) (bool, error) {
+func (k *Rewriter) wasCopiedAs(ctx context.Context, src *found.Source, v *version.Version) (bool, error) {
 	if v.CopyOf != src.Ref() || !v.Created.Equal(src.Created) {
 		return false, nil
 	} else if !src.Open {
@@ -48,7 +48,7 @@ func (k *Keeper) wasCopiedAs(ctx context.Context, src *found.Source, v *version.
 
 // earlierCopy answers a request for a copy under a name that is taken. Only a repeat succeeds: the version
 // there must be that very copy, still the caller's, and readable.
-func (k *Keeper) earlierCopy(ctx context.Context, caller api.Caller, src *found.Source, ref signal.Ref) (api.Signal, error) {
+func (k *Rewriter) earlierCopy(ctx context.Context, caller api.Caller, src *found.Source, ref signal.Ref) (api.Signal, error) {
 	made, err := k.versions.Load(ctx, ref)
 	if err != nil {
 		return api.Signal{}, err
@@ -66,7 +66,7 @@ func (k *Keeper) earlierCopy(ctx context.Context, caller api.Caller, src *found.
 
 // CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.
 // The copy of an open ingest is closed, with gaps for its missing batches.
-func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
+func (k *Rewriter) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
 	s := k.versions
 	asked, err := signal.ParseRef(text)
 	if err := cmp.Or(err, signal.CheckName(into)); err != nil {
@@ -116,7 +116,7 @@ func broughtBack(made api.Signal) api.Dropped {
 }
 
 // copyAs gives a source's rows new files, and commits them as the only version of a name.
-func (k *Keeper) copyAs(ctx context.Context, caller api.Caller, src *found.Source, name, from string) (made api.Signal, err error) {
+func (k *Rewriter) copyAs(ctx context.Context, caller api.Caller, src *found.Source, name, from string) (made api.Signal, err error) {
 	err = version.UntilSettled(ctx, func() error {
 		made, err = k.tryCopy(ctx, caller, src, name, from, nil, nil)
 		return err
@@ -125,7 +125,7 @@ func (k *Keeper) copyAs(ctx context.Context, caller api.Caller, src *found.Sourc
 }
 
 // tryCopy is one try of copyAs, under some conditions. reply, unless it is nil, gives the request's outcome.
-func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *found.Source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
+func (k *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.Source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
 	s := k.versions
 	h, err := s.Head(ctx, name)
 	if err != nil {
@@ -170,17 +170,17 @@ func (k *Keeper) tryCopy(ctx context.Context, caller api.Caller, src *found.Sour
 var errNoStripes = errors.New("they are not all in sound stripes")
 
 // shareStripes publishes links to the stripes of a source in lost+found, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
-func (k *Keeper) shareStripes(ctx context.Context, src *found.Source, publish func(*version.Mover) error) (err error) {
+func (k *Rewriter) shareStripes(ctx context.Context, src *found.Source, publish func(*version.Mover) error) (err error) {
 	if !src.IsFound || src.Open {
 		return errNoStripes
 	}
 	m := k.newMover(segment.Job, new(atomic.Int64))
-	if m.code, err = k.CodeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
+	if m.code, err = k.lostFound.CodeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
 		return cmp.Or(err, errNoStripes)
 	}
 	return k.versions.AsMover(ctx, func(w *version.Mover) error {
 		w.UseCode(ctx, m.code)
-		if err := m.link(ctx, w, src.Page.All(k.OpenAnywhere(ctx, src.Groups))); err != nil || w.Short {
+		if err := m.link(ctx, w, src.Page.All(k.lostFound.OpenAnywhere(ctx, src.Groups))); err != nil || w.Short {
 			return cmp.Or(err, errNoStripes)
 		}
 		w.BeforeCommit = func(all *manifest.Page) error {
@@ -195,9 +195,9 @@ func (k *Keeper) shareStripes(ctx context.Context, src *found.Source, publish fu
 }
 
 // copyRows gives w the pieces of v, which is a copy of src.
-func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *found.Source, v *version.Record) error {
+func (k *Rewriter) copyRows(ctx context.Context, w *version.Mover, src *found.Source, v *version.Record) error {
 	var end int64 // of the pieces so far
-	for pieces, err := range manifest.Chunks(k.PiecesOf(ctx, src), version.Chunk) {
+	for pieces, err := range manifest.Chunks(k.lostFound.PiecesOf(ctx, src), version.Chunk) {
 		if err != nil {
 			return err
 		}
@@ -219,7 +219,7 @@ func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *found.Sour
 }
 
 // addHole lists a gap for the samples of an open ingest that never came.
-func (k *Keeper) addHole(ctx context.Context, w *version.Mover, v *version.Record, from, to int64) error {
+func (k *Rewriter) addHole(ctx context.Context, w *version.Mover, v *version.Record, from, to int64) error {
 	for step := v.Ingest.BatchSamples; from < to; from += step {
 		gap := v.GapPiece(from, min(to, from+step))
 		for _, part := range placement.New(k.files.Roster(), v.Signal, 0).Place(gap, int(from/step)) {

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ import (
 // so no copy that is brought back could replace it. It takes up the files in lost+found that have its name and checksum.
 
 // takeUpRows does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
-func (k *Keeper) takeUpRows(ctx context.Context, v *version.Version) error {
+func (k *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
 	}
@@ -43,24 +43,24 @@ func (k *Keeper) takeUpRows(ctx context.Context, v *version.Version) error {
 }
 
 // takeUpFullest is takeUpRows for all that v lists. It also reports whether that lacks anything.
-func (k *Keeper) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
+func (k *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
 	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return false, err
 	} else if lost == nil && k.env.IsInReach(ctx, v) {
 		return false, nil
 	}
-	hidden, early := k.StripesMayBeHidden(ctx) // before the search, which it vouches for
-	if hidden {                                // a repair would copy their rows twice
+	hidden, early := k.lostFound.StripesMayBeHidden(ctx) // before the search, which it vouches for
+	if hidden {                                          // a repair would copy their rows twice
 		early = errMoving
 	}
 	var best *found.Source
 	var lost map[signal.Box]bool
-	least := k.MissingRows(ctx, found.PagesOf(v)) // the other rows are linked back under their own names
-	for src, err := range k.FormsOf(ctx, &v.Record) {
+	least := k.lostFound.MissingRows(ctx, found.PagesOf(v)) // the other rows are linked back under their own names
+	for src, err := range k.lostFound.FormsOf(ctx, &v.Record) {
 		if err != nil {
 			return true, err
 		}
-		code, unread := k.CodeAt(ctx, src, 0)
+		code, unread := k.lostFound.CodeAt(ctx, src, 0)
 		lacking, rows, ok := k.lackingIn(ctx, src, v)
 		switch {
 		case unread != nil || !ok:
@@ -80,10 +80,10 @@ func (k *Keeper) takeUpFullest(ctx context.Context, v *version.Version) (lacks b
 //
 // Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed,
 // and the mover sees to the source's damaged files.
-func (k *Keeper) lackingIn(ctx context.Context, src *found.Source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
+func (k *Rewriter) lackingIn(ctx context.Context, src *found.Source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
 	lacking, roster, want := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals()
 	var sum uint64 // an open ingest may have closed with other batches
-	for p, err := range k.PiecesOf(ctx, src) {
+	for p, err := range k.lostFound.PiecesOf(ctx, src) {
 		if err != nil {
 			return nil, 0, false
 		} else if p.Box.From >= want.To {
@@ -103,8 +103,8 @@ func (k *Keeper) lackingIn(ctx context.Context, src *found.Source, v *version.Ve
 }
 
 // followSealedBase rebases an open append that never closed, once the version that it continues has taken up its stripes.
-func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error {
-	base, err := k.baseOf(ctx, v, v.All(), k.OpenAnywhere(ctx, v.Groups))
+func (k *Rewriter) followSealedBase(ctx context.Context, v *version.Version) error {
+	base, err := k.baseOf(ctx, v, v.All(), k.lostFound.OpenAnywhere(ctx, v.Groups))
 	if errors.Is(err, replica.ErrNoCopy) || err == nil && (base == nil || base.Samples != v.Ingest.Base || base.Holding == v.Held.Parent) {
 		return nil
 	} else if err != nil {
@@ -114,7 +114,7 @@ func (k *Keeper) followSealedBase(ctx context.Context, v *version.Version) error
 }
 
 // baseOf returns the version whose files an append should share, given a list of its rows, or nil if none can be read. That one takes up its own rows first.
-func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (base *version.Version, err error) {
+func (k *Rewriter) baseOf(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (base *version.Version, err error) {
 	for a, unread := range k.ancestors(ctx, v) {
 		base, err = a.Version, unread
 		break
@@ -133,14 +133,14 @@ func (k *Keeper) baseOf(ctx context.Context, v *version.Version, all *manifest.P
 
 // replaceWith gives a version new files, from a source with its rows. They are links, unless the cluster has no room for the source's code.
 // It lists some pieces as lost.
-func (k *Keeper) replaceWith(ctx context.Context, v *version.Version, src *found.Source, lost map[signal.Box]bool) error {
-	nearest, err := k.baseOf(ctx, v, src.Page, k.OpenAnywhere(ctx, src.Groups))
+func (k *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *found.Source, lost map[signal.Box]bool) error {
+	nearest, err := k.baseOf(ctx, v, src.Page, k.lostFound.OpenAnywhere(ctx, src.Groups))
 	if err != nil {
 		return err
 	}
 	m := k.newMover(segment.Background, new(atomic.Int64))
 	m.place, m.found, m.unfound = inPlace(v.OnSegments), src, lost
-	has, err := k.CodeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
+	has, err := k.lostFound.CodeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
 	if err != nil {
 		return err
 	}

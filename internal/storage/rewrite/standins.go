@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ import (
 
 // standIns looks for those of a version's pieces.
 type standIns struct {
-	*Keeper
+	*Rewriter
 	of    *version.Version
 	trees []*version.Holding // nil until they are needed
 	forms []*found.Source    // those in lost+found, likewise
@@ -109,7 +109,7 @@ func (s *standIns) formsInFound(ctx context.Context, listed replica.Piece) (form
 	if s.forms == nil {
 		all, ingest := []*found.Source{}, s.of.Record
 		ingest.Open = true // it may since have closed with other batches
-		for src, err := range s.FormsOf(ctx, &ingest) {
+		for src, err := range s.lostFound.FormsOf(ctx, &ingest) {
 			if err != nil {
 				return nil, err
 			}
@@ -120,7 +120,7 @@ func (s *standIns) formsInFound(ctx context.Context, listed replica.Piece) (form
 	for _, src := range s.forms {
 		var parts []replica.Piece
 		var sum uint64
-		for p, err := range src.Page.During(s.OpenAnywhere(ctx, src.Groups), listed.Box.From, listed.Box.To) {
+		for p, err := range src.Page.During(s.lostFound.OpenAnywhere(ctx, src.Groups), listed.Box.From, listed.Box.To) {
 			if found.MayYetBeRead(err) {
 				unread = err
 			} else if part := listed.Part(listed.Box.SharedStreams(p.Box)); err == nil && p.Box == part.Box && p.Size == part.Size {
@@ -139,7 +139,7 @@ func (s *standIns) restoreFromFound(ctx context.Context, listed replica.Piece) b
 	forms, _ := s.formsInFound(ctx, listed) // the piece then stays lost, as a survey shows
 	return slices.ContainsFunc(forms, func(parts []replica.Piece) bool {
 		unfound := func(p replica.Piece) bool { return len(p.Copies) == 0 }
-		return s.Locate(ctx, s.forms[0].Groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
+		return s.lostFound.Locate(ctx, s.forms[0].Groups, parts) == nil && !slices.ContainsFunc(parts, unfound) && s.restoreFrom(ctx, listed, parts...)
 	})
 }
 

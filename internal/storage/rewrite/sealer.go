@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -55,7 +55,7 @@ func (s *sealer) markAll(ctx context.Context) error {
 	if err := cmp.Or(err, e.Decode(&was)); err != nil || was == now {
 		return err
 	}
-	if err := s.MarkCrampedFound(ctx); err != nil {
+	if err := s.lostFound.MarkCrampedFound(ctx); err != nil {
 		return err
 	}
 	marked := map[signal.Ref]bool{} // which keep their times
@@ -134,8 +134,8 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 }
 
 // SealMarked does now what the janitor does for a marked version.
-func (k *Keeper) SealMarked(ctx context.Context, ref signal.Ref) error {
-	s := sealer{&janitor{Keeper: k}, semaphore.NewWeighted(1)}
+func (k *Rewriter) SealMarked(ctx context.Context, ref signal.Ref) error {
+	s := sealer{&janitor{Rewriter: k}, semaphore.NewWeighted(1)}
 	return version.UntilSettled(ctx, func() error { return s.seal(ctx, ref) })
 }
 
@@ -149,7 +149,7 @@ func (s *sealer) leaveToAppends(ctx context.Context, name string) error {
 }
 
 // unlessPurged returns the error of some work on a version, or nil if that has gone.
-func (k *Keeper) unlessPurged(ctx context.Context, ref signal.Ref, err error) error {
+func (k *Rewriter) unlessPurged(ctx context.Context, ref signal.Ref, err error) error {
 	if errors.Is(err, errs.NotFound) {
 		if _, unread := k.versions.Load(ctx, ref); errors.Is(unread, errs.NotFound) {
 			return nil

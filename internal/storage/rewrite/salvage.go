@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ import (
 
 // AcceptLoss makes a new version of a recording, in which the pages that are lost in every copy
 // are gaps. The old version stays as it is. If nothing is lost, it returns the latest version.
-func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
+func (k *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
 	s := k.versions
 	var made signal.Ref
 	var lostPage []replica.Copy
@@ -79,10 +79,10 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 }
 
 // takeUpBeforeLoss has a version that lacks files take up any that lost+found has, once all of that can be seen.
-func (k *Keeper) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
+func (k *Rewriter) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
 	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.env.IsInReach(ctx, v) {
 		return err
-	} else if err := k.AllDisksAnswer(ctx); err != nil {
+	} else if err := k.lostFound.AllDisksAnswer(ctx); err != nil {
 		return err
 	} else if err := k.takeUpRows(ctx, v); errors.Is(err, version.ErrRaced) {
 		return err
@@ -91,8 +91,8 @@ func (k *Keeper) takeUpBeforeLoss(ctx context.Context, v *version.Version) error
 }
 
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
-func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
-	others := standIns{Keeper: k, of: v}
+func (k *Rewriter) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
+	others := standIns{Rewriter: k, of: v}
 	err = upkeep.Surveyor(k.versions.SurveyCopies).All(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk upkeep.Surveyed) error {
 		var orders []replica.Recopy
 		var salvaged []replica.Piece

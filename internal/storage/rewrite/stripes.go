@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -182,7 +182,7 @@ func (m *rowMover) spreadPages(ctx context.Context, w *version.Mover, all *manif
 		}
 	}
 	for failures := 0; len(pages) > 0; {
-		page, found, err := m.WithFurtherCopies(ctx, w.Groups, pages[0], replica.ByName)
+		page, found, err := m.repairer.WithFurtherCopies(ctx, w.Groups, pages[0], replica.ByName)
 		if err != nil {
 			return err
 		}
@@ -205,7 +205,7 @@ func withSpare(sealed, was replica.Piece) replica.Piece {
 }
 
 // deal plans the stripes of some pieces, given where each may stay.
-func (k *Keeper) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
+func (k *Rewriter) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
 	roster := k.files.Roster()
 	view := k.versions.View(roster)
 	usable := func(site replica.Site) bool {

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -70,7 +70,7 @@ func holesAmong(spans []segment.Span, size int64) (holes []segment.Span) {
 
 // remainsOf returns a piece and those with some of the same rows, as trace leaves them. It returns what it can even after an error.
 func (s *standIns) remainsOf(ctx context.Context, listed replica.Piece) (sources []replica.Piece, _ error) {
-	doubt := s.AllDisksAnswer(ctx)
+	doubt := s.lostFound.AllDisksAnswer(ctx)
 	alike, away := s.alike(ctx, listed)
 	forms, unread := s.formsInFound(ctx, listed)
 	doubt = cmp.Or(doubt, away, unread)
@@ -105,8 +105,8 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 			files[0].Copies = append(files[0].Copies, roster.SparePlaces(listed)...)
 		}
 	}
-	whole, err1 := s.CopiesAnywhere(ctx, files, false)
-	damaged, err2 := s.CopiesAnywhere(ctx, files, true)
+	whole, err1 := s.lostFound.CopiesAnywhere(ctx, files, false)
+	damaged, err2 := s.lostFound.CopiesAnywhere(ctx, files, true)
 	if unasked := cmp.Or(err1, err2); unasked != nil { // some live node is silent
 		doubt = cmp.Or(doubt, errs.Conflict.Errorf("samples %d to %d of %s may not be lost: %v", p.Box.From, p.Box.To, s.of.Ref(), unasked)) //nolint:errorlint // its kind must not show through
 	}
@@ -135,7 +135,7 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 
 // restoreFromRemains writes on their homes again those of some pieces whose damaged files have every page between them. It reports whether there were any.
 func (s *standIns) restoreFromRemains(ctx context.Context, pieces []replica.Piece) (some bool) {
-	damaged, _ := s.CopiesAnywhere(ctx, pieces, true) // the others stay lost, as a survey shows
+	damaged, _ := s.lostFound.CopiesAnywhere(ctx, pieces, true) // the others stay lost, as a survey shows
 	for i, listed := range pieces {
 		if len(damaged[i]) > 0 {
 			some = s.restoreWith(ctx, listed, func(data []byte) error {

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -26,14 +26,14 @@ import (
 
 // chainMove is one pass over the versions of a name, which gives some of them new files.
 type chainMove struct {
-	*Keeper
+	*Rewriter
 	class segment.Class
 	moved *atomic.Int64 // bytes copied
 	// written is the holdings that it has made, and shown is those that it has seen to be whole since they were committed.
 	written, shown upkeep.Owners
 }
 
-func (k *Keeper) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
+func (k *Rewriter) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
 	return &rowMover{chainMove: &chainMove{k, class, moved, upkeep.Owners{}, upkeep.Owners{}}, sameMirrors: true}
 }
 
@@ -186,7 +186,7 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	wanted := func(t manifest.Totals) bool { return (from == 0 || t.To > from) && t.From < all.To }
 	pieces, look := old.All().Search(m.env.Opener(ctx, m.class, w.Groups), wanted), upkeep.Surveyor(m.versions.SurveyCopies)
 	if m.found != nil {
-		pieces, look = m.found.Page.Search(m.OpenAnywhere(ctx, w.Groups), wanted), m.SurveyFound
+		pieces, look = m.found.Page.Search(m.lostFound.OpenAnywhere(ctx, w.Groups), wanted), m.lostFound.SurveyFound
 	}
 	switch {
 	case m.code.IsCopies():
@@ -232,15 +232,15 @@ func (m *rowMover) copy(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 
 // lacks reports whether the move may go without a piece of which it has found no copy.
 func (m *rowMover) lacks(ctx context.Context, p replica.Piece) bool {
-	//guard:take-up-damaged m.MayBeDamaged(ctx, p)
-	return m.unfound[p.Box] && !m.MayBeDamaged(ctx, p) || m.former.lack(ctx, p)
+	//guard:take-up-damaged m.lostFound.MayBeDamaged(ctx, p)
+	return m.unfound[p.Box] && !m.lostFound.MayBeDamaged(ctx, p) || m.former.lack(ctx, p)
 }
 
 // addLost has w list a lost piece, with two homes on which it could be restored. Any damaged copies in lost+found stay its own, for the sake of their sound pages.
 func (m *rowMover) addLost(ctx context.Context, w *version.Mover, p replica.Piece, to placement.Placed) error {
 	var kept []replica.Copy
 	if m.unfound[p.Box] {
-		damaged, err := m.CopiesAnywhere(ctx, []replica.Piece{p}, true)
+		damaged, err := m.lostFound.CopiesAnywhere(ctx, []replica.Piece{p}, true)
 		if err != nil {
 			return err
 		}
@@ -288,7 +288,7 @@ func keep(roster *replica.Roster, t *replica.Target, held []replica.Copy, found 
 }
 
 // spareHasGone reports whether a restored catalog gives a version a spare that has been freed since the backup.
-func (k *Keeper) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
+func (k *Rewriter) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
 	if !v.HasSpare() {
 		return false, nil
 	} else if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"context"
@@ -41,7 +41,7 @@ func (m *rowMover) linkRun(ctx context.Context, w *version.Mover, run []replica.
 			whole = append(whole, p.Stripe)
 		}
 	}
-	linked, err := m.LinkListed(ctx, w, whole, len(m.unfound) > 0)
+	linked, err := m.lostFound.LinkListed(ctx, w, whole, len(m.unfound) > 0)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (m *rowMover) linkRun(ctx context.Context, w *version.Mover, run []replica.
 	}
 	if len(rest) > 0 {
 		for lap := range slices.Chunk(rest, placement.Lap(len(m.files.Roster().Nodes), int64(len(rest)), w.Code)) {
-			if err := m.encodeLap(ctx, w, lap, m.SurveyFound); err != nil {
+			if err := m.encodeLap(ctx, w, lap, m.lostFound.SurveyFound); err != nil {
 				return err
 			}
 		}

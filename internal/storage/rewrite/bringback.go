@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"context"
@@ -11,11 +11,11 @@ import (
 
 // BringBack copies a version in lost+found to a name that is free, for its former owner.
 // A repeat of the request returns the same version.
-func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBackRequest) (api.Signal, error) {
+func (k *Rewriter) BringBack(ctx context.Context, caller api.Caller, r api.BringBackRequest) (api.Signal, error) {
 	if err := signal.CheckName(r.Into); err != nil {
 		return api.Signal{}, err
 	}
-	src, err := k.LookUp(ctx, r.ID)
+	src, err := k.lostFound.LookUp(ctx, r.ID)
 	if err != nil {
 		return api.Signal{}, err
 	} else if src.IsJoin() {
@@ -26,9 +26,9 @@ func (k *Keeper) BringBack(ctx context.Context, caller api.Caller, r api.BringBa
 }
 
 // bringBackJoin is BringBack's last step for a join. An amendment becomes a recording with rows of its own, as it does from the trash.
-func (k *Keeper) bringBackJoin(ctx context.Context, caller api.Caller, src *found.Source, into string) (api.Signal, error) {
+func (k *Rewriter) bringBackJoin(ctx context.Context, caller api.Caller, src *found.Source, into string) (api.Signal, error) {
 	amends := src.IsAmendment()
-	if lacking, err := k.Rejoin(ctx, &src.Record); err != nil {
+	if lacking, err := k.lostFound.Rejoin(ctx, &src.Record); err != nil {
 		return api.Signal{}, err
 	} else if len(lacking) > 0 {
 		return api.Signal{}, errs.Conflict.Errorf("%s can't be read without its member %s: first start any node that is down, or bring that back from lost+found or the trash", src.Ref(), lacking[0].Ref)

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"context"
@@ -31,7 +31,7 @@ func (c *crowding) isSevere(r *replica.Roster) bool {
 	return c.Full > 0 || c.Tight > 0 && 4*c.Tight >= len(r.Sites)
 }
 
-func (k *Keeper) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
+func (k *Rewriter) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
 	for id, seg := range k.files.Local() {
 		tight := seg.Spare() == 0 // which looks at the disk
 		if status := seg.Status(); status.Failure == nil && k.files.Roster().Works(k.env.Site(id)) {
@@ -43,7 +43,7 @@ func (k *Keeper) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
 
 // needsRoomOfSpares reports whether there are spares, and a disk is full or a quarter of them are tight.
 // Only a disk's own node withdraws its notices, so they may be stale. They only say which nodes to ask.
-func (k *Keeper) needsRoomOfSpares(ctx context.Context) bool {
+func (k *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
 	r := k.files.Roster()
 	var noticed, found crowding
 	var nodes []int

@@ -1,4 +1,4 @@
-package maintain
+package rewrite
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ import (
 // This file does that on request, and sealer.go unasked.
 
 // Seal puts a recording into the best stripes that the cluster has nodes for, unless it is in those, and returns once they are proven.
-func (k *Keeper) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (api.Sealed, error) {
+func (k *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (api.Sealed, error) {
 	v, err := k.versions.Resolve(ctx, r.Signal)
 	if err != nil {
 		return api.Sealed{}, err
@@ -42,7 +42,7 @@ func (k *Keeper) Seal(ctx context.Context, caller api.Caller, r api.SealRequest)
 }
 
 // sealNow is Seal for a version, or for each member of a join.
-func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Version, freeSpare bool, written *atomic.Int64) error {
+func (k *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.Version, freeSpare bool, written *atomic.Int64) error {
 	for _, m := range v.Members {
 		member, err := k.versions.Load(ctx, m.Ref)
 		if err == nil {
@@ -70,7 +70,7 @@ func (k *Keeper) sealNow(ctx context.Context, caller api.Caller, v *version.Vers
 	return nil
 }
 
-func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
+func (k *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error {
 	switch {
 	case v.Dropped && !v.InTrash: // a join may read it there
 		return errs.NotFound.Errorf("%s has been dropped", v.Ref())
@@ -89,7 +89,7 @@ func (k *Keeper) whyUnsealable(v *version.Version, code placement.Code) error {
 }
 
 // codeFor returns the code that a version's rows are to be moved into, given the stripes that it has. Of an open append, those are the rows that it continues.
-func (k *Keeper) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
+func (k *Rewriter) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
 	if v.Sealable() || v.Open && !placement.ByHand(&v.Signal) {
 		code = k.versions.RoomForStripes().CodeFor(has.Code)
 	}
@@ -97,7 +97,7 @@ func (k *Keeper) codeFor(v *version.Version, has version.Stripes) (code placemen
 }
 
 // recode moves a version's rows into the code that choose gives, unless they are all in whole stripes of that. It waits for any other recoding of the name.
-func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
+func (k *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
 	var release func()
 	defer func() {
 		if release != nil {
@@ -141,7 +141,7 @@ func (k *Keeper) recode(ctx context.Context, ref signal.Ref, written *atomic.Int
 // Copies continue anything, so there a version moves only if its own stripes must go, and then gets the best code that it can have.
 //
 // Each holding is sealed alone, so that no stripe spans two, and an append does not encode the earlier rows again.
-func (k *Keeper) toRecode(ctx context.Context, v *version.Version, codes map[int64]placement.Code) (chain []*version.Version, base *version.Record, _ error) {
+func (k *Rewriter) toRecode(ctx context.Context, v *version.Version, codes map[int64]placement.Code) (chain []*version.Version, base *version.Record, _ error) {
 	for {
 		chain = slices.Insert(chain, 0, v)
 		code := codes[v.Version]
@@ -180,7 +180,7 @@ func (k *Keeper) toRecode(ctx context.Context, v *version.Version, codes map[int
 }
 
 // sealedParent describes the holding that a version continues, if that has whole stripes of some code. Its own version may have gone.
-func (k *Keeper) sealedParent(ctx context.Context, v *version.Version, code placement.Code) (base *version.Record, _ error) {
+func (k *Rewriter) sealedParent(ctx context.Context, v *version.Version, code placement.Code) (base *version.Record, _ error) {
 	held, err := k.versions.Holding(ctx, v.Holding)
 	if err != nil || code.IsCopies() || held.Parent == (version.HoldingID{}) {
 		return nil, err
@@ -197,7 +197,7 @@ func (k *Keeper) sealedParent(ctx context.Context, v *version.Version, code plac
 }
 
 // proveChain proves a sealed version and those that it continues, and if asked then frees their spares.
-func (k *Keeper) proveChain(ctx context.Context, ref signal.Ref, free bool) error {
+func (k *Rewriter) proveChain(ctx context.Context, ref signal.Ref, free bool) error {
 	last, err := k.versions.Load(ctx, ref)
 	if err != nil {
 		return err

@@ -1,0 +1,69 @@
+package rewrite
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// janitor has the duties that no node can do for its own files.
+type janitor struct {
+	*Rewriter
+	// tried holds the last failure of the work for each mark.
+	tried sync.Map
+}
+
+// failedTry is a try at the work for a mark.
+type failedTry struct {
+	at  time.Time
+	rev int64 // of the mark
+	err error
+}
+
+// holdsOff reports whether it is too soon for another try. Every recording may be waiting for a seal that nobody asks for, so those are seldom looked at.
+func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
+	if errors.Is(f.err, errUnasked) {
+		return f.rev == mark.Rev && time.Since(f.at) < upkeep.ReviewPaces*pace
+	}
+	return time.Since(f.at) < upkeep.RetryPaces*pace
+}
+
+// mendHurt tries each hurt version.
+func (j *janitor) mendHurt(ctx context.Context) error {
+	return j.eachMarked(ctx, version.HurtPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
+}
+
+// followAppends has each append that has closed take up the files of any move that it missed.
+func (j *janitor) followAppends(ctx context.Context) error {
+	return j.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", j.catchUp)
+}
+
+// eachMarked works on the versions that have a key under a prefix and before any end, unless that has just failed, and deletes the keys of those that are done.
+func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
+	return j.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
+		last, failedBefore := j.tried.Load(e.Key)
+		if failedBefore && last.(failedTry).holdsOff(e, j.versions.Pace) {
+			return nil
+		}
+		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); errors.Is(err, errMoving) {
+			return nil
+		} else if err != nil {
+			expected := errors.Is(err, errOpen) || errors.Is(err, errUnasked) || errors.Is(err, version.ErrSpareShared)
+			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !expected {
+				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
+			}
+			return nil
+		}
+		j.tried.Delete(e.Key)
+		//guard:mark-end e.Same()
+		return j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
+	})
+}

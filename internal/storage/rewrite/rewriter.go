@@ -1,0 +1,60 @@
+// Package rewrite gives whole versions new files for the same rows. It writes them first, and one transaction then switches
+// to them, so no reader waits and a crash only wastes the work (rowmover.go).
+//
+//   - A move places the rows anew (move.go), and later appends then share the moved files (follow.go).
+//   - A seal puts them into stripes (seal.go, sealer.go). The old copies are kept as a spare until the stripes have been read back (proof.go).
+//   - A version that lacks files is mended from any others with its rows (mend.go, standins.go, takeup.go), or its loss is accepted (salvage.go).
+//   - A version in the trash or in lost+found is copied to a new name (copy.go, bringback.go).
+package rewrite
+
+import (
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Rewriter does that work on one node.
+type Rewriter struct {
+	versions  *version.Store
+	files     *replica.Store
+	reader    *read.Reader
+	env       *upkeep.Env
+	repairer  *repair.Repairer
+	lostFound *found.LostAndFound
+	safety    *safety.Checker
+
+	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
+	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
+	SealsUnasked bool
+}
+
+// New returns a node's Rewriter.
+func New(versions *version.Store, env *upkeep.Env, repairer *repair.Repairer, lostFound *found.LostAndFound, checker *safety.Checker) *Rewriter {
+	return &Rewriter{versions: versions, files: versions.Files, reader: read.New(versions), env: env, repairer: repairer, lostFound: lostFound, safety: checker}
+}
+
+// Routes adds the call that other nodes make.
+func (k *Rewriter) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
+}
+
+// JanitorDuties returns the background work that only the janitor does.
+func (k *Rewriter) JanitorDuties() []upkeep.Duty {
+	pace, j := k.versions.Pace, &janitor{Rewriter: k}
+	sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
+	return []upkeep.Duty{
+		{What: "mending versions", Every: pace, Step: j.mendHurt},
+		{What: "following appends", Every: pace, Step: j.followAppends},
+		{What: "sealing recordings", Every: pace, Step: sealer.step},
+		{What: "freeing spares", Every: pace, Step: sealer.freeSpares},
+	}
+}
