@@ -19,10 +19,12 @@ import (
 // failed returns the outcome of a try that ended with an error, or with none.
 func failed(err error) placement.Outcome { return placement.Outcome{Err: err} }
 
-// untilSettled repeats a try while it loses races, or changes the group's place.
-func untilSettled(ctx context.Context, try func() placement.Outcome) (last placement.Outcome) {
+// Try takes a shard through its steps until it is done, waits or fails. digest is that of its files when it was listed.
+func (k *Repairer) Try(ctx context.Context, sh upkeep.Shard, digest segment.Digest) (last placement.Outcome) {
 	err := version.UntilSettled(ctx, func() error {
-		last = try()
+		if last = failed(k.scheduler.retraceOnce(ctx, sh)); last.Done() {
+			last = k.repair(ctx, sh, digest)
+		}
 		return last.Err
 	})
 	last.Err = err
@@ -127,18 +129,4 @@ func (k *Repairer) listOf(ctx context.Context, g placement.Group) ([]int, error)
 		}
 	}
 	return nil, err
-}
-
-// Repair takes every share on this node through its steps now, as the background work does when they are due.
-func (k *Repairer) Repair(ctx context.Context) (failure error) {
-	groups, err := k.versions.Groups(ctx)
-	if err != nil {
-		return err
-	}
-	for sh, now := range k.env.Shards(groups) {
-		if out := untilSettled(ctx, func() placement.Outcome { return k.repair(ctx, sh, now.Digest) }); out.Failed() {
-			failure = errors.Join(failure, out)
-		}
-	}
-	return failure
 }

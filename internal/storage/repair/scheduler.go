@@ -249,12 +249,7 @@ func (r *scheduler) work(ctx context.Context, sh upkeep.Shard) {
 	state.busy = true
 	r.mu.Unlock()
 
-	out := untilSettled(ctx, func() placement.Outcome {
-		if err := r.retraceOnce(ctx, sh); err != nil {
-			return failed(err)
-		}
-		return r.repair(ctx, sh, digest)
-	})
+	out := r.Try(ctx, sh, digest)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
