@@ -47,15 +47,15 @@ func New(versions *version.Store, peers *rpc.Peers, env *upkeep.Env) *Collector 
 }
 
 // Routes adds the call that other nodes make while this one is the janitor.
-func (k *Collector) Routes(mux *http.ServeMux) {
-	mux.Handle("POST "+inquiryPath, rpc.JSON(k.inquireHere))
+func (col *Collector) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+inquiryPath, rpc.JSON(col.inquireHere))
 }
 
 // Duties returns the background work of every node.
-func (k *Collector) Duties() []upkeep.Duty {
+func (col *Collector) Duties() []upkeep.Duty {
 	return []upkeep.Duty{
-		{What: "collecting files", Every: k.env.SlowPace(), Step: (&rounds{Collector: k}).step},
-		{What: "finding the files that need further copies", Every: k.env.SlowPace(), Step: (&decider{Collector: k}).step},
+		{What: "collecting files", Every: col.env.SlowPace(), Step: (&rounds{Collector: col}).step},
+		{What: "finding the files that need further copies", Every: col.env.SlowPace(), Step: (&decider{Collector: col}).step},
 	}
 }
 
@@ -100,8 +100,8 @@ func (c *rounds) step(ctx context.Context) error {
 }
 
 // Unlabelled returns the owners of the files here that have no label yet.
-func (k *Collector) Unlabelled() (owners []uint64) {
-	for _, seg := range k.files.Local() {
+func (col *Collector) Unlabelled() (owners []uint64) {
+	for _, seg := range col.files.Local() {
 		owners = append(owners, seg.Unlabelled()...)
 	}
 	return owners
@@ -109,10 +109,10 @@ func (k *Collector) Unlabelled() (owners []uint64) {
 
 // LabelAll labels every file here that has been committed, those of open holdings too. It returns the holdings of the
 // owners for which it can't, as when a page of a manifest is out of reach.
-func (k *Collector) LabelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
-	failed, _ := k.Settle(ctx, k.Unlabelled(), true) // the collector reports why
+func (col *Collector) LabelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
+	failed, _ := col.Settle(ctx, col.Unlabelled(), true) // the collector reports why
 	for ids := range slices.Chunk(failed, upkeep.OwnersAtOnce) {
-		owners, err := k.versions.Owners(ctx, ids, false)
+		owners, err := col.versions.Owners(ctx, ids, false)
 		if err != nil {
 			return nil, err
 		}
@@ -123,29 +123,29 @@ func (k *Collector) LabelAll(ctx context.Context) (ungrouped []*version.Holding,
 	return ungrouped, nil
 }
 
-// LabelOrMark is LabelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as hurt.
-func (k *Collector) LabelOrMark(ctx context.Context) (all bool, _ error) {
-	ungrouped, err := k.LabelAll(ctx)
-	return err == nil && len(ungrouped) == 0, cmp.Or(err, k.env.MarkHurt(ctx, ungrouped))
+// LabelOrMark is LabelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as degraded.
+func (col *Collector) LabelOrMark(ctx context.Context) (all bool, _ error) {
+	ungrouped, err := col.LabelAll(ctx)
+	return err == nil && len(ungrouped) == 0, cmp.Or(err, col.env.MarkDegraded(ctx, ungrouped))
 }
 
 // Collect looks at every file on this node now, as the background work does in its own time.
-func (k *Collector) Collect(ctx context.Context) error {
+func (col *Collector) Collect(ctx context.Context) error {
 	var owners []uint64
-	for _, seg := range k.files.Local() {
+	for _, seg := range col.files.Local() {
 		owners = append(owners, seg.Owners()...)
 	}
-	_, err := k.Settle(ctx, owners, true)
+	_, err := col.Settle(ctx, owners, true)
 	return err
 }
 
 // Settle labels or deletes the files of some owners, and returns those with which it failed.
 // Unless open is set, it leaves alone the open holdings that are still being added to.
-func (k *Collector) Settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
-	return k.settleBy(ctx, k.askCatalog, owners, open)
+func (col *Collector) Settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
+	return col.settleBy(ctx, col.askCatalog, owners, open)
 }
 
-func (k *Collector) settleBy(ctx context.Context, ask inquirer, owners []uint64, open bool) (failed []uint64, failure error) {
+func (col *Collector) settleBy(ctx context.Context, ask inquirer, owners []uint64, open bool) (failed []uint64, failure error) {
 	//guard:collect-unclaimed owner == segment.Unclaimed
 	owners = slices.DeleteFunc(owners, func(owner uint64) bool { return owner == segment.Unclaimed })
 	slices.Sort(owners)
@@ -158,7 +158,7 @@ func (k *Collector) settleBy(ctx context.Context, ask inquirer, owners []uint64,
 	for ids := range slices.Chunk(slices.Compact(owners), upkeep.OwnersAtOnce) {
 		files := map[uint64][]upkeep.File{} // listed before the owner is seen to be dead
 		for _, id := range ids {
-			for _, seg := range k.files.Local() {
+			for _, seg := range col.files.Local() {
 				for _, e := range seg.Entries(id) {
 					files[id] = append(files[id], upkeep.File{Entry: e, Seg: seg})
 				}
@@ -181,7 +181,7 @@ func (k *Collector) settleBy(ctx context.Context, ask inquirer, owners []uint64,
 				continue
 			}
 			group.Go(func() error {
-				if err := k.settleOwner(ctx, o, own, found.Freed); err != nil {
+				if err := col.settleOwner(ctx, o, own, found.Freed); err != nil {
 					fail(err, o.ID)
 				}
 				return nil
@@ -210,14 +210,14 @@ func inquiryAbout(files map[uint64][]upkeep.File) (q inquiry) {
 }
 
 // settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.
-func (k *Collector) settleOwner(ctx context.Context, o *version.Owner, files []upkeep.File, freed bool) error {
+func (col *Collector) settleOwner(ctx context.Context, o *version.Owner, files []upkeep.File, freed bool) error {
 	forgotten := !freed && slices.ContainsFunc(files, func(f upkeep.File) bool { return isOrphan(f, o) })
 	if own := o.Holdings[version.HoldingID{Owner: o.ID}]; own != nil {
 		//guard:collect-dissolved own.Dissolved
 		forgotten = forgotten || own.Dissolved
 	}
 	if o.Open() {
-		again, err := k.versions.Owners(ctx, []uint64{o.ID}, true)
+		again, err := col.versions.Owners(ctx, []uint64{o.ID}, true)
 		if err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func (k *Collector) settleOwner(ctx context.Context, o *version.Owner, files []u
 	}
 	var unread error
 	if len(unknown) > 0 {
-		unread = k.findLabels(ctx, o, labels)
+		unread = col.findLabels(ctx, o, labels)
 	}
 	changes := map[*segment.Segment]map[segment.Name]segment.Label{}
 	for _, f := range unknown {
@@ -266,7 +266,7 @@ func (k *Collector) settleOwner(ctx context.Context, o *version.Owner, files []u
 		}
 	}
 	for seg, labels := range changes {
-		k.setLabels(seg, labels)
+		col.setLabels(seg, labels)
 	}
 	//guard:collect-forgotten forgotten
 	if forgotten && len(garbage) > 0 {
@@ -274,10 +274,10 @@ func (k *Collector) settleOwner(ctx context.Context, o *version.Owner, files []u
 	}
 	//guard:collect-linked o.Unlinked
 	if len(garbage) > 0 && o.Unlinked {
-		k.recheck.Add(o.ID)
+		col.recheck.Add(o.ID)
 		return unread
 	}
-	return errors.Join(unread, k.Discard(ctx, garbage, o.Restore))
+	return errors.Join(unread, col.Discard(ctx, garbage, o.Restore))
 }
 
 func setAside(ctx context.Context, files []upkeep.File, o *version.Owner) (err error) {
@@ -291,8 +291,8 @@ func setAside(ctx context.Context, files []upkeep.File, o *version.Owner) (err e
 }
 
 // findLabels fills in the labels of those of an owner's files that its holdings list.
-func (k *Collector) findLabels(ctx context.Context, o *version.Owner, labels map[segment.Name]segment.Label) (unread error) {
-	return k.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+func (col *Collector) findLabels(ctx context.Context, o *version.Owner, labels map[segment.Name]segment.Label) (unread error) {
+	return col.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		files := p.Copies
 		for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
 			if m := p.Stripe.Members[role]; !m.Rows { // a Partial stripe may lack the piece that has these as its companions
@@ -308,12 +308,12 @@ func (k *Collector) findLabels(ctx context.Context, o *version.Owner, labels map
 }
 
 // EachFile visits the pieces and pages that an owner's holdings keep. It goes on past a page that can't be read, and returns the first such error.
-func (k *Collector) EachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID, segment.Need)) (unread error) {
-	groups, err := k.versions.GroupsSince(ctx, 0) // a page that has moved since is looked for again
+func (col *Collector) EachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID, segment.Need)) (unread error) {
+	groups, err := col.versions.GroupsSince(ctx, 0) // a page that has moved since is looked for again
 	if err != nil {
 		return err
 	}
-	open := k.versions.Opener(ctx, segment.Background, groups)
+	open := col.versions.Opener(ctx, segment.Background, groups)
 	for _, h := range o.Holdings {
 		rows := segment.NoFurther // the need of those that were named no further home
 		if h.Open {
@@ -322,7 +322,7 @@ func (k *Collector) EachFile(ctx context.Context, o *version.Owner, visit func(r
 		openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
 			page, err := open(file)
 			if err != nil && h.Appended && h.Tree[0].Level == manifest.Top && file.Copies[0] == h.Tree[0].File.Copies[0] {
-				if page = k.versions.TopFromAppends(ctx, h, open); page != nil {
+				if page = col.versions.TopFromAppends(ctx, h, open); page != nil {
 					return page, nil
 				}
 			}
@@ -348,9 +348,9 @@ func (k *Collector) EachFile(ctx context.Context, o *version.Owner, visit func(r
 }
 
 // Discard deletes files, or sets them aside for lost+found if their segment has not been sorted since a restore.
-func (k *Collector) Discard(ctx context.Context, files []upkeep.File, restore int64) error {
+func (col *Collector) Discard(ctx context.Context, files []upkeep.File, restore int64) error {
 	var removals errgroup.Group
-	removals.SetLimit(2 * len(k.files.Local()))
+	removals.SetLimit(2 * len(col.files.Local()))
 	for _, f := range files {
 		removals.Go(func() error { return f.Seg.Discard(ctx, f.Name, restore) })
 	}
@@ -358,4 +358,4 @@ func (k *Collector) Discard(ctx context.Context, files []upkeep.File, restore in
 }
 
 // Recheck has the next round look at an owner's files, some of which may be garbage.
-func (k *Collector) Recheck(owner uint64) { k.recheck.Add(owner) }
+func (col *Collector) Recheck(owner uint64) { col.recheck.Add(owner) }

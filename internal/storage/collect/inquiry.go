@@ -39,10 +39,10 @@ type finding struct {
 type inquirer func(context.Context, inquiry) (map[uint64]finding, error)
 
 // askCatalog is the inquirer that answers at once.
-func (k *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
+func (col *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
 	findings := map[uint64]finding{}
 	for ids := range slices.Chunk(upkeep.Union(q.Owners), upkeep.OwnersAtOnce) {
-		owners, err := k.versions.Owners(ctx, ids, false)
+		owners, err := col.versions.Owners(ctx, ids, false)
 		if err != nil {
 			return nil, err
 		}
@@ -51,7 +51,7 @@ func (k *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]findi
 		}
 	}
 	for ids := range slices.Chunk(upkeep.Union(q.Committed), upkeep.OwnersAtOnce) { // afterwards, so that a holding which has gone has been noted
-		freed, err := k.versions.Freed(ctx, ids)
+		freed, err := col.versions.Freed(ctx, ids)
 		if err != nil {
 			return nil, err
 		}
@@ -63,9 +63,9 @@ func (k *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]findi
 }
 
 // askJanitor is the inquirer that spares the catalog, for as long as there is a janitor that answers.
-func (k *Collector) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
-	if janitor, elected := k.versions.Members.Leader(upkeep.JanitorName); !elected || k.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
-		return k.askCatalog(ctx, q)
+func (col *Collector) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
+	if janitor, elected := col.versions.Members.Leader(upkeep.JanitorName); !elected || col.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
+		return col.askCatalog(ctx, q)
 	}
 	for _, f := range findings {
 		f.Owner.Holdings = map[version.HoldingID]*version.Holding{}
@@ -76,8 +76,8 @@ func (k *Collector) askJanitor(ctx context.Context, q inquiry) (findings map[uin
 	return findings, nil
 }
 
-func (k *Collector) inquireHere(ctx context.Context, q inquiry) (map[uint64]finding, error) {
-	return k.inquiries.join(ctx, q, k.env.SlowPace()/2, k.askCatalog)
+func (col *Collector) inquireHere(ctx context.Context, q inquiry) (map[uint64]finding, error) {
+	return col.inquiries.join(ctx, q, col.env.SlowPace()/2, col.askCatalog)
 }
 
 // inquiryPool joins inquiries into one.

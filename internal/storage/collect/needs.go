@@ -15,10 +15,10 @@ import (
 const decidedAtOnce = 200
 
 // setLabels labels some files of a segment.
-func (k *Collector) setLabels(seg *segment.Segment, labels map[segment.Name]segment.Label) {
+func (col *Collector) setLabels(seg *segment.Segment, labels map[segment.Name]segment.Label) {
 	seg.SetLabels(labels)
 	for name, l := range labels {
-		k.OnLabel(upkeep.File{Entry: segment.Entry{Name: name, Label: l}, Seg: seg})
+		col.OnLabel(upkeep.File{Entry: segment.Entry{Name: name, Label: l}, Seg: seg})
 	}
 }
 
@@ -41,9 +41,9 @@ func (d *decider) step(ctx context.Context) error {
 }
 
 // decideNeeds reports whether it decided any, and whether there were any to decide.
-func (k *Collector) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
+func (col *Collector) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
 	var all []uint64
-	for _, seg := range k.files.Local() {
+	for _, seg := range col.files.Local() {
 		all = upkeep.Union(all, seg.Undecided(decidedAtOnce))
 	}
 	for ids := range slices.Chunk(all, upkeep.OwnersAtOnce) {
@@ -53,30 +53,30 @@ func (k *Collector) decideNeeds(ctx context.Context, ask inquirer) (some, left b
 			if found.Open() {
 				continue
 			}
-			decided, err := k.decideOwner(ctx, found.Owner)
+			decided, err := col.decideOwner(ctx, found.Owner)
 			some, failure = some || decided, cmp.Or(failure, err)
 		}
 	}
 	return some, len(all) > 0, failure
 }
 
-func (k *Collector) decideOwner(ctx context.Context, o *version.Owner) (some bool, unread error) {
+func (col *Collector) decideOwner(ctx context.Context, o *version.Owner) (some bool, unread error) {
 	stored, labels := map[*segment.Segment]map[segment.Name]segment.Label{}, map[segment.Name]segment.Label{}
-	for _, seg := range k.files.Local() {
+	for _, seg := range col.files.Local() {
 		stored[seg] = map[segment.Name]segment.Label{}
 		for _, e := range seg.Entries(o.ID) {
 			stored[seg][e.Name] = e.Label
 		}
 		maps.Copy(labels, stored[seg])
 	}
-	unread = k.findLabels(ctx, o, labels)
+	unread = col.findLabels(ctx, o, labels)
 	for seg, was := range stored {
 		changes := maps.Clone(labels)
 		maps.DeleteFunc(changes, func(name segment.Name, l segment.Label) bool {
 			return l == was[name] || l.With(segment.Undecided) != was[name]
 		})
 		if len(changes) > 0 {
-			k.setLabels(seg, changes)
+			col.setLabels(seg, changes)
 			some = true
 		}
 	}
@@ -84,7 +84,7 @@ func (k *Collector) decideOwner(ctx context.Context, o *version.Owner) (some boo
 }
 
 // DecideNeeds does a round of that work now.
-func (k *Collector) DecideNeeds(ctx context.Context) error {
-	_, _, err := k.decideNeeds(ctx, k.askCatalog)
+func (col *Collector) DecideNeeds(ctx context.Context) error {
+	_, _, err := col.decideNeeds(ctx, col.askCatalog)
 	return err
 }

@@ -91,9 +91,9 @@ func hidesPages(roster *replica.Roster, nodes []int) bool {
 }
 
 // mayHideStripes reports whether that is so of those silent nodes that are not yet lost.
-func (k *LostAndFound) mayHideStripes(silent []int) bool {
-	roster := k.files.Roster()
-	return hidesPages(roster, slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return k.files.Lost(roster, node) }))
+func (lf *LostAndFound) mayHideStripes(silent []int) bool {
+	roster := lf.files.Roster()
+	return hidesPages(roster, slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return lf.files.Lost(roster, node) }))
 }
 
 // linkShared preserves the files that unknown appends share with listed versions, given the nodes that are out.
@@ -136,7 +136,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 }
 
 // sharedBy yields the names of other owners' files that a top page or a note lists. It passes over the pages that have been entered, and adds to those.
-func (k *LostAndFound) sharedBy(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) iter.Seq2[[]segment.Name, error] {
+func (lf *LostAndFound) sharedBy(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) iter.Seq2[[]segment.Name, error] {
 	owner := top.Copies[0].File.First().Owner
 	enter := func(c *manifest.Child) bool {
 		name := c.File.Copies[0].File
@@ -145,12 +145,12 @@ func (k *LostAndFound) sharedBy(ctx context.Context, top replica.Piece, entered 
 		return first
 	}
 	return func(yield func([]segment.Name, error) bool) {
-		src, err := k.readFound(ctx, top)
-		if err != nil || src.Ingest == nil || !src.Open && k.hasWhole(ctx, src) {
+		src, err := lf.readFound(ctx, top)
+		if err != nil || src.Ingest == nil || !src.Open && lf.hasWhole(ctx, src) {
 			yield(nil, err)
 			return
 		}
-		for pieces, err := range manifest.Chunks(src.Page.Files(k.OpenAnywhere(ctx, src.Groups), enter), version.Chunk) {
+		for pieces, err := range manifest.Chunks(src.Page.Files(lf.OpenAnywhere(ctx, src.Groups), enter), version.Chunk) {
 			var shared []segment.Name
 			for _, p := range pieces {
 				for _, c := range p.Copies {
@@ -210,15 +210,15 @@ func (a *adopter) adoptAll(ctx context.Context, restore int64, seen search) erro
 
 // adopt gives a new holding those of a writer's files that lost+found lacks, and then has their unclaimed links deleted.
 // A file that can't be given a second copy stays as it is.
-func (k *LostAndFound) adopt(ctx context.Context, writer uint64, files []replica.Piece) error {
-	kept, err := k.adoptedAlready(ctx, writer, files)
+func (lf *LostAndFound) adopt(ctx context.Context, writer uint64, files []replica.Piece) error {
+	kept, err := lf.adoptedAlready(ctx, writer, files)
 	if err != nil {
 		return err
 	}
 	if files = slices.DeleteFunc(files, func(p replica.Piece) bool { return kept[p.Copies[0].File.First()] }); len(files) > 0 {
-		err = k.versions.AsMover(ctx, func(w *version.Mover) error {
+		err = lf.versions.AsMover(ctx, func(w *version.Mover) error {
 			w.UseReserve(ctx)
-			linked, unlinked := k.linkAs(ctx, w.Owner, files)
+			linked, unlinked := lf.linkAs(ctx, w.Owner, files)
 			if len(linked) == 0 {
 				return unlinked
 			} else if err := w.AddWhereTheyLie(linked); err != nil {
@@ -232,31 +232,31 @@ func (k *LostAndFound) adopt(ctx context.Context, writer uint64, files []replica
 			return unlinked
 		})
 	}
-	upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Delete: slices.Collect(maps.Keys(kept))}) // a node that misses this reports the files again
+	upkeep.AskAll[struct{}](ctx, lf.env, claimPath, claim{Delete: slices.Collect(maps.Keys(kept))}) // a node that misses this reports the files again
 	return err
 }
 
 // adoptedAlready returns the first names of those of a writer's files that lost+found has in two copies, as their homes have just read them.
 // It leaves out any with a further copy to add, as a node that starts late may have, and adds lost+found's own to those files' copies.
-func (k *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
+func (lf *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
 	asked, kept := map[segment.Name]*replica.Piece{}, map[segment.Name]bool{}
 	for i, p := range files {
 		asked[p.Copies[0].File.First()] = &files[i]
 	}
-	roster := k.files.Roster()
-	holdings, err := k.versions.FoundHoldings(ctx, writer)
+	roster := lf.files.Roster()
+	holdings, err := lf.versions.FoundHoldings(ctx, writer)
 	for _, h := range slices.DeleteFunc(holdings, func(h version.FoundHolding) bool { return h.Writer != writer }) {
-		v, err := k.versions.LoadKept(ctx, h.Ref())
+		v, err := lf.versions.LoadKept(ctx, h.Ref())
 		if err != nil {
 			return nil, err
 		}
 		var listed []replica.Piece
-		for p, unread := range k.env.FilesInReach(ctx, v) {
+		for p, unread := range lf.env.FilesInReach(ctx, v) {
 			if unread == nil && asked[p.Copies[0].File.First()] != nil {
 				listed = append(listed, p)
 			}
 		}
-		located, found, err := k.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
+		located, found, err := lf.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
 		if err != nil {
 			return nil, err
 		}
@@ -277,16 +277,16 @@ func (k *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files 
 }
 
 // linkAs returns an owner's links to some files, on two nodes each, and on any that have further copies. It leaves out those for which it fails, and returns the first error.
-func (k *LostAndFound) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
+func (lf *LostAndFound) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
 	var chosen []replica.Copy
 	var fileOf []int
 	for i, p := range files {
-		for _, c := range WorthKeeping(k.files.Roster(), p.Copies) {
+		for _, c := range WorthKeeping(lf.files.Roster(), p.Copies) {
 			chosen, fileOf = append(chosen, c), append(fileOf, i)
 		}
 	}
 	links := make([][]replica.Copy, len(files))
-	for i, err := range k.files.Link(ctx, chosen, owner) {
+	for i, err := range lf.files.Link(ctx, chosen, owner) {
 		if err == nil {
 			links[fileOf[i]] = append(links[fileOf[i]], replica.Copy{Site: chosen[i].Site, File: chosen[i].File.As(owner)})
 		}
@@ -305,10 +305,10 @@ func (k *LostAndFound) linkAs(ctx context.Context, owner uint64, files []replica
 		}
 		// Unlike a move's, the new copy keeps the file's first name, which is all that the pages in lost+found know it by.
 		copying.Go(func() error {
-			return k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
-				err := k.files.FetchRows(ctx, segment.Background, p, p, data)
+			return lf.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
+				err := lf.files.FetchRows(ctx, segment.Background, p, p, data)
 				if err == nil {
-					linked[i], err = k.files.Write(ctx, segment.Background, p.Copies[0].File.As(owner), p, data, to)
+					linked[i], err = lf.files.Write(ctx, segment.Background, p.Copies[0].File.As(owner), p, data, to)
 				}
 				return err
 			})
@@ -329,14 +329,14 @@ func WorthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy 
 }
 
 // IsBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
-// One of lost+found would then be marked as hurt until a purge, as after the restore of a backup from before one.
-func (k *LostAndFound) IsBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
-	err := k.env.Survey(ctx, v.Groups, k.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
+// One of lost+found would then be marked as degraded until a purge, as after the restore of a backup from before one.
+func (lf *LostAndFound) IsBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
+	err := lf.env.Survey(ctx, v.Groups, lf.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
 		for i, p := range chunk.Listed {
 			if replica.ReadableCopies(chunk.Found[i]) > 0 {
 				continue
 			}
-			if lost = k.env.IsLostForGood(ctx, v.Groups, p); !lost {
+			if lost = lf.env.IsLostForGood(ctx, v.Groups, p); !lost {
 				return upkeep.ErrEnough
 			}
 		}
@@ -345,21 +345,21 @@ func (k *LostAndFound) IsBeyondMending(ctx context.Context, v *version.Version) 
 	return lost && err == nil
 }
 
-// FinishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as hurt until they have,
+// FinishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as degraded until they have,
 // since nothing else shows that those files are still wanted.
-func (k *LostAndFound) FinishDissolving(ctx context.Context, held *version.Holding) error {
-	_, silent := upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
-	if slices.ContainsFunc(silent, k.files.Roster().IsLive) {
+func (lf *LostAndFound) FinishDissolving(ctx context.Context, held *version.Holding) error {
+	_, silent := upkeep.AskAll[struct{}](ctx, lf.env, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
+	if slices.ContainsFunc(silent, lf.files.Roster().IsLive) {
 		return errs.Unavailable.Errorf("nodes %v have yet to set aside files that are to be adopted again", upkeep.Union(silent))
 	}
 	return nil
 }
 
 // IsDissolving reports whether a holding still waits for that.
-func (k *LostAndFound) IsDissolving(ctx context.Context, held *version.Holding) (bool, error) {
+func (lf *LostAndFound) IsDissolving(ctx context.Context, held *version.Holding) (bool, error) {
 	if held == nil || !held.Dissolved {
 		return false, nil
 	}
-	mark, err := k.versions.Catalog.Get(ctx, version.RefKey(version.HurtPrefix, held.Ref))
+	mark, err := lf.versions.Catalog.Get(ctx, version.RefKey(version.DegradedPrefix, held.Ref))
 	return mark.Rev != 0, err
 }

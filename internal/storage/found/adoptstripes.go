@@ -32,19 +32,19 @@ type stripeAdoption struct {
 }
 
 // adoptStripes gives holdings to the stripes that have unclaimed files, and returns the files that must wait.
-func (k *LostAndFound) adoptStripes(ctx context.Context, someOut bool) (waiting map[segment.Name]bool, _ error) {
-	a := stripeAdoption{k, someOut, upkeep.Owners{}, map[segment.Name]bool{}, map[segment.Name]bool{}}
-	if len(k.files.Roster().Nodes) < placement.LeastNodes {
+func (lf *LostAndFound) adoptStripes(ctx context.Context, someOut bool) (waiting map[segment.Name]bool, _ error) {
+	a := stripeAdoption{lf, someOut, upkeep.Owners{}, map[segment.Name]bool{}, map[segment.Name]bool{}}
+	if len(lf.files.Roster().Nodes) < placement.LeastNodes {
 		return a.waiting, nil
 	}
-	holdings, err := k.foundStripes(ctx)
+	holdings, err := lf.foundStripes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, h := range holdings {
 		a.holders[h.ID.Owner] = true
 	}
-	tops, _, err := k.lostEverywhere(ctx, nil)
+	tops, _, err := lf.lostEverywhere(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -69,14 +69,14 @@ func MayYetBeRead(err error) bool {
 }
 
 // foundStripes returns the holdings in lost+found that have stripes.
-func (k *LostAndFound) foundStripes(ctx context.Context) (holdings []*version.Holding, _ error) {
-	found, err := k.versions.FoundHoldings(ctx, version.AnyWriter)
+func (lf *LostAndFound) foundStripes(ctx context.Context) (holdings []*version.Holding, _ error) {
+	found, err := lf.versions.FoundHoldings(ctx, version.AnyWriter)
 	ids := make([]version.HoldingID, len(found))
 	for i, h := range found {
 		ids[i].Owner = h.Owner
 	}
 	for some := range slices.Chunk(ids, catalog.MaxOps) {
-		read, err := k.versions.Holdings(ctx, some)
+		read, err := lf.versions.Holdings(ctx, some)
 		if err != nil {
 			return nil, err
 		}
@@ -195,12 +195,12 @@ func (a *stripeAdoption) hold(ctx context.Context, w *version.Mover, stripes []s
 }
 
 // MarkCrampedFound has the janitor dissolve the holdings in lost+found whose stripes have too few nodes. Their files then get two copies each.
-func (k *LostAndFound) MarkCrampedFound(ctx context.Context) error {
-	holdings, err := k.foundStripes(ctx)
+func (lf *LostAndFound) MarkCrampedFound(ctx context.Context) error {
+	holdings, err := lf.foundStripes(ctx)
 	if err != nil {
 		return err
 	}
-	return k.env.MarkHurt(ctx, slices.DeleteFunc(holdings, func(h *version.Holding) bool { return !k.versions.RoomForStripes().Cramps(h.Code) }))
+	return lf.env.MarkDegraded(ctx, slices.DeleteFunc(holdings, func(h *version.Holding) bool { return !lf.versions.RoomForStripes().Cramps(h.Code) }))
 }
 
 // holderOf returns the owner of the holding in lost+found that has a stripe, or 0. Its data may be in other stripes too, so any parity that is seen decides.

@@ -11,7 +11,7 @@ import (
 )
 
 // mendUnclaimed rewrites those of some damaged files that the catalog does not know, whose copies have every page between them. It returns the others.
-func (k *LostAndFound) mendUnclaimed(ctx context.Context, damaged []segment.Name) (ruined []segment.Name, failure error) {
+func (lf *LostAndFound) mendUnclaimed(ctx context.Context, damaged []segment.Name) (ruined []segment.Name, failure error) {
 	byWriter := map[uint64][]segment.Name{}
 	for _, name := range damaged {
 		if writer := name.First().Owner; !slices.Contains(byWriter[writer], name) {
@@ -19,14 +19,14 @@ func (k *LostAndFound) mendUnclaimed(ctx context.Context, damaged []segment.Name
 		}
 	}
 	for writer, names := range byWriter {
-		files, _, silent, err := k.searchLost(ctx, &writer)
+		files, _, silent, err := lf.searchLost(ctx, &writer)
 		if err != nil || len(silent) > 0 {
 			return nil, err
 		}
 		for _, name := range names {
 			file := files[name.First()]
 			if err = replica.ErrEveryCopyBad; file.Size > 0 {
-				err = k.files.WithCopyBuffer(ctx, file.Size, func(data []byte) error { return k.rewriteDamaged(ctx, name, file, data) })
+				err = lf.files.WithCopyBuffer(ctx, file.Size, func(data []byte) error { return lf.rewriteDamaged(ctx, name, file, data) })
 			}
 			if errors.Is(err, replica.ErrEveryCopyBad) {
 				ruined = append(ruined, name)
@@ -39,15 +39,15 @@ func (k *LostAndFound) mendUnclaimed(ctx context.Context, damaged []segment.Name
 }
 
 // rewriteDamaged reads a file into data, and writes that in place of its damaged copies of one name.
-func (k *LostAndFound) rewriteDamaged(ctx context.Context, name segment.Name, file replica.Piece, data []byte) error {
-	if err := k.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: file.Size}, data); err != nil {
+func (lf *LostAndFound) rewriteDamaged(ctx context.Context, name segment.Name, file replica.Piece, data []byte) error {
+	if err := lf.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: file.Size}, data); err != nil {
 		return err
 	}
-	damaged, failure := k.CopiesAnywhere(ctx, []replica.Piece{file}, true)
+	damaged, failure := lf.CopiesAnywhere(ctx, []replica.Piece{file}, true)
 	mended := false
 	for _, c := range damaged[0] {
 		if c.File == name {
-			mended = k.files.Overwrite(ctx, c, data) == nil || mended
+			mended = lf.files.Overwrite(ctx, c, data) == nil || mended
 		}
 	}
 	if failure == nil && !mended { // it has no room, say. Its pages stay where they are

@@ -100,6 +100,6 @@ func (s *memberSearch) isWhole(ctx context.Context, v *version.Version) (bool, e
 }
 
 // Rejoin has a join from lost+found name a copy of each member that has gone. It returns the members that have none.
-func (k *LostAndFound) Rejoin(ctx context.Context, join *version.Record) (lacking []api.Member, _ error) {
-	return (&memberSearch{versions: k.versions, env: k.env}).rejoin(ctx, join)
+func (lf *LostAndFound) Rejoin(ctx context.Context, join *version.Record) (lacking []api.Member, _ error) {
+	return (&memberSearch{versions: lf.versions, env: lf.env}).rejoin(ctx, join)
 }

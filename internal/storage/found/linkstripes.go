@@ -24,7 +24,7 @@ type sightedStripe struct {
 }
 
 // sight looks for the files of some stripes.
-func (k *LostAndFound) sight(ctx context.Context, stripes []*replica.Stripe) (sighted []sightedStripe, _ error) {
+func (lf *LostAndFound) sight(ctx context.Context, stripes []*replica.Stripe) (sighted []sightedStripe, _ error) {
 	for some := range slices.Chunk(stripes, version.Chunk/8) {
 		var files []sought
 		for _, st := range some {
@@ -32,7 +32,7 @@ func (k *LostAndFound) sight(ctx context.Context, stripes []*replica.Stripe) (si
 				files = append(files, sought{Name: m.File, Size: m.Size})
 			}
 		}
-		seen, err := k.where(ctx, files)
+		seen, err := lf.where(ctx, files)
 		if err != nil {
 			return nil, err
 		}
@@ -44,17 +44,17 @@ func (k *LostAndFound) sight(ctx context.Context, stripes []*replica.Stripe) (si
 }
 
 // sightRemains looks for the damaged files of those stripes that can't be read, since some of their pages may be.
-func (k *LostAndFound) sightRemains(ctx context.Context, stripes []sightedStripe) error {
-	roster := k.files.Roster()
+func (lf *LostAndFound) sightRemains(ctx context.Context, stripes []sightedStripe) error {
+	roster := lf.files.Roster()
 	for i, st := range stripes {
-		if _, readable := st.homes(roster, k.versions.View(roster)); readable {
+		if _, readable := st.homes(roster, lf.versions.View(roster)); readable {
 			continue
 		}
 		var files []sought
 		for _, m := range st.Members {
 			files = append(files, sought{Name: m.File, Size: m.Size, Damaged: true})
 		}
-		damaged, err := k.where(ctx, files)
+		damaged, err := lf.where(ctx, files)
 		if err != nil {
 			return err
 		}
@@ -80,9 +80,9 @@ func (st sightedStripe) homes(r *replica.Roster, view placement.View) (placement
 
 // linkStripes gives w links to the files of those stripes that can be read or are to stay as they are, and returns what it is to list, by their old names.
 // A file that is missing is left to repair.
-func (k *LostAndFound) linkStripes(ctx context.Context, w *version.Mover, stripes []sightedStripe) (map[segment.Name]*replica.Stripe, error) {
-	roster, linked := k.files.Roster(), map[segment.Name]*replica.Stripe{}
-	view := k.versions.View(roster)
+func (lf *LostAndFound) linkStripes(ctx context.Context, w *version.Mover, stripes []sightedStripe) (map[segment.Name]*replica.Stripe, error) {
+	roster, linked := lf.files.Roster(), map[segment.Name]*replica.Stripe{}
+	view := lf.versions.View(roster)
 	var files []replica.Copy
 	for _, st := range stripes {
 		homes, ok := st.homes(roster, view)
@@ -100,7 +100,7 @@ func (k *LostAndFound) linkStripes(ctx context.Context, w *version.Mover, stripe
 		}
 		linked[st.Name()] = own
 	}
-	err := cmp.Or(k.files.Link(ctx, files, w.Owner)...)
+	err := cmp.Or(lf.files.Link(ctx, files, w.Owner)...)
 	if errors.Is(err, errs.NotFound) { // sorting or adoption has renamed it
 		err = version.ErrRaced
 	}
@@ -117,13 +117,13 @@ func InStripe(w *version.Mover, p replica.Piece, st *replica.Stripe) replica.Pie
 
 // LinkListed gives w links to the files of those of some stripes that can be read, and returns the stripes that it is to list, by their old names.
 // With damagedToo it also takes those that can't be read, for the sake of the sound pages in their damaged files.
-func (k *LostAndFound) LinkListed(ctx context.Context, w *version.Mover, stripes []*replica.Stripe, damagedToo bool) (map[segment.Name]*replica.Stripe, error) {
-	sighted, err := k.sight(ctx, stripes)
+func (lf *LostAndFound) LinkListed(ctx context.Context, w *version.Mover, stripes []*replica.Stripe, damagedToo bool) (map[segment.Name]*replica.Stripe, error) {
+	sighted, err := lf.sight(ctx, stripes)
 	if err == nil && damagedToo {
-		err = k.sightRemains(ctx, sighted)
+		err = lf.sightRemains(ctx, sighted)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return k.linkStripes(ctx, w, sighted)
+	return lf.linkStripes(ctx, w, sighted)
 }

@@ -38,15 +38,15 @@ type lostQuery struct {
 	Found   []version.FoundHolding `json:"found,omitempty"`
 }
 
-func (k *LostAndFound) lostHere(ctx context.Context, q lostQuery) (lost lostManifests, _ error) {
-	u, err := k.unclaimedHere(ctx, unclaimedQuery{Restore: q.Restore})
+func (lf *LostAndFound) lostHere(ctx context.Context, q lostQuery) (lost lostManifests, _ error) {
+	u, err := lf.unclaimedHere(ctx, unclaimedQuery{Restore: q.Restore})
 	lost.Partial = u.Failed || !u.settled()
-	for id, seg := range k.files.Local() {
+	for id, seg := range lf.files.Local() {
 		for _, h := range append(q.Found, version.FoundHolding{Owner: segment.Unclaimed}) {
 			for _, e := range seg.Entries(h.Owner) {
 				if name := e.Name; q.Owner == nil && name.Serial&version.TopBit != 0 || q.Owner != nil && name.Origin == *q.Owner {
 					file := replica.Blob(e.Size)
-					file.Copies = []replica.Copy{{Site: k.env.Site(id), File: name}}
+					file.Copies = []replica.Copy{{Site: lf.env.Site(id), File: name}}
 					lost.Files = append(lost.Files, file)
 				}
 			}
@@ -58,15 +58,15 @@ func (k *LostAndFound) lostHere(ctx context.Context, q lostQuery) (lost lostMani
 
 // withFound runs a search of the holdings in lost+found that have some writers' files, or of all. It runs it again
 // if files have been adopted meanwhile, since they may have lost the only name by which it looked for them.
-func (k *LostAndFound) withFound(ctx context.Context, writers []uint64, search func(restore int64, found []version.FoundHolding)) error {
+func (lf *LostAndFound) withFound(ctx context.Context, writers []uint64, search func(restore int64, found []version.FoundHolding)) error {
 	return version.UntilSettled(ctx, func() error {
-		restored, err1 := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
-		found, err2 := k.versions.FoundHoldings(ctx, writers...)
+		restored, err1 := lf.versions.Catalog.Get(ctx, catalog.RestoredKey)
+		found, err2 := lf.versions.FoundHoldings(ctx, writers...)
 		if err := cmp.Or(err1, err2); err != nil {
 			return err
 		}
 		search(catalog.LastRestore(restored), found)
-		if now, err := k.versions.FoundHoldings(ctx, writers...); err != nil || !slices.Equal(now, found) {
+		if now, err := lf.versions.FoundHoldings(ctx, writers...); err != nil || !slices.Equal(now, found) {
 			return cmp.Or(err, version.ErrRaced)
 		}
 		return nil
@@ -75,20 +75,20 @@ func (k *LostAndFound) withFound(ctx context.Context, writers []uint64, search f
 
 // lostEverywhere puts a lostQuery to every node. It returns the files by their first names, with their copies
 // paired, and the nodes that may have more.
-func (k *LostAndFound) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
-	files, partial, silent, err := k.searchLost(ctx, owner)
+func (lf *LostAndFound) lostEverywhere(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial []int, err error) {
+	files, partial, silent, err := lf.searchLost(ctx, owner)
 	return files, upkeep.Union(partial, silent), err
 }
 
 // searchLost is lostEverywhere, but tells apart the nodes that did not answer.
-func (k *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial, silent []int, err error) {
+func (lf *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial, silent []int, err error) {
 	var writers []uint64
 	if owner != nil {
 		writers = append(writers, *owner)
 	}
 	var replies map[int]lostManifests
-	err = k.withFound(ctx, writers, func(restore int64, found []version.FoundHolding) {
-		replies, silent = upkeep.AskAll[lostManifests](ctx, k.env, lostPath, lostQuery{restore, owner, found})
+	err = lf.withFound(ctx, writers, func(restore int64, found []version.FoundHolding) {
+		replies, silent = upkeep.AskAll[lostManifests](ctx, lf.env, lostPath, lostQuery{restore, owner, found})
 	})
 	if err != nil {
 		return nil, nil, nil, err
@@ -110,7 +110,7 @@ func (k *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files map
 	files = make(map[segment.Name]replica.Piece, len(bySize))
 	for name, rivals := range bySize {
 		var unread []int
-		files[name], unread = k.trueSize(ctx, rivals)
+		files[name], unread = lf.trueSize(ctx, rivals)
 		partial = append(partial, unread...)
 	}
 	return files, partial, silent, ctx.Err()
@@ -118,13 +118,13 @@ func (k *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files map
 
 // trueSize picks among copies of a file that give different sizes. A crash makes one shorter, and rot in its footers may make it seem longer,
 // but its checksums hold only at the true size. If none can be read, it also returns the nodes of those that may be sound.
-func (k *LostAndFound) trueSize(ctx context.Context, rivals []replica.Piece) (_ replica.Piece, unread []int) {
+func (lf *LostAndFound) trueSize(ctx context.Context, rivals []replica.Piece) (_ replica.Piece, unread []int) {
 	if len(rivals) == 1 {
 		return rivals[0], nil
 	}
 	for _, file := range rivals {
 		first := make([]byte, min(file.Size, segment.PageSize))
-		err := k.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: int64(len(first))}, first)
+		err := lf.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: int64(len(first))}, first)
 		if err == nil {
 			return file, nil
 		} else if !errors.Is(err, replica.ErrEveryCopyBad) {
@@ -135,32 +135,32 @@ func (k *LostAndFound) trueSize(ctx context.Context, rivals []replica.Piece) (_ 
 }
 
 // readFound reads a top page in lost+found, or the note that has an open ingest's record.
-func (k *LostAndFound) readFound(ctx context.Context, file replica.Piece) (*Source, error) {
-	data, err := k.readWhole(ctx, file)
+func (lf *LostAndFound) readFound(ctx context.Context, file replica.Piece) (*Source, error) {
+	data, err := lf.readWhole(ctx, file)
 	if name := file.Copies[0].File; err != nil && name.Owner == segment.Unclaimed { // adoption may have renamed it since it was listed
-		files, _, unsearched := k.lostEverywhere(ctx, new(name.First().Owner))
+		files, _, unsearched := lf.lostEverywhere(ctx, new(name.First().Owner))
 		if now, ok := files[name.First()]; ok && unsearched == nil {
-			data, err = k.readWhole(ctx, now)
+			data, err = lf.readWhole(ctx, now)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	record, top, err := k.decodeTop(data)
+	record, top, err := lf.decodeTop(data)
 	if err != nil {
 		return nil, err
 	}
 	if record.Open && !version.IsNote(file.Copies[0].File.First()) {
 		return nil, errs.NotFound.Errorf("it lists only a part of an earlier release's ingest")
 	}
-	groups, err := k.versions.Groups(ctx)
+	groups, err := lf.versions.Groups(ctx)
 	return &Source{Record: *record, Page: top, Groups: groups, IsFound: true}, err
 }
 
 // Found lists the versions in lost+found. Files can't show whether a version was ever
 // committed, or was dropped later, so several may have the same name and number.
-func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
-	files, partial, err := k.lostEverywhere(ctx, nil)
+func (lf *LostAndFound) Found(ctx context.Context) (api.Found, error) {
+	files, partial, err := lf.lostEverywhere(ctx, nil)
 	if err != nil {
 		return api.Found{}, err
 	}
@@ -174,13 +174,13 @@ func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 		checksum string
 	}
 	best, closed := map[contents]api.FoundVersion{}, map[identity][]segment.Name{}
-	members := &memberSearch{versions: k.versions, env: k.env}
+	members := &memberSearch{versions: lf.versions, env: lf.env}
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
 	offer := func(src *Source) (listedWhole bool) {
-		if k.hasWhole(ctx, src) && !k.isPlacedOtherwise(ctx, src) {
+		if lf.hasWhole(ctx, src) && !lf.isPlacedOtherwise(ctx, src) {
 			return false // this is a spare copy of its manifest, or one from before a repair
 		}
-		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.listedAs, Signal: src.Signal, MissingRows: k.MissingRows(ctx, src)}
+		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.listedAs, Signal: src.Signal, MissingRows: lf.MissingRows(ctx, src)}
 		leftOut := (&manifest.Page{Pieces: src.leftOut}).Totals().Rows
 		v.Signal.Rows, v.MissingRows = v.Signal.Rows+leftOut, v.MissingRows+leftOut
 		if src.IsJoin() {
@@ -198,7 +198,7 @@ func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 	}
 	openings := map[identity]map[segment.Name]*Source{}
 	for name, file := range files {
-		src, err := k.readFound(ctx, file)
+		src, err := lf.readFound(ctx, file)
 		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
 			return api.Found{}, cmp.Or(ctx.Err(), err)
 		} else if errors.Is(err, replica.ErrNoCopy) && !errors.Is(err, replica.ErrEveryCopyBad) { // its holders have gone since they listed it
@@ -220,15 +220,15 @@ func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 		}
 	}
 	for id, notes := range openings {
-		tries, unsearched, err := k.triesAt(ctx, notes)
+		tries, unsearched, err := lf.triesAt(ctx, notes)
 		if err != nil {
 			return api.Found{}, err
 		}
 		partial = upkeep.Union(partial, unsearched)
 		for _, src := range tries {
 			standsIn := func(top segment.Name) bool {
-				whole, err := k.readFound(ctx, files[top])
-				return err == nil && k.hasBatches(ctx, whole.Page.All(k.OpenAnywhere(ctx, whole.Groups)), src)
+				whole, err := lf.readFound(ctx, files[top])
+				return err == nil && lf.hasBatches(ctx, whole.Page.All(lf.OpenAnywhere(ctx, whole.Groups)), src)
 			}
 			if !slices.ContainsFunc(closed[id], standsIn) {
 				offer(src)
@@ -239,9 +239,9 @@ func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 	slices.SortFunc(versions, func(a, b api.FoundVersion) int {
 		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created), cmp.Compare(a.ID, b.ID))
 	})
-	roster := k.files.Roster()
+	roster := lf.files.Roster()
 	for node := range roster.Nodes { // one that has gone meanwhile may have the rows that seem to be missing
-		if !roster.Is(node, member.Removed) && !k.files.Reachable(roster, node) {
+		if !roster.Is(node, member.Removed) && !lf.files.Reachable(roster, node) {
 			partial = upkeep.Union(partial, []int{node})
 		}
 	}
@@ -249,8 +249,8 @@ func (k *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 }
 
 // LookUp returns the whole version that has an ID in the list of lost+found, with its former owner.
-func (k *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) {
-	files, partial, err := k.lostEverywhere(ctx, nil)
+func (lf *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) {
+	files, partial, err := lf.lostEverywhere(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -260,12 +260,12 @@ func (k *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) {
 	if name.UnmarshalText([]byte(file)) != nil || files[name].Size == 0 || isTry && !version.IsNote(name) {
 		return nil, unknown
 	}
-	m, err := k.readFound(ctx, files[name])
+	m, err := lf.readFound(ctx, files[name])
 	if err != nil {
 		return nil, err
 	}
 	if m.Open {
-		tries, unsearched, err := k.gatherBatches(ctx, name, m, true)
+		tries, unsearched, err := lf.gatherBatches(ctx, name, m, true)
 		asked := slices.IndexFunc(tries, func(try *Source) bool { return try.listedAs == id })
 		if unsearched = upkeep.Union(partial, unsearched); len(unsearched) > 0 {
 			return nil, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", id, unsearched)
@@ -276,35 +276,35 @@ func (k *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) {
 		} else if m = tries[asked]; m.allLeftOut() {
 			return nil, errs.Invalid.Errorf("too many batches of %s are missing before its first to be stored as gaps: ingest it again from its source", id)
 		}
-		if m, err = k.closedFormOf(ctx, m, files); err != nil {
+		if m, err = lf.closedFormOf(ctx, m, files); err != nil {
 			return nil, err
 		}
 	}
-	missing := k.MissingRows(ctx, m)
+	missing := lf.MissingRows(ctx, m)
 	if missing > 0 { // damaged copies may have every page between them, though they were once given up
-		_, _ = k.mendUnclaimed(ctx, k.searchUnclaimed(ctx, unclaimedQuery{}).Ruined) // the count shows a failure
-		missing = k.MissingRows(ctx, m)
+		_, _ = lf.mendUnclaimed(ctx, lf.searchUnclaimed(ctx, unclaimedQuery{}).Ruined) // the count shows a failure
+		missing = lf.MissingRows(ctx, m)
 	}
 	if missing > 0 {
 		return nil, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", id, missing, m.Rows)
 	}
-	m.Owner, err = k.versions.FoundOwner(ctx, &m.Record)
+	m.Owner, err = lf.versions.FoundOwner(ctx, &m.Record)
 	return m, err
 }
 
 // closedFormOf returns the whole version that stands in for an open ingest in a full list, or else that ingest.
 // A list that lacked some nodes may have shown only the open one, which is shorter if the close had begun to delete its notes.
-func (k *LostAndFound) closedFormOf(ctx context.Context, open *Source, files map[segment.Name]replica.Piece) (*Source, error) {
+func (lf *LostAndFound) closedFormOf(ctx context.Context, open *Source, files map[segment.Name]replica.Piece) (*Source, error) {
 	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b segment.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
 		if name.Owner != open.Ingest.Writer || version.IsNote(name) {
 			continue
 		}
-		whole, err := k.readFound(ctx, files[name])
+		whole, err := lf.readFound(ctx, files[name])
 		if errors.Is(err, replica.ErrNoCopy) && !errors.Is(err, replica.ErrEveryCopyBad) {
 			return nil, err
 		}
-		if err == nil && whole.Ref() == open.Ref() && whole.Created.Equal(open.Created) && k.MissingRows(ctx, whole) == 0 &&
-			k.hasBatches(ctx, whole.Page.All(k.OpenAnywhere(ctx, whole.Groups)), open) {
+		if err == nil && whole.Ref() == open.Ref() && whole.Created.Equal(open.Created) && lf.MissingRows(ctx, whole) == 0 &&
+			lf.hasBatches(ctx, whole.Page.All(lf.OpenAnywhere(ctx, whole.Groups)), open) {
 			return whole, nil
 		}
 	}
@@ -312,23 +312,23 @@ func (k *LostAndFound) closedFormOf(ctx context.Context, open *Source, files map
 }
 
 // hasWhole reports whether the catalog lists this very version, or every batch of this open ingest, and all its rows are within reach.
-func (k *LostAndFound) hasWhole(ctx context.Context, src *Source) bool {
-	v, err := k.versions.Load(ctx, src.Ref())
+func (lf *LostAndFound) hasWhole(ctx context.Context, src *Source) bool {
+	v, err := lf.versions.Load(ctx, src.Ref())
 	if err != nil || v.Dropped || !v.Created.Equal(src.Created) {
 		return false
 	}
-	listed := v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups))
-	if src.Open && !k.hasBatches(ctx, listed, src) || !src.Open && (v.Open || v.Checksum != src.Checksum) {
+	listed := v.All().All(lf.versions.Opener(ctx, segment.Background, v.Groups))
+	if src.Open && !lf.hasBatches(ctx, listed, src) || !src.Open && (v.Open || v.Checksum != src.Checksum) {
 		return false
 	}
-	return k.env.IsInReach(ctx, v)
+	return lf.env.IsInReach(ctx, v)
 }
 
 // isPlacedOtherwise reports whether a source is whole, and has another distribution than the catalog gives its version.
 // It stays in the list once that has taken up its rows, since nothing else shows of the lost command, or of who then owned it.
-func (k *LostAndFound) isPlacedOtherwise(ctx context.Context, src *Source) bool {
-	v, err := k.versions.Load(ctx, src.Ref())
-	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && k.MissingRows(ctx, src) == 0
+func (lf *LostAndFound) isPlacedOtherwise(ctx context.Context, src *Source) bool {
+	v, err := lf.versions.Load(ctx, src.Ref())
+	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && lf.MissingRows(ctx, src) == 0
 }
 
 // rowsOf identifies the rows of a version.
@@ -336,20 +336,20 @@ type rowsOf struct{ name, checksum string }
 
 // ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does. Those of an open append are its base's.
 // Any that are sealed are given as copies that have gone, so that the version goes on to take up their stripes.
-func (k *LostAndFound) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
+func (lf *LostAndFound) ListedInLost(ctx context.Context, r *version.Record) ([]replica.Piece, error) {
 	forms := []version.Record{*r}
 	if r.Open { // it has the checksum of its base
 		forms = append(forms, *r)
 		forms[0].Open = false
 	}
 	for _, form := range forms {
-		for src, err := range k.FormsOf(ctx, &form) {
+		for src, err := range lf.FormsOf(ctx, &form) {
 			if err != nil {
 				return nil, err
 			}
 			var pieces []replica.Piece
-			for p, unread := range src.Page.Search(k.OpenAnywhere(ctx, src.Groups), func(t manifest.Totals) bool { return !r.Open || t.From < r.Samples }) {
-				pieces, err = append(pieces, k.asUnsealed(p)), errors.Join(err, unread)
+			for p, unread := range src.Page.Search(lf.OpenAnywhere(ctx, src.Groups), func(t manifest.Totals) bool { return !r.Open || t.From < r.Samples }) {
+				pieces, err = append(pieces, lf.asUnsealed(p)), errors.Join(err, unread)
 			}
 			if err == nil {
 				return pieces, nil
@@ -360,12 +360,12 @@ func (k *LostAndFound) ListedInLost(ctx context.Context, r *version.Record) ([]r
 }
 
 // asUnsealed lists a piece with two copies. They are on homes of any stripe that it has, and if possible on ones that serve.
-func (k *LostAndFound) asUnsealed(p replica.Piece) replica.Piece {
+func (lf *LostAndFound) asUnsealed(p replica.Piece) replica.Piece {
 	if p.Stripe == nil {
 		return p
 	}
 	name, sites := p.Copies[0].File.First(), slices.Concat([]replica.Site{p.Copies[0].Site}, p.Stripe.Sites())
-	serving := slices.DeleteFunc(slices.Clone(sites), func(site replica.Site) bool { return !k.files.Serves(replica.Copy{Site: site}) })
+	serving := slices.DeleteFunc(slices.Clone(sites), func(site replica.Site) bool { return !lf.files.Serves(replica.Copy{Site: site}) })
 	p.Stripe, p.Role, p.Spare, p.Copies = nil, 0, nil, nil
 	for _, site := range append(serving, sites...) {
 		if len(p.Copies) < replica.Copies && !replica.OnNode(p.Copies, site.Node) {

@@ -47,22 +47,22 @@ func New(versions *version.Store, env *upkeep.Env, collector *collect.Collector,
 }
 
 // Routes adds the calls that other nodes make.
-func (k *LostAndFound) Routes(mux *http.ServeMux) {
-	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
-	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
-	mux.Handle("POST "+unclaimedPath, rpc.JSON(k.unclaimedHere))
-	mux.Handle("POST "+claimPath, rpc.JSON(k.claimHere))
+func (lf *LostAndFound) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+lostPath, rpc.JSON(lf.lostHere))
+	mux.Handle("POST "+wherePath, rpc.JSON(lf.whereHere))
+	mux.Handle("POST "+unclaimedPath, rpc.JSON(lf.unclaimedHere))
+	mux.Handle("POST "+claimPath, rpc.JSON(lf.claimHere))
 }
 
 // Duties returns the background work of every node.
-func (k *LostAndFound) Duties() []upkeep.Duty {
+func (lf *LostAndFound) Duties() []upkeep.Duty {
 	return []upkeep.Duty{
-		{What: "sorting files after a restore", Every: k.versions.Pace, Step: (&sorter{LostAndFound: k}).step},
-		{What: "examining files that the catalog does not know", Every: k.versions.Pace, Step: k.examineUnclaimed},
+		{What: "sorting files after a restore", Every: lf.versions.Pace, Step: (&sorter{LostAndFound: lf}).step},
+		{What: "examining files that the catalog does not know", Every: lf.versions.Pace, Step: lf.examineUnclaimed},
 	}
 }
 
 // JanitorDuties returns the background work that only the janitor does.
-func (k *LostAndFound) JanitorDuties() []upkeep.Duty {
-	return []upkeep.Duty{{What: "adopting files into lost+found", Every: k.versions.Pace, Step: (&adopter{LostAndFound: k}).step}}
+func (lf *LostAndFound) JanitorDuties() []upkeep.Duty {
+	return []upkeep.Duty{{What: "adopting files into lost+found", Every: lf.versions.Pace, Step: (&adopter{LostAndFound: lf}).step}}
 }

@@ -20,12 +20,12 @@ import (
 
 // fullestOf returns the tries at an ingest that never closed, by the one of its full notes whose pages
 // reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
-func (k *LostAndFound) fullestOf(ctx context.Context, notes map[segment.Name]*Source) (best []*Source, unsearched []int, _ error) {
+func (lf *LostAndFound) fullestOf(ctx context.Context, notes map[segment.Name]*Source) (best []*Source, unsearched []int, _ error) {
 	for _, note := range furthestFirst(notes) {
-		tries, silent, err := k.gatherBatches(ctx, note, notes[note], false)
+		tries, silent, err := lf.gatherBatches(ctx, note, notes[note], false)
 		switch unsearched = upkeep.Union(unsearched, silent); {
 		case errors.Is(err, errs.NotFound), err == nil && best != nil && tries[0].allLeftOut():
-		case err != nil || k.MissingRows(ctx, tries[0]) == 0:
+		case err != nil || lf.MissingRows(ctx, tries[0]) == 0:
 			return tries, unsearched, err
 		case best == nil:
 			best = tries
@@ -46,12 +46,12 @@ func furthestFirst(notes map[segment.Name]*Source) []segment.Name {
 
 // gatherBatches returns the tries at an ingest which never closed, given one of its full notes. There is one, unless some batch was sent again with other samples.
 // Each has every batch that lies whole in lost+found. Unless summed is set, their sums may be missing. It also returns the nodes that may have more.
-func (k *LostAndFound) gatherBatches(ctx context.Context, note segment.Name, opening *Source, summed bool) (tries []*Source, unsearched []int, _ error) {
-	files, unsearched, err := k.lostEverywhere(ctx, &opening.Ingest.Writer)
+func (lf *LostAndFound) gatherBatches(ctx context.Context, note segment.Name, opening *Source, summed bool) (tries []*Source, unsearched []int, _ error) {
+	files, unsearched, err := lf.lostEverywhere(ctx, &opening.Ingest.Writer)
 	if err != nil {
 		return nil, nil, err
 	}
-	batches, err := k.batchesAfter(ctx, opening, files, summed)
+	batches, err := lf.batchesAfter(ctx, opening, files, summed)
 	if err != nil {
 		return nil, unsearched, err
 	}
@@ -79,11 +79,11 @@ func (k *LostAndFound) gatherBatches(ctx context.Context, note segment.Name, ope
 }
 
 // batchesAfter returns, by index, the batches among some files that lie beyond a full note's pages, as distinctTries leaves them.
-func (k *LostAndFound) batchesAfter(ctx context.Context, opening *Source, files map[segment.Name]replica.Piece, summed bool) (map[int64][][]replica.Piece, error) {
+func (lf *LostAndFound) batchesAfter(ctx context.Context, opening *Source, files map[segment.Name]replica.Piece, summed bool) (map[int64][][]replica.Piece, error) {
 	in, paged := opening.Ingest, opening.PagedTo()
 	tries := map[int64][][]replica.Piece{} // by index; a batch that was sent again may have been written again
 	for name, file := range files {
-		pieces, err := k.batchesIn(ctx, &opening.Record, name, file)
+		pieces, err := lf.batchesIn(ctx, &opening.Record, name, file)
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +101,7 @@ func (k *LostAndFound) batchesAfter(ctx context.Context, opening *Source, files 
 	}
 	for index, all := range tries {
 		var err error
-		if tries[index], err = k.distinctTries(ctx, opening, all, summed); err != nil {
+		if tries[index], err = lf.distinctTries(ctx, opening, all, summed); err != nil {
 			return nil, err
 		}
 	}
@@ -139,11 +139,11 @@ func joinBatches(opening *Source, tail []version.Batch) (*Source, error) {
 
 // hasBatches reports whether some pieces have the very samples of every batch of an open ingest. Their rows would not
 // show that: a close fills each missing batch with a gap, and a resumed ingest may have saved other batches, or other bytes in one.
-func (k *LostAndFound) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *Source) bool {
+func (lf *LostAndFound) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *Source) bool {
 	found, listed := newBatchTotals(open), newBatchTotals(open)
 	unsummed := map[segment.Name]replica.Piece{} // a plain batch has no note to give its sum
 	all := manifest.Page{Children: open.Page.Children, Pieces: slices.Concat(open.Page.Pieces, open.leftOut)}
-	for p, err := range all.All(k.OpenAnywhere(ctx, open.Groups)) {
+	for p, err := range all.All(lf.OpenAnywhere(ctx, open.Groups)) {
 		if err != nil {
 			return false
 		} else if found.add(p); p.Sum == 0 {
@@ -166,7 +166,7 @@ func (k *LostAndFound) hasBatches(ctx context.Context, pieces iter.Seq2[replica.
 		}
 	}
 	for _, p := range unsummed {
-		sum, err := k.sumUp(ctx, open, []replica.Piece{p})
+		sum, err := lf.sumUp(ctx, open, []replica.Piece{p})
 		if err != nil {
 			return false
 		}
@@ -230,7 +230,7 @@ func (t batchTotals) parts(box signal.Box) iter.Seq2[int64, signal.Box] {
 func sameFiles(a, b replica.Piece) bool { return slices.Equal(a.Copies, b.Copies) }
 
 // batchesIn returns the pieces of the batches that a file is or describes, if any.
-func (k *LostAndFound) batchesIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
+func (lf *LostAndFound) batchesIn(ctx context.Context, r *version.Record, name segment.Name, file replica.Piece) ([]replica.Piece, error) {
 	if p, ok := r.PlainBatch(name, file.Size); ok {
 		p.Copies = []replica.Copy{file.Copies[0], file.Copies[len(file.Copies)-1]}
 		return []replica.Piece{p}, nil
@@ -238,7 +238,7 @@ func (k *LostAndFound) batchesIn(ctx context.Context, r *version.Record, name se
 	if !version.IsNote(name) || file.Size == 0 {
 		return nil, nil
 	}
-	data, err := k.readWhole(ctx, file)
+	data, err := lf.readWhole(ctx, file)
 	if errors.Is(err, replica.ErrEveryCopyBad) { // a crash tore it, before its batch was acknowledged
 		return nil, nil
 	} else if err != nil {
@@ -252,15 +252,15 @@ func (k *LostAndFound) batchesIn(ctx context.Context, r *version.Record, name se
 }
 
 // sumUp gives a batch's pieces any sums that they lack, and returns the total. The error is replica.ErrEveryCopyBad if one is gone.
-func (k *LostAndFound) sumUp(ctx context.Context, src *Source, pieces []replica.Piece) (total uint64, _ error) {
+func (lf *LostAndFound) sumUp(ctx context.Context, src *Source, pieces []replica.Piece) (total uint64, _ error) {
 	located := slices.Clone(pieces)
-	if err := k.Locate(ctx, src.Groups, located); err != nil {
+	if err := lf.Locate(ctx, src.Groups, located); err != nil {
 		return 0, err
 	}
 	for i, p := range located {
 		if p.Sum == 0 || len(p.Copies) == 0 {
-			err := k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
-				err := k.files.FetchRows(ctx, segment.Job, p, p, data)
+			err := lf.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
+				err := lf.files.FetchRows(ctx, segment.Job, p, p, data)
 				pieces[i].Sum = cmp.Or(p.Sum, p.SumOf(data))
 				return err
 			})

@@ -10,12 +10,12 @@ import (
 )
 
 // DeleteAll empties lost+found. It refuses while the list may lack something, or if checkUnneeded does.
-func (k *LostAndFound) DeleteAll(ctx context.Context, checkUnneeded func(context.Context) error) error {
-	state, err := k.Adoption(ctx)
+func (lf *LostAndFound) DeleteAll(ctx context.Context, checkUnneeded func(context.Context) error) error {
+	state, err := lf.Adoption(ctx)
 	if err != nil {
 		return err
 	}
-	s, full := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore}), len(k.files.Roster().Full) > 0
+	s, full := lf.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore}), len(lf.files.Roster().Full) > 0
 	unsearched := s.out
 	for node, u := range s.byNode {
 		if u.Busy || !u.settled() && !full { // files that wait for room must not keep an operator from making some
@@ -29,20 +29,20 @@ func (k *LostAndFound) DeleteAll(ctx context.Context, checkUnneeded func(context
 	if err := checkUnneeded(ctx); err != nil {
 		return err
 	}
-	if err := k.versions.Commit(ctx, nil, event.Of(ctx, "purge", event.Catalog, "", "lost+found")); err != nil {
+	if err := lf.versions.Commit(ctx, nil, event.Of(ctx, "purge", event.Catalog, "", "lost+found")); err != nil {
 		return err
 	}
 	// The unclaimed files go first, or they would be adopted into the room that the others leave.
 	unclaimed := slices.Concat(s.Ruined, s.Damaged)
 	for writers := range slices.Chunk(s.Writers, writersAtOnce) {
-		for _, file := range k.searchUnclaimed(ctx, unclaimedQuery{state.restore, writers}).Files {
+		for _, file := range lf.searchUnclaimed(ctx, unclaimedQuery{state.restore, writers}).Files {
 			unclaimed = append(unclaimed, file.Copies[0].File)
 		}
 	}
 	for names := range slices.Chunk(unclaimed, upkeep.FilesAtOnce) {
-		if _, silent := upkeep.AskAll[struct{}](ctx, k.env, claimPath, claim{Delete: names}); len(silent) > 0 {
+		if _, silent := upkeep.AskAll[struct{}](ctx, lf.env, claimPath, claim{Delete: names}); len(silent) > 0 {
 			return errs.Unavailable.Errorf("nodes %v have yet to delete their part of lost+found: try again", upkeep.Union(silent))
 		}
 	}
-	return k.versions.FreeFound(ctx)
+	return lf.versions.FreeFound(ctx)
 }

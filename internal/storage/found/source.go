@@ -69,27 +69,27 @@ func PagesOf(v *version.Version) *Source {
 }
 
 // CodeAt returns that of a source's rows at a sample. Any sealed rows come first, and all have one code.
-func (k *LostAndFound) CodeAt(ctx context.Context, src *Source, sample int64) (placement.Code, error) {
-	for p, err := range src.Page.During(k.OpenAnywhere(ctx, src.Groups), sample, math.MaxInt64) {
+func (lf *LostAndFound) CodeAt(ctx context.Context, src *Source, sample int64) (placement.Code, error) {
+	for p, err := range src.Page.During(lf.OpenAnywhere(ctx, src.Groups), sample, math.MaxInt64) {
 		return placement.FirstGroup(p).Code(), err
 	}
 	return placement.Code{}, nil
 }
 
 // FormsOf yields the manifests in lost+found that list a version's rows. For an open ingest, they are those of what it closed as.
-func (k *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq2[*Source, error] {
+func (lf *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq2[*Source, error] {
 	return func(yield func(*Source, error) bool) {
-		files, _, err := k.lostEverywhere(ctx, nil)
+		files, _, err := lf.lostEverywhere(ctx, nil)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		wanted := func(rows rowsOf) bool { return rows.name == r.Name && (r.Open || rows.checksum == r.Checksum) }
 		for name, file := range files {
-			if known, ok := k.lostTops.Get(name); ok && !wanted(known) || version.IsNote(name) {
+			if known, ok := lf.lostTops.Get(name); ok && !wanted(known) || version.IsNote(name) {
 				continue
 			}
-			src, err := k.readFound(ctx, file)
+			src, err := lf.readFound(ctx, file)
 			if err != nil {
 				continue
 			}
@@ -98,7 +98,7 @@ func (k *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq2
 				rows = rowsOf{}
 			}
 			another := r.Open && (src.Ref() != r.Ref() || !src.Created.Equal(r.Created))
-			if k.lostTops.Add(name, rows); wanted(rows) && !another && !yield(src, nil) {
+			if lf.lostTops.Add(name, rows); wanted(rows) && !another && !yield(src, nil) {
 				return
 			}
 		}
@@ -106,11 +106,11 @@ func (k *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq2
 }
 
 // PiecesOf yields a source's pieces, as locate leaves them.
-func (k *LostAndFound) PiecesOf(ctx context.Context, src *Source) iter.Seq2[replica.Piece, error] {
+func (lf *LostAndFound) PiecesOf(ctx context.Context, src *Source) iter.Seq2[replica.Piece, error] {
 	return func(yield func(replica.Piece, error) bool) {
-		for pieces, err := range manifest.Chunks(src.Page.All(k.OpenAnywhere(ctx, src.Groups)), version.Chunk) {
+		for pieces, err := range manifest.Chunks(src.Page.All(lf.OpenAnywhere(ctx, src.Groups)), version.Chunk) {
 			if err == nil {
-				err = k.Locate(ctx, src.Groups, pieces)
+				err = lf.Locate(ctx, src.Groups, pieces)
 			}
 			if err != nil {
 				yield(replica.Piece{}, err)
@@ -126,9 +126,9 @@ func (k *LostAndFound) PiecesOf(ctx context.Context, src *Source) iter.Seq2[repl
 }
 
 // MissingRows counts the rows of which no copy can be found, those under a missing page included.
-func (k *LostAndFound) MissingRows(ctx context.Context, src *Source) int64 {
+func (lf *LostAndFound) MissingRows(ctx context.Context, src *Source) int64 {
 	missing := src.Rows
-	for p, err := range k.PiecesOf(ctx, src) {
+	for p, err := range lf.PiecesOf(ctx, src) {
 		if err != nil {
 			break
 		} else if len(p.Copies) > 0 {

@@ -22,8 +22,8 @@ import (
 const tryMark = ".try"
 
 // triesAt returns all that is to be listed of an ingest that never closed, given its full notes. It also returns the nodes that may have more.
-func (k *LostAndFound) triesAt(ctx context.Context, notes map[segment.Name]*Source) ([]*Source, []int, error) {
-	fullest, unsearched, err := k.fullestOf(ctx, notes)
+func (lf *LostAndFound) triesAt(ctx context.Context, notes map[segment.Name]*Source) ([]*Source, []int, error) {
+	fullest, unsearched, err := lf.fullestOf(ctx, notes)
 	if err != nil || fullest == nil {
 		return nil, unsearched, err
 	}
@@ -33,7 +33,7 @@ func (k *LostAndFound) triesAt(ctx context.Context, notes map[segment.Name]*Sour
 	if notes[first].PagedTo() == fullest[0].PagedTo() {
 		return fullest, unsearched, nil
 	}
-	tries, silent, err := k.gatherBatches(ctx, first, notes[first], false)
+	tries, silent, err := lf.gatherBatches(ctx, first, notes[first], false)
 	if unsearched = upkeep.Union(unsearched, silent); errors.Is(err, errs.NotFound) || err == nil && len(tries) == 1 {
 		return fullest, unsearched, nil
 	} else if err != nil {
@@ -43,7 +43,7 @@ func (k *LostAndFound) triesAt(ctx context.Context, notes map[segment.Name]*Sour
 }
 
 // distinctTries returns one of the tries at a batch for each set of samples that they have, oldest first.
-func (k *LostAndFound) distinctTries(ctx context.Context, src *Source, tries [][]replica.Piece, summed bool) ([][]replica.Piece, error) {
+func (lf *LostAndFound) distinctTries(ctx context.Context, src *Source, tries [][]replica.Piece, summed bool) ([][]replica.Piece, error) {
 	if len(tries) == 1 && !summed {
 		return tries, nil
 	}
@@ -61,7 +61,7 @@ func (k *LostAndFound) distinctTries(ctx context.Context, src *Source, tries [][
 		return cmp.Or(cmp.Compare(gaps(b), gaps(a)), cmp.Compare(a[0].Copies[0].File.Serial, b[0].Copies[0].File.Serial))
 	})
 	for _, pieces := range tries {
-		sum, err := k.sumUp(ctx, src, pieces)
+		sum, err := lf.sumUp(ctx, src, pieces)
 		if errors.Is(err, replica.ErrEveryCopyBad) {
 			continue
 		} else if err != nil {
@@ -74,7 +74,7 @@ func (k *LostAndFound) distinctTries(ctx context.Context, src *Source, tries [][
 		return slices.Collect(maps.Values(bySum)), nil
 	}
 	written := map[uint64]int64{}
-	sightings, err := k.where(ctx, files)
+	sightings, err := lf.where(ctx, files)
 	if err != nil {
 		return nil, err
 	}

@@ -46,8 +46,8 @@ func (a Adoption) EverBegun() bool { return a.restore != 0 || a.adopted.Rev != 0
 func (a Adoption) Pending() bool { return catalog.LastRestore(a.adopted) != a.restore }
 
 // Adoption reads that.
-func (k *LostAndFound) Adoption(ctx context.Context) (Adoption, error) {
-	entries, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, version.LinkedKey, adoptedKey)
+func (lf *LostAndFound) Adoption(ctx context.Context) (Adoption, error) {
+	entries, err := lf.versions.Catalog.GetMany(ctx, catalog.RestoredKey, version.LinkedKey, adoptedKey)
 	if err != nil {
 		return Adoption{}, err
 	}
@@ -55,8 +55,8 @@ func (k *LostAndFound) Adoption(ctx context.Context) (Adoption, error) {
 }
 
 // unclaimedFiles yields this node's.
-func (k *LostAndFound) unclaimedFiles(yield func(upkeep.File) bool) {
-	for _, seg := range k.files.Local() {
+func (lf *LostAndFound) unclaimedFiles(yield func(upkeep.File) bool) {
+	for _, seg := range lf.files.Local() {
 		for _, e := range seg.Entries(segment.Unclaimed) {
 			if !yield(upkeep.File{Entry: e, Seg: seg}) {
 				return
@@ -65,38 +65,38 @@ func (k *LostAndFound) unclaimedFiles(yield func(upkeep.File) bool) {
 	}
 }
 
-func (k *LostAndFound) copyOf(f upkeep.File) replica.Copy {
-	return replica.Copy{Site: k.env.Site(f.Seg.ID), File: f.Name}
+func (lf *LostAndFound) copyOf(f upkeep.File) replica.Copy {
+	return replica.Copy{Site: lf.env.Site(f.Seg.ID), File: f.Name}
 }
 
 // examineUnclaimed asks for the adoption of this node's unclaimed files, and reads those that are new.
-func (k *LostAndFound) examineUnclaimed(ctx context.Context) error {
-	files := slices.DeleteFunc(slices.Collect(k.unclaimedFiles), func(f upkeep.File) bool { return f.Seg.IsRuined(f.Name) })
+func (lf *LostAndFound) examineUnclaimed(ctx context.Context) error {
+	files := slices.DeleteFunc(slices.Collect(lf.unclaimedFiles), func(f upkeep.File) bool { return f.Seg.IsRuined(f.Name) })
 	if len(files) == 0 {
 		return nil
 	}
-	state, err := k.Adoption(ctx)
+	state, err := lf.Adoption(ctx)
 	if err == nil && !state.Pending() {
-		err = k.versions.Commit(ctx, nil, catalog.PutJSON(adoptedKey, notAdopted))
+		err = lf.versions.Commit(ctx, nil, catalog.PutJSON(adoptedKey, notAdopted))
 	}
 	var reading errgroup.Group
-	reading.SetLimit(2 * len(k.files.Local()))
+	reading.SetLimit(2 * len(lf.files.Local()))
 	for _, i := range rand.Perm(len(files)) { // so that all the disks work at once
 		f := files[i]
-		if _, done := k.examined.Load(k.copyOf(f)); !done && !f.Seg.IsRotten(f.Name) {
-			reading.Go(func() error { return k.examine(ctx, f) })
+		if _, done := lf.examined.Load(lf.copyOf(f)); !done && !f.Seg.IsRotten(f.Name) {
+			reading.Go(func() error { return lf.examine(ctx, f) })
 		}
 	}
 	return cmp.Or(reading.Wait(), err)
 }
 
 // examine finds a file's size and sum, or else leaves it marked as rotten.
-func (k *LostAndFound) examine(ctx context.Context, f upkeep.File) (err error) {
+func (lf *LostAndFound) examine(ctx context.Context, f upkeep.File) (err error) {
 	size, _ := f.Seg.Size(f.Name) // the read reports why there is none
 	file := replica.Blob(max(1, size))
-	file.Copies = []replica.Copy{k.copyOf(f)}
+	file.Copies = []replica.Copy{lf.copyOf(f)}
 	if file.Sum, err = replica.SumOnDevice(ctx, f.Seg, segment.Background, f.Name, file); err == nil {
-		k.examined.Store(file.Copies[0], file)
+		lf.examined.Store(file.Copies[0], file)
 	}
 	return err
 }
@@ -126,14 +126,14 @@ type unclaimed struct {
 // settled reports whether nothing on the working segments is left to adopt.
 func (u unclaimed) settled() bool { return !u.Busy && len(u.Writers)+len(u.Damaged) == 0 }
 
-func (k *LostAndFound) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed, _ error) {
-	u.Unsorted = !k.sortedOnce.Load()
+func (lf *LostAndFound) unclaimedHere(_ context.Context, q unclaimedQuery) (u unclaimed, _ error) {
+	u.Unsorted = !lf.sortedOnce.Load()
 	unsorted := map[int]bool{} // before the files are listed, since sorting adds to them
-	for id, seg := range k.files.Local() {
+	for id, seg := range lf.files.Local() {
 		unsorted[id] = q.Restore != 0 && !seg.Sorted(q.Restore) || !seg.Migrated(migration.Holdings)
 	}
-	for f := range k.unclaimedFiles {
-		file, examined := k.examined.Load(k.copyOf(f))
+	for f := range lf.unclaimedFiles {
+		file, examined := lf.examined.Load(lf.copyOf(f))
 		switch writer := f.Name.First().Owner; {
 		case f.Seg.IsRuined(f.Name):
 			u.Ruined = append(u.Ruined, f.Name)
@@ -149,7 +149,7 @@ func (k *LostAndFound) unclaimedHere(_ context.Context, q unclaimedQuery) (u unc
 	}
 	slices.Sort(u.Writers)
 	u.Writers = slices.Compact(u.Writers)
-	for id, seg := range k.files.Local() { // afterwards, since a disk that has just failed lists nothing
+	for id, seg := range lf.files.Local() { // afterwards, since a disk that has just failed lists nothing
 		failed := seg.Status().Failure != nil
 		u.Failed, u.Busy = u.Failed || failed, u.Busy || unsorted[id] && !failed
 	}
@@ -164,8 +164,8 @@ type search struct {
 	silent, out []int
 }
 
-func (k *LostAndFound) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s search) {
-	s.byNode, s.silent = upkeep.AskAll[unclaimed](ctx, k.env, unclaimedPath, q)
+func (lf *LostAndFound) searchUnclaimed(ctx context.Context, q unclaimedQuery) (s search) {
+	s.byNode, s.silent = upkeep.AskAll[unclaimed](ctx, lf.env, unclaimedPath, q)
 	s.out = upkeep.Union(s.silent)
 	for node, u := range s.byNode {
 		if u.Failed {
@@ -194,16 +194,16 @@ type claim struct {
 	Dissolved []uint64 `json:"dissolved,omitempty"`
 }
 
-func (k *LostAndFound) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
-	if _, err := k.collector.Settle(ctx, c.Dissolved, false); err != nil {
+func (lf *LostAndFound) claimHere(ctx context.Context, c claim) (none struct{}, err error) {
+	if _, err := lf.collector.Settle(ctx, c.Dissolved, false); err != nil {
 		return none, err
 	}
 	if len(c.Delete) > 0 { // a label keeps the holding's links even if the catalog forgets it
-		if _, err := k.collector.LabelAll(ctx); err != nil {
+		if _, err := lf.collector.LabelAll(ctx); err != nil {
 			return none, err
 		}
 	}
-	for id, seg := range k.files.Local() {
+	for id, seg := range lf.files.Local() {
 		if seg.Status().Failure != nil {
 			continue
 		}
@@ -215,7 +215,7 @@ func (k *LostAndFound) claimHere(ctx context.Context, c claim) (none struct{}, e
 			name = name.As(segment.Unclaimed)
 			if _, absent := seg.Size(name); absent == nil {
 				err = cmp.Or(err, seg.Remove(ctx, name))
-				k.examined.Delete(replica.Copy{Site: k.env.Site(id), File: name})
+				lf.examined.Delete(replica.Copy{Site: lf.env.Site(id), File: name})
 			}
 		}
 	}
@@ -223,13 +223,13 @@ func (k *LostAndFound) claimHere(ctx context.Context, c claim) (none struct{}, e
 }
 
 // UnclaimedOn reports whether a node may have unknown files that no holding keeps yet. It returns a Conflict if waiting won't settle that.
-func (k *LostAndFound) UnclaimedOn(ctx context.Context, node int) (bool, error) {
-	state, err := k.Adoption(ctx)
+func (lf *LostAndFound) UnclaimedOn(ctx context.Context, node int) (bool, error) {
+	state, err := lf.Adoption(ctx)
 	if err != nil {
 		return true, err
 	}
-	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
-	s.out = slices.DeleteFunc(s.out, func(out int) bool { return k.files.Roster().Nodes[out].Relisted })
+	s := lf.searchUnclaimed(ctx, unclaimedQuery{Restore: state.restore})
+	s.out = slices.DeleteFunc(s.out, func(out int) bool { return lf.files.Roster().Nodes[out].Relisted })
 	unsearched := (state.Pending() || !s.settled()) && slices.Contains(s.out, node)
 	if unsearched && len(s.out) > replica.LeastMargin {
 		return true, errs.Conflict.Errorf("nodes %v are down or have failed disks, and may have the only copies of files in lost+found: bring them back, or replace the disks. "+
@@ -239,29 +239,29 @@ func (k *LostAndFound) UnclaimedOn(ctx context.Context, node int) (bool, error) 
 }
 
 // StripesMayBeHidden reports whether stripes in lost+found may not show yet, because nodes have yet to start or to sort their files.
-func (k *LostAndFound) StripesMayBeHidden(ctx context.Context) (bool, error) {
-	restored, err := k.env.RestoredEntry(ctx)
-	if err != nil || len(k.files.Roster().Nodes) < placement.LeastNodes {
+func (lf *LostAndFound) StripesMayBeHidden(ctx context.Context) (bool, error) {
+	restored, err := lf.env.RestoredEntry(ctx)
+	if err != nil || len(lf.files.Roster().Nodes) < placement.LeastNodes {
 		return false, err
 	}
-	s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)})
+	s := lf.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)})
 	for node, u := range s.byNode {
 		if u.Unsorted {
 			s.silent = append(s.silent, node)
 		}
 	}
-	return k.mayHideStripes(s.silent), nil
+	return lf.mayHideStripes(s.silent), nil
 }
 
 // AllDisksAnswer returns errs.Conflict if the catalog has been restored with loss, and some disk can't be searched.
 // That catalog may not know of a move or a repair, so any disk may have any rows.
-func (k *LostAndFound) AllDisksAnswer(ctx context.Context) error {
-	restored, err := k.env.RestoredEntry(ctx)
+func (lf *LostAndFound) AllDisksAnswer(ctx context.Context) error {
+	restored, err := lf.env.RestoredEntry(ctx)
 	//guard:salvage-awaits-all restored.Rev == 0 => true
 	if err != nil || restored.Rev == 0 {
 		return err
 	}
-	switch s := k.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)}); {
+	switch s := lf.searchUnclaimed(ctx, unclaimedQuery{Restore: catalog.LastRestore(restored)}); {
 	case len(s.out) > 0:
 		return errs.Conflict.Errorf("nodes %v are down or have failed disks. They may have rows that seem to be lost, since a restored catalog does not know where all rows went: bring them back. "+
 			"If one is gone for good, replace its disk or the node, or retire it with `chirpdb cluster remove N --accept-loss`", s.out)

@@ -35,16 +35,16 @@ type sighting struct {
 	Written time.Time `json:"written,omitzero"` // if the disk can tell
 }
 
-func (k *LostAndFound) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
+func (lf *LostAndFound) whereHere(_ context.Context, files []sought) (seen []sighting, _ error) {
 	for i, f := range files {
-		for id, seg := range k.files.Local() {
+		for id, seg := range lf.files.Local() {
 			namesOf := seg.NamesOf
 			if f.Damaged {
 				namesOf = seg.DamagedNamesOf
 			}
 			for _, name := range namesOf(f.Name, f.Size) {
 				written, _ := seg.Written(name)
-				seen = append(seen, sighting{replica.Copy{Site: k.env.Site(id), File: name}, i, written})
+				seen = append(seen, sighting{replica.Copy{Site: lf.env.Site(id), File: name}, i, written})
 			}
 		}
 	}
@@ -52,12 +52,12 @@ func (k *LostAndFound) whereHere(_ context.Context, files []sought) (seen []sigh
 }
 
 // where returns the copies of each of some files that are within reach. It fails if one seems to have none, but a live node has not answered.
-func (k *LostAndFound) where(ctx context.Context, files []sought) ([][]sighting, error) {
+func (lf *LostAndFound) where(ctx context.Context, files []sought) ([][]sighting, error) {
 	if len(files) == 0 {
 		return nil, nil
 	}
 	seen := make([][]sighting, len(files))
-	replies, silent := upkeep.AskAll[[]sighting](ctx, k.env, wherePath, files)
+	replies, silent := upkeep.AskAll[[]sighting](ctx, lf.env, wherePath, files)
 	for _, reply := range replies {
 		for _, s := range reply {
 			seen[s.Sought] = append(seen[s.Sought], s)
@@ -67,7 +67,7 @@ func (k *LostAndFound) where(ctx context.Context, files []sought) ([][]sighting,
 		seen[i] = apartFirst(seen[i])
 	}
 	unseen := slices.ContainsFunc(seen, func(copies []sighting) bool { return len(copies) == 0 })
-	if unseen && slices.ContainsFunc(silent, k.files.Roster().IsLive) {
+	if unseen && slices.ContainsFunc(silent, lf.files.Roster().IsLive) {
 		return seen, errs.Unavailable.Errorf("nodes %v may have files of lost+found, and do not answer: try again", upkeep.Union(silent))
 	}
 	return seen, ctx.Err()
@@ -75,7 +75,7 @@ func (k *LostAndFound) where(ctx context.Context, files []sought) ([][]sighting,
 
 // CopiesAnywhere returns the whole copies, or else the damaged ones, that any node has of each piece's own files and spare, under any name.
 // It returns what it can even after an error.
-func (k *LostAndFound) CopiesAnywhere(ctx context.Context, pieces []replica.Piece, damaged bool) ([][]replica.Copy, error) {
+func (lf *LostAndFound) CopiesAnywhere(ctx context.Context, pieces []replica.Piece, damaged bool) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
 	for i, p := range pieces {
@@ -87,7 +87,7 @@ func (k *LostAndFound) CopiesAnywhere(ctx context.Context, pieces []replica.Piec
 		}
 	}
 	copies := make([][]replica.Copy, len(pieces))
-	sightings, err := k.where(ctx, files)
+	sightings, err := lf.where(ctx, files)
 	for i, seen := range sightings {
 		for _, s := range seen {
 			copies[pieceOf[i]] = append(copies[pieceOf[i]], s.Copy)
@@ -97,8 +97,8 @@ func (k *LostAndFound) CopiesAnywhere(ctx context.Context, pieces []replica.Piec
 }
 
 // MayBeDamaged reports whether any node has a damaged file of a piece, its stripe or its spare, under any name. It is true after a failure.
-func (k *LostAndFound) MayBeDamaged(ctx context.Context, p replica.Piece) bool {
-	seen, err := k.CopiesAnywhere(ctx, append(upkeep.SiblingsOf(p), p), true)
+func (lf *LostAndFound) MayBeDamaged(ctx context.Context, p replica.Piece) bool {
+	seen, err := lf.CopiesAnywhere(ctx, append(upkeep.SiblingsOf(p), p), true)
 	return err != nil || len(slices.Concat(seen...)) > 0
 }
 
@@ -119,7 +119,7 @@ func apartFirst(seen []sighting) (apart []sighting) {
 // LostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
 // may list files that an earlier restore set aside, or that the lost history kept only under the names of a move or a conversion.
 // For a sealed piece it also returns those of any spare, wherever they have been moved to.
-func (k *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
+func (lf *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
 	spared := false
@@ -138,10 +138,10 @@ func (k *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([]
 	if len(files) == 0 {
 		return links, nil
 	}
-	if ever, err := k.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 && !spared {
+	if ever, err := lf.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 && !spared {
 		return links, err
 	}
-	sightings, err := k.where(ctx, files)
+	sightings, err := lf.where(ctx, files)
 	for i, seen := range sightings {
 		for _, s := range seen {
 			if at := pieceOf[i]; !slices.Contains(links[at], s.Copy) {
@@ -154,7 +154,7 @@ func (k *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([]
 
 // Locate leaves each piece with the copies of it that can be read, which may be none. It looks on their groups' homes first.
 // A sealed piece that can only be decoded is left with the copy that it lacks.
-func (k *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pieces []replica.Piece) error {
+func (lf *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pieces []replica.Piece) error {
 	files, at := make([]replica.Piece, len(pieces)), map[segment.Name]int{} // of the stripes' files
 	for i, p := range pieces {
 		pieces[i] = groups.Anywhere(p)
@@ -168,7 +168,7 @@ func (k *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pie
 			}
 		}
 	}
-	err := k.locateFiles(ctx, files)
+	err := lf.locateFiles(ctx, files)
 	for i, p := range pieces {
 		if pieces[i].Copies = files[i].Copies; p.Stripe == nil {
 			continue
@@ -189,8 +189,8 @@ func (k *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pie
 }
 
 // locateFiles leaves each file with those of its copies that can be read, or failing those with any that some node has.
-func (k *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece) error {
-	found, err := k.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
+func (lf *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece) error {
+	found, err := lf.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func (k *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece) 
 			}
 		}
 	}
-	sightings, err := k.where(ctx, files)
+	sightings, err := lf.where(ctx, files)
 	for i, seen := range sightings {
 		for _, s := range seen {
 			of[i].Copies = append(of[i].Copies, s.Copy)
@@ -216,13 +216,13 @@ func (k *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece) 
 }
 
 // OpenAnywhere reads pages wherever locate finds them.
-func (k *LostAndFound) OpenAnywhere(ctx context.Context, groups *placement.Groups) manifest.Opener {
+func (lf *LostAndFound) OpenAnywhere(ctx context.Context, groups *placement.Groups) manifest.Opener {
 	return func(file replica.Piece) (*manifest.Page, error) {
 		located := []replica.Piece{file}
-		if err := k.Locate(ctx, groups, located); err != nil {
+		if err := lf.Locate(ctx, groups, located); err != nil {
 			return nil, err
 		}
-		data, err := k.readWhole(ctx, located[0])
+		data, err := lf.readWhole(ctx, located[0])
 		if err != nil {
 			return nil, err
 		}
@@ -230,15 +230,15 @@ func (k *LostAndFound) OpenAnywhere(ctx context.Context, groups *placement.Group
 	}
 }
 
-func (k *LostAndFound) readWhole(ctx context.Context, file replica.Piece) ([]byte, error) {
+func (lf *LostAndFound) readWhole(ctx context.Context, file replica.Piece) ([]byte, error) {
 	data := make([]byte, file.Size)
-	return data, k.files.FetchRows(ctx, segment.Background, file, file, data)
+	return data, lf.files.FetchRows(ctx, segment.Background, file, file, data)
 }
 
 // SurveyFound is a surveyor for the pieces of a manifest in lost+found.
-func (k *LostAndFound) SurveyFound(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
+func (lf *LostAndFound) SurveyFound(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
 	pieces := slices.Clone(listed)
-	if err := k.Locate(ctx, groups, pieces); err != nil {
+	if err := lf.Locate(ctx, groups, pieces); err != nil {
 		return nil, nil, err
 	}
 	for i, p := range pieces {
@@ -246,6 +246,6 @@ func (k *LostAndFound) SurveyFound(ctx context.Context, groups *placement.Groups
 			pieces[i].Copies = groups.Locate(listed[i]).Copies
 		}
 	}
-	found, err := k.files.Survey(ctx, pieces, d, replica.EveryNode)
+	found, err := lf.files.Survey(ctx, pieces, d, replica.EveryNode)
 	return pieces, found, err
 }

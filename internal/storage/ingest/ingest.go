@@ -346,7 +346,7 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 		}
 		parent.Refs, parent.Appended = parent.Refs+1, true
 		v.Held.Parent, v.Held.Tree = parent.ID, parent.Tree
-		marked, marks, err := s.PassOnHurt(ctx, base.Ref(), func() ([]signal.Ref, error) { return []signal.Ref{v.Ref()}, nil })
+		marked, marks, err := s.PassOnDegraded(ctx, base.Ref(), func() ([]signal.Ref, error) { return []signal.Ref{v.Ref()}, nil })
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.P
 		return cmp.Or(failures...)
 	}
 	// A home may be out of reach, and not yet seen to be down. The rows are then as safe as any others that it has, once the janitor knows of them.
-	if err := s.Commit(ctx, nil, version.MarkHurt(v.Ref())); err != nil || errors.Is(failures[0], rpc.ErrUnreachable) {
+	if err := s.Commit(ctx, nil, version.MarkDegraded(v.Ref())); err != nil || errors.Is(failures[0], rpc.ErrUnreachable) {
 		return err
 	}
 	return failures[0]
@@ -58,7 +58,7 @@ func (in *Ingester) rewriteSealed(ctx context.Context, v *version.Version, group
 	if err != nil {
 		return err
 	}
-	return s.Commit(ctx, nil, version.MarkHurt(v.Ref()))
+	return s.Commit(ctx, nil, version.MarkDegraded(v.Ref()))
 }
 
 // healOlder also writes a lost piece into the stripe that it had before a reseal, which may then give its other lost pieces. A failure costs only that.

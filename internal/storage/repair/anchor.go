@@ -18,9 +18,9 @@ import (
 type anchors = map[placement.Group]placement.Anchor
 
 // anchoredGroups adds to the links that were measured what the versions that are distributed by scan or by stream, or have paired mirrors, ask of their groups.
-func (k *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors, error) {
+func (rep *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors, error) {
 	anchored := maps.Clone(w.linked)
-	for v, err := range k.versions.Records(ctx, "") {
+	for v, err := range rep.versions.Records(ctx, "") {
 		if err != nil {
 			return nil, err
 		}
@@ -28,7 +28,7 @@ func (k *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors, 
 			continue
 		}
 		// No wait would help a version that is gone, or has lost a page.
-		if err := k.anchor(ctx, v.Ref(), anchored); err != nil && !errors.Is(err, upkeep.ErrLost) && !errors.Is(err, errs.Corrupt) && !errors.Is(err, errs.NotFound) {
+		if err := rep.anchor(ctx, v.Ref(), anchored); err != nil && !errors.Is(err, upkeep.ErrLost) && !errors.Is(err, errs.Corrupt) && !errors.Is(err, errs.NotFound) {
 			return nil, fmt.Errorf("%s can't be moved yet: %w", v.Ref(), err)
 		}
 	}
@@ -36,15 +36,15 @@ func (k *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors, 
 }
 
 // anchor adds those of one version.
-func (k *Repairer) anchor(ctx context.Context, ref signal.Ref, anchored anchors) error {
-	v, err := k.versions.Load(ctx, ref)
+func (rep *Repairer) anchor(ctx context.Context, ref signal.Ref, anchored anchors) error {
+	v, err := rep.versions.Load(ctx, ref)
 	if err != nil {
 		return err
 	}
 	firsts, beside := map[placement.Group]replica.Site{}, map[replica.Site]int{}
-	for p, err := range v.All().All(k.env.Opener(ctx, segment.Background, v.Groups)) {
+	for p, err := range v.All().All(rep.env.Opener(ctx, segment.Background, v.Groups)) {
 		if err != nil {
-			return k.env.RacedOr(ctx, v, err)
+			return rep.env.RacedOr(ctx, v, err)
 		}
 		h := v.Groups.Find(p)
 		firsts[h.Group] = h.Place.Homes.At(0)

@@ -36,7 +36,7 @@ type roomRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
 	Room    int64           `json:"room"` // that the whole group takes
-	// Distinct says that the links to a file count as one. That takes a walk of the share, so it is only for one that seems too large.
+	// Distinct says that the links to a file count as one. That takes a walk of the shard, so it is only for one that seems too large.
 	Distinct bool `json:"distinct,omitempty"`
 	// KeepsWorkingRoom leaves the room that jobs and ingests need.
 	KeepsWorkingRoom bool `json:"sparing,omitempty"`
@@ -64,49 +64,49 @@ type booking struct {
 	since time.Time // when that changed
 }
 
-func (k *Repairer) askRoom(ctx context.Context, site replica.Site, r roomRequest) (reply roomReply, err error) {
+func (rep *Repairer) askRoom(ctx context.Context, site replica.Site, r roomRequest) (reply roomReply, err error) {
 	r.Segment = site.Segment
-	err = k.peers.Call(ctx, site.Node, bookPath, r, &reply)
+	err = rep.peers.Call(ctx, site.Node, bookPath, r, &reply)
 	return reply, err
 }
 
 // book has the site in one slot of a group's goal keep room for it. It returns ErrRaced if it has sent the group elsewhere or split it.
 // booked is false if no disk can take the group, whole or split.
-func (k *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.Place, slot int) (booked bool, _ error) {
+func (rep *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.Place, slot int) (booked bool, _ error) {
 	site := place.Next.At(slot)
 	if place.Homes.Has(site) {
 		return true, nil
 	}
-	size, _ := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	request := roomRequest{Group: sh.Group, Room: size.Room, KeepsWorkingRoom: k.keepsWorkingRoom(ctx, placement.Housed{Group: sh.Group, Place: place}), Book: true, Place: place.Rev}
-	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
+	size, _ := rep.sizeOfGroup(ctx, sh, place.Homes, 0)
+	request := roomRequest{Group: sh.Group, Room: size.Room, KeepsWorkingRoom: rep.keepsWorkingRoom(ctx, placement.Housed{Group: sh.Group, Place: place}), Book: true, Place: place.Rev}
+	if reply, err := rep.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err == nil, err
 	}
-	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
+	size, short := rep.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
 	request.Room = placement.Sum(size.Slices).Room
 	request.Distinct = request.Room < size.Room
-	if reply, err := k.askRoom(ctx, site, request); err != nil || reply.Granted {
+	if reply, err := rep.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err == nil, err
 	}
 	request.Book = false
-	roster := k.files.Roster()
-	view := k.versions.View(roster)
+	roster := rep.files.Roster()
+	view := rep.versions.View(roster)
 	flapping := slices.DeleteFunc(slices.Clone(roster.Sites), func(site replica.Site) bool { return !view(site).OnlyFlaps })
-	sites, rooms, err := k.redirect(ctx, request, place, slot, short, flapping)
+	sites, rooms, err := rep.redirect(ctx, request, place, slot, short, flapping)
 	if err == nil && len(flapping) > 0 && placement.Fit(size.Slices, rooms, false) == nil {
-		sites, rooms, err = k.redirect(ctx, request, place, slot, short, nil)
+		sites, rooms, err = rep.redirect(ctx, request, place, slot, short, nil)
 	}
 	if err != nil {
 		return false, err
 	}
-	k.files.EmptyCaches(ctx) // for the next try, and for other groups
+	rep.files.EmptyCaches(ctx) // for the next try, and for other groups
 	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
-	if to == nil && k.fitsButForHalfCopy(ctx, sh.Group, site, size.Slices, rooms) {
+	if to == nil && rep.fitsButForHalfCopy(ctx, sh.Group, site, size.Slices, rooms) {
 		to = placement.Fit(size.Slices, rooms, true)
 	}
 	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(view.Unfit)) {
-		k.reclaimer.askAll(ctx)
+		rep.reclaimer.askAll(ctx)
 	}
 	if to == nil {
 		return false, nil
@@ -117,39 +117,39 @@ func (k *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.Pl
 			goals[i] = goals[i].With(slot, sites[disk])
 		}
 	}
-	return false, cmp.Or(k.split(ctx, place, slot, placement.Cut(sh.Group, place.Homes, size.Slices, goals)), version.ErrRaced)
+	return false, cmp.Or(rep.split(ctx, place, slot, placement.Cut(sh.Group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
 // fitsButForHalfCopy reports whether a group would fit, given also the room that its own files take on the site that it is going to.
 // Its parts then either keep those files, or give that room back as they end their moves.
-func (k *Repairer) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
-	half, _ := k.askSize(ctx, site, g, 0) // one that does not answer has none
+func (rep *Repairer) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
+	half, _ := rep.askSize(ctx, site, g, 0) // one that does not answer has none
 	return placement.Fit(all, append(slices.Clip(rooms), half.Room), false) != nil
 }
 
 // redirect gives one slot of a group's goal to a site that has room, but for some, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
-func (k *Repairer) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
-	within, err := k.listOf(ctx, r.Group)
+func (rep *Repairer) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
+	within, err := rep.listOf(ctx, r.Group)
 	if err != nil {
 		return nil, nil, err
 	}
-	s, roster, goal := k.versions, k.files.Roster(), *place.Next
+	s, roster, goal := rep.versions, rep.files.Roster(), *place.Next
 	// Only need puts two homes in one rack, since they would be parted again.
 	needed := short || place.Homes.Any(s.View(roster).Unfit)
 	h, to, disks := placement.Housed{Group: r.Group, Place: place}, replica.Target{Within: within, Not: not}, map[int][]string{}
 	choose := func() (replica.Site, bool) {
 		if r.Group.K == 0 {
-			return k.files.ChooseBeside(to, slot, goal.Without(slot).Sites())
+			return rep.files.ChooseBeside(to, slot, goal.Without(slot).Sites())
 		}
 		site := h.Rehome(roster, s.View(roster), []int{slot}, to.Not).At(slot)
 		return site, site != place.Homes.At(slot) && site != goal.At(slot)
 	}
 	for range mostAsked {
 		site, ok := choose()
-		if !ok || !k.files.Reachable(roster, site.Node) || h.Bars(s.View(roster), slot, site) || !needed && r.Group.Crowds(roster, goal.With(slot, site), slot) {
+		if !ok || !rep.files.Reachable(roster, site.Node) || h.Bars(s.View(roster), slot, site) || !needed && r.Group.Crowds(roster, goal.With(slot, site), slot) {
 			break
 		}
-		reply, _ := k.askRoom(ctx, site, r) // one that does not answer has no room
+		reply, _ := rep.askRoom(ctx, site, r) // one that does not answer has no room
 		if reply.Granted {
 			place.Next = new(goal.With(slot, site))
 			return nil, nil, cmp.Or(s.SetPlace(ctx, r.Group, place), version.ErrRaced)
@@ -163,7 +163,7 @@ func (k *Repairer) redirect(ctx context.Context, r roomRequest, place placement.
 }
 
 // split commits the parts of a group, each with its own site in one slot of its goal. One that has Nowhere keeps the group's.
-func (k *Repairer) split(ctx context.Context, place placement.Place, slot int, parts []placement.Part) error {
+func (rep *Repairer) split(ctx context.Context, place placement.Place, slot int, parts []placement.Part) error {
 	places := place.Split(parts)
 	parts = slices.DeleteFunc(parts, func(p placement.Part) bool { return p.To.At(slot).Segment == placement.Nowhere })
 	for _, part := range parts {
@@ -171,28 +171,28 @@ func (k *Repairer) split(ctx context.Context, place placement.Place, slot int, p
 		own.Next = &part.To
 		places[part.Group] = own
 	}
-	if err := k.versions.SetPlaces(ctx, places); err != nil {
+	if err := rep.versions.SetPlaces(ctx, places); err != nil {
 		return err
 	}
 	if len(places) > 1 {
 		slog.Info("a group that fits on no disk has been split", "group", parts[0].Group.Whole().String(), "parts", len(places))
 	}
 	for _, part := range parts { // at once, or other groups would be split to fit the same room
-		_, _ = k.askRoom(ctx, part.To.At(slot), roomRequest{Group: part.Group, Room: part.Room, Book: true}) // its move books again
+		_, _ = rep.askRoom(ctx, part.To.At(slot), roomRequest{Group: part.Group, Room: part.Room, Book: true}) // its move books again
 	}
 	return nil
 }
 
 // bookHere answers a roomRequest.
-func (k *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomReply, _ error) {
+func (rep *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomReply, _ error) {
 	sh := upkeep.Shard{Segment: r.Segment, Group: r.Group}
-	seg, err := k.staying(sh)
+	seg, err := rep.staying(sh)
 	if err != nil {
 		return reply, err
 	}
 	ctx, cancel := seg.Awake(ctx) // a repair has no deadline
 	defer cancel()
-	entry, _ := k.booked.LoadOrStore(k.files.DiskOf(r.Segment), &bookings{make(chan struct{}, 1), map[upkeep.Shard]booking{}})
+	entry, _ := rep.booked.LoadOrStore(rep.files.DiskOf(r.Segment), &bookings{make(chan struct{}, 1), map[upkeep.Shard]booking{}})
 	disk := entry.(*bookings)
 	select {
 	case disk.turn <- struct{}{}:
@@ -200,11 +200,11 @@ func (k *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomReply
 	case <-ctx.Done():
 		return reply, context.Cause(ctx)
 	}
-	others, err := k.stillBooked(ctx, disk.moves)
+	others, err := rep.stillBooked(ctx, disk.moves)
 	if err != nil {
 		return reply, err
 	}
-	own, lacks := disk.moves[sh], k.lacks(r)
+	own, lacks := disk.moves[sh], rep.lacks(r)
 	// A group that has been elsewhere may need more than it did, and the room may have gone meanwhile.
 	if lacks == 0 || own.Place >= r.Place && own.Room >= r.Room {
 		return roomReply{Granted: true}, nil
@@ -216,7 +216,7 @@ func (k *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomReply
 	if r.KeepsWorkingRoom {
 		room -= seg.WorkingRoom()
 	}
-	reply = roomReply{Free: room - others + own.lacks, Disk: k.files.DiskOf(r.Segment)}
+	reply = roomReply{Free: room - others + own.lacks, Disk: rep.files.DiskOf(r.Segment)}
 	if reply.Granted = lacks <= reply.Free; reply.Granted && r.Book {
 		disk.moves[sh] = booking{r, lacks, monotonic.Now()}
 	} else if own.Place < r.Place {
@@ -226,20 +226,20 @@ func (k *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomReply
 }
 
 // stillBooked forgets the moves that are complete, have gone elsewhere or stand still, and returns the room that the rest need.
-func (k *Repairer) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking) (bytes int64, _ error) {
+func (rep *Repairer) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking) (bytes int64, _ error) {
 	if len(moves) == 0 {
 		return 0, nil
 	}
-	groups, err := k.versions.Groups(ctx)
+	groups, err := rep.versions.Groups(ctx)
 	if err != nil {
 		return 0, err
 	}
 	for sh, b := range moves {
 		place, _ := groups.Of(sh.Group) // one that has split has no goal
-		if lacks := k.lacks(b.roomRequest); lacks != b.lacks {
+		if lacks := rep.lacks(b.roomRequest); lacks != b.lacks {
 			b.lacks, b.since = lacks, monotonic.Now()
 		}
-		if b.lacks == 0 || place.Next == nil || !place.Next.Has(k.env.Site(sh.Segment)) || time.Since(b.since) > bookingPaces*k.versions.Pace {
+		if b.lacks == 0 || place.Next == nil || !place.Next.Has(rep.env.Site(sh.Segment)) || time.Since(b.since) > bookingPaces*rep.versions.Pace {
 			delete(moves, sh)
 		} else {
 			moves[sh], bytes = b, bytes+b.lacks
@@ -249,17 +249,17 @@ func (k *Repairer) stillBooked(ctx context.Context, moves map[upkeep.Shard]booki
 }
 
 // lacks returns how much more room a segment here needs to have all of a group.
-func (k *Repairer) lacks(r roomRequest) int64 {
+func (rep *Repairer) lacks(r roomRequest) int64 {
 	sh := upkeep.Shard{Segment: r.Segment, Group: r.Group}
 	if r.Distinct {
-		return max(0, r.Room-placement.Sum(k.slicesOf(sh, r.Room)).Room)
+		return max(0, r.Room-placement.Sum(rep.slicesOf(sh, r.Room)).Room)
 	}
-	return max(0, r.Room-k.env.DigestOf(sh).Room)
+	return max(0, r.Room-rep.env.DigestOf(sh).Room)
 }
 
 // freeRoom is for work that has found no site for a copy. If some are full, the caches give up their room for its next try.
-func (k *Repairer) freeRoom(ctx context.Context) {
-	if len(k.files.Roster().Full) > 0 {
-		k.files.EmptyCaches(ctx)
+func (rep *Repairer) freeRoom(ctx context.Context) {
+	if len(rep.files.Roster().Full) > 0 {
+		rep.files.EmptyCaches(ctx)
 	}
 }

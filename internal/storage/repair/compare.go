@@ -11,32 +11,32 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
-// This file compares a share with its group's homes, and gives them what they lack.
+// This file compares a shard with its group's homes, and gives them what they lack.
 
 func anySite(replica.Site) bool { return true }
 
 func ignore([]upkeep.File) error { return nil }
 
-// compare gives a group's homes whatever they lack of a share's files.
-func (k *Repairer) compare(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
-	return k.compareWith(ctx, sh, place, digest, anySite)
+// compare gives a group's homes whatever they lack of a shard's files.
+func (rep *Repairer) compare(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
+	return rep.compareWith(ctx, sh, place, digest, anySite)
 }
 
 // compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
-func (k *Repairer) compareInReach(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
+func (rep *Repairer) compareInReach(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
 	if sh.Group.K == 0 {
 		return placement.Outcome{}
 	}
-	view := k.versions.View(k.files.Roster())
-	return k.scheduler.oncePerChange(sh, func() placement.Outcome {
-		return k.compareWith(ctx, sh, place, digest, func(home replica.Site) bool { return !view.Out(home) })
+	view := rep.versions.View(rep.files.Roster())
+	return rep.scheduler.oncePerChange(sh, func() placement.Outcome {
+		return rep.compareWith(ctx, sh, place, digest, func(home replica.Site) bool { return !view.Out(home) })
 	})
 }
 
 func (r *scheduler) oncePerChange(sh upkeep.Shard, compare func() placement.Outcome) placement.Outcome {
 	r.mu.Lock()
 	state := cmp.Or(r.states[sh], &shardState{changes: 1})
-	doubts, done := state.changes, state.changes == max(state.compared, state.comparedInReach)
+	changes, done := state.changes, state.changes == max(state.compared, state.comparedInReach)
 	r.mu.Unlock()
 	if done {
 		return placement.Outcome{}
@@ -45,17 +45,17 @@ func (r *scheduler) oncePerChange(sh upkeep.Shard, compare func() placement.Outc
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	state.comparedInReach = doubts
+	state.comparedInReach = changes
 	return placement.Outcome{}
 }
 
 // compareWith is compare for only some homes.
-func (k *Repairer) compareWith(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
-	here, homes := k.env.Site(sh.Segment), place.Homes
+func (rep *Repairer) compareWith(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
+	here, homes := rep.env.Site(sh.Segment), place.Homes
 	digests := map[segment.Need]segment.Digest{}
 	if homes.Has(here) {
 		digests[segment.Undecided] = digest
-	} else if rows, pages := k.env.DigestOfNeed(sh, segment.FurtherIfRoom), k.env.DigestOfNeed(sh, segment.FurtherAlways); rows.Files+pages.Files == digest.Files {
+	} else if rows, pages := rep.env.DigestOfNeed(sh, segment.FurtherIfRoom), rep.env.DigestOfNeed(sh, segment.FurtherAlways); rows.Files+pages.Files == digest.Files {
 		digests[segment.FurtherIfRoom], digests[segment.FurtherAlways] = rows, pages
 		maps.DeleteFunc(digests, func(_ segment.Need, d segment.Digest) bool { return d.Files == 0 })
 	}
@@ -64,7 +64,7 @@ func (k *Repairer) compareWith(ctx context.Context, sh upkeep.Shard, place place
 	for _, slot := range homes.Where(func(home replica.Site) bool { return home != here && with(home) }) {
 		same := len(digests) > 0
 		for need, digest := range digests {
-			reply, err := k.send(ctx, offer{Group: sh.Group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
+			reply, err := rep.send(ctx, offer{Group: sh.Group, To: homes.At(slot), Slot: slot, Digest: &digest, Need: need})
 			if err != nil {
 				return failed(err)
 			}
@@ -77,13 +77,13 @@ func (k *Repairer) compareWith(ctx context.Context, sh upkeep.Shard, place place
 		}
 	}
 	if len(differing) > 0 {
-		k.scheduler.setLacking(sh, lacking)
-		result, err := k.spread(ctx, sh, place, homes, differing, ignore)
+		rep.scheduler.setLacking(sh, lacking)
+		result, err := rep.spread(ctx, sh, place, homes, differing, ignore)
 		if out := result.or(err); !out.Done() {
 			return out
 		}
 	}
-	k.scheduler.setLacking(sh, nil)
+	rep.scheduler.setLacking(sh, nil)
 	return placement.Outcome{}
 }
 

@@ -30,17 +30,17 @@ func (b backoff) doubled(pace time.Duration) backoff {
 
 // MendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
 //
-// Invariant: a report is forgotten only once its file is mended or needless. A mark of hurt won't do, since the janitor mends no further copy.
-func (k *Repairer) MendDamage(ctx context.Context) (failure error) {
-	reports := k.files.Damaged()
+// Invariant: a report is forgotten only once its file is mended or needless. A mark of degraded won't do, since the janitor mends no further copy.
+func (rep *Repairer) MendDamage(ctx context.Context) (failure error) {
+	reports := rep.files.Damaged()
 	var fresh []segment.Name
 	for name := range reports {
-		if last, ok := k.unmended.Get(name); (!ok || time.Since(last.failed) > last.wait) && len(fresh) < upkeep.OwnersAtOnce {
+		if last, ok := rep.unmended.Get(name); (!ok || time.Since(last.failed) > last.wait) && len(fresh) < upkeep.OwnersAtOnce {
 			fresh = append(fresh, name)
 		}
 	}
-	unscrubbed := slices.DeleteFunc(slices.Clone(fresh), k.uncommitted.Remove)
-	for _, seg := range k.files.Local() {
+	unscrubbed := slices.DeleteFunc(slices.Clone(fresh), rep.uncommitted.Remove)
+	for _, seg := range rep.files.Local() {
 		seg.ScrubLinks(ctx, unscrubbed)
 	}
 	byOwner := map[uint64]map[segment.Name]bool{}
@@ -51,10 +51,10 @@ func (k *Repairer) MendDamage(ctx context.Context) (failure error) {
 		byOwner[name.Owner][name] = true
 	}
 	for owner, names := range byOwner {
-		unmended, err := k.mendFiles(ctx, owner, names)
+		unmended, err := rep.mendFiles(ctx, owner, names)
 		if errors.Is(err, errUncommitted) {
 			for name := range names {
-				k.uncommitted.Add(name, true)
+				rep.uncommitted.Add(name, true)
 			}
 			continue
 		} else if err != nil {
@@ -62,11 +62,11 @@ func (k *Repairer) MendDamage(ctx context.Context) (failure error) {
 			continue
 		}
 		for name := range names {
-			if last, _ := k.unmended.Get(name); unmended[name] {
-				k.unmended.Add(name, last.doubled(k.versions.Pace))
+			if last, _ := rep.unmended.Get(name); unmended[name] {
+				rep.unmended.Add(name, last.doubled(rep.versions.Pace))
 			} else {
-				k.unmended.Remove(name)
-				k.files.ForgetDamage(name, reports[name])
+				rep.unmended.Remove(name)
+				rep.files.ForgetDamage(name, reports[name])
 			}
 		}
 	}
@@ -76,9 +76,9 @@ func (k *Repairer) MendDamage(ctx context.Context) (failure error) {
 // errUncommitted says that an owner has listed no files so far, but may yet.
 var errUncommitted = errors.New("the files have yet to be committed")
 
-// mendFiles returns the files that it can't mend. Unless those are further copies, it marks their versions as hurt.
-func (k *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
-	owners, err := k.versions.Owners(ctx, []uint64{owner}, true)
+// mendFiles returns the files that it can't mend. Unless those are further copies, it marks their versions as degraded.
+func (rep *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
+	owners, err := rep.versions.Owners(ctx, []uint64{owner}, true)
 	if err != nil {
 		return nil, err
 	}
@@ -90,18 +90,18 @@ func (k *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segmen
 		}
 		return nil, nil
 	}
-	groups, err := k.versions.Groups(ctx)
+	groups, err := rep.versions.Groups(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var hurt []*version.Holding
+	var degraded []*version.Holding
 	unmended := map[segment.Name]bool{}
 	for name := range names { // a rotten file that is not listed yet may be in the owner's next commit
-		for _, seg := range k.files.Local() {
+		for _, seg := range rep.files.Local() {
 			unmended[name] = unmended[name] || o.Live && seg.IsRotten(name)
 		}
 	}
-	unread := k.collector.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
+	unread := rep.collector.EachFile(ctx, o, func(p replica.Piece, id version.HoldingID, need segment.Need) {
 		var further []replica.Copy
 		if need.Further() {
 			further = groups.FurtherCopies(p)
@@ -112,48 +112,48 @@ func (k *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segmen
 			delete(unmended, c.File)
 		}
 		for _, c := range slices.Concat(homes, further) {
-			if c.Node != k.versions.Node || !names[c.File] {
+			if c.Node != rep.versions.Node || !names[c.File] {
 				continue
 			}
-			if need == segment.FurtherIfRoom && !slices.Contains(homes, c) && k.files.Local()[c.Segment].Status().Reclaiming {
+			if need == segment.FurtherIfRoom && !slices.Contains(homes, c) && rep.files.Local()[c.Segment].Status().Reclaiming {
 				continue // it has given way, or is about to
 			}
 			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
-			if !k.mayAwaitStripes(ctx, groups, p, c) && k.restore(ctx, c, offered{Label: label.Of(p, id), Sources: upkeep.PlacesOf(located), Further: further}, p.Role) == nil {
+			if !rep.mayAwaitStripes(ctx, groups, p, c) && rep.restore(ctx, c, offered{Label: label.Of(p, id), Sources: upkeep.PlacesOf(located), Further: further}, p.Role) == nil {
 				continue
 			}
 			unmended[c.File] = true
 			if !slices.Contains(further, c) {
-				hurt = append(hurt, o.Holdings[id])
+				degraded = append(degraded, o.Holdings[id])
 			}
 		}
 	})
 	if unread != nil {
-		unmended, hurt = names, slices.Collect(maps.Values(o.Holdings))
+		unmended, degraded = names, slices.Collect(maps.Values(o.Holdings))
 	}
-	return unmended, k.env.MarkHurt(ctx, hurt)
+	return unmended, rep.env.MarkDegraded(ctx, degraded)
 }
 
 // mayAwaitStripes reports whether a copy that a read has missed here is left to the janitor. If it were linked from a stripe, its other copy would be made too.
-func (k *Repairer) mayAwaitStripes(ctx context.Context, groups *placement.Groups, listed replica.Piece, c replica.Copy) bool {
-	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.files.Local()[c.Segment].IsRotten(c.File) {
+func (rep *Repairer) mayAwaitStripes(ctx context.Context, groups *placement.Groups, listed replica.Piece, c replica.Copy) bool {
+	if restored, err := rep.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || rep.files.Local()[c.Segment].IsRotten(c.File) {
 		return false
 	}
-	_, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{listed}, replica.ByName)
+	_, found, err := rep.versions.SurveyCopies(ctx, groups, []replica.Piece{listed}, replica.ByName)
 	return err == nil && replica.ReadableCopies(found[0]) == 0
 }
 
 // MendCopy has the home of one of a piece's copies make that again. It is read from the group's sites, or from some other sources.
 // If wrong is set, the home's file is replaced even though it seems whole.
-func (k *Repairer) MendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, sources []replica.Copy, wrong bool) bool {
+func (rep *Repairer) MendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, slot int, sources []replica.Copy, wrong bool) bool {
 	home := groups.Locate(p).Copies[slot].Site
 	if p.Stripe != nil {
 		slot = p.Role
 	}
-	if k.versions.View(k.files.Roster()).Spent(home) {
+	if rep.versions.View(rep.files.Roster()).Spent(home) {
 		return false
 	}
 	file := offered{Label: label.Of(p, version.HoldingID{}), Sources: append(upkeep.PlacesOf(groups.Anywhere(p)), sources...), Bare: true, Wrong: wrong}
-	reply, err := k.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
+	reply, err := rep.send(ctx, offer{Group: groups.Find(p).Group, To: home, Slot: slot, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
 }

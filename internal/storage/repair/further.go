@@ -26,7 +26,7 @@ import (
 //
 // Invariant: nothing counts on a further copy that it has not just seen. The doubts, audits and moves are about the homes alone.
 
-// fillWidth is how many shares a filler works on at once.
+// fillWidth is how many shards a filler works on at once.
 const fillWidth = 2
 
 // filler makes the further copies of this node's files that have one need. Pages have their own, and so never wait behind rows.
@@ -42,7 +42,7 @@ type filler struct {
 	states map[upkeep.Shard]*fillState
 }
 
-// fillProgress is the bytes of a share that its further homes should have, and about how many they do.
+// fillProgress is the bytes of a shard that its further homes should have, and about how many they do.
 type fillProgress struct{ wanted, copied int64 }
 
 // circumstances is what must stay the same for further homes to keep the files that they have shown.
@@ -71,7 +71,7 @@ func (f *filler) step(ctx context.Context) error {
 	return f.round(ctx, groups, startOf)
 }
 
-// round appoints and fills the further homes of this node's shares.
+// round appoints and fills the further homes of this node's shards.
 func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf func(node int) int64) error {
 	f.look(groups, startOf)
 	defer f.publish()
@@ -110,7 +110,7 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 	return err
 }
 
-// look brings the states up to date. The files that were fresh at the last tick, and were not offered, put their shares in doubt.
+// look brings the states up to date. The files that were fresh at the last tick, and were not offered, put their shards in doubt.
 func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
 	f.ticks++
 	fresh := map[upkeep.Shard][]segment.Entry{} // by whole groups
@@ -149,14 +149,14 @@ func (f *filler) publish() {
 	f.progress.Store(&progress)
 }
 
-// count finds how much of a share its further homes have, and gives them nothing.
+// count finds how much of a shard its further homes have, and gives them nothing.
 func (f *filler) count(ctx context.Context, sh upkeep.Shard, state *fillState) error {
 	reply, err := f.askFurther(ctx, sh.Group, state.Place.Further, f.need, state.Digest)
 	state.copied, state.shown, state.countDue = reply.Bytes, reply.Same, f.ticks+upkeep.RetryPaces
 	return err
 }
 
-// tend does what is due for one share. Whatever may have to be tried again waits for some ticks.
+// tend does what is due for one shard. Whatever may have to be tried again waits for some ticks.
 func (f *filler) tend(ctx context.Context, sh upkeep.Shard, state *fillState, view placement.View) (err error) {
 	switch place := state.Place; {
 	case !place.Homes.Has(f.env.Site(sh.Segment)) || place.Further.Any(view.Out) || state.shown && len(state.fresh) == 0:
@@ -180,7 +180,7 @@ func (f *filler) tend(ctx context.Context, sh upkeep.Shard, state *fillState, vi
 	return err
 }
 
-// fill offers a share's further homes the fresh files, or all unless they are known to have the others.
+// fill offers a shard's further homes the fresh files, or all unless they are known to have the others.
 func (f *filler) fill(ctx context.Context, sh upkeep.Shard, state *fillState) error {
 	batches := slices.Chunk(state.fresh, upkeep.FilesAtOnce)
 	if !state.shown {
@@ -204,7 +204,7 @@ func (f *filler) fill(ctx context.Context, sh upkeep.Shard, state *fillState) er
 	return unreadable
 }
 
-// seekRoom gives a group other further homes, if some have twice the room that a share needs. With less it might go to and fro.
+// seekRoom gives a group other further homes, if some have twice the room that a shard needs. With less it might go to and fro.
 func (f *filler) seekRoom(ctx context.Context, sh upkeep.Shard, now upkeep.ShardInfo, view placement.View) error {
 	next := f.appointed(sh.Group, now.Place, placement.Slots{})
 	if next.Further == now.Place.Further || next.Further.Len() == 0 || !now.Place.Lead(f.env.Site(sh.Segment), view) {
@@ -218,16 +218,16 @@ func (f *filler) seekRoom(ctx context.Context, sh upkeep.Shard, now upkeep.Shard
 }
 
 // appointed returns a place with the further homes that it should have, if it is to keep some where it can.
-func (k *Repairer) appointed(g placement.Group, place placement.Place, keep placement.Slots) placement.Place {
-	roster := k.files.Roster()
-	return place.WithFurther(placement.Appoint(roster, k.versions.View(roster), place.Homes, keep, max(placement.FurtherHomes, g.Further.Len())))
+func (rep *Repairer) appointed(g placement.Group, place placement.Place, keep placement.Slots) placement.Place {
+	roster := rep.files.Roster()
+	return place.WithFurther(placement.Appoint(roster, rep.versions.View(roster), place.Homes, keep, max(placement.FurtherHomes, g.Further.Len())))
 }
 
 // askFurther compares some sites' files of one need with a digest. It returns the least that any of them says.
-func (k *Repairer) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
+func (rep *Repairer) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
 	for i, site := range sites.All() {
 		var reply taken
-		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: g, To: site, Slot: label.FurtherSlot, Digest: &digest, Need: need}, &reply); err != nil {
+		if err := rep.peers.Call(ctx, site.Node, offerPath, offer{Group: g, To: site, Slot: label.FurtherSlot, Digest: &digest, Need: need}, &reply); err != nil {
 			return taken{}, err
 		} else if i == 0 {
 			least = reply
@@ -237,18 +237,18 @@ func (k *Repairer) askFurther(ctx context.Context, g placement.Group, sites plac
 	return least, nil
 }
 
-// offerFurther returns nil once a group's further homes have some of a share's files. The error is errs.Overloaded if one lacks room.
-func (k *Repairer) offerFurther(ctx context.Context, sh upkeep.Shard, place placement.Place, entries []segment.Entry) error {
+// offerFurther returns nil once a group's further homes have some of a shard's files. The error is errs.Overloaded if one lacks room.
+func (rep *Repairer) offerFurther(ctx context.Context, sh upkeep.Shard, place placement.Place, entries []segment.Entry) error {
 	if len(entries) == 0 || place.Further.Len() == 0 {
 		return nil
 	}
-	_, offers, _, err := k.stillHeld(ctx, k.files.Local()[sh.Segment], entries, placement.Place{Homes: place.Homes})
+	_, offers, _, err := rep.stillHeld(ctx, rep.files.Local()[sh.Segment], entries, placement.Place{Homes: place.Homes})
 	if err != nil {
 		return err
 	}
 	for _, site := range place.Further.All() {
 		var reply taken
-		if err := k.peers.Call(ctx, site.Node, offerPath, offer{Group: sh.Group, To: site, Slot: label.FurtherSlot, Files: offers, Further: true}, &reply); err != nil {
+		if err := rep.peers.Call(ctx, site.Node, offerPath, offer{Group: sh.Group, To: site, Slot: label.FurtherSlot, Files: offers, Further: true}, &reply); err != nil {
 			return err
 		} else if len(reply.Unreadable) > 0 {
 			return errs.Unavailable.Errorf("%d files of group %s could not be given further copies: %w", len(reply.Unreadable), sh.Group, replica.ErrNoCopy)
@@ -258,15 +258,15 @@ func (k *Repairer) offerFurther(ctx context.Context, sh upkeep.Shard, place plac
 }
 
 // AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
-func (k *Repairer) AddFurtherCopies(ctx context.Context) error {
-	failure := k.collector.DecideNeeds(ctx)
-	if groups, err := k.versions.Groups(ctx); err == nil { // or the fillers report it
-		failure = errors.Join(failure, (&reclaimer{Repairer: k}).round(ctx, groups))
+func (rep *Repairer) AddFurtherCopies(ctx context.Context) error {
+	failure := rep.collector.DecideNeeds(ctx)
+	if groups, err := rep.versions.Groups(ctx); err == nil { // or the fillers report it
+		failure = errors.Join(failure, (&reclaimer{Repairer: rep}).round(ctx, groups))
 	}
-	for need := range k.fillers {
-		groups, err := k.versions.Groups(ctx)
+	for need := range rep.fillers {
+		groups, err := rep.versions.Groups(ctx)
 		if err == nil {
-			err = (&filler{Repairer: k, need: need}).round(ctx, groups, func(int) int64 { return 0 })
+			err = (&filler{Repairer: rep, need: need}).round(ctx, groups, func(int) int64 { return 0 })
 		}
 		failure = errors.Join(failure, err)
 	}
@@ -274,22 +274,22 @@ func (k *Repairer) AddFurtherCopies(ctx context.Context) error {
 }
 
 // noteLabel has a file that needs further copies offered to its group's further homes at the next tick.
-func (k *Repairer) noteLabel(file upkeep.File) {
-	if f := k.fillers[file.Label.Need()]; f != nil {
+func (rep *Repairer) noteLabel(file upkeep.File) {
+	if f := rep.fillers[file.Label.Need()]; f != nil {
 		f.fresh.Add(file)
 	}
 }
 
 // WithFurtherCopies has a page's further homes take their copies now, and not when the filler comes to it. It returns a new survey of the page.
-func (k *Repairer) WithFurtherCopies(ctx context.Context, groups *placement.Groups, page replica.Piece, depth replica.Depth) (replica.Piece, []replica.Condition, error) {
+func (rep *Repairer) WithFurtherCopies(ctx context.Context, groups *placement.Groups, page replica.Piece, depth replica.Depth) (replica.Piece, []replica.Condition, error) {
 	file := offered{Label: label.Of(page, version.HoldingID{}), Sources: groups.Locate(page).Copies, Bare: true}
 	file.Need = segment.FurtherAlways
 	for _, c := range groups.FurtherCopies(page) {
-		if k.files.Reachable(k.files.Roster(), c.Node) {
-			_ = k.peers.Call(ctx, c.Node, offerPath, offer{Group: groups.Find(page).Group, To: c.Site, Slot: label.FurtherSlot, Files: []offered{file}, Further: true}, nil) // the survey shows a failure
+		if rep.files.Reachable(rep.files.Roster(), c.Node) {
+			_ = rep.peers.Call(ctx, c.Node, offerPath, offer{Group: groups.Find(page).Group, To: c.Site, Slot: label.FurtherSlot, Files: []offered{file}, Further: true}, nil) // the survey shows a failure
 		}
 	}
-	located, found, err := k.versions.SurveyCopies(ctx, groups, []replica.Piece{page}, depth)
+	located, found, err := rep.versions.SurveyCopies(ctx, groups, []replica.Piece{page}, depth)
 	if err != nil {
 		return page, nil, err
 	}
@@ -297,11 +297,11 @@ func (k *Repairer) WithFurtherCopies(ctx context.Context, groups *placement.Grou
 }
 
 // FurtherHaveAll reports whether a group's further homes show every file that one of its homes has.
-func (k *Repairer) FurtherHaveAll(ctx context.Context, g placement.Group, home replica.Site, further placement.Slots) bool {
+func (rep *Repairer) FurtherHaveAll(ctx context.Context, g placement.Group, home replica.Site, further placement.Slots) bool {
 	var size shardSize
-	if k.peers.Call(ctx, home.Node, sizePath, sizeRequest{Segment: home.Segment, Group: g, Labelled: true}, &size) != nil {
+	if rep.peers.Call(ctx, home.Node, sizePath, sizeRequest{Segment: home.Segment, Group: g, Labelled: true}, &size) != nil {
 		return false
 	}
-	reply, _ := k.askFurther(ctx, g, further, segment.Undecided, size.Digest) // one that does not answer shows nothing
+	reply, _ := rep.askFurther(ctx, g, further, segment.Undecided, size.Digest) // one that does not answer shows nothing
 	return reply.Same
 }

@@ -15,60 +15,60 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// This file deletes the files of a share whose group has left its segment.
+// This file deletes the files of a shard whose group has left its segment.
 
-// handOver deletes a share that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
-func (k *Repairer) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcome {
-	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
+// handOver deletes a shard that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
+func (rep *Repairer) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcome {
+	return rep.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		//guard:handover-settled place.Next != nil
 		if place.Next != nil {
 			return failed(version.ErrRaced)
 		}
 		var unplaced placement.Outcome
-		view, asked := k.versions.View(k.files.Roster()), anySite
+		view, asked := rep.versions.View(rep.files.Roster()), anySite
 		if place.Homes.Any(view.Out) && (placement.Housed{Group: sh.Group, Place: place}).MayDoWithout(view.Out) {
 			unplaced.Wait, asked = placement.HomeOut, func(home replica.Site) bool { return !view.Out(home) }
 		}
-		result, err := k.spread(ctx, sh, place, place.Homes, place.Homes.Where(asked), func(files []upkeep.File) error {
-			//guard:handover-further-filled k.passOn(ctx, sh, place, files) => error(nil)
-			if err := k.passOn(ctx, sh, place, files); err != nil {
+		result, err := rep.spread(ctx, sh, place, place.Homes, place.Homes.Where(asked), func(files []upkeep.File) error {
+			//guard:handover-further-filled rep.passOn(ctx, sh, place, files) => error(nil)
+			if err := rep.passOn(ctx, sh, place, files); err != nil {
 				unplaced, files = placement.Outcome{Err: err, HomesWhole: true}, slices.DeleteFunc(files, needsFurther)
 			}
-			//guard:handover-keeps-further k.isFurtherCopy(f, place)
-			return discard(slices.DeleteFunc(files, func(f upkeep.File) bool { return k.isFurtherCopy(f, place) }))
+			//guard:handover-keeps-further rep.isFurtherCopy(f, place)
+			return discard(slices.DeleteFunc(files, func(f upkeep.File) bool { return rep.isFurtherCopy(f, place) }))
 		})
 		return cmp.Or(result.or(err), unplaced)
 	})
 }
 
-// whileLeaving runs work that deletes files of a stray share. It returns ErrRaced if the share is no longer one.
-func (k *Repairer) whileLeaving(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
-	return k.whileDeleting(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
-		//guard:handover-stray !place.IsStray(k.env.Site(sh.Segment))
-		if !place.IsStray(k.env.Site(sh.Segment)) {
+// whileLeaving runs work that deletes files of a stray shard. It returns ErrRaced if the shard is no longer one.
+func (rep *Repairer) whileLeaving(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
+	return rep.whileDeleting(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
+		//guard:handover-stray !place.IsStray(rep.env.Site(sh.Segment))
+		if !place.IsStray(rep.env.Site(sh.Segment)) {
 			return failed(version.ErrRaced)
 		}
 		return work(place, discard)
 	})
 }
 
-// deletion discards some files of a share, given the place of its group.
+// deletion discards some files of a shard, given the place of its group.
 type deletion func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome
 
 // whileDeleting runs a deletion.
 //
 // The group might be sent here meanwhile, by a node that would count on these very files. So this
 // segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
-func (k *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
-	if _, busy := k.leaving.LoadOrStore(sh, true); busy {
+func (rep *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
+	if _, busy := rep.leaving.LoadOrStore(sh, true); busy {
 		return placement.Outcome{Wait: placement.Deleting}
 	}
-	defer k.leaving.Delete(sh)
-	entries, err := k.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
+	defer rep.leaving.Delete(sh)
+	entries, err := rep.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
 	if err != nil {
 		return failed(err)
 	}
-	groups, err := k.versions.GroupsSince(ctx, entries[0].Rev)
+	groups, err := rep.versions.GroupsSince(ctx, entries[0].Rev)
 	if err != nil {
 		return failed(err)
 	}
@@ -83,7 +83,7 @@ func (k *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work dele
 		if slices.ContainsFunc(files, func(f upkeep.File) bool { return f.Seg.AwaitsSorting(f.Name.Owner, restore) }) {
 			return unsorted
 		}
-		return k.collector.Discard(ctx, files, restore)
+		return rep.collector.Discard(ctx, files, restore)
 	})
 	if errors.Is(out.Err, unsorted) {
 		return placement.Outcome{Wait: placement.Unsorted}
@@ -91,14 +91,14 @@ func (k *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work dele
 	return out
 }
 
-// staying returns a share's segment, unless some of its files may be about to be deleted. They may be leaving
+// staying returns a shard's segment, unless some of its files may be about to be deleted. They may be leaving
 // as those of a larger or smaller group, since nodes hear of a split at different times.
-func (k *Repairer) staying(sh upkeep.Shard) (*segment.Segment, error) {
-	seg := k.files.Local()[sh.Segment]
+func (rep *Repairer) staying(sh upkeep.Shard) (*segment.Segment, error) {
+	seg := rep.files.Local()[sh.Segment]
 	if seg == nil {
-		return nil, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)
+		return nil, errs.NotFound.Errorf("node %d has no segment %d", rep.versions.Node, sh.Segment)
 	}
-	for key := range k.leaving.Range {
+	for key := range rep.leaving.Range {
 		//guard:leaving-overlaps other.Group.Overlaps(sh.Group) => other.Group == sh.Group
 		if other := key.(upkeep.Shard); other.Segment == sh.Segment && other.Group.Overlaps(sh.Group) {
 			return nil, errs.Unavailable.Errorf("segment %d is handing over group %s", sh.Segment, other.Group)

@@ -29,16 +29,16 @@ type wayRequest struct {
 	Free    int64        `json:"free"`
 }
 
-// makeWay is for a share whose group must move, and has no room or no node to go to. It reports whether room is being made.
-func (k *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement.Place, stuck placement.Cause) bool {
-	roster := k.files.Roster()
-	view := k.versions.View(roster)
+// makeWay is for a shard whose group must move, and has no room or no node to go to. It reports whether room is being made.
+func (rep *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement.Place, stuck placement.Cause) bool {
+	roster := rep.files.Roster()
+	view := rep.versions.View(roster)
 	slot := slices.IndexFunc(place.Homes.Sites(), view.Spent)
 	if slot < 0 {
 		return false
 	}
-	size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-	settled := k.settledSites(ctx, placement.Housed{Group: sh.Group, Place: place}, size.Room)
+	size, short := rep.sizeOfGroup(ctx, sh, place.Homes, 0)
+	settled := rep.settledSites(ctx, placement.Housed{Group: sh.Group, Place: place}, size.Room)
 	var open, beside []replica.Site
 	for _, site := range roster.Sites {
 		switch f := view(site); {
@@ -57,7 +57,7 @@ func (k *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement
 	if !lacksRoom || len(open) == 0 || len(beside) == 0 {
 		return false
 	}
-	from, to := k.roomiestFirst(ctx, sh.Group, open), k.roomiestFirst(ctx, sh.Group, beside)[0]
+	from, to := rep.roomiestFirst(ctx, sh.Group, open), rep.roomiestFirst(ctx, sh.Group, beside)[0]
 	var usable int64
 	for _, disk := range from {
 		usable += disk.free
@@ -65,14 +65,14 @@ func (k *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement
 	if to.free <= usable {
 		return false
 	}
-	size, _ = k.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
+	size, _ = rep.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
 	if placement.Fit(size.Slices, []int64{usable + to.free}, short) == nil {
 		return false
 	}
 	wanted, leaving := min(placement.Sum(size.Slices).Room, to.free), int64(0)
 	for _, disk := range from {
 		var more int64
-		if leaving < wanted && k.peers.Call(ctx, disk.Node, makeWayPath, wayRequest{disk.Segment, wanted - leaving, to.Site, to.free - leaving}, &more) == nil {
+		if leaving < wanted && rep.peers.Call(ctx, disk.Node, makeWayPath, wayRequest{disk.Segment, wanted - leaving, to.Site, to.free - leaving}, &more) == nil {
 			leaving += more
 		}
 	}
@@ -81,14 +81,14 @@ func (k *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement
 
 // settledSites returns those that a group is sure to have: the homes that may stay, whatever its goal says of them,
 // and if several may not, the new ones that have room for it.
-func (k *Repairer) settledSites(ctx context.Context, h placement.Housed, room int64) placement.Slots {
+func (rep *Repairer) settledSites(ctx context.Context, h placement.Housed, room int64) placement.Slots {
 	homes := h.Place.Homes
-	sites := slices.DeleteFunc(homes.Sites(), k.versions.View(k.files.Roster()).Spent)
+	sites := slices.DeleteFunc(homes.Sites(), rep.versions.View(rep.files.Roster()).Spent)
 	for _, site := range h.Place.Goal().All() {
 		if len(sites) == homes.Len()-1 || homes.Has(site) {
 			continue
 		}
-		if reply, _ := k.askRoom(ctx, site, roomRequest{Group: h.Group, Room: room}); reply.Granted { // one that does not answer has none
+		if reply, _ := rep.askRoom(ctx, site, roomRequest{Group: h.Group, Room: room}); reply.Granted { // one that does not answer has none
 			sites = append(sites, site)
 		}
 	}
@@ -102,11 +102,11 @@ type siteRoom struct {
 }
 
 // roomiestFirst asks up to mostAsked sites for their room. That of a disk counts for only one of its segments.
-func (k *Repairer) roomiestFirst(ctx context.Context, g placement.Group, sites []replica.Site) (rooms []siteRoom) {
+func (rep *Repairer) roomiestFirst(ctx context.Context, g placement.Group, sites []replica.Site) (rooms []siteRoom) {
 	disks := map[int][]string{}
 	for _, i := range rand.Perm(len(sites))[:min(len(sites), mostAsked)] {
 		site := sites[i]
-		reply, _ := k.askRoom(ctx, site, roomRequest{Group: g, Room: math.MaxInt64}) // one that does not answer has none
+		reply, _ := rep.askRoom(ctx, site, roomRequest{Group: g, Room: math.MaxInt64}) // one that does not answer has none
 		if slices.Contains(disks[site.Node], reply.Disk) {
 			reply.Free = 0
 		}
@@ -117,20 +117,20 @@ func (k *Repairer) roomiestFirst(ctx context.Context, g placement.Group, sites [
 }
 
 // makeWayHere answers a wayRequest with the room of what is now on its way there.
-func (k *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, _ error) {
-	groups, err := k.versions.Groups(ctx)
+func (rep *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, _ error) {
+	groups, err := rep.versions.Groups(ctx)
 	if err != nil {
 		return 0, err
 	}
-	here, roster := k.env.Site(r.Segment), k.files.Roster()
+	here, roster := rep.env.Site(r.Segment), rep.files.Roster()
 	var movable []placement.Housed
-	for sh, now := range k.env.Shards(groups) {
+	for sh, now := range rep.env.Shards(groups) {
 		switch h := (placement.Housed{Group: sh.Group, Place: now.Place}); {
 		case sh.Segment != r.Segment:
 		case h.Place.Next != nil && !h.Place.Homes.Has(here): // a half copy, whose own move may be stuck
-		case h.Place.Goal().Has(r.To) && !h.Place.Goal().And(h.Place.Further).Has(here) && !h.Place.Homes.Any(k.versions.View(roster).Out):
+		case h.Place.Goal().Has(r.To) && !h.Place.Goal().And(h.Place.Further).Has(here) && !h.Place.Homes.Any(rep.versions.View(roster).Out):
 			leaving += now.Digest.Room
-		case h.MayMakeWay(roster, k.versions.View(roster), here, r.To):
+		case h.MayMakeWay(roster, rep.versions.View(roster), here, r.To):
 			movable = append(movable, h)
 		}
 	}
@@ -141,7 +141,7 @@ func (k *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int64
 		if leaving >= r.Room {
 			break
 		}
-		sent, err := k.sendAside(ctx, h, wayRequest{r.Segment, r.Room - leaving, r.To, r.Free - leaving})
+		sent, err := rep.sendAside(ctx, h, wayRequest{r.Segment, r.Room - leaving, r.To, r.Free - leaving})
 		if leaving += sent; err != nil && !errors.Is(err, version.ErrRaced) { // another request has sent it
 			return 0, err
 		}
@@ -150,9 +150,9 @@ func (k *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int64
 }
 
 // sendAside begins to move as much of a group as a request wants, and returns its room.
-func (k *Repairer) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
+func (rep *Repairer) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
 	sh, homes := upkeep.Shard{Segment: r.Segment, Group: h.Group}, h.Place.Homes
-	slot, all := slices.Index(homes.Sites(), k.env.Site(r.Segment)), k.slicesOf(sh, 1+k.env.DigestOf(sh).Bytes/mostSlices)
+	slot, all := slices.Index(homes.Sites(), rep.env.Site(r.Segment)), rep.slicesOf(sh, 1+rep.env.DigestOf(sh).Bytes/mostSlices)
 	goals, going := slices.Repeat([]placement.Slots{homes.With(slot, replica.Site{Segment: placement.Nowhere})}, len(all)), 0
 	if whole := placement.Sum(all).Room; whole <= min(2*r.Room, r.Free) { // which is not worth a split
 		r.Room = whole
@@ -163,5 +163,5 @@ func (k *Repairer) sendAside(ctx context.Context, h placement.Housed, r wayReque
 	if going == 0 {
 		return 0, nil
 	}
-	return sent, k.split(ctx, h.Place, slot, placement.Cut(h.Group, homes, all, goals))
+	return sent, rep.split(ctx, h.Place, slot, placement.Cut(h.Group, homes, all, goals))
 }

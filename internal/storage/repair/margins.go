@@ -33,8 +33,8 @@ func (m *Margins) Add(o Margins) {
 }
 
 // Margins returns this node's part.
-func (k *Repairer) Margins() (all Margins) {
-	r := &k.scheduler
+func (rep *Repairer) Margins() (all Margins) {
+	r := &rep.scheduler
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster := r.files.Roster()
@@ -96,11 +96,11 @@ type Status struct {
 }
 
 // Statuses returns those of this node's shards.
-func (k *Repairer) Statuses() map[upkeep.Shard]Status {
-	k.scheduler.mu.Lock()
-	defer k.scheduler.mu.Unlock()
-	all := make(map[upkeep.Shard]Status, len(k.scheduler.states))
-	for sh, state := range k.scheduler.states {
+func (rep *Repairer) Statuses() map[upkeep.Shard]Status {
+	rep.scheduler.mu.Lock()
+	defer rep.scheduler.mu.Unlock()
+	all := make(map[upkeep.Shard]Status, len(rep.scheduler.states))
+	for sh, state := range rep.scheduler.states {
 		all[sh] = Status{state.Place, state.Last.Stuck}
 	}
 	return all

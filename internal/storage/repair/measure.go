@@ -37,39 +37,39 @@ type contents struct {
 }
 
 // measureHere first deletes the files that are known to be unused, and labels the new ones.
-func (k *Repairer) measureHere(ctx context.Context, r measureRequest) (c contents, _ error) {
-	notices, _, err := k.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
+func (rep *Repairer) measureHere(ctx context.Context, r measureRequest) (c contents, _ error) {
+	notices, _, err := rep.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
 	if err != nil {
 		return c, err
 	}
-	owners := k.collector.Unlabelled()
+	owners := rep.collector.Unlabelled()
 	for _, e := range notices {
 		var some []uint64
 		_ = e.Decode(&some) // the scrubber finds what an unreadable notice named
 		owners = append(owners, some...)
 	}
-	_, _ = k.collector.Settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
-	groups, err := k.versions.Groups(ctx)
+	_, _ = rep.collector.Settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
+	groups, err := rep.versions.Groups(ctx)
 	if err != nil {
 		return c, err
 	}
 	c.Groups = map[string]int64{}
-	for sh, now := range k.env.Shards(groups) {
-		if now.Place.Homes.And(now.Place.Further).Has(k.env.Site(sh.Segment)) {
+	for sh, now := range rep.env.Shards(groups) {
+		if now.Place.Homes.And(now.Place.Further).Has(rep.env.Site(sh.Segment)) {
 			c.Groups[sh.Group.String()] = now.Digest.Bytes
-		} else if now.Place.Next == nil && !k.scheduler.stuck(sh) {
+		} else if now.Place.Next == nil && !rep.scheduler.stuck(sh) {
 			c.Leaving = true
 		}
 	}
-	c.Segments = k.files.Segments()
-	c.Linked, c.Repeated = k.linkedHere(groups, r.Sharing)
+	c.Segments = rep.files.Segments()
+	c.Linked, c.Repeated = rep.linkedHere(groups, r.Sharing)
 	return c, nil
 }
 
 // linkedHere returns contents.Linked and contents.Repeated for some owners' files.
-func (k *Repairer) linkedHere(groups *placement.Groups, owners []uint64) (linked, repeated map[string]int64) {
+func (rep *Repairer) linkedHere(groups *placement.Groups, owners []uint64) (linked, repeated map[string]int64) {
 	linked, repeated = map[string]int64{}, map[string]int64{}
-	for _, seg := range k.files.Local() {
+	for _, seg := range rep.files.Local() {
 		for _, owner := range owners {
 			for _, e := range seg.Entries(owner) {
 				names := seg.EntriesOf(e.Name)
@@ -77,7 +77,7 @@ func (k *Repairer) linkedHere(groups *placement.Groups, owners []uint64) (linked
 				if first < 0 || names[first].Name != e.Name {
 					continue // it is dealt with under that name
 				}
-				in := groupsAtHome(groups, k.env.Site(seg.ID), names)
+				in := groupsAtHome(groups, rep.env.Site(seg.ID), names)
 				for i, g := range in {
 					if i > 0 {
 						repeated[g.String()] += e.Size
@@ -106,19 +106,19 @@ func groupsAtHome(groups *placement.Groups, site replica.Site, files []segment.E
 }
 
 // sharingOwners returns, in order, those of lost+found and of the spares of proven versions.
-func (k *Repairer) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
-	found, err := k.versions.FoundHoldings(ctx)
+func (rep *Repairer) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
+	found, err := rep.versions.FoundHoldings(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, h := range found {
 		owners = append(owners, h.Owner)
 	}
-	for ref, err := range k.versions.RefsUnder(ctx, version.SparePrefix) {
+	for ref, err := range rep.versions.RefsUnder(ctx, version.SparePrefix) {
 		if err != nil {
 			return nil, err
 		}
-		if v, err := k.versions.Load(ctx, ref); err == nil {
+		if v, err := rep.versions.Load(ctx, ref); err == nil {
 			owners = append(owners, v.Spare.Owner)
 		} else if !errors.Is(err, errs.NotFound) {
 			return nil, err
@@ -139,20 +139,20 @@ type measurement struct {
 }
 
 // measure asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
-func (k *Repairer) measure(ctx context.Context) (w measurement, _ error) {
-	s, roster := k.versions, k.files.Roster()
-	if err := k.env.CheckSteady(roster); err != nil {
+func (rep *Repairer) measure(ctx context.Context) (w measurement, _ error) {
+	s, roster := rep.versions, rep.files.Roster()
+	if err := rep.env.CheckSteady(roster); err != nil {
 		return w, err
 	}
-	if err := k.env.Tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
+	if err := rep.env.Tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}
-	sharing, err := k.sharingOwners(ctx)
+	sharing, err := rep.sharingOwners(ctx)
 	if err != nil {
 		return w, err
 	}
-	replies, silent := upkeep.AskAll[contents](ctx, k.env, measurePath, measureRequest{sharing})
-	if i := slices.IndexFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }); i >= 0 {
+	replies, silent := upkeep.AskAll[contents](ctx, rep.env, measurePath, measureRequest{sharing})
+	if i := slices.IndexFunc(silent, func(node int) bool { return !rep.files.Lost(roster, node) }); i >= 0 {
 		return w, errs.Unavailable.Errorf("node %d does not say what it holds", silent[i])
 	}
 	var disks []placement.Disk
@@ -174,7 +174,7 @@ func (k *Repairer) measure(ctx context.Context) (w measurement, _ error) {
 	}
 	w.Usage, w.held, w.linked = placement.NewUsage(disks), placement.NewUsage(disks), anchors{}
 	for name, bytes := range sizes {
-		g, _ := placement.ParseGroup(name) // a node's shares are all of groups
+		g, _ := placement.ParseGroup(name) // a node's shards are all of groups
 		place, ok := groups.Of(g)
 		if !ok {
 			return w, errs.Unavailable.Errorf("a group is being split")

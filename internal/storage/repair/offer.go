@@ -63,22 +63,22 @@ type taken struct {
 }
 
 // send makes an offer. If a site has no room for what it lacks, the caches give up theirs, and its group begins to leave it.
-func (k *Repairer) send(ctx context.Context, o offer) (reply taken, err error) {
-	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
-		k.files.EmptyCaches(ctx)
-		within, unread := k.listOf(ctx, o.Group)
+func (rep *Repairer) send(ctx context.Context, o offer) (reply taken, err error) {
+	if err = rep.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
+		rep.files.EmptyCaches(ctx)
+		within, unread := rep.listOf(ctx, o.Group)
 		if unread != nil {
 			return reply, unread
 		}
-		err = cmp.Or(k.versions.LeaveFull(ctx, o.Group, o.To, within), err)
+		err = cmp.Or(rep.versions.LeaveFull(ctx, o.Group, o.To, within), err)
 	}
 	return reply, err
 }
 
 // take answers an offer. When it returns, the segment has every file that is not Unreadable.
-func (k *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
+func (rep *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
 	//guard:offer-leaving o.Group => placement.Group{}
-	seg, err := k.staying(upkeep.Shard{Segment: o.To.Segment, Group: o.Group})
+	seg, err := rep.staying(upkeep.Shard{Segment: o.To.Segment, Group: o.Group})
 	if err != nil {
 		return reply, err
 	}
@@ -87,8 +87,8 @@ func (k *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
 	}
 	if o.Digest != nil {
 		sh := upkeep.Shard{Segment: o.To.Segment, Group: o.Group}
-		own := k.env.DigestOfNeed(sh, o.Need)
-		return taken{Same: samePieces(o.Group, own, *o.Digest) && k.allServe(serving{sh, o.Slot, own}), Files: own.Files, Bytes: own.Bytes, ExtraRoom: seg.Spare()}, nil
+		own := rep.env.DigestOfNeed(sh, o.Need)
+		return taken{Same: samePieces(o.Group, own, *o.Digest) && rep.allServe(serving{sh, o.Slot, own}), Files: own.Files, Bytes: own.Bytes, ExtraRoom: seg.ExtraRoom()}, nil
 	}
 	failures := make([]error, len(o.Files))
 	var copying errgroup.Group
@@ -97,13 +97,13 @@ func (k *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
 		copying.Go(func() error {
 			to := replica.Copy{Site: o.To, File: f.NameIn(o.Slot)}
 			if o.Further && !seg.Has(to.File, f.Size) {
-				if f.Need != segment.FurtherAlways && seg.Spare() == 0 {
+				if f.Need != segment.FurtherAlways && seg.ExtraRoom() == 0 {
 					failures[i] = errs.Overloaded.Errorf("segment %d has no room to spare for further copies", seg.ID)
 					return nil
 				}
-				defer k.collector.Recheck(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
+				defer rep.collector.Recheck(to.File.Owner) // it may be dropped, and the notice pass, before it has arrived
 			}
-			if failures[i] = k.restore(ctx, to, f, o.Slot); failures[i] == nil && !f.Bare {
+			if failures[i] = rep.restore(ctx, to, f, o.Slot); failures[i] == nil && !f.Bare {
 				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.In(o.Group)})
 			}
 			return nil
@@ -120,40 +120,40 @@ func (k *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
-// serving is a share as it is offered for one slot.
+// serving is a shard as it is offered for one slot.
 type serving struct {
 	upkeep.Shard
 	slot   int
 	digest segment.Digest
 }
 
-// allServe reports whether a share's files can be read as the copies of one slot, which their digest does not show.
+// allServe reports whether a shard's files can be read as the copies of one slot, which their digest does not show.
 // Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other slot's names.
 // Each of the many other homes of stripes asks, so for those one walk serves for a while.
-func (k *Repairer) allServe(sh serving) bool {
-	if at, ok := k.served.Get(sh); ok && time.Since(at) < upkeep.ReviewPaces/2*k.versions.Pace {
+func (rep *Repairer) allServe(sh serving) bool {
+	if at, ok := rep.served.Get(sh); ok && time.Since(at) < upkeep.ReviewPaces/2*rep.versions.Pace {
 		return true
 	}
-	for entries := range k.env.BatchesOf(sh.Shard) {
+	for entries := range rep.env.BatchesOf(sh.Shard) {
 		for _, e := range entries {
 			l, _ := label.Parse(e.Label)
-			if e.Name != l.NameIn(sh.slot) || l.K > 0 && e.Size != l.Members[sh.slot].Size || k.files.Local()[sh.Segment].IsRotten(e.Name) {
+			if e.Name != l.NameIn(sh.slot) || l.K > 0 && e.Size != l.Members[sh.slot].Size || rep.files.Local()[sh.Segment].IsRotten(e.Name) {
 				return false
 			}
 		}
 	}
 	if sh.Group.K > 0 {
-		k.served.Add(sh, monotonic.Now())
+		rep.served.Add(sh, monotonic.Now())
 	}
 	return true
 }
 
 // restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once,
 // and under several names if versions have links to it. It is copied once.
-func (k *Repairer) restore(ctx context.Context, to replica.Copy, f offered, slot int) error {
+func (rep *Repairer) restore(ctx context.Context, to replica.Copy, f offered, slot int) error {
 	first, done := replica.Copy{Site: to.Site, File: to.File.First()}, make(chan struct{})
 	for {
-		other, busy := k.restoring.LoadOrStore(first, done)
+		other, busy := rep.restoring.LoadOrStore(first, done)
 		if !busy {
 			break
 		}
@@ -164,8 +164,8 @@ func (k *Repairer) restore(ctx context.Context, to replica.Copy, f offered, slot
 		}
 	}
 	defer close(done)
-	defer k.restoring.Delete(first)
-	seg, size := k.files.Local()[to.Segment], f.FileIn(slot, f.Sources).Size
+	defer rep.restoring.Delete(first)
+	seg, size := rep.files.Local()[to.Segment], f.FileIn(slot, f.Sources).Size
 	has := func(name segment.Name) bool { return !f.Wrong && seg.Has(name, size) }
 	if has(to.File) {
 		return nil
@@ -175,12 +175,12 @@ func (k *Repairer) restore(ctx context.Context, to replica.Copy, f offered, slot
 			return nil
 		}
 	}
-	defer k.giveWayToJobs(ctx, f.FileIn(slot, f.Sources), to)()
+	defer rep.giveWayToJobs(ctx, f.FileIn(slot, f.Sources), to)()
 	from := func(sources []replica.Copy, but replica.Copy) error {
-		p, roster := f.FileIn(slot, sources), k.files.Roster()
+		p, roster := f.FileIn(slot, sources), rep.files.Roster()
 		// A lost node would take seconds not to answer.
-		p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c == but || k.files.Lost(roster, c.Node) })
-		return k.files.Restore(ctx, segment.Background, p, to)
+		p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c == but || rep.files.Lost(roster, c.Node) })
+		return rep.files.Restore(ctx, segment.Background, p, to)
 	}
 	err := from(f.Sources, to) // if it is not there, it would be reported as damaged
 	if errors.Is(err, replica.ErrNoCopy) {
@@ -194,18 +194,18 @@ func (k *Repairer) restore(ctx context.Context, to replica.Copy, f offered, slot
 	return err
 }
 
-// tally counts the files of a share that were offered.
+// tally counts the files of a shard that were offered.
 type tally struct {
 	unreadable int // those that could not be copied
 	unreached  int // those of them of which a copy may yet be read
 }
 
-// spread offers a share's files to the sites in some slots, and calls done with the files that all of those now have.
+// spread offers a shard's files to the sites in some slots, and calls done with the files that all of those now have.
 // A file of a stripe belongs in one slot, so it counts if that one has it, whatever the others lack.
-func (k *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.Place, to placement.Slots, slots []int, done func([]upkeep.File) error) (result tally, _ error) {
-	seg := k.files.Local()[sh.Segment]
-	for entries := range k.env.BatchesOf(sh) {
-		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, from)
+func (rep *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.Place, to placement.Slots, slots []int, done func([]upkeep.File) error) (result tally, _ error) {
+	seg := rep.files.Local()[sh.Segment]
+	for entries := range rep.env.BatchesOf(sh) {
+		files, offers, holdings, err := rep.stillHeld(ctx, seg, entries, from)
 		if err != nil {
 			return result, err
 		}
@@ -213,7 +213,7 @@ func (k *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.P
 		var sending errgroup.Group
 		for _, slot := range slots {
 			sending.Go(func() (err error) {
-				replies[slot], err = k.send(ctx, offer{Group: sh.Group, To: to.At(slot), Slot: slot, Files: offers})
+				replies[slot], err = rep.send(ctx, offer{Group: sh.Group, To: to.At(slot), Slot: slot, Files: offers})
 				return err
 			})
 		}
@@ -229,11 +229,11 @@ func (k *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.P
 			}
 		}
 		var safe []upkeep.File
-		var hurt []*version.Holding
+		var degraded []*version.Holding
 		var missed []replica.Piece
 		for i, f := range files {
 			for _, slot := range unreadable[i] {
-				hurt, missed = append(hurt, holdings[i]), append(missed, offers[i].FileIn(slot, offers[i].Sources))
+				degraded, missed = append(degraded, holdings[i]), append(missed, offers[i].FileIn(slot, offers[i].Sources))
 			}
 			//guard:handover-unreadable len(unreadable[i]) > 0
 			lacking := len(unreadable[i]) > 0
@@ -247,10 +247,10 @@ func (k *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.P
 				safe = append(safe, f)
 			}
 		}
-		found, err := k.files.Survey(ctx, missed, replica.ByName, replica.EveryNode)
+		found, err := rep.files.Survey(ctx, missed, replica.ByName, replica.EveryNode)
 		result.unreadable += len(missed)
 		result.unreached += len(slices.DeleteFunc(found, replica.AllGone))
-		if err := cmp.Or(err, k.env.MarkHurt(ctx, hurt), done(safe)); err != nil {
+		if err := cmp.Or(err, rep.env.MarkDegraded(ctx, degraded), done(safe)); err != nil {
 			return result, err
 		}
 	}
@@ -258,20 +258,20 @@ func (k *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.P
 }
 
 // stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
-func (k *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
+func (rep *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
 	for i, e := range entries {
 		l, _ := label.Parse(e.Label)
 		ids[i] = l.Holding()
 	}
-	found, err := k.versions.Holdings(ctx, ids)
+	found, err := rep.versions.Holdings(ctx, ids)
 	for i, e := range entries {
 		if !found[ids[i]].Keeps(e.Name) {
-			k.collector.Recheck(e.Name.Owner)
+			rep.collector.Recheck(e.Name.Owner)
 			continue
 		}
 		l, _ := label.Parse(e.Label)
-		sources := []replica.Copy{{Site: k.env.Site(seg.ID), File: e.Name}}
+		sources := []replica.Copy{{Site: rep.env.Site(seg.ID), File: e.Name}}
 		for slot, home := range from.Homes.All() {
 			sources = append(sources, replica.Copy{Site: home, File: l.NameIn(slot)})
 		}
@@ -294,7 +294,7 @@ func (t tally) or(err error) placement.Outcome {
 	return cmp.Or(failed(err), placement.Outcome{Unreadable: t.unreadable})
 }
 
-// samePieces reports whether two shares of a group have the same pieces. The files of one stripe differ in size.
+// samePieces reports whether two shards of a group have the same pieces. The files of one stripe differ in size.
 func samePieces(g placement.Group, a, b segment.Digest) bool {
 	return a == b || g.K > 0 && a.Files == b.Files && a.Hash == b.Hash
 }

@@ -17,21 +17,21 @@ const restsPerMargin = 2
 
 // giveWayToJobs waits for a turn to rebuild a file, and returns what ends that. A decoding reads K files at once, so a rebuild at full
 // speed takes the links and the cores, and the disks' queues can't protect jobs from it.
-func (k *Repairer) giveWayToJobs(ctx context.Context, file replica.Piece, to replica.Copy) (end func()) {
-	patience := upkeep.CheckPaces * k.versions.Pace
+func (rep *Repairer) giveWayToJobs(ctx context.Context, file replica.Piece, to replica.Copy) (end func()) {
+	patience := upkeep.CheckPaces * rep.versions.Pace
 	for ctx.Err() == nil && priority.HadJob(ctx, patience) {
-		rests := restsFor(file, to, k.files.Serves)
+		rests := restsFor(file, to, rep.files.Serves)
 		if rests == 0 {
 			break
 		}
 		select {
-		case k.decoding <- struct{}{}:
+		case rep.decoding <- struct{}{}:
 			began := monotonic.Now()
 			return func() {
 				sleep.For(ctx, min(time.Duration(rests)*time.Since(began), patience))
-				<-k.decoding
+				<-rep.decoding
 			}
-		case <-time.After(k.versions.Pace):
+		case <-time.After(rep.versions.Pace):
 		case <-ctx.Done():
 		}
 	}

@@ -39,43 +39,43 @@ const (
 )
 
 // Rebalancing says how far the latest rebalance has come.
-func (k *Repairer) Rebalancing(ctx context.Context) (state api.Rebalancing, _ error) {
-	e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
+func (rep *Repairer) Rebalancing(ctx context.Context) (state api.Rebalancing, _ error) {
+	e, err := rep.versions.Catalog.Get(ctx, rebalanceKey)
 	err = cmp.Or(err, e.Decode(&state))
 	return state, err
 }
 
 // SetRebalancing has the janitor even out the disks, unless it is at that already, or has it stop.
-func (k *Repairer) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
-	ctx, err := k.versions.Catalog.TakeTurn(ctx, "rebalance")
+func (rep *Repairer) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
+	ctx, err := rep.versions.Catalog.TakeTurn(ctx, "rebalance")
 	if err != nil {
 		return state, err
 	}
 	err = version.UntilSettled(ctx, func() error {
-		e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
+		e, err := rep.versions.Catalog.Get(ctx, rebalanceKey)
 		state = api.Rebalancing{}
 		if err := cmp.Or(err, e.Decode(&state)); err != nil || state.Running == run {
 			return err
 		}
 		action := "rebalance"
 		if run {
-			state = api.Rebalancing{Started: k.versions.Clock.Now(), Running: true}
+			state = api.Rebalancing{Started: rep.versions.Clock.Now(), Running: true}
 		} else {
 			action, state.Running, state.Cancelled, state.Waiting = "cancel rebalance", false, true, ""
 		}
 		//guard:rebalance-state e.Same()
-		return k.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.PutJSON(rebalanceKey, state), event.Of(ctx, action, event.Node, "all", ""))
+		return rep.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.PutJSON(rebalanceKey, state), event.Of(ctx, action, event.Node, "all", ""))
 	})
 	return state, err
 }
 
 // rebalance works on a rebalance that has been asked for, until that ends, is cancelled or is held up. It records the progress at each tick.
-func (k *Repairer) rebalance(ctx context.Context) error {
-	began, err := k.Rebalancing(ctx)
+func (rep *Repairer) rebalance(ctx context.Context) error {
+	began, err := rep.Rebalancing(ctx)
 	if err != nil || !began.Running {
 		return err
 	}
-	r := &rebalancer{Repairer: k}
+	r := &rebalancer{Repairer: rep}
 	r.moved.Store(began.MovedBytes)
 	r.total.Store(began.MovedBytes + began.LeftBytes)
 	working, stop := context.WithCancel(ctx)
@@ -84,7 +84,7 @@ func (k *Repairer) rebalance(ctx context.Context) error {
 	go func() { ended <- r.run(working) }()
 	for {
 		select {
-		case <-time.After(k.versions.Pace):
+		case <-time.After(rep.versions.Pace):
 			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting, _ = r.heldUp.Load().(string) }); errors.Is(err, errs.Cancelled) {
 				stop()
 				<-ended //nolint:errcheck // it was cancelled
@@ -92,7 +92,7 @@ func (k *Repairer) rebalance(ctx context.Context) error {
 			}
 		case obstacle := <-ended:
 			if obstacle != nil {
-				defer sleep.For(ctx, upkeep.WaitPaces*k.versions.Pace)
+				defer sleep.For(ctx, upkeep.WaitPaces*rep.versions.Pace)
 				return r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = obstacle.Error() })
 			}
 			slog.Info("the disks have been evened out", "moved_bytes", r.moved.Load(), "spread", r.spread)

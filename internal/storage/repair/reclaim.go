@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// reclaimTries is how often a share may fail to give back its room before writers stop waiting for that.
+// reclaimTries is how often a shard may fail to give back its room before writers stop waiting for that.
 const reclaimTries = 3
 
 // reclaimer gives back the room of this node's further copies of rows when a disk needs it, and tells each segment how much that could be.
@@ -25,7 +25,7 @@ type reclaimer struct {
 	gaveBack atomic.Pointer[time.Time] // when a disk last gave some back
 
 	ticks int
-	// failures counts the tries in a row at which a share has not given its room.
+	// failures counts the tries in a row at which a shard has not given its room.
 	failures map[upkeep.Shard]int
 }
 
@@ -42,7 +42,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	view, bytes := r.versions.View(r.files.Roster()), map[int]int64{}
 	var yielding []upkeep.Shard
 	for sh, now := range r.env.ShardsOfNeed(groups, segment.FurtherIfRoom) {
-		// A share that is to be handed over counts too, since a group soon leaves a further home that lacks room.
+		// A shard that is to be handed over counts too, since a group soon leaves a further home that lacks room.
 		if !(placement.Shard{Housed: placement.Housed{Group: sh.Group, Place: now.Place}, Site: r.env.Site(sh.Segment)}).MayYield(view) {
 			continue
 		}
@@ -74,7 +74,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	return failure
 }
 
-// giveBack hands a share over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
+// giveBack hands a shard over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
 func (r *reclaimer) giveBack(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	if err := r.scheduler.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
 		return placement.Outcome{Wait: placement.Regrouped}

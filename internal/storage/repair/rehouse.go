@@ -28,7 +28,7 @@ type attempt struct {
 	Start int64 `json:"start"` // that of the latest start of any new home's node
 }
 
-// push is a share that its group's new homes have been given in full, or else have no room for.
+// push is a shard that its group's new homes have been given in full, or else have no room for.
 type push struct {
 	attempt
 	digest segment.Digest
@@ -51,12 +51,12 @@ type pushAnswer struct {
 }
 
 // attemptAt returns the present try at a move, and the conditions that none of its new homes has started again.
-func (k *Repairer) attemptAt(ctx context.Context, place placement.Place) (try attempt, unstarted []catalog.Cond, _ error) {
+func (rep *Repairer) attemptAt(ctx context.Context, place placement.Place) (try attempt, unstarted []catalog.Cond, _ error) {
 	var keys []string
 	for _, node := range place.Next.Nodes() {
 		keys = append(keys, version.StartKey(node))
 	}
-	starts, err := k.versions.Catalog.GetMany(ctx, keys...)
+	starts, err := rep.versions.Catalog.GetMany(ctx, keys...)
 	try = attempt{Place: place.Rev}
 	for _, e := range starts {
 		try.Start, unstarted = max(try.Start, e.Rev), append(unstarted, e.Same())
@@ -64,75 +64,75 @@ func (k *Repairer) attemptAt(ctx context.Context, place placement.Place) (try at
 	return try, unstarted, err
 }
 
-// finishMove does a share's part in filling its group's new homes, and commits the move if nobody else's part is left.
+// finishMove does a shard's part in filling its group's new homes, and commits the move if nobody else's part is left.
 // Unless it fails, it returns what holds the move up, if anything.
-func (k *Repairer) finishMove(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
-	s, next := k.versions, *place.Next
-	try, unstarted, err := k.attemptAt(ctx, place)
+func (rep *Repairer) finishMove(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
+	s, next := rep.versions, *place.Next
+	try, unstarted, err := rep.attemptAt(ctx, place)
 	if err != nil {
 		return "", err
 	}
-	home := place.Homes.Has(k.env.Site(sh.Segment))
+	home := place.Homes.Has(rep.env.Site(sh.Segment))
 	if home {
-		if held, err := k.push(ctx, sh, place, try); held != "" || err != nil {
+		if held, err := rep.push(ctx, sh, place, try); held != "" || err != nil {
 			return held, err
 		}
 	}
-	files, held, err := k.pushedByHomes(ctx, sh.Group, place, try)
+	files, held, err := rep.pushedByHomes(ctx, sh.Group, place, try)
 	if held != "" || err != nil {
 		return held, err
 	}
-	if !home { // its share keeps growing until they are done
-		if held, err := k.push(ctx, sh, place, try); held != "" || err != nil {
+	if !home { // its shard keeps growing until they are done
+		if held, err := rep.push(ctx, sh, place, try); held != "" || err != nil {
 			return held, err
 		}
 	}
-	//guard:rehouse-maintained sh.Group.Margin(next, s.View(k.files.Roster()).Maintained) < 0
-	if sh.Group.Margin(next, s.View(k.files.Roster()).Maintained) < 0 {
+	//guard:rehouse-maintained sh.Group.Margin(next, s.View(rep.files.Roster()).Maintained) < 0
+	if sh.Group.Margin(next, s.View(rep.files.Roster()).Maintained) < 0 {
 		return "", errs.Unavailable.Errorf("too many of nodes %v, which are to have the group, are under maintenance", next.Nodes())
 	}
 	conds, ops := version.PlaceChanges(map[placement.Group]placement.Place{sh.Group: place.MovedTo(next)})
 	//guard:rehouse-stamp files == 0
 	if files == 0 { // so nothing shows that the new homes have them all
 		for _, node := range next.Nodes() {
-			ops = append(ops, k.env.Stamp(upkeep.EmptyPrefix, node))
+			ops = append(ops, rep.env.Stamp(upkeep.EmptyPrefix, node))
 		}
 	}
 	//guard:rehouse-starts unstarted
 	return "", s.Commit(ctx, slices.Concat(conds, unstarted), ops...)
 }
 
-// push offers a share to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as hurt.
-func (k *Repairer) push(ctx context.Context, sh upkeep.Shard, place placement.Place, try attempt) (held placement.Cause, _ error) {
-	if k.hasPushed(sh, try) {
+// push offers a shard to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as degraded.
+func (rep *Repairer) push(ctx context.Context, sh upkeep.Shard, place placement.Place, try attempt) (held placement.Cause, _ error) {
+	if rep.hasPushed(sh, try) {
 		return "", nil
 	}
-	if _, err := k.collector.LabelOrMark(ctx); err != nil {
+	if _, err := rep.collector.LabelOrMark(ctx); err != nil {
 		return "", err
 	}
 	// One new home can be filled while another is away.
-	digest, roster := k.env.DigestOf(sh), k.files.Roster()
+	digest, roster := rep.env.DigestOf(sh), rep.files.Roster()
 	due := placement.Housed{Group: sh.Group, Place: place}.ToFill()
-	slots := slices.DeleteFunc(slices.Clone(due), func(slot int) bool { return !k.files.Reachable(roster, place.Next.At(slot).Node) })
+	slots := slices.DeleteFunc(slices.Clone(due), func(slot int) bool { return !rep.files.Reachable(roster, place.Next.At(slot).Node) })
 	var booked []int
 	for _, slot := range slots {
-		if ok, err := k.book(ctx, sh, place, slot); err != nil {
+		if ok, err := rep.book(ctx, sh, place, slot); err != nil {
 			return "", err
 		} else if ok {
 			booked = append(booked, slot)
 		}
 	}
 	if len(booked) < len(slots) { // and one can while another lacks room
-		k.pushes.Store(sh, push{try, digest, true})
+		rep.pushes.Store(sh, push{try, digest, true})
 		if slices.ContainsFunc(booked, func(slot int) bool { return !place.Homes.Has(place.Next.At(slot)) }) {
-			if _, err := k.spread(ctx, sh, place, *place.Next, booked, ignore); err != nil {
+			if _, err := rep.spread(ctx, sh, place, *place.Next, booked, ignore); err != nil {
 				return "", err
 			}
 		}
 		return placement.NoRoom, nil
 	}
-	k.pushes.Delete(sh)
-	result, err := k.spread(ctx, sh, place, *place.Next, slots, ignore)
+	rep.pushes.Delete(sh)
+	result, err := rep.spread(ctx, sh, place, *place.Next, slots, ignore)
 	switch {
 	case err != nil:
 		return "", err
@@ -143,29 +143,29 @@ func (k *Repairer) push(ctx context.Context, sh upkeep.Shard, place placement.Pl
 	case result.unreached > 0:
 		return "", errs.Unavailable.Errorf("%d of its files could not be copied, though they may not be lost", result.unreached)
 	}
-	k.pushes.Store(sh, push{try, digest, false})
+	rep.pushes.Store(sh, push{try, digest, false})
 	return "", nil
 }
 
-func (k *Repairer) hasPushed(sh upkeep.Shard, try attempt) bool {
-	last, ok := k.pushes.Load(sh)
-	return ok && last == push{try, k.env.DigestOf(sh), false}
+func (rep *Repairer) hasPushed(sh upkeep.Shard, try attempt) bool {
+	last, ok := rep.pushes.Load(sh)
+	return ok && last == push{try, rep.env.DigestOf(sh), false}
 }
 
 // pushedByHomes returns how many files a group's old homes have given, or else what holds one of them up.
-func (k *Repairer) pushedByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, held placement.Cause, _ error) {
-	roster, stopped := k.files.Roster(), false
+func (rep *Repairer) pushedByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, held placement.Cause, _ error) {
+	roster, stopped := rep.files.Roster(), false
 	// A stripe's home that keeps its slot has nothing to give but news of stripes, which enough others have too.
-	silent := place.Homes.Where(k.versions.View(roster).Out)
+	silent := place.Homes.Where(rep.versions.View(roster).Out)
 	enough := placement.Housed{Group: g, Place: place}.MayDoWithout(func(home replica.Site) bool {
 		return slices.Contains(silent, slices.Index(place.Homes.Sites(), home))
 	})
 	for slot, home := range place.Homes.All() {
 		var answer pushAnswer
 		switch {
-		case roster.Failed[home.Segment] || k.files.Lost(roster, home.Node):
+		case roster.Failed[home.Segment] || rep.files.Lost(roster, home.Node):
 			continue
-		case !roster.IsLive(home.Node) && roster.Is(home.Node, member.Draining) && k.files.Maintained(roster, home.Node):
+		case !roster.IsLive(home.Node) && roster.Is(home.Node, member.Draining) && rep.files.Maintained(roster, home.Node):
 			stopped = true // it is being retired, and may never start again
 			continue
 		case slices.Contains(silent, slot):
@@ -175,7 +175,7 @@ func (k *Repairer) pushedByHomes(ctx context.Context, g placement.Group, place p
 			//guard:rehouse-awaits-home return 0, placement.HomeOut, nil => continue
 			return 0, placement.HomeOut, nil
 		}
-		if err := k.peers.Call(ctx, home.Node, pushedPath, pushQuestion{home.Segment, g, try}, &answer); err != nil {
+		if err := rep.peers.Call(ctx, home.Node, pushedPath, pushQuestion{home.Segment, g, try}, &answer); err != nil {
 			return 0, "", fmt.Errorf("asking node %d whether it has given its files: %w", home.Node, err)
 		} else if answer.NoRoom {
 			return 0, placement.NoRoom, nil
@@ -192,17 +192,17 @@ func (k *Repairer) pushedByHomes(ctx context.Context, g placement.Group, place p
 	return files, "", nil
 }
 
-func (k *Repairer) pushedHere(ctx context.Context, q pushQuestion) (answer pushAnswer, _ error) {
+func (rep *Repairer) pushedHere(ctx context.Context, q pushQuestion) (answer pushAnswer, _ error) {
 	sh := upkeep.Shard{Segment: q.Segment, Group: q.Group}
-	if k.files.Local()[sh.Segment] == nil {
-		return answer, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, sh.Segment)
+	if rep.files.Local()[sh.Segment] == nil {
+		return answer, errs.NotFound.Errorf("node %d has no segment %d", rep.versions.Node, sh.Segment)
 	}
-	if k.env.DigestOf(sh).Files == 0 { // or they have yet to be labelled
-		if _, err := k.collector.LabelOrMark(ctx); err != nil {
+	if rep.env.DigestOf(sh).Files == 0 { // or they have yet to be labelled
+		if _, err := rep.collector.LabelOrMark(ctx); err != nil {
 			return answer, err
 		}
 	}
-	digest := k.env.DigestOf(sh)
-	last, _ := k.pushes.Load(sh)
-	return pushAnswer{Done: digest.Files == 0 || k.hasPushed(sh, q.Attempt), Files: digest.Files, NoRoom: last == push{q.Attempt, digest, true}}, nil
+	digest := rep.env.DigestOf(sh)
+	last, _ := rep.pushes.Load(sh)
+	return pushAnswer{Done: digest.Files == 0 || rep.hasPushed(sh, q.Attempt), Files: digest.Files, NoRoom: last == push{q.Attempt, digest, true}}, nil
 }

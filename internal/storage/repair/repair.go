@@ -14,16 +14,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// This file takes one share through its steps. repairer.go decides when.
+// This file takes one shard through its steps. repairer.go decides when.
 
 // failed returns the outcome of a try that ended with an error, or with none.
 func failed(err error) placement.Outcome { return placement.Outcome{Err: err} }
 
 // Try takes a shard through its steps until it is done, waits or fails. digest is that of its files when it was listed.
-func (k *Repairer) Try(ctx context.Context, sh upkeep.Shard, digest segment.Digest) (last placement.Outcome) {
+func (rep *Repairer) Try(ctx context.Context, sh upkeep.Shard, digest segment.Digest) (last placement.Outcome) {
 	err := version.UntilSettled(ctx, func() error {
-		if last = failed(k.scheduler.retraceOnce(ctx, sh)); last.Done() {
-			last = k.repair(ctx, sh, digest)
+		if last = failed(rep.scheduler.retraceOnce(ctx, sh)); last.Done() {
+			last = rep.repair(ctx, sh, digest)
 		}
 		return last.Err
 	})
@@ -31,27 +31,27 @@ func (k *Repairer) Try(ctx context.Context, sh upkeep.Shard, digest segment.Dige
 	return last
 }
 
-// repair takes a share's next step: it finds the facts that placement.Decide asks for, and carries out the action.
+// repair takes a shard's next step: it finds the facts that placement.Decide asks for, and carries out the action.
 // It fails with ErrRaced when it has changed the group's place, as another step follows.
-func (k *Repairer) repair(ctx context.Context, sh upkeep.Shard, digest segment.Digest) placement.Outcome {
-	s := k.versions
+func (rep *Repairer) repair(ctx context.Context, sh upkeep.Shard, digest segment.Digest) placement.Outcome {
+	s := rep.versions
 	place, err := s.PlaceOf(ctx, sh.Group) // after ErrSplit, the group's parts take over at the next tick
 	if err != nil {
 		return failed(err)
 	}
-	within, err := k.listOf(ctx, sh.Group)
+	within, err := rep.listOf(ctx, sh.Group)
 	if err != nil {
 		return failed(err)
 	}
-	h, view := placement.Housed{Group: sh.Group, Place: place}, s.View(k.files.Roster())
+	h, view := placement.Housed{Group: sh.Group, Place: place}, s.View(rep.files.Roster())
 	for facts := (placement.Facts{}); ; {
-		a, err := placement.Decide(placement.Shard{Housed: h, Site: k.env.Site(sh.Segment)}, view, facts)
+		a, err := placement.Decide(placement.Shard{Housed: h, Site: rep.env.Site(sh.Segment)}, view, facts)
 		switch a.Do {
 		case placement.AskHomesWhole:
-			_, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
+			_, short := rep.sizeOfGroup(ctx, sh, place.Homes, 0)
 			facts.HomesWhole = new(!short)
 		case placement.AskMarginShown:
-			facts.MarginShown = new(k.showsMargin(ctx, h, view))
+			facts.MarginShown = new(rep.showsMargin(ctx, h, view))
 		case placement.AskReplaced:
 			goal, ok := s.ReplaceSites(h, h.Unwanted(view), replica.Target{Within: within})
 			if !ok {
@@ -62,24 +62,24 @@ func (k *Repairer) repair(ctx context.Context, sh upkeep.Shard, digest segment.D
 			homes, _ := s.PartRacks(h, within)
 			facts.Parted = &homes
 		case placement.Push:
-			if facts.PushHeld, err = k.finishMoveQuickly(ctx, sh, place); facts.PushHeld == "" {
+			if facts.PushHeld, err = rep.finishMoveQuickly(ctx, sh, place); facts.PushHeld == "" {
 				return failed(cmp.Or(err, version.ErrRaced))
 			}
 		case placement.SetGoal:
 			return failed(cmp.Or(s.SetPlace(ctx, sh.Group, a.Place), version.ErrRaced))
 		case placement.Stay:
-			return k.stay(ctx, sh, place, digest, a)
+			return rep.stay(ctx, sh, place, digest, a)
 		case placement.CompareInReach:
-			return cmp.Or(k.compareInReach(ctx, sh, place, digest), placement.Outcome{Wait: a.Why})
+			return cmp.Or(rep.compareInReach(ctx, sh, place, digest), placement.Outcome{Wait: a.Why})
 		case placement.Compare:
-			if out := k.compare(ctx, sh, place, digest); !out.Done() {
+			if out := rep.compare(ctx, sh, place, digest); !out.Done() {
 				return out
 			}
-			return k.shed(ctx, sh, place)
+			return rep.shed(ctx, sh, place)
 		case placement.HandOver:
-			out := k.handOver(ctx, sh)
+			out := rep.handOver(ctx, sh)
 			if errors.Is(out.Err, errs.Overloaded) { // a home is full, and strays may have the room that its group needs to leave
-				return cmp.Or(k.dropSurplus(ctx, sh), out)
+				return cmp.Or(rep.dropSurplus(ctx, sh), out)
 			}
 			return out
 		default:
@@ -88,41 +88,41 @@ func (k *Repairer) repair(ctx context.Context, sh upkeep.Shard, digest segment.D
 	}
 }
 
-// stay is the step of a share that should move, but has nowhere to go. It is never done. That may last until disks are added,
+// stay is the step of a shard that should move, but has nowhere to go. It is never done. That may last until disks are added,
 // which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
-func (k *Repairer) stay(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
+func (rep *Repairer) stay(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
 	if a.Why == placement.NoNode {
-		k.freeRoom(ctx)
+		rep.freeRoom(ctx)
 	}
-	stuck, view := a.Why, k.versions.View(k.files.Roster())
-	if k.makeWay(ctx, sh, place, stuck) {
+	stuck, view := a.Why, rep.versions.View(rep.files.Roster())
+	if rep.makeWay(ctx, sh, place, stuck) {
 		stuck = placement.MakingWay
 	}
 	if a.DropsSurplus {
-		out = k.dropSurplus(ctx, sh)
+		out = rep.dropSurplus(ctx, sh)
 	}
 	if out.Done() && place.Homes.Any(view.Out) {
-		return cmp.Or(k.compareInReach(ctx, sh, place, digest), placement.Outcome{Stuck: stuck})
+		return cmp.Or(rep.compareInReach(ctx, sh, place, digest), placement.Outcome{Stuck: stuck})
 	} else if out.Done() {
-		out = cmp.Or(k.compare(ctx, sh, place, digest), placement.Outcome{HomesWhole: true})
+		out = cmp.Or(rep.compare(ctx, sh, place, digest), placement.Outcome{HomesWhole: true})
 	}
 	out.Stuck = stuck
 	return out
 }
 
 // listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
-func (k *Repairer) listOf(ctx context.Context, g placement.Group) ([]int, error) {
+func (rep *Repairer) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 	if g.ConfinedTo(nil) {
 		return nil, nil
 	}
 	var ids []version.HoldingID
-	for _, seg := range k.files.Local() {
-		for _, e := range seg.InGroup(g.Whole().String(), segment.Range{}, segment.Name{}, upkeep.FilesAtOnce/len(k.files.Local())+1) {
+	for _, seg := range rep.files.Local() {
+		for _, e := range seg.InGroup(g.Whole().String(), segment.Range{}, segment.Name{}, upkeep.FilesAtOnce/len(rep.files.Local())+1) {
 			l, _ := label.Parse(e.Label)
 			ids = append(ids, l.Holding())
 		}
 	}
-	holdings, err := k.versions.Holdings(ctx, ids)
+	holdings, err := rep.versions.Holdings(ctx, ids)
 	for _, h := range holdings {
 		if g.ConfinedTo(h.OnSegments) {
 			return h.OnSegments, nil

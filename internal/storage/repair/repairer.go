@@ -57,56 +57,56 @@ type Repairer struct {
 
 // New returns a node's Repairer, which hears from the collector of each file that it labels.
 func New(versions *version.Store, peers *rpc.Peers, env *upkeep.Env, collector *collect.Collector) *Repairer {
-	k := &Repairer{versions: versions, files: versions.Files, peers: peers, env: env, collector: collector, decoding: make(chan struct{}, 1)}
-	k.scheduler.Repairer, k.reclaimer.Repairer, k.fillers = k, k, map[segment.Need]*filler{}
+	rep := &Repairer{versions: versions, files: versions.Files, peers: peers, env: env, collector: collector, decoding: make(chan struct{}, 1)}
+	rep.scheduler.Repairer, rep.reclaimer.Repairer, rep.fillers = rep, rep, map[segment.Need]*filler{}
 	for _, need := range []segment.Need{segment.FurtherIfRoom, segment.FurtherAlways} {
-		k.fillers[need] = &filler{Repairer: k, need: need}
+		rep.fillers[need] = &filler{Repairer: rep, need: need}
 	}
-	k.repeats.versions, k.repeats.env = versions, env
-	k.files.Reclaiming, collector.OnLabel = k.reclaimer.isReclaiming, k.noteLabel
-	k.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
-	k.uncommitted, _ = lru.New[segment.Name, bool](1 << 16)
-	k.served, _ = lru.New[serving, time.Time](1 << 12)
-	return k
+	rep.repeats.versions, rep.repeats.env = versions, env
+	rep.files.Reclaiming, collector.OnLabel = rep.reclaimer.isReclaiming, rep.noteLabel
+	rep.unmended, _ = lru.New[segment.Name, backoff](1 << 16) // only a size below 1 is refused
+	rep.uncommitted, _ = lru.New[segment.Name, bool](1 << 16)
+	rep.served, _ = lru.New[serving, time.Time](1 << 12)
+	return rep
 }
 
 // Routes adds the calls that other nodes make.
-func (k *Repairer) Routes(mux *http.ServeMux) {
-	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
-	mux.Handle("POST "+bookPath, rpc.JSON(k.bookHere))
-	mux.Handle("POST "+makeWayPath, rpc.JSON(k.makeWayHere))
-	mux.Handle("POST "+reclaimPath, rpc.JSON(k.reclaimer.askedHere))
-	mux.Handle("POST "+sizePath, rpc.JSON(k.sizeHere))
-	mux.Handle("POST "+holdersPath, rpc.JSON(k.holdersHere))
-	mux.Handle("POST "+vouchPath, rpc.JSON(k.vouchHere))
-	mux.Handle("POST "+pushedPath, rpc.JSON(k.pushedHere))
-	mux.Handle("POST "+pendingPath, rpc.JSON(k.scheduler.pending))
-	mux.Handle("POST "+movablePath, rpc.JSON(k.scheduler.movable))
-	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
+func (rep *Repairer) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+offerPath, rpc.JSON(rep.take))
+	mux.Handle("POST "+bookPath, rpc.JSON(rep.bookHere))
+	mux.Handle("POST "+makeWayPath, rpc.JSON(rep.makeWayHere))
+	mux.Handle("POST "+reclaimPath, rpc.JSON(rep.reclaimer.askedHere))
+	mux.Handle("POST "+sizePath, rpc.JSON(rep.sizeHere))
+	mux.Handle("POST "+holdersPath, rpc.JSON(rep.holdersHere))
+	mux.Handle("POST "+vouchPath, rpc.JSON(rep.vouchHere))
+	mux.Handle("POST "+pushedPath, rpc.JSON(rep.pushedHere))
+	mux.Handle("POST "+pendingPath, rpc.JSON(rep.scheduler.pending))
+	mux.Handle("POST "+movablePath, rpc.JSON(rep.scheduler.movable))
+	mux.Handle("POST "+measurePath, rpc.JSON(rep.measureHere))
 }
 
 // Duties returns the background work of every node. Once that has ended, call AwaitWorkers.
-func (k *Repairer) Duties() []upkeep.Duty {
-	pace, slow := k.versions.Pace, k.env.SlowPace()
+func (rep *Repairer) Duties() []upkeep.Duty {
+	pace, slow := rep.versions.Pace, rep.env.SlowPace()
 	duties := []upkeep.Duty{
-		{What: "repairing", Every: slow, Step: k.scheduler.step},
-		{What: "mending damaged files", Every: pace, Step: k.MendDamage},
-		{What: "counting what lost+found shares", Every: slow, Step: k.repeats.step},
-		{What: "giving back the room of further copies", Every: pace, Step: k.reclaimer.step},
+		{What: "repairing", Every: slow, Step: rep.scheduler.step},
+		{What: "mending damaged files", Every: pace, Step: rep.MendDamage},
+		{What: "counting what lost+found shares", Every: slow, Step: rep.repeats.step},
+		{What: "giving back the room of further copies", Every: pace, Step: rep.reclaimer.step},
 	}
-	for _, f := range k.fillers {
+	for _, f := range rep.fillers {
 		duties = append(duties, upkeep.Duty{What: "making further copies", Every: slow, Step: f.step})
 	}
 	return duties
 }
 
 // JanitorDuties returns the background work that only the janitor does.
-func (k *Repairer) JanitorDuties() []upkeep.Duty {
-	return []upkeep.Duty{{What: "evening out the disks", Every: k.versions.Pace, Step: k.rebalance}}
+func (rep *Repairer) JanitorDuties() []upkeep.Duty {
+	return []upkeep.Duty{{What: "evening out the disks", Every: rep.versions.Pace, Step: rep.rebalance}}
 }
 
 // AwaitWorkers returns once no shard is being repaired.
-func (k *Repairer) AwaitWorkers() { k.scheduler.tasks.Wait() }
+func (rep *Repairer) AwaitWorkers() { rep.scheduler.tasks.Wait() }
 
 // DiskMayHaveChanged forgets what was known of the files here, as it must after a start or the return of a disk.
-func (k *Repairer) DiskMayHaveChanged() { k.served.Purge() }
+func (rep *Repairer) DiskMayHaveChanged() { rep.served.Purge() }

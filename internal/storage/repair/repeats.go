@@ -30,7 +30,7 @@ type repeatCounter struct {
 	due   time.Time
 }
 
-// repeats is the outcome of a walk. It holds until a link comes or goes, or one of its shares does.
+// repeats is the outcome of a walk. It holds until a link comes or goes, or one of its shards does.
 type repeats struct {
 	bytes map[upkeep.Shard]int64 // not to be counted
 	links int64                  // linkChanges before the walk
@@ -44,7 +44,7 @@ func linkChanges(files *replica.Store) (changes int64) {
 	return changes
 }
 
-// holds reports whether a walk is still right, given the shares that there are. It is false if r is nil.
+// holds reports whether a walk is still right, given the shards that there are. It is false if r is nil.
 func (r *repeats) holds(links int64, exists func(upkeep.Shard) bool) bool {
 	if r == nil || r.links != links {
 		return false
@@ -67,8 +67,8 @@ func (c *repeatCounter) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	shares := sync.OnceValue(func() map[upkeep.Shard]upkeep.ShardInfo { return maps.Collect(c.env.Shards(groups)) })
-	if c.last.Load().holds(c.links, func(sh upkeep.Shard) bool { return shares()[sh].Digest.Files > 0 }) {
+	shards := sync.OnceValue(func() map[upkeep.Shard]upkeep.ShardInfo { return maps.Collect(c.env.Shards(groups)) })
+	if c.last.Load().holds(c.links, func(sh upkeep.Shard) bool { return shards()[sh].Digest.Files > 0 }) {
 		return nil
 	}
 	holdings, err := c.versions.FoundHoldings(ctx)

@@ -15,10 +15,10 @@ import (
 // A catalog that is restored with loss has forgotten the later moves and splits of groups. Their old homes may have
 // no room to take them back, so each is first sent to where its files are. That is a move like any other, with nothing to copy.
 
-// retraceTries is how many tries at a share wait for nodes that are late to start. They take about RetryPaces.
+// retraceTries is how many tries at a shard wait for nodes that are late to start. They take about RetryPaces.
 const retraceTries = 5
 
-// retraceOnce is retrace for a share that was here at the start, until that has succeeded. It comes before any other work on a share.
+// retraceOnce is retrace for a shard that was here at the start, until that has succeeded. It comes before any other work on a shard.
 func (r *scheduler) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
 	r.mu.Lock()
 	state := cmp.Or(r.states[sh], &shardState{untraced: !r.begun})
@@ -37,21 +37,21 @@ func (r *scheduler) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
 	return err
 }
 
-// retrace begins those moves for a share's group, if its place is from before the restore, and then returns ErrRaced.
+// retrace begins those moves for a shard's group, if its place is from before the restore, and then returns ErrRaced.
 // If patient is set, it fails while a node that is not lost does not answer.
-func (k *Repairer) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int64, patient bool) error {
-	place, err := k.versions.PlaceOf(ctx, sh.Group)
+func (rep *Repairer) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int64, patient bool) error {
+	place, err := rep.versions.PlaceOf(ctx, sh.Group)
 	if err != nil || place.Rev >= restoredAt {
 		return err
 	}
-	if _, short := k.sizeOfGroup(ctx, sh, place.Homes, 0); !short && (place.Homes.Has(k.env.Site(sh.Segment)) || place.Further.Has(k.env.Site(sh.Segment))) {
+	if _, short := rep.sizeOfGroup(ctx, sh, place.Homes, 0); !short && (place.Homes.Has(rep.env.Site(sh.Segment)) || place.Further.Has(rep.env.Site(sh.Segment))) {
 		return nil
 	}
-	held, err := k.filesBySite(ctx, sh.Group, place.Homes, patient)
+	held, err := rep.filesBySite(ctx, sh.Group, place.Homes, patient)
 	if err != nil {
 		return err
 	}
-	within, err := k.listOf(ctx, sh.Group)
+	within, err := rep.listOf(ctx, sh.Group)
 	if err != nil {
 		return err
 	}
@@ -66,23 +66,23 @@ func (k *Repairer) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int6
 			places[part.Group] = own
 		}
 	}
-	return cmp.Or(k.versions.SetPlaces(ctx, places), version.ErrRaced)
+	return cmp.Or(rep.versions.SetPlaces(ctx, places), version.ErrRaced)
 }
 
 // filesBySite lists a group's files on its homes, and on the other sites that could be.
-func (k *Repairer) filesBySite(ctx context.Context, g placement.Group, homes placement.Slots, patient bool) (map[replica.Site][]placement.Slice, error) {
-	roster, held := k.files.Roster(), map[replica.Site][]placement.Slice{}
-	holders, silent := upkeep.AskAll[[]int](ctx, k.env, holdersPath, g)
-	if patient && slices.ContainsFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }) {
+func (rep *Repairer) filesBySite(ctx context.Context, g placement.Group, homes placement.Slots, patient bool) (map[replica.Site][]placement.Slice, error) {
+	roster, held := rep.files.Roster(), map[replica.Site][]placement.Slice{}
+	holders, silent := upkeep.AskAll[[]int](ctx, rep.env, holdersPath, g)
+	if patient && slices.ContainsFunc(silent, func(node int) bool { return !rep.files.Lost(roster, node) }) {
 		return nil, errs.Unavailable.Errorf("the group may have moved to one of nodes %v since the backup", upkeep.Union(silent))
 	}
 	for node, ids := range holders {
 		for _, id := range ids {
 			site := replica.Site{Segment: id, Node: node}
-			if !homes.Has(site) && k.versions.Unfit(roster, site) {
+			if !homes.Has(site) && rep.versions.Unfit(roster, site) {
 				continue
 			}
-			size, err := k.askSize(ctx, site, g, 1)
+			size, err := rep.askSize(ctx, site, g, 1)
 			if err != nil && patient {
 				return nil, err
 			}

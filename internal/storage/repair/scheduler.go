@@ -22,11 +22,11 @@ import (
 
 const (
 	pendingPath = "/node/maintain/pending"
-	// repairWidth is how many shares a node works on at once. Each goes to a different segment, so all nodes share a rebuild.
+	// repairWidth is how many shards a node works on at once. Each goes to a different segment, so all nodes share a rebuild.
 	repairWidth = 8
 )
 
-// scheduler looks after this node's shares. At each tick it compares each with its group's place,
+// scheduler looks after this node's shards. At each tick it compares each with its group's place,
 // and starts whatever is due. What it remembers only saves work: a node that starts afresh comes to the same end.
 type scheduler struct {
 	*Repairer
@@ -38,21 +38,21 @@ type scheduler struct {
 
 	mu    sync.Mutex
 	seen  int64 // the revision up to which starts have been taken up
-	begun bool  // it has been through the shares once
-	// Stripes that could lose another home have a line of their own. Their shares take hours, and must not hold every worker.
+	begun bool  // it has been through the shards once
+	// Stripes that could lose another home have a line of their own. Their shards take hours, and must not hold every worker.
 	urgent, calm line
 	states       map[upkeep.Shard]*shardState
 	walked       *repeats // the last from before the states' digests
 }
 
-// line is some workers, and the shares that were due at the last tick and have yet to be taken up, the least margin first.
+// line is some workers, and the shards that were due at the last tick and have yet to be taken up, the least margin first.
 type line struct {
 	running int
 	queue   []upkeep.Shard
 }
 
 type shardState struct {
-	// changes counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
+	// changes counts the reasons that there have been to compare the shard with its other home, and compared those dealt with.
 	changes, compared int
 	// comparedInReach counts those dealt with among the homes of stripes that were not out.
 	comparedInReach  int
@@ -64,7 +64,7 @@ type shardState struct {
 	due time.Time
 }
 
-// margin returns how many more nodes the share's group may lose, as far as this node knows.
+// margin returns how many more nodes the shard's group may lose, as far as this node knows.
 func (s *shardState) margin(g placement.Group, view placement.View) int {
 	return g.Margin(s.Place.Homes, func(home replica.Site) bool { return view.Out(home) || slices.Contains(s.lacking, home) })
 }
@@ -98,11 +98,11 @@ func (r *scheduler) step(ctx context.Context) (err error) {
 	}
 	r.ticks++
 	walked := r.repeats.last.Load()
-	shares := maps.Collect(r.env.Shards(groups)) // before the lock, since a disk may be slow to list them
+	shards := maps.Collect(r.env.Shards(groups)) // before the lock, since a disk may be slow to list them
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	states := map[upkeep.Shard]*shardState{}
-	for sh, now := range shares {
+	for sh, now := range shards {
 		place, state := now.Place, r.states[sh]
 		if state == nil {
 			if state = (&shardState{}); !r.begun {
@@ -138,32 +138,32 @@ func (r *scheduler) step(ctx context.Context) (err error) {
 	return err
 }
 
-// stuck reports whether a share's last try left only files that can't be read.
+// stuck reports whether a shard's last try left only files that can't be read.
 func (r *scheduler) stuck(sh upkeep.Shard) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.states[sh] != nil && r.states[sh].Last.Unreadable > 0
 }
 
-// nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
-func (k *Repairer) nodesOf(place placement.Place) []int {
-	return slices.Concat([]int{k.versions.Node}, place.Homes.Nodes(), place.Goal().Nodes())
+// nodesOf returns the nodes that a shard here has to do with: this one, its homes, and those that are to be.
+func (rep *Repairer) nodesOf(place placement.Place) []int {
+	return slices.Concat([]int{rep.versions.Node}, place.Homes.Nodes(), place.Goal().Nodes())
 }
 
 // troubled returns the segments that are unfit, each with its node's absence.
-func (k *Repairer) troubled() map[int]replica.Absence {
-	roster, unfit := k.files.Roster(), map[int]replica.Absence{}
+func (rep *Repairer) troubled() map[int]replica.Absence {
+	roster, unfit := rep.files.Roster(), map[int]replica.Absence{}
 	for node, n := range roster.Nodes {
 		for _, id := range n.Segments {
-			if k.versions.Unfit(roster, replica.Site{Segment: id, Node: node}) {
-				unfit[id] = k.files.Absence(roster, node)
+			if rep.versions.Unfit(roster, replica.Site{Segment: id, Node: node}) {
+				unfit[id] = rep.files.Absence(roster, node)
 			}
 		}
 	}
 	return unfit
 }
 
-// startDue starts workers for the shares that need one. r.mu must be held.
+// startDue starts workers for the shards that need one. r.mu must be held.
 func (r *scheduler) startDue(ctx context.Context) {
 	type ranked struct {
 		upkeep.Shard
@@ -199,14 +199,14 @@ func (r *scheduler) startDue(ctx context.Context) {
 	}
 }
 
-// hasQueue reports whether some urgent shares wait for a worker.
+// hasQueue reports whether some urgent shards wait for a worker.
 func (r *scheduler) hasQueue() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(r.urgent.queue) > 0
 }
 
-// nextDue takes the first urgent share, or else the first of a worker's own line. If there is none, that worker must end.
+// nextDue takes the first urgent shard, or else the first of a worker's own line. If there is none, that worker must end.
 func (r *scheduler) nextDue(own *line) (sh upkeep.Shard, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -225,8 +225,8 @@ func (r *scheduler) needsWork(view placement.View, sh upkeep.Shard, state *shard
 	return !placement.Shard{Housed: placement.Housed{Group: sh.Group, Place: state.Place}, Site: r.env.Site(sh.Segment), Compared: compared}.IsIdle(view)
 }
 
-// mayPart reports whether a share's group is crowded into a rack, and another now has a site for it. That site has no part in the
-// group, so nothing that happens there puts the share in doubt. The search is costly, so one that fails puts off the next.
+// mayPart reports whether a shard's group is crowded into a rack, and another now has a site for it. That site has no part in the
+// group, so nothing that happens there puts the shard in doubt. The search is costly, so one that fails puts off the next.
 func (r *scheduler) mayPart(view placement.View, racks placement.Racks, sh upkeep.Shard, state *shardState) bool {
 	if !racks.Crowded(sh.Group, state.Place.Homes) || state.Place.Homes.Any(view.Out) {
 		return false
@@ -245,7 +245,7 @@ func (r *scheduler) work(ctx context.Context, sh upkeep.Shard) {
 		r.mu.Unlock()
 		return
 	}
-	doubts, digest := state.changes, state.Digest
+	changes, digest := state.changes, state.Digest
 	state.busy = true
 	r.mu.Unlock()
 
@@ -259,7 +259,7 @@ func (r *scheduler) work(ctx context.Context, sh upkeep.Shard) {
 	}
 	state.busy, state.Tries = false, tries
 	if out.Done() || out.HomesWhole {
-		state.compared = doubts
+		state.compared = changes
 	}
 	if pause > 0 {
 		state.due = monotonic.Now().Add(time.Duration(pause) * r.versions.Pace)
@@ -271,11 +271,11 @@ type Backlog struct {
 	// Seen is the revision up to which it has taken up starts.
 	Seen  int64 `json:"seen"`
 	Nodes []int `json:"nodes"`
-	// Deferred is the nodes of the shares that are in doubt too, but must wait for a node or a disk.
+	// Deferred is the nodes of the shards that are in doubt too, but must wait for a node or a disk.
 	Deferred []int `json:"deferred,omitempty"`
 }
 
-// pending returns the nodes of the shares that are in doubt and could be compared now.
+// pending returns the nodes of the shards that are in doubt and could be compared now.
 // One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
 func (r *scheduler) pending(context.Context, struct{}) (Backlog, error) {
 	r.mu.Lock()
@@ -300,6 +300,6 @@ func (r *scheduler) pending(context.Context, struct{}) (Backlog, error) {
 }
 
 // Backlogs asks every node what it has yet to compare. It also returns the nodes that do not answer.
-func (k *Repairer) Backlogs(ctx context.Context) (_ map[int]Backlog, silent []int) {
-	return upkeep.AskAll[Backlog](ctx, k.env, pendingPath, struct{}{})
+func (rep *Repairer) Backlogs(ctx context.Context) (_ map[int]Backlog, silent []int) {
+	return upkeep.AskAll[Backlog](ctx, rep.env, pendingPath, struct{}{})
 }

@@ -19,19 +19,19 @@ import (
 func needsFurther(f upkeep.File) bool { return f.Label.Need().Further() }
 
 // isFurtherCopy reports whether a file is to stay here as a further copy. Rows give way when their room is needed.
-func (k *Repairer) isFurtherCopy(f upkeep.File, place placement.Place) bool {
+func (rep *Repairer) isFurtherCopy(f upkeep.File, place placement.Place) bool {
 	need := f.Label.Need()
-	return place.Further.Has(k.env.Site(f.Seg.ID)) && !label.IsMisnamed(f.Entry, label.FurtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.Seg.Status().Reclaiming)
+	return place.Further.Has(rep.env.Site(f.Seg.ID)) && !label.IsMisnamed(f.Entry, label.FurtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.Seg.Status().Reclaiming)
 }
 
 // shed deletes the files that a further home should not have, or those that a home has under another slot's name as well as its own.
-func (k *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.Place) placement.Outcome {
-	seg, slot := k.files.Local()[sh.Segment], slices.Index(place.Homes.Sites(), k.env.Site(sh.Segment))
-	for entries := range k.env.BatchesOf(sh) {
+func (rep *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.Place) placement.Outcome {
+	seg, slot := rep.files.Local()[sh.Segment], slices.Index(place.Homes.Sites(), rep.env.Site(sh.Segment))
+	for entries := range rep.env.BatchesOf(sh) {
 		var doubles []upkeep.File
 		for _, e := range entries {
-			if slot < 0 && !k.isFurtherCopy(upkeep.File{Entry: e, Seg: seg}, place) {
-				return k.handOver(ctx, sh)
+			if slot < 0 && !rep.isFurtherCopy(upkeep.File{Entry: e, Seg: seg}, place) {
+				return rep.handOver(ctx, sh)
 			} else if slot >= 0 && label.IsMisnamed(e, slot) {
 				doubles = append(doubles, upkeep.File{Entry: e, Seg: seg})
 			}
@@ -39,13 +39,13 @@ func (k *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.Pl
 		if len(doubles) == 0 {
 			continue
 		}
-		out := k.whileDeleting(ctx, sh, func(now placement.Place, discard func([]upkeep.File) error) placement.Outcome {
+		out := rep.whileDeleting(ctx, sh, func(now placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 			//guard:double-same-place now.Rev != place.Rev
 			if now.Rev != place.Rev {
 				return failed(version.ErrRaced)
 			}
 			if sh.Group.K > 0 { // they are another home's files, and no copies of this one's
-				result, err := k.spread(ctx, sh, now, now.Homes, now.Homes.Where(func(home replica.Site) bool { return home != k.env.Site(sh.Segment) }), func(files []upkeep.File) error {
+				result, err := rep.spread(ctx, sh, now, now.Homes, now.Homes.Where(func(home replica.Site) bool { return home != rep.env.Site(sh.Segment) }), func(files []upkeep.File) error {
 					return discard(slices.DeleteFunc(files, func(f upkeep.File) bool { return !label.IsMisnamed(f.Entry, slot) }))
 				})
 				return result.or(err)
@@ -65,20 +65,20 @@ func (k *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.Pl
 
 // passOn gives a group's further homes those of a stray's files that they should have, so that its leaving costs no copy.
 // It succeeds too if the cluster has no node or no room for them.
-func (k *Repairer) passOn(ctx context.Context, sh upkeep.Shard, place placement.Place, files []upkeep.File) error {
+func (rep *Repairer) passOn(ctx context.Context, sh upkeep.Shard, place placement.Place, files []upkeep.File) error {
 	var entries []segment.Entry
 	for _, f := range files {
 		if needsFurther(f) {
 			entries = append(entries, f.Entry)
 		}
 	}
-	if len(entries) == 0 || place.Further.Has(k.env.Site(sh.Segment)) {
+	if len(entries) == 0 || place.Further.Has(rep.env.Site(sh.Segment)) {
 		return nil
 	}
-	if next := k.appointed(sh.Group, place, place.Further); next.Further != place.Further {
-		return errors.Join(k.versions.SetPlace(ctx, sh.Group, next), version.ErrRaced)
+	if next := rep.appointed(sh.Group, place, place.Further); next.Further != place.Further {
+		return errors.Join(rep.versions.SetPlace(ctx, sh.Group, next), version.ErrRaced)
 	}
-	if err := k.offerFurther(ctx, sh, place, entries); !errors.Is(err, errs.Overloaded) {
+	if err := rep.offerFurther(ctx, sh, place, entries); !errors.Is(err, errs.Overloaded) {
 		return err
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 
 const sizePath = "/node/maintain/size"
 
-// sizeRequest asks for the size of a share, and unless Grain is 0 for its slices.
+// sizeRequest asks for the size of a shard, and unless Grain is 0 for its slices.
 type sizeRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
@@ -29,34 +29,34 @@ type shardSize struct {
 	Slices []placement.Slice `json:"slices,omitempty"`
 }
 
-func (k *Repairer) askSize(ctx context.Context, site replica.Site, g placement.Group, grain int64) (size shardSize, err error) {
-	err = k.peers.Call(ctx, site.Node, sizePath, sizeRequest{Segment: site.Segment, Group: g, Grain: grain}, &size)
+func (rep *Repairer) askSize(ctx context.Context, site replica.Site, g placement.Group, grain int64) (size shardSize, err error) {
+	err = rep.peers.Call(ctx, site.Node, sizePath, sizeRequest{Segment: site.Segment, Group: g, Grain: grain}, &size)
 	return size, err
 }
 
-func (k *Repairer) sizeHere(ctx context.Context, r sizeRequest) (shardSize, error) {
-	if k.files.Local()[r.Segment] == nil {
-		return shardSize{}, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, r.Segment)
+func (rep *Repairer) sizeHere(ctx context.Context, r sizeRequest) (shardSize, error) {
+	if rep.files.Local()[r.Segment] == nil {
+		return shardSize{}, errs.NotFound.Errorf("node %d has no segment %d", rep.versions.Node, r.Segment)
 	}
 	if r.Labelled {
-		if ungrouped, err := k.collector.LabelAll(ctx); err != nil || len(ungrouped) > 0 {
-			return shardSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", k.versions.Node))
+		if ungrouped, err := rep.collector.LabelAll(ctx); err != nil || len(ungrouped) > 0 {
+			return shardSize{}, cmp.Or(err, errs.Unavailable.Errorf("node %d has files whose groups it can't tell yet", rep.versions.Node))
 		}
 	}
-	return k.sizeOf(upkeep.Shard{Segment: r.Segment, Group: r.Group}, r.Grain), nil
+	return rep.sizeOf(upkeep.Shard{Segment: r.Segment, Group: r.Group}, r.Grain), nil
 }
 
-func (k *Repairer) sizeOf(sh upkeep.Shard, grain int64) shardSize {
-	size := shardSize{Digest: k.env.DigestOf(sh)}
+func (rep *Repairer) sizeOf(sh upkeep.Shard, grain int64) shardSize {
+	size := shardSize{Digest: rep.env.DigestOf(sh)}
 	if grain > 0 {
-		size.Slices = k.slicesOf(sh, grain)
+		size.Slices = rep.slicesOf(sh, grain)
 	}
 	return size
 }
 
-func (k *Repairer) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
+func (rep *Repairer) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
 	var files []placement.Slice
-	for entries := range k.env.BatchesOf(sh) {
+	for entries := range rep.env.BatchesOf(sh) {
 		for _, e := range entries {
 			files = append(files, placement.Slice{From: e.Label.Piece(), Bytes: e.Size, Room: e.Room(), Role: label.RoleOf(e)})
 		}
@@ -64,17 +64,17 @@ func (k *Repairer) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
 	return placement.Gather(files, grain)
 }
 
-// sizeOfGroup returns the largest of a share and those on its group's homes. A home may have only some
+// sizeOfGroup returns the largest of a shard and those on its group's homes. A home may have only some
 // of the files, which would fit where all do not. short says that one lacks some, or can't say.
-func (k *Repairer) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placement.Slots, grain int64) (largest shardSize, short bool) {
-	own, roster := k.sizeOf(sh, grain), k.files.Roster()
+func (rep *Repairer) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placement.Slots, grain int64) (largest shardSize, short bool) {
+	own, roster := rep.sizeOf(sh, grain), rep.files.Roster()
 	sizes := make([]shardSize, homes.Len())
 	largest = own
 	for slot, home := range homes.All() {
-		if home == k.env.Site(sh.Segment) {
+		if home == rep.env.Site(sh.Segment) {
 			sizes[slot] = own
-		} else if !roster.Failed[home.Segment] && roster.IsLive(home.Node) && k.files.Reachable(roster, home.Node) {
-			sizes[slot], _ = k.askSize(ctx, home, sh.Group, grain) // one that does not answer counts as empty
+		} else if !roster.Failed[home.Segment] && roster.IsLive(home.Node) && rep.files.Reachable(roster, home.Node) {
+			sizes[slot], _ = rep.askSize(ctx, home, sh.Group, grain) // one that does not answer counts as empty
 		}
 		if sizes[slot].Bytes > largest.Bytes {
 			largest = sizes[slot]

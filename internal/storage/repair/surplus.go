@@ -13,11 +13,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
-// A group that was sent from disk to disk has left a stray share on each. Those are handed over when its move ends, but they may have
+// A group that was sent from disk to disk has left a stray shard on each. Those are handed over when its move ends, but they may have
 // taken the very room that it needs to end. So while a group has nowhere to go, its strays delete their third and later copies.
 //
 // Invariant: such a file is deleted only once two other nodes have read theirs from the device, and one of them as a home.
-// A share vouches for nothing while it is leaving, so no two strays each count on the other.
+// A shard vouches for nothing while it is leaving, so no two strays each count on the other.
 
 const (
 	holdersPath = "/node/maintain/holders"
@@ -32,22 +32,22 @@ type vouchRequest struct {
 	Reread  bool            `json:"reread,omitempty"`
 }
 
-// dropSurplus deletes the files of a stray share that have two sound copies elsewhere. No file of a stripe has that.
-func (k *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Outcome {
+// dropSurplus deletes the files of a stray shard that have two sound copies elsewhere. No file of a stripe has that.
+func (rep *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	if sh.Group.K > 0 {
 		return placement.Outcome{}
 	}
-	return k.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
-		witnesses := k.witnessesOf(ctx, sh, place)
-		for entries := range k.env.BatchesOf(sh) {
-			files, _, _, err := k.stillHeld(ctx, k.files.Local()[sh.Segment], entries, place)
+	return rep.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
+		witnesses := rep.witnessesOf(ctx, sh, place)
+		for entries := range rep.env.BatchesOf(sh) {
+			files, _, _, err := rep.stillHeld(ctx, rep.files.Local()[sh.Segment], entries, place)
 			if err != nil {
 				return failed(err)
 			}
-			files = slices.DeleteFunc(files, func(f upkeep.File) bool { return k.isFurtherCopy(f, place) })
+			files = slices.DeleteFunc(files, func(f upkeep.File) bool { return rep.isFurtherCopy(f, place) })
 			//guard:surplus-reread true
 			for _, reread := range []bool{false, true} { // so that no try reads the files that must stay
-				files = k.surplus(ctx, sh.Group, place.Homes, witnesses, files, reread)
+				files = rep.surplus(ctx, sh.Group, place.Homes, witnesses, files, reread)
 			}
 			if err := discard(files); err != nil {
 				return failed(err)
@@ -57,9 +57,9 @@ func (k *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.O
 	})
 }
 
-// witnessesOf returns the other sites that have files of a share's group: first its homes, and then those that are to be.
-func (k *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
-	holders, _ := upkeep.AskAll[[]int](ctx, k.env, holdersPath, sh.Group)
+// witnessesOf returns the other sites that have files of a shard's group: first its homes, and then those that are to be.
+func (rep *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
+	holders, _ := upkeep.AskAll[[]int](ctx, rep.env, holdersPath, sh.Group)
 	var homes, coming, strays []replica.Site
 	for _, node := range slices.Sorted(maps.Keys(holders)) {
 		for _, id := range holders[node] {
@@ -68,7 +68,7 @@ func (k *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place place
 				homes = append(homes, site)
 			case place.Goal().Has(site):
 				coming = append(coming, site)
-			case site != k.env.Site(sh.Segment):
+			case site != rep.env.Site(sh.Segment):
 				strays = append(strays, site)
 			}
 		}
@@ -77,7 +77,7 @@ func (k *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place place
 }
 
 // surplus returns those of some files for which a home and a witness on another node vouch. One that does not answer vouches for none.
-func (k *Repairer) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []upkeep.File, reread bool) (spare []upkeep.File) {
+func (rep *Repairer) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []upkeep.File, reread bool) (extra []upkeep.File) {
 	nodes := make([][]int, len(files)) // that have vouched
 	for _, site := range witnesses {
 		request := vouchRequest{Segment: site.Segment, Group: g, Reread: reread}
@@ -91,7 +91,7 @@ func (k *Repairer) surplus(ctx context.Context, g placement.Group, homes placeme
 			}
 		}
 		var has []bool
-		if len(at) == 0 || k.peers.Call(ctx, site.Node, vouchPath, request, &has) != nil || len(has) != len(at) {
+		if len(at) == 0 || rep.peers.Call(ctx, site.Node, vouchPath, request, &has) != nil || len(has) != len(at) {
 			continue
 		}
 		for n, i := range at {
@@ -103,16 +103,16 @@ func (k *Repairer) surplus(ctx context.Context, g placement.Group, homes placeme
 	for i, f := range files {
 		//guard:surplus-two len(nodes[i]) == homes.Len() => len(nodes[i]) > 0
 		if len(nodes[i]) == homes.Len() {
-			spare = append(spare, f)
+			extra = append(extra, f)
 		}
 	}
-	return spare
+	return extra
 }
 
 // holdersHere returns this node's segments that have files of a group.
-func (k *Repairer) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
-	for id := range k.files.Local() {
-		if k.env.DigestOf(upkeep.Shard{Segment: id, Group: g}).Files > 0 {
+func (rep *Repairer) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
+	for id := range rep.files.Local() {
+		if rep.env.DigestOf(upkeep.Shard{Segment: id, Group: g}).Files > 0 {
 			ids = append(ids, id)
 		}
 	}
@@ -120,9 +120,9 @@ func (k *Repairer) holdersHere(_ context.Context, g placement.Group) (ids []int,
 }
 
 // vouchHere answers a vouchRequest.
-func (k *Repairer) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
+func (rep *Repairer) vouchHere(ctx context.Context, r vouchRequest) ([]bool, error) {
 	//guard:vouch-leaving r.Group => placement.Group{}
-	seg, err := k.staying(upkeep.Shard{Segment: r.Segment, Group: r.Group})
+	seg, err := rep.staying(upkeep.Shard{Segment: r.Segment, Group: r.Group})
 	if err != nil {
 		return nil, err
 	}

@@ -13,28 +13,28 @@ import (
 
 // keepsWorkingRoom reports whether a group's rebuild must leave the room that jobs and ingests need.
 // That of a last copy does only while its rack is expected back: a whole rack may not fit, and full disks would refuse new recordings.
-func (k *Repairer) keepsWorkingRoom(ctx context.Context, h placement.Housed) bool {
-	view := k.versions.View(k.files.Roster())
-	return h.Place.InRackOutage(view) || h.Place.InOutage(view) && h.MayLoseAnother(view) && k.showsMargin(ctx, h, view)
+func (rep *Repairer) keepsWorkingRoom(ctx context.Context, h placement.Housed) bool {
+	view := rep.versions.View(rep.files.Roster())
+	return h.Place.InRackOutage(view) || h.Place.InOutage(view) && h.MayLoseAnother(view) && rep.showsMargin(ctx, h, view)
 }
 
 // showsMargin reports whether the further homes that a group's margin counts on have all its files.
-func (k *Repairer) showsMargin(ctx context.Context, h placement.Housed, view placement.View) bool {
+func (rep *Repairer) showsMargin(ctx context.Context, h placement.Housed, view placement.View) bool {
 	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Out)
-	return h.Group.Margin(h.Place.Homes, view.Out) >= replica.LeastMargin || len(left) > 0 && k.FurtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
+	return h.Group.Margin(h.Place.Homes, view.Out) >= replica.LeastMargin || len(left) > 0 && rep.FurtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
 }
 
 // finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.
 // It then returns ErrRaced, as it does if a site is found unsound while it is being filled.
-func (k *Repairer) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
-	s := k.versions
-	changed, roster := s.Members.Changed(), k.files.Roster()
+func (rep *Repairer) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
+	s := rep.versions
+	changed, roster := s.Members.Changed(), rep.files.Roster()
 	laggards := place.Laggards(s.View(roster))
 	for _, slot := range laggards {
-		size, short := k.sizeOfGroup(ctx, sh, place.Homes, 0)
-		request := roomRequest{Group: sh.Group, Room: size.Room, KeepsWorkingRoom: k.keepsWorkingRoom(ctx, placement.Housed{Group: sh.Group, Place: place})}
+		size, short := rep.sizeOfGroup(ctx, sh, place.Homes, 0)
+		request := roomRequest{Group: sh.Group, Room: size.Room, KeepsWorkingRoom: rep.keepsWorkingRoom(ctx, placement.Housed{Group: sh.Group, Place: place})}
 		unsound := slices.DeleteFunc(slices.Clone(roster.Sites), roster.Sound)
-		if _, _, err := k.redirect(ctx, request, place, slot, short, unsound); err != nil {
+		if _, _, err := rep.redirect(ctx, request, place, slot, short, unsound); err != nil {
 			return "", err
 		}
 	}
@@ -47,12 +47,12 @@ func (k *Repairer) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, place
 				return
 			case <-changed:
 			}
-			if changed = s.Members.Changed(); len(place.Laggards(s.View(k.files.Roster()))) > len(laggards) {
+			if changed = s.Members.Changed(); len(place.Laggards(s.View(rep.files.Roster()))) > len(laggards) {
 				stop(version.ErrRaced)
 			}
 		}
 	}()
-	held, err := k.finishMove(filling, sh, place)
+	held, err := rep.finishMove(filling, sh, place)
 	if errors.Is(context.Cause(filling), version.ErrRaced) {
 		return "", version.ErrRaced
 	}

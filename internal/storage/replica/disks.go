@@ -163,7 +163,7 @@ func (s *Store) reportDisks(ctx context.Context) error {
 		if status.Failure == nil {
 			ops = append(ops, roster.tellFree(id, status.Free/s.sharing[id])...)
 		}
-		if tight := status.Spare == 0 && status.Failure == nil; tight && !roster.Tight[id] {
+		if tight := status.ExtraRoom == 0 && status.Failure == nil; tight && !roster.Tight[id] {
 			ops = append(ops, catalog.Put(tightPrefix+strconv.Itoa(id), nil))
 		} else if !tight && roster.Tight[id] {
 			ops = append(ops, catalog.Delete(tightPrefix+strconv.Itoa(id)))

@@ -11,35 +11,35 @@ import (
 
 // BringBack copies a version in lost+found to a name that is free, for its former owner.
 // A repeat of the request returns the same version.
-func (k *Rewriter) BringBack(ctx context.Context, caller api.Caller, r api.BringBackRequest) (api.Signal, error) {
+func (rw *Rewriter) BringBack(ctx context.Context, caller api.Caller, r api.BringBackRequest) (api.Signal, error) {
 	if err := signal.CheckName(r.Into); err != nil {
 		return api.Signal{}, err
 	}
-	src, err := k.lostFound.LookUp(ctx, r.ID)
+	src, err := rw.lostFound.LookUp(ctx, r.ID)
 	if err != nil {
 		return api.Signal{}, err
 	} else if src.IsJoin() {
-		return k.bringBackJoin(ctx, caller, src, r.Into)
+		return rw.bringBackJoin(ctx, caller, src, r.Into)
 	}
 	src.Withhold()
-	return k.copyAs(ctx, caller, src, r.Into, "lost+found")
+	return rw.copyAs(ctx, caller, src, r.Into, "lost+found")
 }
 
 // bringBackJoin is BringBack's last step for a join. An amendment becomes a recording with rows of its own, as it does from the trash.
-func (k *Rewriter) bringBackJoin(ctx context.Context, caller api.Caller, src *found.Source, into string) (api.Signal, error) {
+func (rw *Rewriter) bringBackJoin(ctx context.Context, caller api.Caller, src *found.Source, into string) (api.Signal, error) {
 	amends := src.IsAmendment()
-	if lacking, err := k.lostFound.Rejoin(ctx, &src.Record); err != nil {
+	if lacking, err := rw.lostFound.Rejoin(ctx, &src.Record); err != nil {
 		return api.Signal{}, err
 	} else if len(lacking) > 0 {
 		return api.Signal{}, errs.Conflict.Errorf("%s can't be read without its member %s: first start any node that is down, or bring that back from lost+found or the trash", src.Ref(), lacking[0].Ref)
 	}
 	if amends {
-		unpin, err := k.versions.Pin(ctx, src.Members[0].Ref)
+		unpin, err := rw.versions.Pin(ctx, src.Members[0].Ref)
 		if err != nil {
 			return api.Signal{}, err
 		}
 		defer unpin()
-		v, err := k.versions.Load(ctx, src.Members[0].Ref)
+		v, err := rw.versions.Load(ctx, src.Members[0].Ref)
 		if err != nil {
 			return api.Signal{}, err
 		}
@@ -48,5 +48,5 @@ func (k *Rewriter) bringBackJoin(ctx context.Context, caller api.Caller, src *fo
 		src = &found.Source{Record: v.Record, Page: v.All(), Groups: v.Groups, IsFound: true}
 	}
 	src.Withhold()
-	return k.copyAs(ctx, caller, src, into, "lost+found")
+	return rw.copyAs(ctx, caller, src, into, "lost+found")
 }

@@ -23,7 +23,7 @@ import (
 
 // wasCopiedAs reports whether a version was made as a copy of the source, and has all that the source has now.
 // An open ingest has no checksum. It may have gained batches, or be another try with the same counts.
-func (k *Rewriter) wasCopiedAs(ctx context.Context, src *found.Source, v *version.Version) (bool, error) {
+func (rw *Rewriter) wasCopiedAs(ctx context.Context, src *found.Source, v *version.Version) (bool, error) {
 	if v.CopyOf != src.Ref() || !v.Created.Equal(src.Created) {
 		return false, nil
 	} else if !src.Open {
@@ -36,7 +36,7 @@ func (k *Rewriter) wasCopiedAs(ctx context.Context, src *found.Source, v *versio
 		sent[p.Box.From] = true
 	}
 	var sum uint64
-	for p, err := range v.All().All(k.versions.Opener(ctx, segment.Job, v.Groups)) {
+	for p, err := range v.All().All(rw.versions.Opener(ctx, segment.Job, v.Groups)) {
 		if err != nil {
 			return false, err
 		} else if p.Box.From < paged || sent[p.Box.From] { // the others fill holes
@@ -48,26 +48,26 @@ func (k *Rewriter) wasCopiedAs(ctx context.Context, src *found.Source, v *versio
 
 // earlierCopy answers a request for a copy under a name that is taken. Only a repeat succeeds: the version
 // there must be that very copy, still the caller's, and readable.
-func (k *Rewriter) earlierCopy(ctx context.Context, caller api.Caller, src *found.Source, ref signal.Ref) (api.Signal, error) {
-	made, err := k.versions.Load(ctx, ref)
+func (rw *Rewriter) earlierCopy(ctx context.Context, caller api.Caller, src *found.Source, ref signal.Ref) (api.Signal, error) {
+	made, err := rw.versions.Load(ctx, ref)
 	if err != nil {
 		return api.Signal{}, err
 	}
-	switch same, err := k.wasCopiedAs(ctx, src, made); {
+	switch same, err := rw.wasCopiedAs(ctx, src, made); {
 	case err != nil:
 		return api.Signal{}, err
 	case !same || !caller.Owns(made.Owner):
 		return api.Signal{}, errs.Exists.Errorf("signal %s exists: choose another name", ref.Name)
-	case !k.env.IsInReach(ctx, made):
+	case !rw.env.IsInReach(ctx, made):
 		return api.Signal{}, errs.Exists.Errorf("%s exists, and is a copy of %s, but some of its rows are out of reach: start any node that is down, or choose another name", ref, src.Ref())
 	}
-	return k.versions.Describe(ctx, ref)
+	return rw.versions.Describe(ctx, ref)
 }
 
 // CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.
 // The copy of an open ingest is closed, with gaps for its missing batches.
-func (k *Rewriter) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
-	s := k.versions
+func (rw *Rewriter) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
+	s := rw.versions
 	asked, err := signal.ParseRef(text)
 	if err := cmp.Or(err, signal.CheckName(into)); err != nil {
 		return api.Dropped{}, err
@@ -105,7 +105,7 @@ func (k *Rewriter) CopyFromTrash(ctx context.Context, caller api.Caller, text, i
 			src = &found.Source{Record: rows.Record, Page: rows.All(), Groups: rows.Groups}
 		}
 		//guard:copy-source v.Same
-		made, err = k.tryCopy(ctx, caller, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
+		made, err = rw.tryCopy(ctx, caller, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
 		return err
 	})
 	return broughtBack(made), err
@@ -116,23 +116,23 @@ func broughtBack(made api.Signal) api.Dropped {
 }
 
 // copyAs gives a source's rows new files, and commits them as the only version of a name.
-func (k *Rewriter) copyAs(ctx context.Context, caller api.Caller, src *found.Source, name, from string) (made api.Signal, err error) {
+func (rw *Rewriter) copyAs(ctx context.Context, caller api.Caller, src *found.Source, name, from string) (made api.Signal, err error) {
 	err = version.UntilSettled(ctx, func() error {
-		made, err = k.tryCopy(ctx, caller, src, name, from, nil, nil)
+		made, err = rw.tryCopy(ctx, caller, src, name, from, nil, nil)
 		return err
 	})
 	return made, err
 }
 
 // tryCopy is one try of copyAs, under some conditions. reply, unless it is nil, gives the request's outcome.
-func (k *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.Source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
-	s := k.versions
+func (rw *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.Source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
+	s := rw.versions
 	h, err := s.Head(ctx, name)
 	if err != nil {
 		return api.Signal{}, err
 	}
 	if h.Latest != 0 {
-		return k.earlierCopy(ctx, caller, src, signal.Ref{Name: name, Version: h.Latest})
+		return rw.earlierCopy(ctx, caller, src, signal.Ref{Name: name, Version: h.Latest})
 	}
 	if seen := catalog.Seen(ctx); seen != 0 && h.Same.Rev > seen {
 		return api.Signal{}, errs.Conflict.Errorf("a signal %s has been dropped since this request was made, so nothing is done: make it again", name)
@@ -154,10 +154,10 @@ func (k *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.So
 			return ops
 		})
 	}
-	if err = k.shareStripes(ctx, src, publish); errors.Is(err, errNoStripes) {
+	if err = rw.shareStripes(ctx, src, publish); errors.Is(err, errNoStripes) {
 		v = unpublished
 		err = s.AsMover(ctx, func(w *version.Mover) error {
-			if err := k.copyRows(ctx, w, src, &v); err != nil {
+			if err := rw.copyRows(ctx, w, src, &v); err != nil {
 				return err
 			}
 			return publish(w)
@@ -170,17 +170,17 @@ func (k *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.So
 var errNoStripes = errors.New("they are not all in sound stripes")
 
 // shareStripes publishes links to the stripes of a source in lost+found, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
-func (k *Rewriter) shareStripes(ctx context.Context, src *found.Source, publish func(*version.Mover) error) (err error) {
+func (rw *Rewriter) shareStripes(ctx context.Context, src *found.Source, publish func(*version.Mover) error) (err error) {
 	if !src.IsFound || src.Open {
 		return errNoStripes
 	}
-	m := k.newMover(segment.Job, new(atomic.Int64))
-	if m.code, err = k.lostFound.CodeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || k.versions.RoomForStripes().Cramps(m.code) {
+	m := rw.newMover(segment.Job, new(atomic.Int64))
+	if m.code, err = rw.lostFound.CodeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || rw.versions.RoomForStripes().Cramps(m.code) {
 		return cmp.Or(err, errNoStripes)
 	}
-	return k.versions.AsMover(ctx, func(w *version.Mover) error {
+	return rw.versions.AsMover(ctx, func(w *version.Mover) error {
 		w.UseCode(ctx, m.code)
-		if err := m.link(ctx, w, src.Page.All(k.lostFound.OpenAnywhere(ctx, src.Groups))); err != nil || w.Short {
+		if err := m.link(ctx, w, src.Page.All(rw.lostFound.OpenAnywhere(ctx, src.Groups))); err != nil || w.Short {
 			return cmp.Or(err, errNoStripes)
 		}
 		w.BeforeCommit = func(all *manifest.Page) error {
@@ -195,16 +195,16 @@ func (k *Rewriter) shareStripes(ctx context.Context, src *found.Source, publish 
 }
 
 // copyRows gives w the pieces of v, which is a copy of src.
-func (k *Rewriter) copyRows(ctx context.Context, w *version.Mover, src *found.Source, v *version.Record) error {
+func (rw *Rewriter) copyRows(ctx context.Context, w *version.Mover, src *found.Source, v *version.Record) error {
 	var end int64 // of the pieces so far
-	for pieces, err := range manifest.Chunks(k.lostFound.PiecesOf(ctx, src), version.Chunk) {
+	for pieces, err := range manifest.Chunks(rw.lostFound.PiecesOf(ctx, src), version.Chunk) {
 		if err != nil {
 			return err
 		}
 		var orders []replica.Recopy
 		for _, p := range pieces {
 			if src.Open && p.Box.From > end {
-				if err := cmp.Or(w.AdoptAll(ctx, orders), k.addHole(ctx, w, v, end, p.Box.From)); err != nil {
+				if err := cmp.Or(w.AdoptAll(ctx, orders), rw.addHole(ctx, w, v, end, p.Box.From)); err != nil {
 					return err
 				}
 				orders = nil
@@ -219,11 +219,11 @@ func (k *Rewriter) copyRows(ctx context.Context, w *version.Mover, src *found.So
 }
 
 // addHole lists a gap for the samples of an open ingest that never came.
-func (k *Rewriter) addHole(ctx context.Context, w *version.Mover, v *version.Record, from, to int64) error {
+func (rw *Rewriter) addHole(ctx context.Context, w *version.Mover, v *version.Record, from, to int64) error {
 	for step := v.Ingest.BatchSamples; from < to; from += step {
 		gap := v.GapPiece(from, min(to, from+step))
-		for _, part := range placement.New(k.files.Roster(), v.Signal, 0).Place(gap, int(from/step)) {
-			written, err := k.files.Write(ctx, segment.Job, replica.NewName(w.Owner), part.Piece, make([]byte, part.Size), part.Target)
+		for _, part := range placement.New(rw.files.Roster(), v.Signal, 0).Place(gap, int(from/step)) {
+			written, err := rw.files.Write(ctx, segment.Job, replica.NewName(w.Owner), part.Piece, make([]byte, part.Size), part.Target)
 			if err == nil {
 				err = w.Add(written)
 			}

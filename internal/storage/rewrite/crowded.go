@@ -31,10 +31,10 @@ func (c *crowding) isSevere(r *replica.Roster) bool {
 	return c.Full > 0 || c.Tight > 0 && 4*c.Tight >= len(r.Sites)
 }
 
-func (k *Rewriter) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
-	for id, seg := range k.files.Local() {
-		tight := seg.Spare() == 0 // which looks at the disk
-		if status := seg.Status(); status.Failure == nil && k.files.Roster().Works(k.env.Site(id)) {
+func (rw *Rewriter) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
+	for id, seg := range rw.files.Local() {
+		tight := seg.ExtraRoom() == 0 // which looks at the disk
+		if status := seg.Status(); status.Failure == nil && rw.files.Roster().Works(rw.env.Site(id)) {
 			c.count(status.Full, tight)
 		}
 	}
@@ -43,8 +43,8 @@ func (k *Rewriter) crowdingHere(context.Context, struct{}) (c crowding, _ error)
 
 // needsRoomOfSpares reports whether there are spares, and a disk is full or a quarter of them are tight.
 // Only a disk's own node withdraws its notices, so they may be stale. They only say which nodes to ask.
-func (k *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
-	r := k.files.Roster()
+func (rw *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
+	r := rw.files.Roster()
 	var noticed, found crowding
 	var nodes []int
 	for _, site := range r.Sites {
@@ -56,10 +56,10 @@ func (k *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
 	if !noticed.isSevere(r) {
 		return false
 	}
-	if spares, _, err := k.versions.Catalog.List(ctx, version.SparePrefix, catalog.ListOptions{Limit: 1, KeysOnly: true}); err != nil || len(spares) == 0 {
+	if spares, _, err := rw.versions.Catalog.List(ctx, version.SparePrefix, catalog.ListOptions{Limit: 1, KeysOnly: true}); err != nil || len(spares) == 0 {
 		return false
 	}
-	replies, _ := upkeep.AskSome[crowding](ctx, k.env, upkeep.Union(nodes), crowdingPath, struct{}{})
+	replies, _ := upkeep.AskSome[crowding](ctx, rw.env, upkeep.Union(nodes), crowdingPath, struct{}{})
 	for _, c := range replies {
 		found = crowding{found.Full + c.Full, found.Tight + c.Tight}
 	}

@@ -41,15 +41,15 @@ func (m *chainMove) follow(ctx context.Context, chain []*version.Version) error 
 
 // markLate ends a pass that has rebased the versions up to last. An append that began after those were listed may
 // have taken the old files. It is left to the janitor, since a pass that went on to it might never catch up.
-func (k *Rewriter) markLate(ctx context.Context, last signal.Ref) error {
-	for ref, err := range k.versions.After(ctx, last) {
+func (rw *Rewriter) markLate(ctx context.Context, last signal.Ref) error {
+	for ref, err := range rw.versions.After(ctx, last) {
 		if err != nil {
 			return err
 		}
-		if _, base, err := k.movedBase(ctx, ref); base == nil && err == nil {
+		if _, base, err := rw.movedBase(ctx, ref); base == nil && err == nil {
 			continue
 		}
-		if err := k.markBehind(ctx, ref); err != nil {
+		if err := rw.markBehind(ctx, ref); err != nil {
 			return err
 		}
 	}
@@ -57,8 +57,8 @@ func (k *Rewriter) markLate(ctx context.Context, last signal.Ref) error {
 }
 
 // markBehind asks the janitor to rebase a version, and those after it.
-func (k *Rewriter) markBehind(ctx context.Context, ref signal.Ref) error {
-	return k.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, ref), nil))
+func (rw *Rewriter) markBehind(ctx context.Context, ref signal.Ref) error {
+	return rw.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, ref), nil))
 }
 
 // errOpen says that an append needs rebasing, which must wait until it has closed.
@@ -68,8 +68,8 @@ var errOpen = errors.New("it is still being ingested")
 var errMoving = errors.New("its rows are being moved")
 
 // unlessMoving returns errMoving while some request or node moves the versions of a name.
-func (k *Rewriter) unlessMoving(ctx context.Context, name string) error {
-	moving, err := k.versions.IsMoving(ctx, name)
+func (rw *Rewriter) unlessMoving(ctx context.Context, name string) error {
+	moving, err := rw.versions.IsMoving(ctx, name)
 	if moving {
 		return errMoving
 	}
@@ -86,16 +86,16 @@ func (m *chainMove) rebaseOrMark(ctx context.Context, ref signal.Ref) error {
 }
 
 // catchUp rebases an append that was marked so, and then those that have been made since.
-func (k *Rewriter) catchUp(ctx context.Context, ref signal.Ref) error {
-	if err := k.unlessMoving(ctx, ref.Name); err != nil {
+func (rw *Rewriter) catchUp(ctx context.Context, ref signal.Ref) error {
+	if err := rw.unlessMoving(ctx, ref.Name); err != nil {
 		return err
 	}
-	m := k.newMover(segment.Background, new(atomic.Int64))
+	m := rw.newMover(segment.Background, new(atomic.Int64))
 	if err := m.rebase(ctx, ref); err != nil {
 		return err
 	}
 	last := ref
-	for later, err := range k.versions.After(ctx, ref) {
+	for later, err := range rw.versions.After(ctx, ref) {
 		if err == nil {
 			err = m.rebaseOrMark(ctx, later)
 		}
@@ -104,7 +104,7 @@ func (k *Rewriter) catchUp(ctx context.Context, ref signal.Ref) error {
 		}
 		last = later
 	}
-	return k.markLate(ctx, last)
+	return rw.markLate(ctx, last)
 }
 
 // rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
@@ -129,23 +129,23 @@ func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 }
 
 // markIfStripesMustGo has the sealer rebase an open append whose stripes can't wait for its close. It may have begun since the sealer's last walk.
-func (k *Rewriter) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error {
-	v, has, err := k.env.LoadStripes(ctx, ref)
-	if err != nil || !has.MustGo(k.versions.RoomForStripes()) {
-		return k.unlessPurged(ctx, ref, err)
+func (rw *Rewriter) markIfStripesMustGo(ctx context.Context, ref signal.Ref) error {
+	v, has, err := rw.env.LoadStripes(ctx, ref)
+	if err != nil || !has.MustGo(rw.versions.RoomForStripes()) {
+		return rw.unlessPurged(ctx, ref, err)
 	}
-	return k.versions.Commit(ctx, nil, k.versions.MarkUnsealed(&v.Record))
+	return rw.versions.Commit(ctx, nil, rw.versions.MarkUnsealed(&v.Record))
 }
 
 // movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.
-func (k *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
-	old, err = k.versions.Load(ctx, ref)
+func (rw *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
+	old, err = rw.versions.Load(ctx, ref)
 	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
 		return nil, nil, nil
 	} else if err != nil {
 		return nil, nil, err
 	}
-	for nearest, err := range k.ancestors(ctx, old) {
+	for nearest, err := range rw.ancestors(ctx, old) {
 		if err != nil || nearest.Holding == nearest.shared.ID {
 			return nil, nil, err
 		}
@@ -154,7 +154,7 @@ func (k *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *ve
 		}
 		return old, nearest.Version, nil
 	}
-	if base, err = k.formerBase(ctx, old, old.All(), k.env.Opener(ctx, segment.Background, old.Groups)); base != nil && old.Open {
+	if base, err = rw.formerBase(ctx, old, old.All(), rw.env.Opener(ctx, segment.Background, old.Groups)); base != nil && old.Open {
 		return nil, nil, errOpen
 	}
 	return old, base, err
@@ -163,15 +163,15 @@ func (k *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *ve
 // formerBase returns the kept version that an append with files of its own continues, if the two are placed alike. No holding
 // links them, so their rows' checksums must show it. Readers count on moves never merging pieces, so the base must have as many.
 // all lists the append's rows, and may go on beyond them.
-func (k *Rewriter) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
+func (rw *Rewriter) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
 	if v.Ingest == nil || v.Ingest.Base == 0 {
 		return nil, nil //nolint:nilnil // it is no append
 	}
-	for ref, err := range k.versions.Before(ctx, v.Ref()) {
+	for ref, err := range rw.versions.Before(ctx, v.Ref()) {
 		if err != nil {
 			return nil, err
 		}
-		base, err := k.versions.Load(ctx, ref)
+		base, err := rw.versions.Load(ctx, ref)
 		if errors.Is(err, errs.NotFound) || err == nil && base.Dropped && !base.InTrash {
 			continue
 		} else if err != nil || base.Ingest == nil || base.IsJoin() || base.Open || base.Samples > v.Ingest.Base || !reflect.DeepEqual(base.Distribution, v.Distribution) {
@@ -199,13 +199,13 @@ type ancestor struct {
 }
 
 // ancestors yields those of a version that are still kept, the newest first.
-func (k *Rewriter) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
+func (rw *Rewriter) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
 	return func(yield func(ancestor, error) bool) {
 		if v.Ingest == nil {
 			return
 		}
 		last := v.Ref() // a version that took up stripes while it was open has two holdings
-		for held, err := range k.versions.Chain(ctx, v.Holding) {
+		for held, err := range rw.versions.Chain(ctx, v.Holding) {
 			if err != nil {
 				yield(ancestor{}, err)
 				return
@@ -214,7 +214,7 @@ func (k *Rewriter) ancestors(ctx context.Context, v *version.Version) iter.Seq2[
 				continue
 			}
 			a := ancestor{shared: held}
-			if a.Version, err = k.versions.Load(ctx, held.Ref); errors.Is(err, errs.NotFound) {
+			if a.Version, err = rw.versions.Load(ctx, held.Ref); errors.Is(err, errs.NotFound) {
 				continue
 			}
 			if err == nil && (a.Dropped && !a.InTrash || a.Root.Sum != a.shared.Totals().Sum) {

@@ -29,15 +29,15 @@ const (
 )
 
 // leftOf asks every place that a piece names.
-func (k *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
-	found, err := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
+func (rw *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
+	found, err := rw.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
 	if err != nil || !replica.AllGone(found[0]) {
 		return rowsLeft
 	} else if !replica.LostForGood(found[0]) {
 		return strandedLeft
 	}
 	//guard:loss-damaged replica.ByTrace => replica.ByName
-	if found, err = k.files.Survey(ctx, []replica.Piece{p}, replica.ByTrace, replica.EveryNode); err != nil || !replica.LostForGood(found[0]) {
+	if found, err = rw.files.Survey(ctx, []replica.Piece{p}, replica.ByTrace, replica.EveryNode); err != nil || !replica.LostForGood(found[0]) {
 		return damagedLeft
 	}
 	return nothingLeft
@@ -150,7 +150,7 @@ func (f *formerFiles) stillLack(ctx context.Context) error {
 			return cmp.Or(ctx.Err(), version.ErrRaced)
 		}
 	}
-	return f.versions.Commit(ctx, nil, version.MarkHurt(f.of.Ref())) // no node will miss a file that it never had
+	return f.versions.Commit(ctx, nil, version.MarkDegraded(f.of.Ref())) // no node will miss a file that it never had
 }
 
 // excuse is one for showWhole.
@@ -160,40 +160,40 @@ func (f *formerFiles) excuse(ctx context.Context, p replica.Piece, found []repli
 
 // resealAround has a version sealed afresh if a piece of it is lost for good, since no repair can then give the rest of that
 // stripe any parity. It leaves that until the nodes have caught up after a start or a restore, as they may yet find the piece.
-func (k *Rewriter) resealAround(ctx context.Context, v *version.Version, lost replica.Piece) error {
+func (rw *Rewriter) resealAround(ctx context.Context, v *version.Version, lost replica.Piece) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Dropped && !v.InTrash {
 		return nil
 	}
-	if has, err := k.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {
+	if has, err := rw.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {
 		return err
 	}
-	if early, err := k.safety.IsCatchingUp(ctx); err != nil || early {
+	if early, err := rw.safety.IsCatchingUp(ctx); err != nil || early {
 		return err
 	}
 	slog.Warn("a stripe has lost rows, so the recording's other rows will be sealed afresh", "signal", v.Ref())
-	return k.versions.AskReseal(ctx, v.Name, version.HoldingID{Owner: lost.Copies[0].File.Owner})
+	return rw.versions.AskReseal(ctx, v.Name, version.HoldingID{Owner: lost.Copies[0].File.Owner})
 }
 
 // freeCrampedSpare gives up the stripes of a spare that hold up a drain, if the version's own lack only rows that the spare lacks too.
 // Any other spare of such a version stays, for the sake of an old disk that may be put back.
-func (k *Rewriter) freeCrampedSpare(ctx context.Context, v *version.Version) error {
-	spare, err := k.versions.StripesUnder(ctx, v.Spare)
-	if err != nil || !spare.Cramped(k.versions.RoomForStripes()) {
+func (rw *Rewriter) freeCrampedSpare(ctx context.Context, v *version.Version) error {
+	spare, err := rw.versions.StripesUnder(ctx, v.Spare)
+	if err != nil || !spare.Cramped(rw.versions.RoomForStripes()) {
 		return err
 	}
-	former := &formerFiles{Rewriter: k, of: v}
+	former := &formerFiles{Rewriter: rw, of: v}
 	showWhole := func() error {
-		//guard:cramped-spare-whole k.showWhole(ctx, v, v.Code(), k.env.FilesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
-		return k.showWhole(ctx, v, v.Code(), k.env.FilesOf(ctx, v), replica.ByName, former.excuse)
+		//guard:cramped-spare-whole rw.showWhole(ctx, v, v.Code(), rw.env.FilesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
+		return rw.showWhole(ctx, v, v.Code(), rw.env.FilesOf(ctx, v), replica.ByName, former.excuse)
 	}
-	if must, err := k.versions.MustCutSpare(ctx, &v.Record); err != nil {
+	if must, err := rw.versions.MustCutSpare(ctx, &v.Record); err != nil {
 		return err
 	} else if must {
-		_, err = k.versions.CutSpare(ctx, v, showWhole)
+		_, err = rw.versions.CutSpare(ctx, v, showWhole)
 		return err
 	}
 	if err := showWhole(); err != nil {
 		return err
 	}
-	return k.versions.FreeSpareUnproven(ctx, v)
+	return rw.versions.FreeSpareUnproven(ctx, v)
 }

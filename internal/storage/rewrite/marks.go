@@ -36,9 +36,9 @@ func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
 	return time.Since(f.at) < upkeep.RetryPaces*pace
 }
 
-// mendHurt tries each hurt version.
-func (j *janitor) mendHurt(ctx context.Context) error {
-	return j.eachMarked(ctx, version.HurtPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
+// mendDegraded tries each degraded version.
+func (j *janitor) mendDegraded(ctx context.Context) error {
+	return j.eachMarked(ctx, version.DegradedPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
 }
 
 // followAppends has each append that has closed take up the files of any move that it missed.

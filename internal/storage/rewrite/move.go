@@ -20,12 +20,12 @@ import (
 // Redistribute moves a version's rows for good. The version keeps its number,
 // rows and checksum. New copies are written first and one transaction switches
 // to them, so nothing waits for the move and a crash only wastes it.
-func (k *Rewriter) Redistribute(ctx context.Context, caller api.Caller, r api.RedistributeRequest) (api.Redistributed, error) {
-	l, err := k.versions.Resolve(ctx, r.Signal)
+func (rw *Rewriter) Redistribute(ctx context.Context, caller api.Caller, r api.RedistributeRequest) (api.Redistributed, error) {
+	l, err := rw.versions.Resolve(ctx, r.Signal)
 	if err != nil {
 		return api.Redistributed{}, err
 	}
-	moved, err := k.move(ctx, segment.Background, l.Ref(), r.Distribution, func(v *version.Version) error {
+	moved, err := rw.move(ctx, segment.Background, l.Ref(), r.Distribution, func(v *version.Version) error {
 		if seen := catalog.Seen(ctx); seen != 0 && v.PlacedAfter(seen) { // a later move may be what this one would undo
 			return catalog.ErrOvertaken
 		}
@@ -34,21 +34,21 @@ func (k *Rewriter) Redistribute(ctx context.Context, caller api.Caller, r api.Re
 	if err != nil {
 		return api.Redistributed{}, err
 	}
-	info, err := k.reader.Info(ctx, l.Ref().String())
+	info, err := rw.reader.Info(ctx, l.Ref().String())
 	return api.Redistributed{SignalInfo: info, MovedBytes: moved}, err
 }
 
 // Rebalance spreads a numbered version evenly on behalf of a job, and returns
 // the bytes written. Cancelling ctx abandons the move.
-func (k *Rewriter) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
-	ctx = event.By(ctx, event.Actor{User: caller.Name, Via: "job", Now: k.versions.Clock.Now})
-	return k.move(ctx, segment.Job, ref, api.Distribution{}, func(v *version.Version) error { return version.MayRebalance(caller, v.Signal, false) })
+func (rw *Rewriter) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
+	ctx = event.By(ctx, event.Actor{User: caller.Name, Via: "job", Now: rw.versions.Clock.Now})
+	return rw.move(ctx, segment.Job, ref, api.Distribution{}, func(v *version.Version) error { return version.MayRebalance(caller, v.Signal, false) })
 }
 
-func (k *Rewriter) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(*version.Version) error) (int64, error) {
+func (rw *Rewriter) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(*version.Version) error) (int64, error) {
 	var moved atomic.Int64
 	err := version.UntilSettled(ctx, func() error {
-		old, err := k.versions.Load(ctx, ref)
+		old, err := rw.versions.Load(ctx, ref)
 		if err != nil {
 			return err
 		}
@@ -60,19 +60,19 @@ func (k *Rewriter) move(ctx context.Context, class segment.Class, ref signal.Ref
 		}
 		next := old.Signal
 		next.Distribution, next.Mirrors = to, cmp.Or(to.Mirrors, old.Mirrors)
-		if next.Distribution, err = placement.Settle(k.files.Roster(), next.Distribution); err != nil {
+		if next.Distribution, err = placement.Settle(rw.files.Roster(), next.Distribution); err != nil {
 			return err
 		}
-		place := layout(placement.New(k.files.Roster(), next, old.Root.Pieces).Place)
+		place := layout(placement.New(rw.files.Roster(), next, old.Root.Pieces).Place)
 		if placement.Anywhere(old.Distribution) && placement.Anywhere(next.Distribution) {
-			homes, err := k.homesOf(ctx, class, old)
+			homes, err := rw.homesOf(ctx, class, old)
 			if err != nil {
 				return err
 			}
-			placement.Spread(k.files.Roster(), homes)
+			placement.Spread(rw.files.Roster(), homes)
 			place = toHomes(homes, nil)
 		}
-		return k.newMover(class, &moved).redistribute(ctx, old, next.Distribution, place)
+		return rw.newMover(class, &moved).redistribute(ctx, old, next.Distribution, place)
 	})
 	return moved.Load(), err
 }
@@ -100,10 +100,10 @@ func inPlace(within []int) layout {
 }
 
 // homesOf returns where each of a version's pieces is.
-func (k *Rewriter) homesOf(ctx context.Context, class segment.Class, v *version.Version) (homes []placement.Slots, _ error) {
-	for p, err := range v.All().All(k.env.Opener(ctx, class, v.Groups)) {
+func (rw *Rewriter) homesOf(ctx context.Context, class segment.Class, v *version.Version) (homes []placement.Slots, _ error) {
+	for p, err := range v.All().All(rw.env.Opener(ctx, class, v.Groups)) {
 		if err != nil {
-			return nil, k.env.RacedOr(ctx, v, err)
+			return nil, rw.env.RacedOr(ctx, v, err)
 		}
 		homes = append(homes, placement.SitesOf(v.Groups.Locate(p).Copies))
 		// Any sealed pieces come first. They have one copy, and the rest are about to.
@@ -113,9 +113,9 @@ func (k *Rewriter) homesOf(ctx context.Context, class segment.Class, v *version.
 }
 
 // chainOf returns the versions that move with one, the oldest first, and then that one.
-func (k *Rewriter) chainOf(ctx context.Context, last *version.Version) ([]*version.Version, error) {
+func (rw *Rewriter) chainOf(ctx context.Context, last *version.Version) ([]*version.Version, error) {
 	chain := []*version.Version{last}
-	for base, err := range k.ancestors(ctx, last) {
+	for base, err := range rw.ancestors(ctx, last) {
 		if err != nil {
 			return nil, err
 		}
@@ -154,6 +154,6 @@ func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to a
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
-func (k *Rewriter) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
-	return k.env.RacedOr(ctx, old, k.versions.AsMover(ctx, work))
+func (rw *Rewriter) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
+	return rw.env.RacedOr(ctx, old, rw.versions.AsMover(ctx, work))
 }

@@ -40,32 +40,32 @@ func filesAmong(tree *manifest.Page, open manifest.Opener, enter, take func(repl
 }
 
 // prove proves each holding with stripes in a version's chain, and then the version if it is sealed.
-func (k *Rewriter) prove(ctx context.Context, ref signal.Ref) error {
-	v, has, err := k.env.LoadStripes(ctx, ref)
+func (rw *Rewriter) prove(ctx context.Context, ref signal.Ref) error {
+	v, has, err := rw.env.LoadStripes(ctx, ref)
 	if err != nil || has.Unproven == nil && !v.IsUnproven() {
 		return err
 	}
-	release, err := k.versions.AwaitSealing(ctx, ref.Name)
+	release, err := rw.versions.AwaitSealing(ctx, ref.Name)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if v, has, err = k.env.LoadStripes(ctx, ref); err != nil {
+	if v, has, err = rw.env.LoadStripes(ctx, ref); err != nil {
 		return err
 	}
-	proof := func() error { return k.env.RacedOr(ctx, v, k.proveHoldings(replica.InBackground(ctx), v, has)) }
+	proof := func() error { return rw.env.RacedOr(ctx, v, rw.proveHoldings(replica.InBackground(ctx), v, has)) }
 	if !v.IsUnproven() {
 		return proof()
 	}
-	if err = k.versions.Prove(ctx, v, proof); errors.Is(err, errLostRows) {
-		return cmp.Or(k.freeCrampedSpare(ctx, v), err)
+	if err = rw.versions.Prove(ctx, v, proof); errors.Is(err, errLostRows) {
+		return cmp.Or(rw.freeCrampedSpare(ctx, v), err)
 	}
 	return err
 }
 
 // proveHoldings goes by the version's own manifest, since nothing mends the top page of one that has been purged.
 // If it finds a holding to be Partial, it records that and returns ErrRaced.
-func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
+func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
 	if has.Partial {
 		return errs.Unavailable.Errorf("some stripes of %s have yet to be sealed afresh, so %w", v.Ref(), errUnproven)
 	}
@@ -76,7 +76,7 @@ func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has ve
 		listers[owner], unproven[owner], unread[owner] = true, sealed, sealed && held.Proof != version.ReadBack
 	}
 	filesOf := func(some upkeep.Owners) iter.Seq2[replica.Piece, error] {
-		return filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), listers.Wrote, some.Wrote)
+		return filesAmong(v.All(), rw.versions.Opener(ctx, segment.Background, v.Groups), listers.Wrote, some.Wrote)
 	}
 	partial := replica.PartialStripes{}
 	for p, err := range filesOf(unproven) {
@@ -87,7 +87,7 @@ func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has ve
 	//guard:proof-lists-whole partial => make(replica.PartialStripes)
 	for stripe := range partial {
 		slog.Warn("an earlier release left some stripes without their parity, so they will be sealed afresh", "signal", v.Ref(), "stripes", len(partial))
-		return cmp.Or(k.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, version.Partial), version.ErrRaced)
+		return cmp.Or(rw.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, version.Partial), version.ErrRaced)
 	}
 	proof, restored := version.Proven, upkeep.Owners{}
 	isLost := func(_ context.Context, p replica.Piece, found []replica.Condition) bool {
@@ -98,15 +98,15 @@ func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has ve
 		}
 		return p.IsUnwritten()
 	}
-	err := k.showWhole(ctx, v, has.Code, filesOf(unproven), replica.ByName, isLost) // so that no try reads everything only to fail
-	for owner := range restored {                                                   // such a piece has no parity
-		return cmp.Or(k.versions.SetProof(ctx, version.HoldingID{Owner: owner}, version.Partial), version.ErrRaced)
+	err := rw.showWhole(ctx, v, has.Code, filesOf(unproven), replica.ByName, isLost) // so that no try reads everything only to fail
+	for owner := range restored {                                                    // such a piece has no parity
+		return cmp.Or(rw.versions.SetProof(ctx, version.HoldingID{Owner: owner}, version.Partial), version.ErrRaced)
 	}
 	if err != nil {
 		return err
 	}
 	//guard:proof-reread replica.ByReread => replica.ByName
-	if err := k.showWhole(ctx, v, has.Code, filesOf(unread), replica.ByReread, isLost); err != nil {
+	if err := rw.showWhole(ctx, v, has.Code, filesOf(unread), replica.ByReread, isLost); err != nil {
 		return err
 	}
 	for _, held := range slices.Backward(has.Unproven) {
@@ -114,7 +114,7 @@ func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has ve
 			break
 		} else if held.Proof == proof {
 			continue
-		} else if err := k.versions.SetProof(ctx, held.ID, proof); err != nil {
+		} else if err := rw.versions.SetProof(ctx, held.ID, proof); err != nil {
 			return err
 		}
 	}
@@ -126,46 +126,46 @@ func (k *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has ve
 
 // freeSpare gives up the old copies of a version that is proven, unless any of its stripes is short of a file just now.
 // An append's spare may be all that keeps the copies of the earlier rows, so their stripes count too, unless they are among those just shown.
-func (k *Rewriter) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Owners) error {
-	v, err := k.versions.Load(ctx, ref)
+func (rw *Rewriter) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Owners) error {
+	v, err := rw.versions.Load(ctx, ref)
 	if err != nil || !v.HasSpare() {
 		return err
 	}
-	if err := k.showChain(ctx, v, shown); err != nil {
+	if err := rw.showChain(ctx, v, shown); err != nil {
 		return err
 	}
-	return k.versions.FreeSpare(ctx, v)
+	return rw.versions.FreeSpare(ctx, v)
 }
 
 // cutSpares cuts the spare of a version that is proven, if it must be, and then each earlier one that was waiting for that.
-func (k *Rewriter) cutSpares(ctx context.Context, ref signal.Ref) error {
+func (rw *Rewriter) cutSpares(ctx context.Context, ref signal.Ref) error {
 	shown := upkeep.Owners{}
 	for at := ref; ; {
-		v, err := k.versions.Load(ctx, at)
+		v, err := rw.versions.Load(ctx, at)
 		if err != nil {
-			return k.unlessPurged(ctx, at, err)
+			return rw.unlessPurged(ctx, at, err)
 		}
 		//guard:cut-after-proof v.IsUnproven()
-		if must, err := k.versions.MustCutSpare(ctx, &v.Record); err != nil || !must || v.IsUnproven() {
+		if must, err := rw.versions.MustCutSpare(ctx, &v.Record); err != nil || !must || v.IsUnproven() {
 			return err
 		}
-		if at, err = k.versions.CutSpare(ctx, v, func() error { return k.showChain(ctx, v, shown) }); err != nil {
+		if at, err = rw.versions.CutSpare(ctx, v, func() error { return rw.showChain(ctx, v, shown) }); err != nil {
 			return err
 		}
 	}
 }
 
 // showChain is showWhole for all the files of a version, but those of some owners. It adds the others to those.
-func (k *Rewriter) showChain(ctx context.Context, v *version.Version, shown upkeep.Owners) error {
+func (rw *Rewriter) showChain(ctx context.Context, v *version.Version, shown upkeep.Owners) error {
 	met := upkeep.Owners{}
 	unshown := func(p replica.Piece) bool {
 		met[p.Copies[0].File.Owner] = true
 		return !shown.Wrote(p)
 	}
-	files := filesAmong(v.All(), k.versions.Opener(ctx, segment.Background, v.Groups), unshown, unshown)
-	//guard:spare-stripes-whole k.showWhole(ctx, v, v.Code(), files, replica.ByName, nil) => func(any) error { return nil }(files)
-	if err := k.showWhole(ctx, v, v.Code(), files, replica.ByName, nil); err != nil {
-		return k.env.RacedOr(ctx, v, err)
+	files := filesAmong(v.All(), rw.versions.Opener(ctx, segment.Background, v.Groups), unshown, unshown)
+	//guard:spare-stripes-whole rw.showWhole(ctx, v, v.Code(), files, replica.ByName, nil) => func(any) error { return nil }(files)
+	if err := rw.showWhole(ctx, v, v.Code(), files, replica.ByName, nil); err != nil {
+		return rw.env.RacedOr(ctx, v, err)
 	}
 	maps.Copy(shown, met)
 	return nil
@@ -175,11 +175,11 @@ func (k *Rewriter) showChain(ctx context.Context, v *version.Version, shown upke
 // has copies enough to survive what a code does. Otherwise it has what is missing made. It passes over a lost piece if excused, which may be nil, says so.
 //
 // Invariant: no older copy of a row is given up for files that were committed earlier, until this has shown them.
-func (k *Rewriter) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
+func (rw *Rewriter) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
 	excused func(context.Context, replica.Piece, []replica.Condition) bool,
 ) (short error) {
-	racks := placement.RacksOf(k.files.Roster())
-	err := upkeep.Surveyor(k.versions.SurveyCopies).All(ctx, v.Groups, files, depth, func(chunk upkeep.Surveyed) (err error) {
+	racks := placement.RacksOf(rw.files.Roster())
+	err := upkeep.Surveyor(rw.versions.SurveyCopies).All(ctx, v.Groups, files, depth, func(chunk upkeep.Surveyed) (err error) {
 		for i, p := range chunk.Pieces {
 			found, margin := chunk.Found[i], max(replica.LeastMargin, code.M)
 			if excused != nil && excused(ctx, p, found) {
@@ -188,12 +188,12 @@ func (k *Rewriter) showWhole(ctx context.Context, v *version.Version, code place
 			if p.Stripe != nil {
 				margin = p.Stripe.Parity()
 			} else if !code.IsCopies() && p.Margin(found) < margin {
-				if p, found, err = k.repairer.WithFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
+				if p, found, err = rw.repairer.WithFurtherCopies(ctx, v.Groups, chunk.Listed[i], depth); err != nil {
 					return err
 				}
 			}
 			if p.Stripe != nil && found[0] == replica.Gone && depth == replica.ByReread { // its pages may pass their checksums, and then no repair would look twice
-				k.repairer.MendCopy(ctx, v.Groups, chunk.Listed[i], 0, nil, true)
+				rw.repairer.MendCopy(ctx, v.Groups, chunk.Listed[i], 0, nil, true)
 			}
 			//guard:proof-racks racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) => racks == nil
 			if short == nil && p.Stripe != nil && racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...)) {
@@ -203,7 +203,7 @@ func (k *Rewriter) showWhole(ctx context.Context, v *version.Version, code place
 			if short == nil && p.Margin(found) < margin {
 				short = errs.Unavailable.Errorf("%s lacks a file, or a node that has one is out of reach, so %w", v.Ref(), errUnproven)
 				if slices.Contains(found, replica.Gone) {
-					err = k.versions.Commit(ctx, nil, version.MarkHurt(v.Ref()))
+					err = rw.versions.Commit(ctx, nil, version.MarkDegraded(v.Ref()))
 				}
 			}
 		}

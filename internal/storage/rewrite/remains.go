@@ -22,7 +22,7 @@ import (
 
 // gather fills data with what is left of a piece, and with zeros in the holes that it returns. The error is errs.Conflict if more may be out of reach.
 func (s *standIns) gather(ctx context.Context, class segment.Class, listed replica.Piece, data []byte) (holes []segment.Span, _ error) {
-	sources, doubt := s.remainsOf(ctx, listed)
+	sources, unsure := s.remainsOf(ctx, listed)
 	holes = []segment.Span{{To: listed.Size}}
 	var kept []segment.Span
 	for i := 0; i < len(sources) && len(holes) > 0; i++ {
@@ -34,7 +34,7 @@ func (s *standIns) gather(ctx context.Context, class segment.Class, listed repli
 		for _, page := range some {
 			kept = append(kept, segment.Span{From: span.From + page.From, To: span.From + page.To})
 		}
-		holes, doubt = holesAmong(kept, listed.Size), cmp.Or(doubt, err)
+		holes, unsure = holesAmong(kept, listed.Size), cmp.Or(unsure, err)
 	}
 	//guard:salvage-piece-sum listed.SumOf(data) != listed.Sum
 	if len(holes) == 0 && listed.SumOf(data) != listed.Sum {
@@ -43,8 +43,8 @@ func (s *standIns) gather(ctx context.Context, class segment.Class, listed repli
 	}
 	if len(holes) == 0 {
 		return nil, nil
-	} else if doubt != nil {
-		return nil, doubt
+	} else if unsure != nil {
+		return nil, unsure
 	}
 	if again, err := s.remainsOf(ctx, listed); err != nil || !reflect.DeepEqual(again, sources) { // a file that has just been renamed, or whose disk has just gone, seems to be damaged
 		return nil, cmp.Or(err, version.ErrRaced)
@@ -70,20 +70,20 @@ func holesAmong(spans []segment.Span, size int64) (holes []segment.Span) {
 
 // remainsOf returns a piece and those with some of the same rows, as trace leaves them. It returns what it can even after an error.
 func (s *standIns) remainsOf(ctx context.Context, listed replica.Piece) (sources []replica.Piece, _ error) {
-	doubt := s.lostFound.AllDisksAnswer(ctx)
+	unsure := s.lostFound.AllDisksAnswer(ctx)
 	alike, away := s.alike(ctx, listed)
 	forms, unread := s.formsInFound(ctx, listed)
-	doubt = cmp.Or(doubt, away, unread)
+	unsure = cmp.Or(unsure, away, unread)
 	for _, p := range slices.Concat([]replica.Piece{listed}, alike, slices.Concat(forms...)) {
 		traced, err := s.trace(ctx, p)
-		sources, doubt = append(sources, traced), cmp.Or(doubt, err)
+		sources, unsure = append(sources, traced), cmp.Or(unsure, err)
 	}
-	return sources, doubt
+	return sources, unsure
 }
 
 // trace returns a piece with the files of it that exist, however damaged, and with those of the rest of its stripe as its Elsewhere.
 // The error is errs.Conflict if a disk that may have another is out of reach.
-func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.Piece, doubt error) {
+func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.Piece, unsure error) {
 	if p = listed; p.IsUnwritten() {
 		p.Stripe = nil
 	}
@@ -101,14 +101,14 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 	if len(listed.Spare) > 0 { // whichever version's spare that is
 		kept, err := s.versions.Holdings(ctx, []version.HoldingID{{Owner: listed.Spare[0].File.Owner}})
 		//guard:salvage-awaits-spare len(kept) > 0
-		if doubt = err; len(kept) > 0 {
+		if unsure = err; len(kept) > 0 {
 			files[0].Copies = append(files[0].Copies, roster.SparePlaces(listed)...)
 		}
 	}
 	whole, err1 := s.lostFound.CopiesAnywhere(ctx, files, false)
 	damaged, err2 := s.lostFound.CopiesAnywhere(ctx, files, true)
 	if unasked := cmp.Or(err1, err2); unasked != nil { // some live node is silent
-		doubt = cmp.Or(doubt, errs.Conflict.Errorf("samples %d to %d of %s may not be lost: %v", p.Box.From, p.Box.To, s.of.Ref(), unasked)) //nolint:errorlint // its kind must not show through
+		unsure = cmp.Or(unsure, errs.Conflict.Errorf("samples %d to %d of %s may not be lost: %v", p.Box.From, p.Box.To, s.of.Ref(), unasked)) //nolint:errorlint // its kind must not show through
 	}
 	found, err := s.files.Survey(ctx, files, replica.ByTrace, replica.EveryNode)
 	for i, file := range files {
@@ -116,8 +116,8 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 		for j, c := range file.Copies {
 			if condition := found[i][j]; condition.Readable() {
 				copies = append(copies, c)
-			} else if condition != replica.Gone && doubt == nil {
-				doubt = errs.Conflict.Errorf("samples %d to %d of %s may still be on segment %d of node %d, which is out of reach: bring it back. If it is gone for good, "+
+			} else if condition != replica.Gone && unsure == nil {
+				unsure = errs.Conflict.Errorf("samples %d to %d of %s may still be on segment %d of node %d, which is out of reach: bring it back. If it is gone for good, "+
 					"replace the disk or the node, or retire the node with `chirpdb cluster remove %[5]d --accept-loss`", p.Box.From, p.Box.To, s.of.Ref(), c.Segment, c.Node)
 			}
 		}
@@ -130,7 +130,7 @@ func (s *standIns) trace(ctx context.Context, listed replica.Piece) (p replica.P
 			p.Stripe.Elsewhere = append(p.Stripe.Elsewhere, copies...)
 		}
 	}
-	return p, cmp.Or(err, doubt)
+	return p, cmp.Or(err, unsure)
 }
 
 // restoreFromRemains writes on their homes again those of some pieces whose damaged files have every page between them. It reports whether there were any.

@@ -43,16 +43,16 @@ func New(versions *version.Store, env *upkeep.Env, repairer *repair.Repairer, lo
 }
 
 // Routes adds the call that other nodes make.
-func (k *Rewriter) Routes(mux *http.ServeMux) {
-	mux.Handle("POST "+crowdingPath, rpc.JSON(k.crowdingHere))
+func (rw *Rewriter) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+crowdingPath, rpc.JSON(rw.crowdingHere))
 }
 
 // JanitorDuties returns the background work that only the janitor does.
-func (k *Rewriter) JanitorDuties() []upkeep.Duty {
-	pace, j := k.versions.Pace, &janitor{Rewriter: k}
+func (rw *Rewriter) JanitorDuties() []upkeep.Duty {
+	pace, j := rw.versions.Pace, &janitor{Rewriter: rw}
 	sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
 	return []upkeep.Duty{
-		{What: "mending versions", Every: pace, Step: j.mendHurt},
+		{What: "mending versions", Every: pace, Step: j.mendDegraded},
 		{What: "following appends", Every: pace, Step: j.followAppends},
 		{What: "sealing recordings", Every: pace, Step: sealer.step},
 		{What: "freeing spares", Every: pace, Step: sealer.freeSpares},

@@ -33,8 +33,8 @@ type chainMove struct {
 	written, shown upkeep.Owners
 }
 
-func (k *Rewriter) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
-	return &rowMover{chainMove: &chainMove{k, class, moved, upkeep.Owners{}, upkeep.Owners{}}, sameMirrors: true}
+func (rw *Rewriter) newMover(class segment.Class, moved *atomic.Int64) *rowMover {
+	return &rowMover{chainMove: &chainMove{rw, class, moved, upkeep.Owners{}, upkeep.Owners{}}, sameMirrors: true}
 }
 
 // rowMover moves the pieces of a version, or of several that continue each other.
@@ -288,12 +288,12 @@ func keep(roster *replica.Roster, t *replica.Target, held []replica.Copy, found 
 }
 
 // spareHasGone reports whether a restored catalog gives a version a spare that has been freed since the backup.
-func (k *Rewriter) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
+func (rw *Rewriter) spareHasGone(ctx context.Context, v *version.Version) (bool, error) {
 	if !v.HasSpare() {
 		return false, nil
-	} else if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
+	} else if restored, err := rw.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return false, err
 	}
-	spare, err := k.versions.Holding(ctx, v.Spare)
-	return err == nil && len(spare.Tree) > 0 && k.env.IsLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), k.env.RacedOr(ctx, v, err)
+	spare, err := rw.versions.Holding(ctx, v.Spare)
+	return err == nil && len(spare.Tree) > 0 && rw.env.IsLostForGood(ctx, v.Groups, spare.Tree[len(spare.Tree)-1].File), rw.env.RacedOr(ctx, v, err)
 }

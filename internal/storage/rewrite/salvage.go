@@ -21,8 +21,8 @@ import (
 
 // AcceptLoss makes a new version of a recording, in which the pages that are lost in every copy
 // are gaps. The old version stays as it is. If nothing is lost, it returns the latest version.
-func (k *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
-	s := k.versions
+func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text string) (api.SignalInfo, error) {
+	s := rw.versions
 	var made signal.Ref
 	var lostPage []replica.Copy
 	err := version.UntilSettled(ctx, func() error {
@@ -41,16 +41,16 @@ func (k *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text strin
 		if made = old.Ref(); old.Ingest == nil || old.Version != h.Latest {
 			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again with `chirpdb remake`", old.Ref())
 		}
-		if err := k.takeUpBeforeLoss(ctx, old); err != nil {
+		if err := rw.takeUpBeforeLoss(ctx, old); err != nil {
 			return err
 		}
-		return k.rewriting(ctx, old, func(w *version.Mover) (err error) {
+		return rw.rewriting(ctx, old, func(w *version.Mover) (err error) {
 			w.ByHand = placement.ByHand(&old.Signal)
 			// This node may have the page in memory, and can then write it again.
 			if lostPage, err = s.LostPage(ctx, old.All(), w.Groups); err != nil {
 				return err
 			}
-			if changed, err := k.salvageAll(ctx, w, old); err != nil || !changed && lostPage == nil {
+			if changed, err := rw.salvageAll(ctx, w, old); err != nil || !changed && lostPage == nil {
 				return err
 			}
 			v, in := old.Record, *old.Ingest
@@ -75,25 +75,25 @@ func (k *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text strin
 	} else if err != nil {
 		return api.SignalInfo{}, err
 	}
-	return k.reader.Info(ctx, made.String())
+	return rw.reader.Info(ctx, made.String())
 }
 
 // takeUpBeforeLoss has a version that lacks files take up any that lost+found has, once all of that can be seen.
-func (k *Rewriter) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
-	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || k.env.IsInReach(ctx, v) {
+func (rw *Rewriter) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
+	if restored, err := rw.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || rw.env.IsInReach(ctx, v) {
 		return err
-	} else if err := k.lostFound.AllDisksAnswer(ctx); err != nil {
+	} else if err := rw.lostFound.AllDisksAnswer(ctx); err != nil {
 		return err
-	} else if err := k.takeUpRows(ctx, v); errors.Is(err, version.ErrRaced) {
+	} else if err := rw.takeUpRows(ctx, v); errors.Is(err, version.ErrRaced) {
 		return err
 	}
 	return ctx.Err() // the salvage still reads the rows that could not be taken up
 }
 
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
-func (k *Rewriter) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
-	others := standIns{Rewriter: k, of: v}
-	err = upkeep.Surveyor(k.versions.SurveyCopies).All(ctx, w.Groups, v.All().All(k.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk upkeep.Surveyed) error {
+func (rw *Rewriter) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
+	others := standIns{Rewriter: rw, of: v}
+	err = upkeep.Surveyor(rw.versions.SurveyCopies).All(ctx, w.Groups, v.All().All(rw.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk upkeep.Surveyed) error {
 		var orders []replica.Recopy
 		var salvaged []replica.Piece
 		for i, p := range chunk.Pieces {

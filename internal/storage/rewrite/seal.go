@@ -22,8 +22,8 @@ import (
 // This file does that on request, and sealer.go unasked.
 
 // Seal puts a recording into the best stripes that the cluster has nodes for, unless it is in those, and returns once they are proven.
-func (k *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (api.Sealed, error) {
-	v, err := k.versions.Resolve(ctx, r.Signal)
+func (rw *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (api.Sealed, error) {
+	v, err := rw.versions.Resolve(ctx, r.Signal)
 	if err != nil {
 		return api.Sealed{}, err
 	}
@@ -31,10 +31,10 @@ func (k *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealReques
 		return api.Sealed{}, catalog.ErrOvertaken
 	}
 	var written atomic.Int64
-	if err := k.sealNow(ctx, caller, v, r.FreeSpare, &written); err != nil {
+	if err := rw.sealNow(ctx, caller, v, r.FreeSpare, &written); err != nil {
 		return api.Sealed{}, err
 	}
-	info, err := k.reader.Info(ctx, v.Ref().String())
+	info, err := rw.reader.Info(ctx, v.Ref().String())
 	if err == nil && info.Seal != nil && !info.Seal.Proven {
 		err = errs.Unavailable.Errorf("the stripes of %s have just been moved, or have too many files in one rack: see `chirpdb cluster status`, and try again", v.Ref())
 	}
@@ -42,35 +42,35 @@ func (k *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealReques
 }
 
 // sealNow is Seal for a version, or for each member of a join.
-func (k *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.Version, freeSpare bool, written *atomic.Int64) error {
+func (rw *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.Version, freeSpare bool, written *atomic.Int64) error {
 	for _, m := range v.Members {
-		member, err := k.versions.Load(ctx, m.Ref)
+		member, err := rw.versions.Load(ctx, m.Ref)
 		if err == nil {
-			err = k.sealNow(ctx, caller, member, freeSpare, written)
+			err = rw.sealNow(ctx, caller, member, freeSpare, written)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	for try := 1; !v.IsJoin(); try++ {
-		err := k.recode(ctx, v.Ref(), written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
-			code := k.versions.RoomForStripes().CodeFor(has.Code)
+		err := rw.recode(ctx, v.Ref(), written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
+			code := rw.versions.RoomForStripes().CodeFor(has.Code)
 			if err := version.MustOwn(caller, v.Owner, v.Name); err != nil {
 				return code, err
 			}
-			return code, k.whyUnsealable(v, code)
+			return code, rw.whyUnsealable(v, code)
 		})
 		if err == nil {
-			err = version.UntilSettled(ctx, func() error { return k.proveChain(ctx, v.Ref(), freeSpare) })
+			err = version.UntilSettled(ctx, func() error { return rw.proveChain(ctx, v.Ref(), freeSpare) })
 		}
-		if !errors.Is(err, errUnproven) || try == upkeep.RetryPaces || !sleep.For(ctx, k.versions.Pace) {
+		if !errors.Is(err, errUnproven) || try == upkeep.RetryPaces || !sleep.For(ctx, rw.versions.Pace) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (k *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error {
+func (rw *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error {
 	switch {
 	case v.Dropped && !v.InTrash: // a join may read it there
 		return errs.NotFound.Errorf("%s has been dropped", v.Ref())
@@ -89,15 +89,15 @@ func (k *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error 
 }
 
 // codeFor returns the code that a version's rows are to be moved into, given the stripes that it has. Of an open append, those are the rows that it continues.
-func (k *Rewriter) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
+func (rw *Rewriter) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
 	if v.Sealable() || v.Open && !placement.ByHand(&v.Signal) {
-		code = k.versions.RoomForStripes().CodeFor(has.Code)
+		code = rw.versions.RoomForStripes().CodeFor(has.Code)
 	}
 	return code
 }
 
 // recode moves a version's rows into the code that choose gives, unless they are all in whole stripes of that. It waits for any other recoding of the name.
-func (k *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
+func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
 	var release func()
 	defer func() {
 		if release != nil {
@@ -105,29 +105,29 @@ func (k *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.I
 		}
 	}()
 	return version.UntilSettled(ctx, func() error {
-		v, has, err := k.env.LoadStripes(ctx, ref)
+		v, has, err := rw.env.LoadStripes(ctx, ref)
 		if err != nil {
 			return err
 		}
 		code, err := choose(v, has)
-		if err != nil || code == has.Code && code == v.Code() && !has.MustGo(k.versions.RoomForStripes()) {
+		if err != nil || code == has.Code && code == v.Code() && !has.MustGo(rw.versions.RoomForStripes()) {
 			return err
 		}
 		if release == nil {
-			if release, err = k.versions.AwaitSealing(ctx, ref.Name); err != nil {
+			if release, err = rw.versions.AwaitSealing(ctx, ref.Name); err != nil {
 				return err
 			}
 			return version.ErrRaced
 		}
-		if err := k.versions.NoteSealTried(ctx, ref); err != nil {
+		if err := rw.versions.NoteSealTried(ctx, ref); err != nil {
 			return err
 		}
 		codes := map[int64]placement.Code{v.Version: code}
-		chain, base, err := k.toRecode(ctx, v, codes)
+		chain, base, err := rw.toRecode(ctx, v, codes)
 		if err != nil {
 			return err
 		}
-		m := k.newMover(segment.Background, written)
+		m := rw.newMover(segment.Background, written)
 		m.unasked = true
 		return m.rewrite(ctx, chain, base, func(next *version.Record) {
 			next.OnlyRebased()
@@ -141,24 +141,24 @@ func (k *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.I
 // Copies continue anything, so there a version moves only if its own stripes must go, and then gets the best code that it can have.
 //
 // Each holding is sealed alone, so that no stripe spans two, and an append does not encode the earlier rows again.
-func (k *Rewriter) toRecode(ctx context.Context, v *version.Version, codes map[int64]placement.Code) (chain []*version.Version, base *version.Record, _ error) {
+func (rw *Rewriter) toRecode(ctx context.Context, v *version.Version, codes map[int64]placement.Code) (chain []*version.Version, base *version.Record, _ error) {
 	for {
 		chain = slices.Insert(chain, 0, v)
 		code := codes[v.Version]
 		var nearest *version.Version
-		for a, err := range k.ancestors(ctx, v) {
+		for a, err := range rw.ancestors(ctx, v) {
 			if err != nil {
 				return nil, nil, err
 			}
 			nearest = a.Version
 			break
 		}
-		if base, err := k.sealedParent(ctx, v, code); err != nil || base != nil && (nearest == nil || nearest.Samples < base.Samples) {
+		if base, err := rw.sealedParent(ctx, v, code); err != nil || base != nil && (nearest == nil || nearest.Samples < base.Samples) {
 			return chain, base, err
 		} else if nearest == nil || !code.IsCopies() && !nearest.Sealable() {
 			return chain, base, nil
 		}
-		room := k.versions.RoomForStripes()
+		room := rw.versions.RoomForStripes()
 		if v = nearest; !code.IsCopies() && v.Code().M > code.M && !room.Cramps(v.Code()) { // the later ones take its code, which is safer
 			for number := range codes {
 				if codes[number] == code {
@@ -171,25 +171,25 @@ func (k *Rewriter) toRecode(ctx context.Context, v *version.Version, codes map[i
 			codes[v.Version] = code
 			continue
 		}
-		has, err := k.versions.StripesOf(ctx, &v.Record)
+		has, err := rw.versions.StripesOf(ctx, &v.Record)
 		if err != nil || !has.MustGo(room) {
 			return chain, &v.Record, err
 		}
-		codes[v.Version] = cmp.Or(code, k.codeFor(v, has))
+		codes[v.Version] = cmp.Or(code, rw.codeFor(v, has))
 	}
 }
 
 // sealedParent describes the holding that a version continues, if that has whole stripes of some code. Its own version may have gone.
-func (k *Rewriter) sealedParent(ctx context.Context, v *version.Version, code placement.Code) (base *version.Record, _ error) {
-	held, err := k.versions.Holding(ctx, v.Holding)
+func (rw *Rewriter) sealedParent(ctx context.Context, v *version.Version, code placement.Code) (base *version.Record, _ error) {
+	held, err := rw.versions.Holding(ctx, v.Holding)
 	if err != nil || code.IsCopies() || held.Parent == (version.HoldingID{}) {
 		return nil, err
 	}
-	if held, err = k.versions.Holding(ctx, held.Parent); err != nil || held.Code != code {
+	if held, err = rw.versions.Holding(ctx, held.Parent); err != nil || held.Code != code {
 		return nil, err
 	}
-	has, err := k.versions.StripesUnder(ctx, held.ID)
-	if err == nil && !has.MustGo(k.versions.RoomForStripes()) {
+	has, err := rw.versions.StripesUnder(ctx, held.ID)
+	if err == nil && !has.MustGo(rw.versions.RoomForStripes()) {
 		base = &version.Record{Holding: held.ID}
 		base.Samples = held.Totals().To
 	}
@@ -197,23 +197,23 @@ func (k *Rewriter) sealedParent(ctx context.Context, v *version.Version, code pl
 }
 
 // proveChain proves a sealed version and those that it continues, and if asked then frees their spares.
-func (k *Rewriter) proveChain(ctx context.Context, ref signal.Ref, free bool) error {
-	last, err := k.versions.Load(ctx, ref)
+func (rw *Rewriter) proveChain(ctx context.Context, ref signal.Ref, free bool) error {
+	last, err := rw.versions.Load(ctx, ref)
 	if err != nil {
 		return err
 	} else if last.Seal == nil {
 		return errs.Unavailable.Errorf("%s has just been moved, and %w", ref, errUnproven)
 	}
-	chain, err := k.chainOf(ctx, last)
+	chain, err := rw.chainOf(ctx, last)
 	for _, v := range chain {
 		if err == nil && v.IsUnproven() {
-			err = k.prove(ctx, v.Ref())
+			err = rw.prove(ctx, v.Ref())
 		}
 	}
 	shown := upkeep.Owners{}
 	for _, v := range chain {
 		if err == nil && free && v.HasSpare() {
-			err = k.freeSpare(ctx, v.Ref(), shown)
+			err = rw.freeSpare(ctx, v.Ref(), shown)
 		}
 	}
 	return err

@@ -134,8 +134,8 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 }
 
 // SealMarked does now what the janitor does for a marked version.
-func (k *Rewriter) SealMarked(ctx context.Context, ref signal.Ref) error {
-	s := sealer{&janitor{Rewriter: k}, semaphore.NewWeighted(1)}
+func (rw *Rewriter) SealMarked(ctx context.Context, ref signal.Ref) error {
+	s := sealer{&janitor{Rewriter: rw}, semaphore.NewWeighted(1)}
 	return version.UntilSettled(ctx, func() error { return s.seal(ctx, ref) })
 }
 
@@ -149,9 +149,9 @@ func (s *sealer) leaveToAppends(ctx context.Context, name string) error {
 }
 
 // unlessPurged returns the error of some work on a version, or nil if that has gone.
-func (k *Rewriter) unlessPurged(ctx context.Context, ref signal.Ref, err error) error {
+func (rw *Rewriter) unlessPurged(ctx context.Context, ref signal.Ref, err error) error {
 	if errors.Is(err, errs.NotFound) {
-		if _, unread := k.versions.Load(ctx, ref); errors.Is(unread, errs.NotFound) {
+		if _, unread := rw.versions.Load(ctx, ref); errors.Is(unread, errs.NotFound) {
 			return nil
 		}
 	}

@@ -205,9 +205,9 @@ func withSpare(sealed, was replica.Piece) replica.Piece {
 }
 
 // deal plans the stripes of some pieces, given where each may stay.
-func (k *Rewriter) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
-	roster := k.files.Roster()
-	view := k.versions.View(roster)
+func (rw *Rewriter) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
+	roster := rw.files.Roster()
+	view := rw.versions.View(roster)
 	usable := func(site replica.Site) bool {
 		f := view(site)
 		return !view.Spent(site) && !f.Out() && !f.Full && !f.Maintained

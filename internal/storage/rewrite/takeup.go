@@ -21,51 +21,51 @@ import (
 // so no copy that is brought back could replace it. It takes up the files in lost+found that have its name and checksum.
 
 // takeUpRows does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
-func (k *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
+func (rw *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
 	}
-	if restored, err := k.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
+	if restored, err := rw.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 {
 		return err
 	}
 	paged, prefix := *v, *v
 	paged.Tail = nil
 	if batches, _ := v.Unbroken(); len(batches) > 0 { // they too are taken up if they can be. Any others are mended one by one, which takes room
 		prefix.Tail = batches[:min(len(batches), catalog.MaxOps/2)]
-		if _, err := k.takeUpFullest(ctx, &prefix); err != nil {
+		if _, err := rw.takeUpFullest(ctx, &prefix); err != nil {
 			return err
 		}
 	}
-	if lacks, err := k.takeUpFullest(ctx, &paged); err != nil || !lacks || !v.Open {
+	if lacks, err := rw.takeUpFullest(ctx, &paged); err != nil || !lacks || !v.Open {
 		return err
 	}
-	return k.followSealedBase(ctx, v)
+	return rw.followSealedBase(ctx, v)
 }
 
 // takeUpFullest is takeUpRows for all that v lists. It also reports whether that lacks anything.
-func (k *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
-	if lost, err := k.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
+func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
+	if lost, err := rw.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return false, err
-	} else if lost == nil && k.env.IsInReach(ctx, v) {
+	} else if lost == nil && rw.env.IsInReach(ctx, v) {
 		return false, nil
 	}
-	hidden, early := k.lostFound.StripesMayBeHidden(ctx) // before the search, which it vouches for
-	if hidden {                                          // a repair would copy their rows twice
+	hidden, early := rw.lostFound.StripesMayBeHidden(ctx) // before the search, which it vouches for
+	if hidden {                                           // a repair would copy their rows twice
 		early = errMoving
 	}
 	var best *found.Source
 	var lost map[signal.Box]bool
-	least := k.lostFound.MissingRows(ctx, found.PagesOf(v)) // the other rows are linked back under their own names
-	for src, err := range k.lostFound.FormsOf(ctx, &v.Record) {
+	least := rw.lostFound.MissingRows(ctx, found.PagesOf(v)) // the other rows are linked back under their own names
+	for src, err := range rw.lostFound.FormsOf(ctx, &v.Record) {
 		if err != nil {
 			return true, err
 		}
-		code, unread := k.lostFound.CodeAt(ctx, src, 0)
-		lacking, rows, ok := k.lackingIn(ctx, src, v)
+		code, unread := rw.lostFound.CodeAt(ctx, src, 0)
+		lacking, rows, ok := rw.lackingIn(ctx, src, v)
 		switch {
 		case unread != nil || !ok:
 		case rows == 0 && (v.Seal != nil || !code.IsCopies()):
-			return true, k.replaceWith(ctx, v, src, nil)
+			return true, rw.replaceWith(ctx, v, src, nil)
 		case rows < least:
 			best, lost, least = src, lacking, rows
 		}
@@ -73,17 +73,17 @@ func (k *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks
 	if early != nil || best == nil {
 		return true, early
 	}
-	return true, k.replaceWith(ctx, v, best, lost)
+	return true, rw.replaceWith(ctx, v, best, lost)
 }
 
 // lackingIn returns the pieces of a version that a source can't give, and their rows. ok says that the version may take it up, and list those as lost.
 //
 // Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed,
 // and the mover sees to the source's damaged files.
-func (k *Rewriter) lackingIn(ctx context.Context, src *found.Source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
-	lacking, roster, want := map[signal.Box]bool{}, k.files.Roster(), v.All().Totals()
+func (rw *Rewriter) lackingIn(ctx context.Context, src *found.Source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
+	lacking, roster, want := map[signal.Box]bool{}, rw.files.Roster(), v.All().Totals()
 	var sum uint64 // an open ingest may have closed with other batches
-	for p, err := range k.lostFound.PiecesOf(ctx, src) {
+	for p, err := range rw.lostFound.PiecesOf(ctx, src) {
 		if err != nil {
 			return nil, 0, false
 		} else if p.Box.From >= want.To {
@@ -91,41 +91,41 @@ func (k *Rewriter) lackingIn(ctx context.Context, src *found.Source, v *version.
 		} else if sum += p.Sum; len(p.Copies) > 0 {
 			continue
 		}
-		for own, err := range v.All().During(k.env.OpenOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
-			//guard:take-up-remains k.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft
-			if err != nil || own.Box.Overlap(p.Box) > 0 && k.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft {
+		for own, err := range v.All().During(rw.env.OpenOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
+			//guard:take-up-remains rw.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft
+			if err != nil || own.Box.Overlap(p.Box) > 0 && rw.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft {
 				return nil, 0, false
 			}
 		}
 		lacking[p.Box], rows = true, rows+int64(p.Box.Streams)
 	}
-	return lacking, rows, sum == want.Sum && (rows == 0 || k.env.CheckSteady(roster) == nil) // a node that is only late may have them
+	return lacking, rows, sum == want.Sum && (rows == 0 || rw.env.CheckSteady(roster) == nil) // a node that is only late may have them
 }
 
 // followSealedBase rebases an open append that never closed, once the version that it continues has taken up its stripes.
-func (k *Rewriter) followSealedBase(ctx context.Context, v *version.Version) error {
-	base, err := k.baseOf(ctx, v, v.All(), k.lostFound.OpenAnywhere(ctx, v.Groups))
+func (rw *Rewriter) followSealedBase(ctx context.Context, v *version.Version) error {
+	base, err := rw.baseOf(ctx, v, v.All(), rw.lostFound.OpenAnywhere(ctx, v.Groups))
 	if errors.Is(err, replica.ErrNoCopy) || err == nil && (base == nil || base.Samples != v.Ingest.Base || base.Holding == v.Held.Parent) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(k.newMover(segment.Background, new(atomic.Int64)).replace(ctx, v, &v.Record, &base.Record), version.ErrRaced)
+	return cmp.Or(rw.newMover(segment.Background, new(atomic.Int64)).replace(ctx, v, &v.Record, &base.Record), version.ErrRaced)
 }
 
 // baseOf returns the version whose files an append should share, given a list of its rows, or nil if none can be read. That one takes up its own rows first.
-func (k *Rewriter) baseOf(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (base *version.Version, err error) {
-	for a, unread := range k.ancestors(ctx, v) {
+func (rw *Rewriter) baseOf(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (base *version.Version, err error) {
+	for a, unread := range rw.ancestors(ctx, v) {
 		base, err = a.Version, unread
 		break
 	}
 	if base == nil && err == nil {
-		base, err = k.formerBase(ctx, v, all, open)
+		base, err = rw.formerBase(ctx, v, all, open)
 	}
 	if base != nil && err == nil {
-		err = k.takeUpRows(ctx, base)
+		err = rw.takeUpRows(ctx, base)
 	}
-	if err != nil || base == nil || !k.env.IsInReach(ctx, base) {
+	if err != nil || base == nil || !rw.env.IsInReach(ctx, base) {
 		return nil, err
 	}
 	return base, nil
@@ -133,18 +133,18 @@ func (k *Rewriter) baseOf(ctx context.Context, v *version.Version, all *manifest
 
 // replaceWith gives a version new files, from a source with its rows. They are links, unless the cluster has no room for the source's code.
 // It lists some pieces as lost.
-func (k *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *found.Source, lost map[signal.Box]bool) error {
-	nearest, err := k.baseOf(ctx, v, src.Page, k.lostFound.OpenAnywhere(ctx, src.Groups))
+func (rw *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *found.Source, lost map[signal.Box]bool) error {
+	nearest, err := rw.baseOf(ctx, v, src.Page, rw.lostFound.OpenAnywhere(ctx, src.Groups))
 	if err != nil {
 		return err
 	}
-	m := k.newMover(segment.Background, new(atomic.Int64))
+	m := rw.newMover(segment.Background, new(atomic.Int64))
 	m.place, m.found, m.unfound = inPlace(v.OnSegments), src, lost
-	has, err := k.lostFound.CodeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
+	has, err := rw.lostFound.CodeAt(ctx, src, cmp.Or(nearest, &version.Version{}).Samples)
 	if err != nil {
 		return err
 	}
-	if room := k.versions.RoomForStripes(); !placement.ByHand(&v.Signal) && (v.Seal != nil && len(lost) == 0 || !has.IsCopies()) { // damaged copies can't be sealed
+	if room := rw.versions.RoomForStripes(); !placement.ByHand(&v.Signal) && (v.Seal != nil && len(lost) == 0 || !has.IsCopies()) { // damaged copies can't be sealed
 		if m.code, m.links = has, !has.IsCopies() && !room.Cramps(has); !m.links {
 			m.code = room.CodeFor(has)
 		}
@@ -158,5 +158,5 @@ func (k *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *fou
 		return err
 	}
 	slog.Info("a recording that was sealed or moved after the backup has taken up its rows from lost+found", "signal", v.Ref())
-	return cmp.Or(k.markLate(ctx, v.Ref()), version.ErrRaced)
+	return cmp.Or(rw.markLate(ctx, v.Ref()), version.ErrRaced)
 }

@@ -76,12 +76,12 @@ func (w *diskWatch) look() {
 
 // endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
 // or disk is out, the node gets a stamp instead, which goes once that is true with nobody out.
-func (k *Checker) endAudits(ctx context.Context) error {
-	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, upkeep.UncomparedPrefix)
+func (chk *Checker) endAudits(ctx context.Context) error {
+	lists, err := chk.versions.Catalog.ListMany(ctx, version.AuditPrefix, upkeep.UncomparedPrefix)
 	if err != nil {
 		return err
 	}
-	roster := k.files.Roster()
+	roster := chk.files.Roster()
 	down := func(n member.Node) bool { return n.State != member.Removed && !roster.IsLive(n.ID) }
 	out := slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return down(n) || n.State != member.Removed && len(n.Failed) > 0 })
 	asked := lists[0]
@@ -96,13 +96,13 @@ func (k *Checker) endAudits(ctx context.Context) error {
 	if len(asked) == 0 {
 		return nil
 	}
-	backlogs, silent := k.repairer.Backlogs(ctx)
+	backlogs, silent := chk.repairer.Backlogs(ctx)
 	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
 	}
 	for _, e := range asked {
 		node := version.NumberIn(e.Key)
-		started, err := k.versions.Catalog.Get(ctx, version.StartKey(node))
+		started, err := chk.versions.Catalog.Get(ctx, version.StartKey(node))
 		if err != nil {
 			return err
 		}
@@ -117,10 +117,10 @@ func (k *Checker) endAudits(ctx context.Context) error {
 		}
 		ops := []catalog.Op{catalog.Delete(e.Key)}
 		if deferred {
-			ops = append(ops, k.env.Stamp(upkeep.UncomparedPrefix, node))
+			ops = append(ops, chk.env.Stamp(upkeep.UncomparedPrefix, node))
 		}
 		//guard:audit-end e.Same()
-		if err := k.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
+		if err := chk.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
 			return err
 		}
 	}

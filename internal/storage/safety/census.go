@@ -30,7 +30,7 @@ type censusRecord struct {
 	Began time.Time `json:"began"`
 	// Restore is catalog.LastRestore.
 	Restore int64 `json:"restore,omitempty"`
-	// Rebuilt has, by node, the losses of disks after which no file is short of a copy, but in versions that are marked as hurt.
+	// Rebuilt has, by node, the losses of disks after which no file is short of a copy, but in versions that are marked as degraded.
 	Rebuilt map[int]loss `json:"rebuilt,omitempty"`
 }
 
@@ -55,7 +55,7 @@ type census struct {
 	ticks   int
 }
 
-// step marks as hurt the versions with a file that has no copy within reach. No node can know of a file that both its
+// step marks as degraded the versions with a file that has no copy within reach. No node can know of a file that both its
 // homes lack, so this is the one walk of all versions. It is made when two nodes may have lost files together, to settle
 // a stamp, when a rebuild has ended, and once a week.
 func (c *census) step(ctx context.Context) error {
@@ -160,7 +160,7 @@ func (c *census) markLosses(ctx context.Context, losses map[int]loss, stamped []
 		surveys.Go(func() error {
 			risk, _, err := c.riskOf(ctx, ref, math.MaxInt, c.versions.SurveyHomes)
 			if err == nil && (risk.UnavailableRows > 0 || risk.unnoted || risk.pageless || len(upkeep.Without(risk.lacking, stamped...)) < len(risk.lacking)) {
-				return c.versions.Commit(ctx, nil, version.MarkHurt(ref))
+				return c.versions.Commit(ctx, nil, version.MarkDegraded(ref))
 			}
 			mu.Lock()
 			defer mu.Unlock()

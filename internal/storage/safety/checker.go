@@ -38,33 +38,33 @@ type Checker struct {
 
 // New returns a node's Checker.
 func New(versions *version.Store, peers *rpc.Peers, env *upkeep.Env, collector *collect.Collector, repairer *repair.Repairer, lostFound *found.LostAndFound) *Checker {
-	k := &Checker{versions: versions, files: versions.Files, peers: peers, env: env, collector: collector, repairer: repairer, lostFound: lostFound}
-	versions.Members.GiveWayWhenCutOff(k.cutOffFrom)
-	return k
+	chk := &Checker{versions: versions, files: versions.Files, peers: peers, env: env, collector: collector, repairer: repairer, lostFound: lostFound}
+	versions.Members.GiveWayWhenCutOff(chk.cutOffFrom)
+	return chk
 }
 
 // Routes adds the calls that other nodes make.
-func (k *Checker) Routes(mux *http.ServeMux) {
-	mux.Handle("POST "+waitsPath, rpc.JSON(k.waitsHere))
-	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
-	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
-	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
+func (chk *Checker) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+waitsPath, rpc.JSON(chk.waitsHere))
+	mux.Handle("POST "+rollCallPath, rpc.JSON(chk.presenceHere))
+	mux.Handle("POST "+reachPath, rpc.JSON(chk.reach))
+	mux.Handle("POST "+exposedPath, rpc.JSON(chk.exposedHere))
 }
 
 // DiskWatch returns the step by which every node tells the cluster what becomes of its disks.
-func (k *Checker) DiskWatch() func(context.Context) error {
-	return (&diskWatch{Checker: k, announce: true}).step
+func (chk *Checker) DiskWatch() func(context.Context) error {
+	return (&diskWatch{Checker: chk, announce: true}).step
 }
 
 // JanitorDuties returns the background work that only the janitor does.
-func (k *Checker) JanitorDuties() []upkeep.Duty {
-	pace, ticks := k.versions.Pace, 0
+func (chk *Checker) JanitorDuties() []upkeep.Duty {
+	pace, ticks := chk.versions.Pace, 0
 	return []upkeep.Duty{
-		{What: "ending audits", Every: pace, Step: k.endAudits},
-		{What: "taking a census", Every: pace, Step: (&census{Checker: k}).step},
+		{What: "ending audits", Every: pace, Step: chk.endAudits},
+		{What: "taking a census", Every: pace, Step: (&census{Checker: chk}).step},
 		{What: "finding nodes that are cut off", Every: pace, Step: func(ctx context.Context) error {
 			ticks++
-			return k.findCutOff(ctx, ticks)
+			return chk.findCutOff(ctx, ticks)
 		}},
 	}
 }

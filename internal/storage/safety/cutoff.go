@@ -29,20 +29,20 @@ const (
 )
 
 // reach reports whether a call gets through to a node. One that is only slow counts as reached.
-func (k *Checker) reach(ctx context.Context, node int) (bool, error) {
+func (chk *Checker) reach(ctx context.Context, node int) (bool, error) {
 	call, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	return !errors.Is(k.peers.Call(call, node, rollCallPath, struct{}{}, nil), rpc.ErrUnreachable), ctx.Err()
+	return !errors.Is(chk.peers.Call(call, node, rollCallPath, struct{}{}, nil), rpc.ErrUnreachable), ctx.Err()
 }
 
 // cutOffFrom reports whether calls between this node and another fail, in either direction.
-func (k *Checker) cutOffFrom(node int) bool {
-	return k.peers.Suspect(node) || k.files.Roster().CutOff(k.versions.Node)
+func (chk *Checker) cutOffFrom(node int) bool {
+	return chk.peers.Suspect(node) || chk.files.Roster().CutOff(chk.versions.Node)
 }
 
 // findCutOff marks the nodes with a lease that can't be reached, and unmarks those that can again.
-func (k *Checker) findCutOff(ctx context.Context, tick int) error {
-	s, roster := k.versions, k.files.Roster()
+func (chk *Checker) findCutOff(ctx context.Context, tick int) error {
+	s, roster := chk.versions, chk.files.Roster()
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	for node := range roster.Nodes {
@@ -51,7 +51,7 @@ func (k *Checker) findCutOff(ctx context.Context, tick int) error {
 			continue
 		}
 		calls.Go(func() error {
-			switch reached, known := k.anyReaches(ctx, roster, node); {
+			switch reached, known := chk.anyReaches(ctx, roster, node); {
 			case reached && marked:
 				return s.Commit(ctx, nil, catalog.Delete(replica.CutOffKey(node)))
 			case !reached && known && !marked:
@@ -65,15 +65,15 @@ func (k *Checker) findCutOff(ctx context.Context, tick int) error {
 }
 
 // anyReaches reports whether this node or a witness can call another. known is false if no witness answered, as the fault may then be here.
-func (k *Checker) anyReaches(ctx context.Context, roster *replica.Roster, node int) (reached, known bool) {
-	if node != k.versions.Node {
-		if reached, err := k.reach(ctx, node); reached || err != nil {
+func (chk *Checker) anyReaches(ctx context.Context, roster *replica.Roster, node int) (reached, known bool) {
+	if node != chk.versions.Node {
+		if reached, err := chk.reach(ctx, node); reached || err != nil {
 			return reached, err == nil
 		}
 	}
 	var others []int
 	for other := range roster.Nodes {
-		if other != node && other != k.versions.Node && k.files.Reachable(roster, other) {
+		if other != node && other != chk.versions.Node && chk.files.Reachable(roster, other) {
 			others = append(others, other)
 		}
 	}
@@ -85,7 +85,7 @@ func (k *Checker) anyReaches(ctx context.Context, roster *replica.Roster, node i
 			ctx, cancel := context.WithTimeout(ctx, 2*reachTimeout)
 			defer cancel()
 			var reached bool
-			if k.peers.Call(ctx, witness, reachPath, node, &reached) == nil {
+			if chk.peers.Call(ctx, witness, reachPath, node, &reached) == nil {
 				answered.Store(true)
 				yes.CompareAndSwap(false, reached)
 			}

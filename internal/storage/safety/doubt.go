@@ -19,7 +19,7 @@ const rollCallPath = "/node/maintain/roll-call"
 
 // doubts is everything that can't be vouched for. Health, Spare, Drained and the census all start from it.
 //
-// Invariant: a committed file is on every home of its group, unless a home or its owner is listed here, or its version is marked as hurt.
+// Invariant: a committed file is on every home of its group, unless a home or its owner is listed here, or its version is marked as degraded.
 // A doubt ends only by evidence: the node answers, its groups are compared, or a census marks what is missing.
 // So the marks must be read after the doubts.
 type doubts struct {
@@ -60,24 +60,24 @@ type presence struct {
 	Margins   repair.Margins `json:"margins"`
 }
 
-func (k *Checker) presenceHere(context.Context, struct{}) (presence, error) {
-	p := presence{Boot: k.versions.Members.OwnBoot(), Margins: k.repairer.Margins()}
-	roster := k.files.Roster()
-	for _, status := range k.repairer.Statuses() {
+func (chk *Checker) presenceHere(context.Context, struct{}) (presence, error) {
+	p := presence{Boot: chk.versions.Members.OwnBoot(), Margins: chk.repairer.Margins()}
+	roster := chk.files.Roster()
+	for _, status := range chk.repairer.Statuses() {
 		for _, home := range status.Place.Homes.All() {
 			if roster.Is(home.Node, member.Removed) && !slices.Contains(p.Removed, home.Node) {
 				p.Removed = append(p.Removed, home.Node)
 			}
 		}
 	}
-	for id, seg := range k.files.Local() {
+	for id, seg := range chk.files.Local() {
 		if seg.Status().Failure != nil {
 			p.Failed = append(p.Failed, id)
 		} else if seg.AnyUnclaimed() {
 			p.Unclaimed = true
 		}
 	}
-	for name := range k.files.Damaged() {
+	for name := range chk.files.Damaged() {
 		p.Damaged = append(p.Damaged, name.Owner)
 	}
 	p.Damaged = upkeep.Union(p.Damaged)
@@ -85,14 +85,14 @@ func (k *Checker) presenceHere(context.Context, struct{}) (presence, error) {
 }
 
 // doubts asks every node, and then the catalog.
-func (k *Checker) doubts(ctx context.Context) (*doubts, error) {
-	unconverted, err := k.Unconverted(ctx, 1) // first, so that one which is converted meanwhile is in groups when the nodes are asked
+func (chk *Checker) doubts(ctx context.Context) (*doubts, error) {
+	unconverted, err := chk.Unconverted(ctx, 1) // first, so that one which is converted meanwhile is in groups when the nodes are asked
 	if err != nil {
 		return nil, err
 	}
-	roster := k.files.Roster()
-	present, silent := upkeep.AskAll[presence](ctx, k.env, rollCallPath, struct{}{})
-	d, err := k.recordedDoubts(ctx, roster, present)
+	roster := chk.files.Roster()
+	present, silent := upkeep.AskAll[presence](ctx, chk.env, rollCallPath, struct{}{})
+	d, err := chk.recordedDoubts(ctx, roster, present)
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +104,8 @@ func (k *Checker) doubts(ctx context.Context) (*doubts, error) {
 }
 
 // recordedDoubts goes by the catalog for the nodes that are not among those present.
-func (k *Checker) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
-	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, upkeep.EmptyPrefix, upkeep.UncomparedPrefix, censusKey, version.StartPrefix)
+func (chk *Checker) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
+	lists, err := chk.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, upkeep.EmptyPrefix, upkeep.UncomparedPrefix, censusKey, version.StartPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -121,13 +121,13 @@ func (k *Checker) recordedDoubts(ctx context.Context, roster *replica.Roster, pr
 		if !roster.IsLive(node) {
 			d.down = append(d.down, node)
 		}
-		if k.files.Maintained(roster, node) {
+		if chk.files.Maintained(roster, node) {
 			d.maintained = append(d.maintained, node)
 		}
 	}
 	for _, e := range lists[1] { // asking for an audit takes as long as a node's disks or the catalog do
 		node := version.NumberIn(e.Key)
-		boot := k.versions.Members.Boot(node)
+		boot := chk.versions.Members.Boot(node)
 		if p, ok := present[node]; ok {
 			boot = p.Boot
 		}
@@ -200,12 +200,12 @@ func nodesIn(entries []catalog.Entry) (nodes []int) {
 	return nodes
 }
 
-// hurt yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
-func (k *Checker) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
+// degraded yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
+func (chk *Checker) degraded(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
 		//guard:hurt-unmarked d.damaged => d.damaged[:0]
 		for ids := range slices.Chunk(d.damaged, upkeep.OwnersAtOnce) {
-			refs, err := k.usersOfOwners(ctx, ids)
+			refs, err := chk.usersOfOwners(ctx, ids)
 			if err != nil {
 				yield(signal.Ref{}, err)
 				return
@@ -216,16 +216,16 @@ func (k *Checker) hurt(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, err
 				}
 			}
 		}
-		k.versions.RefsUnder(ctx, version.HurtPrefix)(yield)
+		chk.versions.RefsUnder(ctx, version.DegradedPrefix)(yield)
 	}
 }
 
 // usersOfOwners returns the versions that use any of some owners' holdings.
-func (k *Checker) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
-	owners, err := k.versions.Owners(ctx, ids, false)
+func (chk *Checker) usersOfOwners(ctx context.Context, ids []uint64) (refs []signal.Ref, _ error) {
+	owners, err := chk.versions.Owners(ctx, ids, false)
 	for _, o := range owners {
 		for _, h := range o.Holdings {
-			users, err := k.versions.Users(ctx, h, upkeep.VersionsAtOnce)
+			users, err := chk.versions.Users(ctx, h, upkeep.VersionsAtOnce)
 			if err != nil {
 				return nil, err
 			}
@@ -236,10 +236,10 @@ func (k *Checker) usersOfOwners(ctx context.Context, ids []uint64) (refs []signa
 }
 
 // IsCatchingUp reports whether files may yet turn up by themselves: a node that is up is being audited, or lost+found has files to adopt.
-func (k *Checker) IsCatchingUp(ctx context.Context) (bool, error) {
-	if d, err := k.doubts(ctx); err != nil || d.unclaimed || len(upkeep.Without(d.auditing, d.down...)) > 0 {
+func (chk *Checker) IsCatchingUp(ctx context.Context) (bool, error) {
+	if d, err := chk.doubts(ctx); err != nil || d.unclaimed || len(upkeep.Without(d.auditing, d.down...)) > 0 {
 		return true, err
 	}
-	unknown, err := k.lostFound.Adoption(ctx)
+	unknown, err := chk.lostFound.Adoption(ctx)
 	return unknown.Pending(), err
 }

@@ -73,30 +73,30 @@ func (q exposure) covers(g placement.Group, place placement.Place, here replica.
 	})
 }
 
-func (k *Checker) exposedHere(ctx context.Context, q exposure) (reply exposed, _ error) {
-	groups, err := k.versions.Groups(ctx)
+func (chk *Checker) exposedHere(ctx context.Context, q exposure) (reply exposed, _ error) {
+	groups, err := chk.versions.Groups(ctx)
 	if err != nil {
 		return reply, err
 	}
-	ungrouped, err := k.collector.LabelAll(ctx)
+	ungrouped, err := chk.collector.LabelAll(ctx)
 	if err != nil {
 		return reply, err
 	}
 	ids, looked := map[version.HoldingID]bool{}, 0
-	// Nothing says where the other copy of such a file is. For others' sakes it is enough that its version gets marked as hurt.
-	if self := k.versions.Node; slices.Contains(q.Nodes, self) || q.Beside != nil && *q.Beside == self {
+	// Nothing says where the other copy of such a file is. For others' sakes it is enough that its version gets marked as degraded.
+	if self := chk.versions.Node; slices.Contains(q.Nodes, self) || q.Beside != nil && *q.Beside == self {
 		for _, h := range ungrouped {
 			ids[h.ID] = true
 		}
 	}
-	for sh, now := range k.env.Shards(groups) {
-		if !q.covers(sh.Group, now.Place, k.env.Site(sh.Segment)) {
+	for sh, now := range chk.env.Shards(groups) {
+		if !q.covers(sh.Group, now.Place, chk.env.Site(sh.Segment)) {
 			continue
 		}
 		if len(ids) > upkeep.VersionsAtOnce || looked >= maxFiles {
 			break
 		}
-		for _, e := range k.files.Local()[sh.Segment].InGroup(sh.Group.Whole().String(), sh.Group.Range, segment.Name{}, maxFiles-looked) {
+		for _, e := range chk.files.Local()[sh.Segment].InGroup(sh.Group.Whole().String(), sh.Group.Range, segment.Name{}, maxFiles-looked) {
 			l, _ := label.Parse(e.Label)
 			ids[l.Holding()], looked = true, looked+1
 		}
@@ -106,11 +106,11 @@ func (k *Checker) exposedHere(ctx context.Context, q exposure) (reply exposed, _
 }
 
 // exposedAnywhere puts a question to every node, and returns up to VersionsAtOnce holdings. It adds the nodes that don't answer to those that are down.
-func (k *Checker) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
+func (chk *Checker) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
 	if len(q.Nodes)+len(q.Segments) == 0 {
 		return all
 	}
-	replies, silent := upkeep.AskAll[exposed](ctx, k.env, exposedPath, q)
+	replies, silent := upkeep.AskAll[exposed](ctx, chk.env, exposedPath, q)
 	d.down = upkeep.Union(d.down, silent)
 	ids := map[version.HoldingID]bool{}
 	for _, reply := range replies {

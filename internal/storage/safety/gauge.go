@@ -28,15 +28,15 @@ type Gauge struct {
 
 	checker *Checker
 	asked   int
-	// doubted and failed are the nodes and segments whose files can't be vouched for, and hurt the versions. hurt is nil until they have been read.
+	// doubted and failed are the nodes and segments whose files can't be vouched for, and degraded the versions. degraded is nil until they have been read.
 	doubted, failed []int
-	hurt            map[signal.Ref]bool
+	degraded        map[signal.Ref]bool
 	// pagesShort says that some page may lack a further copy.
 	pagesShort bool
 }
 
 // NewGauge returns a Gauge without asking any node.
-func (k *Checker) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, checker: k} }
+func (chk *Checker) NewGauge() *Gauge { return &Gauge{MostSurveyed: maxFiles, checker: chk} }
 
 // leastLogs is how many of the catalog's logs the smallest cluster needs for a recovery. A larger one can lose as many as its rows can.
 const leastLogs = 2
@@ -75,7 +75,7 @@ func (g *Gauge) ownMargin(ctx context.Context, sig *api.Signal) (margin int, _ e
 		switch err := g.readDoubts(ctx); {
 		case err != nil:
 			return 0, err
-		case len(g.doubted)+len(g.failed) > 0 || g.hurt[sig.Ref()]:
+		case len(g.doubted)+len(g.failed) > 0 || g.degraded[sig.Ref()]:
 		case sig.Seal == nil:
 			return replica.LeastMargin, nil
 		case sig.Seal.Proven && !g.pagesShort:
@@ -101,25 +101,25 @@ func (g *Gauge) ownMargin(ctx context.Context, sig *api.Signal) (margin int, _ e
 }
 
 func (g *Gauge) readDoubts(ctx context.Context) error {
-	if g.hurt != nil {
+	if g.degraded != nil {
 		return nil
 	}
 	d, err := g.checker.doubts(ctx)
 	if err != nil {
 		return err
 	}
-	hurt := map[signal.Ref]bool{}
-	for ref, err := range g.checker.hurt(ctx, d) {
-		if hurt[ref] = true; err != nil {
+	degraded := map[signal.Ref]bool{}
+	for ref, err := range g.checker.degraded(ctx, d) {
+		if degraded[ref] = true; err != nil {
 			return err
 		}
 	}
-	g.doubted, g.failed, g.hurt = upkeep.Union(d.down, d.removed, d.unproven()), d.failed, hurt
+	g.doubted, g.failed, g.degraded = upkeep.Union(d.down, d.removed, d.unproven()), d.failed, degraded
 	g.pagesShort = d.margins.Short > 0
 	return nil
 }
 
-// marginOf looks for every file of a version. The rows of one with too many for that go by their groups, unless it is hurt.
+// marginOf looks for every file of a version. The rows of one with too many for that go by their groups, unless it is degraded.
 func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
 	s, least := g.checker.versions, replica.LeastMargin
 	if placement.ByHand(&v.Signal) && v.All().Totals().Pieces > 0 {
@@ -134,7 +134,7 @@ func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
 		if err := g.readDoubts(ctx); err != nil {
 			return 0, err
 		}
-		large = !g.hurt[v.Ref()]
+		large = !g.degraded[v.Ref()]
 	}
 	open := s.Opener(ctx, segment.Interactive, v.Groups)
 	var leaves manifest.Page // the files of those that are not entered

@@ -29,74 +29,74 @@ const (
 )
 
 // Health says which versions have rows with one copy within reach, or none. With nothing in doubt it reads no version at all.
-func (k *Checker) Health(ctx context.Context) (health api.StorageHealth, _ error) {
-	d, err := k.doubts(ctx)
+func (chk *Checker) Health(ctx context.Context) (health api.StorageHealth, _ error) {
+	d, err := chk.doubts(ctx)
 	if err != nil {
 		return health, err
 	}
-	unknown, err := k.lostFound.Adoption(ctx)
+	unknown, err := chk.lostFound.Adoption(ctx)
 	if err != nil {
 		return health, err
 	}
 	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
-	if health.MarginsUnknown, err = k.marginsAreUnknown(ctx, d, unknown); err != nil {
+	if health.MarginsUnknown, err = chk.marginsAreUnknown(ctx, d, unknown); err != nil {
 		return health, err
 	} else if health.BytesShort = d.margins.Short; !health.MarginsUnknown {
 		health.BytesByMargin, health.BytesCrowded = d.margins.Bytes, d.margins.Crowded
 	}
 	health.LostAndFound = unknown.Pending() || d.unclaimed
-	if health.Unsealed, err = k.unsealed(ctx); err != nil {
+	if health.Unsealed, err = chk.unsealed(ctx); err != nil {
 		return health, err
 	}
 	refs := map[signal.Ref]bool{}
-	var hurt []signal.Ref // these go first, since only they can have lost both copies to one node's trouble
-	for ref, err := range k.hurt(ctx, d) {
+	var degraded []signal.Ref // these go first, since only they can have lost both copies to one node's trouble
+	for ref, err := range chk.degraded(ctx, d) {
 		if err != nil {
 			return health, err
-		} else if len(hurt) > upkeep.VersionsAtOnce {
+		} else if len(degraded) > upkeep.VersionsAtOnce {
 			break
 		} else if !refs[ref] {
-			refs[ref], hurt = true, append(hurt, ref)
+			refs[ref], degraded = true, append(degraded, ref)
 		}
 	}
-	partial, err := k.addExposed(ctx, d, refs)
+	partial, err := chk.addExposed(ctx, d, refs)
 	if err == nil && d.blind() {
 		var unwalked bool
-		unwalked, err = k.addAll(ctx, refs)
+		unwalked, err = chk.addAll(ctx, refs)
 		partial = partial || unwalked
 	}
 	if err != nil {
 		return health, err
 	}
-	for _, ref := range hurt {
+	for _, ref := range degraded {
 		delete(refs, ref)
 	}
-	sorted := slices.Concat(hurt, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
+	sorted := slices.Concat(degraded, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version))
 	}))
 	risks := make([]assessment, min(len(sorted), upkeep.VersionsAtOnce))
 	var surveyed atomic.Int64
-	var cut, hurtCut atomic.Bool
+	var cut, degradedCut atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for i := range risks {
 		if surveyed.Load() > maxSurveyed {
 			cut.Store(true)
-			hurtCut.CompareAndSwap(false, i < len(hurt))
+			degradedCut.CompareAndSwap(false, i < len(degraded))
 			break
 		}
 		group.Go(func() error {
-			found, files, err := k.riskOf(ctx, sorted[i], maxFiles, k.versions.SurveyCopies)
+			found, files, err := chk.riskOf(ctx, sorted[i], maxFiles, chk.versions.SurveyCopies)
 			risks[i] = found
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
-			hurtCut.CompareAndSwap(false, files >= maxFiles && i < len(hurt))
+			degradedCut.CompareAndSwap(false, files >= maxFiles && i < len(degraded))
 			return err
 		})
 	}
 	err = group.Wait()
 	health.Partial = partial || len(sorted) > upkeep.VersionsAtOnce || cut.Load()
-	health.MayBeUnavailable = health.Partial && d.blind() || hurtCut.Load() || len(hurt) > upkeep.VersionsAtOnce
+	health.MayBeUnavailable = health.Partial && d.blind() || degradedCut.Load() || len(degraded) > upkeep.VersionsAtOnce
 	for _, risk := range risks {
 		risk.addTo(&health)
 	}
@@ -104,9 +104,9 @@ func (k *Checker) Health(ctx context.Context) (health api.StorageHealth, _ error
 }
 
 // addExposed adds the versions that may have a copy on a node or a segment that is in doubt.
-func (k *Checker) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]bool) (partial bool, _ error) {
-	found := k.exposedAnywhere(ctx, d, d.exposure())
-	holdings, err := k.versions.Holdings(ctx, found.Holdings)
+func (chk *Checker) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]bool) (partial bool, _ error) {
+	found := chk.exposedAnywhere(ctx, d, d.exposure())
+	holdings, err := chk.versions.Holdings(ctx, found.Holdings)
 	if err != nil {
 		return false, err
 	}
@@ -114,7 +114,7 @@ func (k *Checker) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref
 		if len(refs) > upkeep.VersionsAtOnce {
 			return true, nil
 		}
-		users, err := k.versions.Users(ctx, h, upkeep.VersionsAtOnce)
+		users, err := chk.versions.Users(ctx, h, upkeep.VersionsAtOnce)
 		if err != nil {
 			return false, err
 		}
@@ -126,9 +126,9 @@ func (k *Checker) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref
 }
 
 // addAll adds every version, for when no node's groups may show those at risk.
-func (k *Checker) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
+func (chk *Checker) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
 	walked := 0
-	for ref, err := range k.versions.AllKept(ctx) {
+	for ref, err := range chk.versions.AllKept(ctx) {
 		if walked++; err != nil || len(refs) > upkeep.VersionsAtOnce || walked > maxSurveyed {
 			return true, err
 		}
@@ -166,8 +166,8 @@ func (a assessment) addTo(health *api.StorageHealth) {
 }
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
-	v, err := k.versions.LoadKept(ctx, ref)
+func (chk *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
+	v, err := chk.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
 	} else if err != nil {
@@ -184,12 +184,12 @@ func (k *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look up
 		}
 		return some
 	}
-	notes, found, err := k.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
+	notes, found, err := chk.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
 	if err != nil {
 		return risk, 0, err
 	}
 	risk.shortNotes, risk.unnoted = len(add(notes, found).Nodes) > 0, upkeep.LacksNote(v, found)
-	open := k.versions.Opener(ctx, segment.Background, v.Groups)
+	open := chk.versions.Opener(ctx, segment.Background, v.Groups)
 	var underSingle int64 // the most rows under a page with one copy
 	var awaited []int     // the nodes that may have what is out of reach
 	var unsurveyed error
@@ -202,7 +202,7 @@ func (k *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look up
 		switch page := add(file, found); {
 		case page.UnavailableRows > 0:
 			risk.UnavailableRows += c.Rows
-			risk.pageless, awaited = v.IsJoin(), upkeep.Union(awaited, k.versions.AwaitedFor(v.Groups, c.File))
+			risk.pageless, awaited = v.IsJoin(), upkeep.Union(awaited, chk.versions.AwaitedFor(v.Groups, c.File))
 			return false
 		case page.SingleRows > 0:
 			underSingle = max(underSingle, c.Rows)
@@ -215,7 +215,7 @@ func (k *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look up
 		var companions []replica.Piece
 		for i, p := range chunk.Listed {
 			if chunk.Pieces[i].Margin(chunk.Found[i]) < 0 {
-				awaited = upkeep.Union(awaited, k.versions.AwaitedFor(v.Groups, p))
+				awaited = upkeep.Union(awaited, chk.versions.AwaitedFor(v.Groups, p))
 			}
 			companions = append(companions, p.Companions()...)
 		}
@@ -247,20 +247,20 @@ func (k *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look up
 }
 
 // marginsAreUnknown reports whether the margins of a roll call may count some of lost+found twice, or not at all.
-func (k *Checker) marginsAreUnknown(ctx context.Context, d *doubts, a found.Adoption) (bool, error) {
+func (chk *Checker) marginsAreUnknown(ctx context.Context, d *doubts, a found.Adoption) (bool, error) {
 	if d.unclaimed || !d.margins.Unwalked || !a.EverBegun() {
 		return d.unclaimed, nil
 	}
-	holdings, err := k.versions.FoundHoldings(ctx)
+	holdings, err := chk.versions.FoundHoldings(ctx)
 	return len(holdings) > 0, err
 }
 
 // unsealed counts the versions that have yet to be sealed or proven.
-func (k *Checker) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
-	if k.versions.RoomForStripes().Best().IsCopies() {
+func (chk *Checker) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
+	if chk.versions.RoomForStripes().Best().IsCopies() {
 		return all, nil
 	}
-	for e, err := range k.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {
+	for e, err := range chk.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {
 		var u version.Unsealed
 		if err := cmp.Or(err, e.Decode(&u)); err != nil {
 			return all, err

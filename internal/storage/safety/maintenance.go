@@ -19,16 +19,16 @@ const trialTime = time.Minute
 // is then asked again. Until it agrees the mark is only a trial, which lapses by itself if this call is cut off.
 //
 // The questions and commits take seconds while a node is out, so the last step is to see that no other has failed meanwhile.
-func (k *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
-	s := k.versions
+func (chk *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
+	s := chk.versions
 	var before, marked time.Time
 	var others []int
 	last := &doubts{}
-	spare := func() (err error) {
-		if last, err = k.doubts(ctx); err != nil {
+	safeToStop := func() (err error) {
+		if last, err = chk.doubts(ctx); err != nil {
 			return err
 		}
-		return k.checkDespite(ctx, last, id, others)
+		return chk.checkDespite(ctx, last, id, others)
 	}
 	err := s.Members.Maintain(ctx, id, func(nodes []member.Node) (time.Time, error) {
 		before, marked, others = nodes[id].MaintainedUntil, until, nil
@@ -43,7 +43,7 @@ func (k *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time,
 		if err := check(others); err != nil {
 			return before, err
 		}
-		err := spare()
+		err := safeToStop()
 		if len(others) > 0 {
 			if marked = s.Clock.Now().Add(trialTime); before.After(marked) {
 				marked = before
@@ -57,8 +57,8 @@ func (k *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time,
 	if len(others) > 0 {
 		//guard:maintain-epoch version.NewEpoch()
 		if err = s.Commit(ctx, nil, version.NewEpoch()); err == nil {
-			//guard:maintain-second-look spare()
-			err = spare()
+			//guard:maintain-second-look safeToStop()
+			err = safeToStop()
 		}
 	}
 	if err == nil && len(others) > 0 {
@@ -70,20 +70,20 @@ func (k *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time,
 		})
 	}
 	if err == nil {
-		//guard:maintain-last-roll-call k.stillPresent(ctx, last, id, others)
-		err = k.stillPresent(ctx, last, id, others)
+		//guard:maintain-last-roll-call chk.stillPresent(ctx, last, id, others)
+		err = chk.stillPresent(ctx, last, id, others)
 	}
 	if err != nil {
-		return errors.Join(err, k.setMaintenance(context.WithoutCancel(ctx), id, before))
+		return errors.Join(err, chk.setMaintenance(context.WithoutCancel(ctx), id, before))
 	}
 	return nil
 }
 
 // EndMaintenance ends a node's, if it has any.
-func (k *Checker) EndMaintenance(ctx context.Context, id int) error {
-	return k.setMaintenance(ctx, id, time.Time{})
+func (chk *Checker) EndMaintenance(ctx context.Context, id int) error {
+	return chk.setMaintenance(ctx, id, time.Time{})
 }
 
-func (k *Checker) setMaintenance(ctx context.Context, id int, until time.Time) error {
-	return k.versions.Members.Maintain(ctx, id, func([]member.Node) (time.Time, error) { return until, nil })
+func (chk *Checker) setMaintenance(ctx context.Context, id int, until time.Time) error {
+	return chk.versions.Members.Maintain(ctx, id, func([]member.Node) (time.Time, error) { return until, nil })
 }

@@ -12,47 +12,47 @@ import (
 )
 
 // PurgeFound deletes all of lost+found, unless its list may be incomplete or a listed version may need one of its files.
-func (k *Checker) PurgeFound(ctx context.Context) error {
-	return k.lostFound.DeleteAll(ctx, k.checkFoundUnneeded)
+func (chk *Checker) PurgeFound(ctx context.Context) error {
+	return chk.lostFound.DeleteAll(ctx, chk.checkFoundUnneeded)
 }
 
-// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such counts as hurt.
-func (k *Checker) checkFoundUnneeded(ctx context.Context) error {
-	d, err := k.doubts(ctx)
+// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such counts as degraded.
+func (chk *Checker) checkFoundUnneeded(ctx context.Context) error {
+	d, err := chk.doubts(ctx)
 	if err != nil {
 		return err
 	} else if doubted := upkeep.Union(d.out(), d.unproven()); len(doubted) > 0 {
 		return errs.Conflict.Errorf("listed signals may still need files in lost+found, since nodes %v have yet to be audited: try again shortly", doubted)
 	}
-	for ref, err := range k.hurt(ctx, d) {
+	for ref, err := range chk.degraded(ctx, d) {
 		var risk assessment
 		if purpose, _ := version.PurposeOf(ref); err == nil && purpose == "" {
-			risk, _, err = k.riskOf(ctx, ref, math.MaxInt, k.versions.SurveyHomes)
+			risk, _, err = chk.riskOf(ctx, ref, math.MaxInt, chk.versions.SurveyHomes)
 		}
 		if err != nil {
 			return err
 		}
 		//guard:purge-found-unneeded risk.UnavailableRows > 0
 		if risk.UnavailableRows > 0 {
-			return k.whyNeeded(ctx, ref)
+			return chk.whyNeeded(ctx, ref)
 		}
 	}
 	return nil
 }
 
 // whyNeeded is the refusal for a version that lacks rows. It advises a drop only once it has looked for them.
-func (k *Checker) whyNeeded(ctx context.Context, ref signal.Ref) error {
-	v, err := k.versions.LoadKept(ctx, ref)
+func (chk *Checker) whyNeeded(ctx context.Context, ref signal.Ref) error {
+	v, err := chk.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err
 	}
 	own := found.PagesOf(v)
-	least := k.lostFound.MissingRows(ctx, own)
-	for src, err := range k.lostFound.FormsOf(ctx, &v.Record) {
+	least := chk.lostFound.MissingRows(ctx, own)
+	for src, err := range chk.lostFound.FormsOf(ctx, &v.Record) {
 		if err != nil {
 			return err
 		}
-		least = min(least, k.lostFound.MissingRows(ctx, src))
+		least = min(least, chk.lostFound.MissingRows(ctx, src))
 	}
 	if least == 0 && v.Made == nil {
 		return errs.Conflict.Errorf("%s has yet to take its rows back from lost+found, which has them all: try again shortly", ref)

@@ -22,18 +22,18 @@ const BringThemBack = "Start those nodes, or end their maintenance with `chirpdb
 
 // CheckSafeToStop returns nil if every row that is within reach would stay so without a node, and without some others that are under maintenance.
 // That holds both now and once the moves that are under way have ended.
-func (k *Checker) CheckSafeToStop(ctx context.Context, node int, maintained []int) error {
-	d, err := k.doubts(ctx)
+func (chk *Checker) CheckSafeToStop(ctx context.Context, node int, maintained []int) error {
+	d, err := chk.doubts(ctx)
 	if err != nil {
 		return err
 	}
-	return k.checkDespite(ctx, d, node, maintained)
+	return chk.checkDespite(ctx, d, node, maintained)
 }
 
 // stillPresent refuses a node if another that answered a roll call has since stopped, started again or lost a disk. Those under maintenance may have.
-func (k *Checker) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
+func (chk *Checker) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
 	counted := upkeep.Without(upkeep.Without(slices.Sorted(maps.Keys(d.present)), node), maintained...)
-	now, _ := upkeep.AskSome[presence](ctx, k.env, counted, rollCallPath, struct{}{})
+	now, _ := upkeep.AskSome[presence](ctx, chk.env, counted, rollCallPath, struct{}{})
 	for _, other := range counted {
 		if is, answered := now[other]; !answered || is.Boot != d.present[other].Boot || len(upkeep.Without(is.Failed, d.failed...)) > 0 {
 			return errs.Conflict.Errorf("node %d may not be safe to stop: during the check there was a failure of nodes %v, %w", node, []int{other}, ErrCatchingUp)
@@ -43,7 +43,7 @@ func (k *Checker) stillPresent(ctx context.Context, d *doubts, node int, maintai
 }
 
 // checkDespite is Spare, given the doubts.
-func (k *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
+func (chk *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
 	away := upkeep.Without(upkeep.Union(maintained, d.down), node)
 	if d.unconverted != nil && len(away) > 0 {
 		return errs.Conflict.Errorf("node %d may not be safe to stop: node %d is away, and versions of an earlier release have yet to be converted. %s", node, away[0], BringThemBack)
@@ -58,7 +58,7 @@ func (k *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintai
 			out = exposure{Nodes: upkeep.Union(out.Nodes, q.Nodes), Segments: upkeep.Union(out.Segments, q.Segments), Beside: q.Beside}
 			q = out
 		}
-		ref, err := k.anyExposed(ctx, d, q)
+		ref, err := chk.anyExposed(ctx, d, q)
 		if err != nil || ref == nil {
 			return err
 		}
@@ -70,10 +70,10 @@ func (k *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintai
 		return err
 	}
 	if !d.roster.IsLive(node) {
-		if err := k.checkWhileDown(d, node); err != nil {
+		if err := chk.checkWhileDown(d, node); err != nil {
 			return err
 		}
-		return k.checkUngrouped(ctx, d, node, away)
+		return chk.checkUngrouped(ctx, d, node, away)
 	}
 	err = refuse(exposure{Segments: d.failed, Beside: &node},
 		"have their other copy on segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", d.failed)
@@ -93,13 +93,13 @@ func (k *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintai
 	if late := upkeep.Without(d.down, away...); len(late) > 0 { // no question has allowed for them
 		return errs.Conflict.Errorf("node %d may not be safe to stop: there was no answer from nodes %v, %w", node, late, ErrCatchingUp)
 	}
-	return k.checkUngrouped(ctx, d, node, away)
+	return chk.checkUngrouped(ctx, d, node, away)
 }
 
 // checkWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
-func (k *Checker) checkWhileDown(d *doubts, node int) error {
+func (chk *Checker) checkWhileDown(d *doubts, node int) error {
 	for _, other := range upkeep.Without(d.down, node) {
-		if !k.files.Lost(d.roster, other) {
+		if !chk.files.Lost(d.roster, other) {
 			return errs.Conflict.Errorf("nodes %d and %d are both down, and some rows may have no other copy: start one of them", node, other)
 		}
 	}
@@ -110,9 +110,9 @@ func (k *Checker) checkWhileDown(d *doubts, node int) error {
 }
 
 // anyExposed returns a version with files of which a question is true, or nil if there is none.
-func (k *Checker) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal.Ref, error) {
-	found := k.exposedAnywhere(ctx, d, q)
-	holdings, err := k.versions.Holdings(ctx, found.Holdings)
+func (chk *Checker) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal.Ref, error) {
+	found := chk.exposedAnywhere(ctx, d, q)
+	holdings, err := chk.versions.Holdings(ctx, found.Holdings)
 	for _, h := range holdings {
 		if h.Refs > 0 {
 			return &h.Ref, nil
@@ -125,7 +125,7 @@ func (k *Checker) anyExposed(ctx context.Context, d *doubts, q exposure) (*signa
 }
 
 // checkUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
-func (k *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
+func (chk *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
 	onlyOnNode := func(p replica.Piece, found map[replica.Copy]replica.Condition) bool {
 		mayHave := func(c replica.Copy) bool { return c.Node == node && found[c] != replica.Gone }
 		stays := func(c replica.Copy) bool {
@@ -134,11 +134,11 @@ func (k *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, away 
 		left := slices.DeleteFunc(upkeep.SiblingsOf(p), func(file replica.Piece) bool { return !slices.ContainsFunc(file.Copies, stays) })
 		return slices.ContainsFunc(p.Copies, mayHave) && !slices.ContainsFunc(p.Copies, stays) && (p.Stripe == nil || len(left) < p.Stripe.K)
 	}
-	for ref, err := range k.hurt(ctx, d) {
+	for ref, err := range chk.degraded(ctx, d) {
 		if err != nil {
 			return err
 		}
-		if err := k.checkHurt(ctx, ref, onlyOnNode); errors.Is(err, upkeep.ErrEnough) {
+		if err := chk.checkDegraded(ctx, ref, onlyOnNode); errors.Is(err, upkeep.ErrEnough) {
 			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.Title(ref))
 		} else if errors.Is(err, upkeep.ErrPageAway) {
 			return errs.Conflict.Errorf("node %d may not be safe to stop: %s lacks copies, and the list of its rows is out of reach. Bring back or give up any node that is down", node, version.Title(ref))
@@ -149,20 +149,20 @@ func (k *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, away 
 	return nil
 }
 
-// checkHurt returns ErrEnough if a version has a file that is at stake.
-func (k *Checker) checkHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
-	v, err := k.versions.LoadKept(ctx, ref)
+// checkDegraded returns ErrEnough if a version has a file that is at stake.
+func (chk *Checker) checkDegraded(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
+	v, err := chk.versions.LoadKept(ctx, ref)
 	if err != nil {
 		return err
 	}
-	for files, err := range manifest.Chunks(k.env.FilesInReach(ctx, v), version.Chunk) {
+	for files, err := range manifest.Chunks(chk.env.FilesInReach(ctx, v), version.Chunk) {
 		if err != nil {
 			return err
 		}
 		for i, p := range files {
 			files[i] = v.Groups.Anywhere(p)
 		}
-		found, err := k.env.ConditionsOf(ctx, files)
+		found, err := chk.env.ConditionsOf(ctx, files)
 		if err != nil {
 			return err
 		}

@@ -24,10 +24,10 @@ type waits struct {
 }
 
 // waitsHere answers for this node's shares, as of the last tick.
-func (k *Checker) waitsHere(_ context.Context, node int) (w waits, _ error) {
-	view, leaving := k.versions.View(k.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
-	for sh, state := range k.repairer.Statuses() {
-		if !leaving.covers(sh.Group, state.Place, k.env.Site(sh.Segment)) {
+func (chk *Checker) waitsHere(_ context.Context, node int) (w waits, _ error) {
+	view, leaving := chk.versions.View(chk.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
+	for sh, state := range chk.repairer.Statuses() {
+		if !leaving.covers(sh.Group, state.Place, chk.env.Site(sh.Segment)) {
 			continue
 		}
 		for _, site := range state.Place.Homes.And(state.Place.Goal()).All() {
@@ -41,13 +41,13 @@ func (k *Checker) waitsHere(_ context.Context, node int) (w waits, _ error) {
 }
 
 // WhyUndrained returns a Conflict that names what a node's drain waits for, besides its copying.
-func (k *Checker) WhyUndrained(ctx context.Context, node int) error {
-	d, err := k.doubts(ctx)
+func (chk *Checker) WhyUndrained(ctx context.Context, node int) error {
+	d, err := chk.doubts(ctx)
 	if err != nil {
 		return err
 	}
 	var all waits
-	replies, _ := upkeep.AskAll[waits](ctx, k.env, waitsPath, node)
+	replies, _ := upkeep.AskAll[waits](ctx, chk.env, waitsPath, node)
 	for _, w := range replies {
 		all = waits{upkeep.Union(all.Nodes, w.Nodes), all.NoNode || w.NoNode, all.NoRoom || w.NoRoom}
 	}
@@ -58,7 +58,7 @@ func (k *Checker) WhyUndrained(ctx context.Context, node int) error {
 	if d.unconverted != nil {
 		says = append(says, "Versions of an earlier release have yet to be converted, or dropped with --purge")
 	}
-	if ref, found := k.hurtAndCramped(ctx); found {
+	if ref, found := chk.degradedAndCramped(ctx); found {
 		says = append(says, fmt.Sprintf("%s needs narrower stripes, and lacks files. If rows of it are lost for good, ingest its original again, or run `chirpdb accept-loss` and drop that version with --purge", ref))
 	}
 	if all.NoNode {
@@ -72,13 +72,13 @@ func (k *Checker) WhyUndrained(ctx context.Context, node int) error {
 	return errs.Conflict.Errorf("%s", strings.Join(says, ". "))
 }
 
-// hurtAndCramped returns a version that lacks files, and whose stripes must go. They can't while they have some part of a lost piece.
-func (k *Checker) hurtAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
-	for ref, err := range k.versions.RefsUnder(ctx, version.HurtPrefix) {
+// degradedAndCramped returns a version that lacks files, and whose stripes must go. They can't while they have some part of a lost piece.
+func (chk *Checker) degradedAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
+	for ref, err := range chk.versions.RefsUnder(ctx, version.DegradedPrefix) {
 		if err != nil {
 			break
 		}
-		if _, has, err := k.env.LoadStripes(ctx, ref); err == nil && has.Cramped(k.versions.RoomForStripes()) {
+		if _, has, err := chk.env.LoadStripes(ctx, ref); err == nil && has.Cramped(chk.versions.RoomForStripes()) {
 			return ref, true
 		}
 	}

@@ -358,8 +358,8 @@ type Status struct {
 	Kept int64
 	// Reserved says that what room is left is kept for ingest and repair.
 	Reserved bool
-	// Spare is how many more bytes further copies of rows may take.
-	Spare int64
+	// ExtraRoom is how many more bytes further copies of rows may take.
+	ExtraRoom int64
 	// Reclaiming says that they are to give back what they have.
 	Reclaiming bool
 	// Reclaimable is the bytes that they could give back now. Whoever refuses work for lack of room counts those as free.
@@ -380,7 +380,7 @@ func (s *Segment) Status() Status {
 		Full: s.space.full || s.space.refused, Kept: s.space.kept, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	if status.Reclaiming = status.Reserved || status.Full || monotonic.Now().Before(s.space.reclaimedUntil); !status.Reclaiming {
-		status.Spare = s.space.spare
+		status.ExtraRoom = s.space.extra
 	}
 	for _, d := range directories(s.disk)[1:] {
 		if s.failure == nil && !slices.Contains(s.older, d) {

@@ -35,7 +35,7 @@ type space struct {
 	kept           int64 // see Status.Kept
 	room           int64 // see Room
 	working        int64 // see WorkingRoom
-	spare          int64 // see Status.Spare
+	extra          int64 // see Status.ExtraRoom
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
 	refused bool
@@ -95,7 +95,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	s.space.kept = min(free, forCatalog+reserve+capacity/ingestShare)
 	free -= forCatalog
 	room := free - reserve
-	s.space.room, s.space.spare = max(0, room), max(0, room-capacity/furtherShare-min(s.space.promised, capacity/2))
+	s.space.room, s.space.extra = max(0, room), max(0, room-capacity/furtherShare-min(s.space.promised, capacity/2))
 	forIngest := capacity/ingestShare + min(s.space.promised, capacity/2)
 	s.space.working = forIngest + capacity/jobShare
 	s.space.free, s.space.full, s.space.reserved = max(0, free), room <= 0, room <= forIngest
@@ -119,10 +119,10 @@ func (s *Segment) Room() (int64, error) {
 	return s.space.room, err
 }
 
-// Spare returns Status.Spare as it is now.
-func (s *Segment) Spare() int64 {
+// ExtraRoom returns Status.ExtraRoom as it is now.
+func (s *Segment) ExtraRoom() int64 {
 	_, _ = s.Room() // a failure shows in Status
-	return s.Status().Spare
+	return s.Status().ExtraRoom
 }
 
 // WorkingRoom returns how much of the last Room jobs and ingests need.

@@ -177,7 +177,7 @@ func TestAPieceIsMendedFromItsDamagedSpareAndItsDamagedStripe(t *testing.T) {
 	for name, mend := range map[string]func(chained){
 		"by accept-loss": func(c chained) { c.acceptsLossOf() },
 		"unasked": func(c chained) {
-			c.commit(version.MarkHurt(c.record("x").Ref()))
+			c.commit(version.MarkDegraded(c.record("x").Ref()))
 			c.run().soon(func() error { return c.reads("x", c.first) })
 		},
 	} {
@@ -262,7 +262,7 @@ func TestEveryPageThatAStripeStillHasIsSalvaged(t *testing.T) {
 				c.rotPages(p.Stripe.Members[4].Copy, 0, 2)
 				c.rotPages(p.Stripe.Members[5].Copy, 2, 3)
 				if resealed {
-					c.commit(version.MarkHurt(c.record("x").Ref()))
+					c.commit(version.MarkDegraded(c.record("x").Ref()))
 					c.run().soon(func() error { return errIf(!slices.ContainsFunc(c.pieces("x"), replica.Piece.IsUnwritten)) })
 				}
 				c.acceptsLossOf(2)

@@ -60,7 +60,7 @@ func (u *Upgrader) holdLoad(ctx context.Context, e catalog.Entry) ([]catalog.Op,
 		return nil, err
 	}
 	// Its files may name groups that had moved. The janitor then copies them to their homes.
-	return append(l.Hold(folded.Tree, folded.Count), catalog.Delete(tree.Key), version.MarkHurt(l.Ref())), nil
+	return append(l.Hold(folded.Tree, folded.Count), catalog.Delete(tree.Key), version.MarkDegraded(l.Ref())), nil
 }
 
 // markIfNoted has the janitor look at a holding, if it is that of an open ingest with notes. That then gets one which the holding lists.
@@ -76,7 +76,7 @@ func (u *Upgrader) markIfNoted(ctx context.Context, e catalog.Entry) ([]catalog.
 	if err := cmp.Or(err, stored.Decode(&record)); err != nil || !record.Ingest.Noted {
 		return nil, err
 	}
-	return []catalog.Op{version.MarkHurt(held.Ref)}, nil
+	return []catalog.Op{version.MarkDegraded(held.Ref)}, nil
 }
 
 func (*Upgrader) emptyLostDirectory(ctx context.Context, seg *segment.Segment) error {

@@ -40,8 +40,8 @@ type old struct {
 	unconverted
 	listed  []replica.Piece
 	batches []version.Batch
-	// patient says to wait for a node that is down, as it may be only starting. hurt says that some copy has been left behind.
-	patient, hurt bool
+	// patient says to wait for a node that is down, as it may be only starting. degraded says that some copy has been left behind.
+	patient, degraded bool
 }
 
 // list returns the pieces of a version's manifest. If that is out of reach, the one that an earlier conversion wrote may be in lost+found.
@@ -165,8 +165,8 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 			return err
 		}
 	}
-	if o.hurt {
-		ops = append(ops, version.MarkHurt(v.Ref()))
+	if o.degraded {
+		ops = append(ops, version.MarkDegraded(v.Ref()))
 	}
 	keep := u.versions.KeepOldNames(o.Owners, held)
 	//guard:upgrade-extent same
@@ -210,12 +210,12 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 			return nil, err
 		}
 	}
-	o.hurt = o.hurt || len(left) > 0
+	o.degraded = o.degraded || len(left) > 0
 	return pieces, u.leave(ctx, w, pieces, found, left)
 }
 
 // leave gives the copies of the pieces at some indexes their new names, and links what it can of them: part of a rotten file may yet be salvaged.
-// A copy that is out of reach gets its new name from repair if its disk returns, since a version that is hurt keeps its old names.
+// A copy that is out of reach gets its new name from repair if its disk returns, since a version that is degraded keeps its old names.
 func (u *Upgrader) leave(ctx context.Context, w *version.Mover, pieces []replica.Piece, found [][]replica.Condition, left []int) error {
 	var readable, damaged []replica.Copy
 	for _, i := range left {

@@ -13,7 +13,7 @@ type Shard struct {
 	Group   placement.Group
 }
 
-// BatchesOf yields a share's files, as many at a time as an offer takes.
+// BatchesOf yields a shard's files, as many at a time as an offer takes.
 func (env *Env) BatchesOf(sh Shard) iter.Seq[[]segment.Entry] {
 	return func(yield func([]segment.Entry) bool) {
 		for after := (segment.Name{}); ; {
@@ -36,13 +36,13 @@ func (env *Env) DigestOfNeed(sh Shard, need segment.Need) segment.Digest {
 	return env.files.Local()[sh.Segment].FurtherDigest(need, sh.Group.Whole().String(), sh.Group.Range)
 }
 
-// ShardInfo is where a share's group is, and what the share has.
+// ShardInfo is where a shard's group is, and what the shard has.
 type ShardInfo struct {
 	Place  placement.Place
 	Digest segment.Digest
 }
 
-// Shards yields this node's shares of some groups.
+// Shards yields this node's shards of some groups.
 func (env *Env) Shards(groups *placement.Groups) iter.Seq2[Shard, ShardInfo] {
 	return env.ShardsOfNeed(groups, segment.Undecided)
 }

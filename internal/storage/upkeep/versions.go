@@ -94,8 +94,8 @@ func (env *Env) LoadStripes(ctx context.Context, ref signal.Ref) (v *version.Ver
 	return v, has, err
 }
 
-// MarkHurt marks the versions that use some holdings, for Health to show and the janitor to mend.
-func (env *Env) MarkHurt(ctx context.Context, holdings []*version.Holding) error {
+// MarkDegraded marks the versions that use some holdings, for Health to show and the janitor to mend.
+func (env *Env) MarkDegraded(ctx context.Context, holdings []*version.Holding) error {
 	marked := map[version.HoldingID]bool{}
 	for _, h := range holdings {
 		if marked[h.ID] {
@@ -108,7 +108,7 @@ func (env *Env) MarkHurt(ctx context.Context, holdings []*version.Holding) error
 		}
 		ops := make([]catalog.Op, len(refs))
 		for i, ref := range refs {
-			ops[i] = version.MarkHurt(ref)
+			ops[i] = version.MarkDegraded(ref)
 		}
 		if err := env.versions.Commit(ctx, nil, ops...); err != nil {
 			return err

@@ -191,7 +191,7 @@ func (s *Store) NamesWithUnprovenStripes(ctx context.Context) (map[string]bool, 
 	return names, nil
 }
 
-// SetProof records what has been found of a holding's stripes. The users of a Partial one are marked as hurt, so that status and maintenance go by their files.
+// SetProof records what has been found of a holding's stripes. The users of a Partial one are marked as degraded, so that status and maintenance go by their files.
 func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
 	return UntilSettled(ctx, func() error { // an append that begins must not waste the reading
 		found, err := s.Holdings(ctx, []HoldingID{id})
@@ -207,7 +207,7 @@ func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
 				return err
 			}
 			for _, ref := range users {
-				ops = append(ops, MarkHurt(ref))
+				ops = append(ops, MarkDegraded(ref))
 			}
 		}
 		//guard:proof-holding held.Same

@@ -37,7 +37,7 @@ const (
 	livePrefix     = "table/live/"        // OWNER: a writer that may yet publish files
 	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows
-	HurtPrefix     = "table/hurt/"        // REF: known to lack a copy
+	DegradedPrefix = "table/hurt/"        // REF: known to lack a copy
 	BehindPrefix   = "table/behind/"      // REF: it or a later one may have missed a move of the version that it continues
 	UnsealedPrefix = "table/unsealed/"    // REF: an Unsealed, for a recording that is to be sealed, proven or given narrower stripes
 	SparePrefix    = "table/spare/"       // TIME/REF: a proven version, whose spare is to be freed then

@@ -42,7 +42,7 @@ type Mover struct {
 	TakesUp bool
 	// KeepsFormer says that its holding is to keep the one that it replaces, as its Former.
 	KeepsFormer bool
-	// Short says that some of its stripes were taken up without all their files. They are committed as hurt.
+	// Short says that some of its stripes were taken up without all their files. They are committed as degraded.
 	Short bool
 	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
 	BeforeCommit func(*manifest.Page) error
@@ -282,7 +282,7 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 func (w *Mover) ending(ref signal.Ref) []catalog.Op {
 	ops := []catalog.Op{catalog.Delete(LiveKey(w.Owner))}
 	if w.Short {
-		ops = append(ops, MarkHurt(ref))
+		ops = append(ops, MarkDegraded(ref))
 	}
 	return ops
 }

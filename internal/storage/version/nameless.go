@@ -16,7 +16,7 @@ import (
 
 // A nameless holding keeps files that no version lists: those of a load under way, of a job's checkpoints, or of lost+found.
 // It has a reference that no signal can have, and LoadKept gives it the shape of a version. So it is labelled, repaired,
-// surveyed and marked as hurt exactly as a version is.
+// surveyed and marked as degraded exactly as a version is.
 
 // Purpose says why a nameless holding exists.
 type Purpose string

@@ -52,8 +52,8 @@ func (s *Store) forgetOldNames(ctx context.Context, key string) error {
 
 // expireOldNames spares a version that lacks copies. A disk that missed the conversion may have the last ones, under their old names alone.
 func (s *Store) expireOldNames(ctx context.Context, e catalog.Entry) error {
-	//guard:old-names-hurt err != nil || hurt
-	if hurt, err := s.anyHurt(ctx, RefIn(e.Key).Name); err != nil || hurt {
+	//guard:old-names-hurt err != nil || degraded
+	if degraded, err := s.anyDegraded(ctx, RefIn(e.Key).Name); err != nil || degraded {
 		return err
 	}
 	return s.deleteOldNames(ctx, e)

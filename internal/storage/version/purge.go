@@ -58,8 +58,8 @@ func (s *Store) purgeResults(ctx context.Context, drops []catalog.Entry) (rest [
 		//guard:purge-results-record v.Same
 		//guard:purge-results-holding v.Held.Same
 		//guard:purge-results-unpinned catalog.Empty(pinsOf(ref))
-		//guard:purge-results-unhurt {Key: RefKey(HurtPrefix, ref)}
-		conds := []catalog.Cond{v.Same, v.Held.Same, catalog.Empty(pinsOf(ref)), {Key: RefKey(HurtPrefix, ref)}}
+		//guard:purge-results-unhurt {Key: RefKey(DegradedPrefix, ref)}
+		conds := []catalog.Cond{v.Same, v.Held.Same, catalog.Empty(pinsOf(ref)), {Key: RefKey(DegradedPrefix, ref)}}
 		p.add(conds, append(v.Held.deletion(), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(dropPrefix, ref)))...)
 		owners, purged[RefKey(dropPrefix, ref)] = append(owners, v.Holding.Owner), true
 	}
@@ -72,12 +72,12 @@ func (s *Store) purgeResults(ctx context.Context, drops []catalog.Entry) (rest [
 	return slices.DeleteFunc(slices.Clone(drops), func(e catalog.Entry) bool { return purged[e.Key] }), p.flush(ctx, s)
 }
 
-// unneededResults returns, with their holdings, the results among some drops that are neither pinned nor hurt, and that share nothing.
+// unneededResults returns, with their holdings, the results among some drops that are neither pinned nor degraded, and that share nothing.
 func (s *Store) unneededResults(ctx context.Context, drops []catalog.Entry) (results []*Version, _ error) {
 	var prefixes []string
 	for _, e := range drops {
 		ref := RefIn(e.Key)
-		prefixes = append(prefixes, RefKey(RecordPrefix, ref), pinsOf(ref), RefKey(HurtPrefix, ref))
+		prefixes = append(prefixes, RefKey(RecordPrefix, ref), pinsOf(ref), RefKey(DegradedPrefix, ref))
 	}
 	found, err := s.Catalog.ListMany(ctx, prefixes...) // the commit would fail for a name that a large drop has yet to settle
 	if err != nil {

@@ -122,8 +122,8 @@ func (r *Record) Put() catalog.Op {
 	return catalog.PutJSON(RefKey(RecordPrefix, r.Ref()), r.abridged())
 }
 
-// MarkHurt has the janitor look for the copies that a version lacks, until it has them all.
-func MarkHurt(ref signal.Ref) catalog.Op { return catalog.Put(RefKey(HurtPrefix, ref), nil) }
+// MarkDegraded has the janitor look for the copies that a version lacks, until it has them all.
+func MarkDegraded(ref signal.Ref) catalog.Op { return catalog.Put(RefKey(DegradedPrefix, ref), nil) }
 
 // Count sets a signal's counts from the totals of its pieces.
 func Count(sig *api.Signal, t manifest.Totals) {

@@ -49,7 +49,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	//guard:purge-record v.Same
 	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
-	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
+	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(DegradedPrefix, ref))}
 	passed, err := s.passOnMark(ctx, &v.Record)
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 		return err
 	}
 	conds, ops = append(conds, same...), append(ops, released...)
-	marked, marks, err := s.PassOnHurt(ctx, ref, func() ([]signal.Ref, error) { return s.Users(ctx, held, catalog.MaxOps/2) })
+	marked, marks, err := s.PassOnDegraded(ctx, ref, func() ([]signal.Ref, error) { return s.Users(ctx, held, catalog.MaxOps/2) })
 	if err != nil {
 		return err
 	}
